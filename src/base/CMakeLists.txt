@@ -1,0 +1,1 @@
+dlvr_folder(base LINKS fmt::fmt PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,45 @@
+// The ray caster: some blocks in, one stripe of their partial image out.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "picture/stripe.h"
+#include "picture/view.h"
+#include "volume/voxels.h"
+
+namespace dlvr {
+
+// One level of a block or of a region, with its border, ready to be drawn from any view. Immutable.
+class Brick;
+std::shared_ptr<const Brick> make_brick(Voxels voxels);
+size_t memory_bytes(const Brick& brick);
+
+// A transfer function, ready to be drawn with. Immutable, and worth keeping from frame to frame.
+class Optics;
+std::shared_ptr<const Optics> make_optics(const Transfer& transfer);
+
+// A box of blocks, each at its own level.
+struct Scene {
+  IndexBox blocks;
+  // For each block of the box: a brick that covers it, at the level to draw it at, or null to leave it out.
+  std::vector<std::shared_ptr<const Brick>> bricks;
+};
+
+// Draws a scene's blocks front to back. One caster may draw on many threads at once.
+class Caster {
+ public:
+  Caster(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene);
+  ~Caster();
+
+  // Overwrites `stripe`, and returns the effort that it took (volume/effort.h). Returns soon after `cancelled` is set,
+  // leaving the stripe unfinished.
+  double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
+
+ private:
+  struct State;
+  std::unique_ptr<const State> state_;
+};
+
+}  // namespace dlvr

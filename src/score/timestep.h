@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "score/ranking.h"
+#include "volume/keys.h"
+
+namespace dlvr {
+
+// What never changes about a wholly saved timestep. Vectors run by block id.
+struct TimestepFacts {
+  TimestepFacts(TimestepKey key, const Geometry& geometry, std::vector<Fingerprint> fingerprints,
+                std::vector<Summary> summaries)
+      : key(key),
+        geometry(geometry),
+        fingerprints(std::move(fingerprints)),
+        summaries(std::move(summaries)),
+        ranker(geometry, this->summaries) {}
+
+  const TimestepKey key;
+  const Geometry geometry;
+  const std::vector<Fingerprint> fingerprints;
+  const std::vector<Summary> summaries;
+  const Ranker ranker;
+};
+
+// A block's three holders on record, which lie in three groups.
+using Homes = std::array<HolderId, kCopies>;
+
+// All that a frame needs from the catalog. Repair replaces `homes`, and never changes it in place.
+struct ReadyTimestep {
+  std::shared_ptr<const TimestepFacts> facts;
+  std::shared_ptr<const std::vector<Homes>> homes;
+};
+
+}  // namespace dlvr
