@@ -1,0 +1,24 @@
+// Requests, manifests and refusals, as the public API spells them.
+#pragma once
+
+#include "base/fault.h"
+#include "protocol/frame.h"
+#include "protocol/json.h"
+
+namespace dlvr {
+
+// Reads and validates a request that is written out in full, as in a manifest. The gateway expands shorthand first.
+FrameRequest request_from_json(const Json& json);
+Json to_json(const FrameRequest& request);
+
+// The inverse of to_json_text(Manifest).
+Manifest manifest_from_json(const Json& json);
+
+// The JSON in a frame's maNF chunk. Throws a bad_input Fault unless `png` is a whole frame.
+std::string manifest_text_of(std::string_view png);
+Manifest manifest_of(std::string_view png);
+
+// {"status": "refused", "reason": ..., "message": ...}
+Json refusal_json(const Fault& fault);
+
+}  // namespace dlvr
