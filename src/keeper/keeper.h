@@ -1,0 +1,88 @@
+// A gateway's part in keeping data: datasets, blocks, members, tokens and repair.
+//
+// Everything here runs on the gateway's event loop, and throws a Fault whose kind is the HTTP status to answer with.
+// Before it answers that something is absent or not ready, it catches up with the catalog, so what one gateway has
+// acknowledged holds on all of them. While the catalog is down, whatever only reads answers from memory.
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/admin.h"
+#include "protocol/dataset.h"
+#include "score/timestep.h"
+
+namespace dlvr {
+
+class Credentials;
+class Fleet;
+class Router;
+struct NodeConfig;
+
+struct BlockPath {
+  std::string dataset;
+  uint32_t timestep = 0;
+  BlockId block = 0;
+};
+
+class Keeper {
+ public:
+  template <class T>
+  using Async = boost::asio::awaitable<T>;
+
+  // Starts following the catalog, feeds `fleet` with its holders, and answers holders' joins on `router`. The loop
+  // must have stopped before the Keeper goes.
+  Keeper(boost::asio::io_context& loop, boost::asio::thread_pool& workers, const NodeConfig& config,
+         const Credentials& credentials, Fleet& fleet, Router& router);
+  ~Keeper();
+
+  // Whether the catalog has been read since the start.
+  bool started() const;
+
+  // These two do no I/O when warm.
+  Async<User> authenticate(std::string token);
+  Async<ReadyTimestep> ready_timestep(std::string dataset, uint32_t timestep);
+
+  Async<DatasetState> create_dataset(Dataset description);
+  Async<DatasetState> dataset(std::string name);
+  Async<std::vector<DatasetState>> datasets();
+  Async<void> delete_dataset(std::string name);
+
+  // How long the body of this block's upload must be.
+  Async<size_t> upload_bytes(BlockPath path);
+  Async<void> save_block(BlockPath path, std::string upload);
+  Async<std::string> read_block(BlockPath path);
+  Async<std::vector<BlockHolder>> block_holders(BlockPath path);
+
+  // The bodies and answers are the messages of protocol/ingest.proto.
+  Async<std::string> plan_ingest(std::string body);
+  Async<std::string> commit_ingest(std::string body);
+
+  // Returns the token, which is not kept. A user has one token, so a name in use is a conflict.
+  Async<std::string> create_token(User user);
+  Async<void> revoke_token(std::string user);
+  Async<std::vector<User>> users();
+
+  // From memory. Lets a long-lived stream notice that its token was revoked.
+  std::optional<User> user_of(const std::string& token) const;
+
+  // The public URLs, from memory.
+  std::vector<std::string> gateways() const;
+
+  Async<ClusterStatus> status();
+
+  // Starts moving every copy off the holder, or calls that off. status() shows how many are left.
+  Async<void> drain(std::string holder, bool draining);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,63 @@
+// What operators see of a cluster. Each struct converts to and from its JSON in the public API.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace dlvr {
+
+// Each includes those before it.
+enum class Rights { read, write, admin };
+
+const char* to_string(Rights rights);
+Rights parse_rights(const std::string& text);  // Throws a Fault.
+void to_json(nlohmann::json& json, Rights rights);
+void from_json(const nlohmann::json& json, Rights& rights);
+
+// The bearer of a token.
+struct User {
+  std::string name;  // Empty for the cluster's own token, which has no per-user limits.
+  Rights rights = Rights::read;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(User, name, rights)
+
+struct BlockHolder {
+  std::string holder, group;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BlockHolder, holder, group)
+
+struct HolderStatus {
+  std::string name, group, address;
+  std::string state;  // "up", "slow" or "down".
+  bool draining = false;
+  double speed = 0, usual_speed = 0;  // In effort a second.
+  uint64_t free_bytes = 0, used_bytes = 0;
+  uint64_t copies = 0;  // On record. A draining holder with none can be switched off.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, speed, usual_speed, free_bytes,
+                                   used_bytes, copies)
+
+struct RepairStatus {
+  std::string director;            // The gateway that directs repair. Empty between two.
+  uint64_t blocks_short = 0;       // With fewer than three live copies, whether or not the grace period is over.
+  uint64_t blocks_unreadable = 0;  // With none.
+  uint64_t copies_to_make = 0;
+  double seconds_left = 0;
+  bool operator==(const RepairStatus&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
+                                   seconds_left)
+
+struct ClusterStatus {
+  bool catalog_up = false;
+  uint64_t datasets = 0, blocks = 0;
+  std::vector<std::string> gateways;
+  std::vector<HolderStatus> holders;
+  RepairStatus repair;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, holders, repair)
+
+}  // namespace dlvr
