@@ -1,0 +1,45 @@
+#include "source/stored_array.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace dlvr {
+namespace {
+
+void transpose_from_z_fastest(const IndexBox& box, std::span<const float> from, std::span<float> to) {
+  const int64_t nx = box.size(0), ny = box.size(1), nz = box.size(2);
+  for (int64_t y = 0; y < ny; ++y) {
+    for (int64_t z = 0; z < nz; ++z) {
+      for (int64_t x = 0; x < nx; ++x) to[x + nx * (y + ny * z)] = from[z + nz * (y + ny * x)];
+    }
+  }
+}
+
+}  // namespace
+
+IndexBox StoredArray::in_file_order(IndexBox box) const {
+  if (layout_.fastest == FastestAxis::z) {
+    std::ranges::reverse(box.low);
+    std::ranges::reverse(box.high);
+  }
+  return box;
+}
+
+void StoredArray::read(const IndexBox& box, std::span<float> values) const {
+  DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
+  std::vector<std::byte> stored(values.size() * encoding().type.bytes);
+  read_stored(in_file_order(box), stored);
+  if (layout_.fastest == FastestAxis::x) return decode(encoding(), stored, values);
+  std::vector<float> turned(values.size());
+  decode(encoding(), stored, turned);
+  transpose_from_z_fastest(box, turned, values);
+}
+
+Magnitudes StoredArray::measure(const IndexBox& box) const {
+  std::vector<std::byte> stored(box.count() * encoding().type.bytes);
+  read_stored(in_file_order(box), stored);
+  return dlvr::measure(encoding(), stored);
+}
+
+}  // namespace dlvr

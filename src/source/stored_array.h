@@ -1,0 +1,43 @@
+#pragma once
+
+#include "source/encoding.h"
+#include "source/source.h"
+
+namespace dlvr {
+
+// The axis that varies fastest in a file: x for a C-order array of shape (nz, ny, nx), z for a Fortran-order one.
+enum class FastestAxis { x, z };
+
+struct ArrayLayout {
+  Index3 shape{};  // nx, ny, nz
+  FastestAxis fastest = FastestAxis::x;
+  Encoding encoding;
+};
+
+// An array in a file. A format supplies the stored bytes of a box, and this class gives them their meaning.
+class StoredArray : public VolumeSource {
+ public:
+  explicit StoredArray(ArrayLayout layout) : layout_(std::move(layout)) {}
+
+  Index3 shape() const final { return layout_.shape; }
+  void read(const IndexBox& box, std::span<float> values) const final;
+  Magnitudes measure(const IndexBox& box) const;
+
+  // Not while it is being read.
+  Encoding& encoding() { return layout_.encoding; }
+  const Encoding& encoding() const { return layout_.encoding; }
+
+ protected:
+  // The whole array, with its axes in the file's order, fastest first.
+  IndexBox stored_extent() const { return in_file_order({{}, layout_.shape}); }
+
+ private:
+  // `box` and `bytes` have their axes in the file's order.
+  virtual void read_stored(const IndexBox& box, std::span<std::byte> bytes) const = 0;
+
+  IndexBox in_file_order(IndexBox box) const;
+
+  ArrayLayout layout_;
+};
+
+}  // namespace dlvr
