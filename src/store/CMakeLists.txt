@@ -1,1 +1,1 @@
-dlvr_folder(store USES protocol)
+dlvr_folder(store USES protocol LINKS spdlog::spdlog)

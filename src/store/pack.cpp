@@ -1,0 +1,86 @@
+#include "store/pack.h"
+
+#include <cstring>
+
+#include "base/fault.h"
+
+namespace dlvr {
+namespace {
+
+constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'};
+
+struct Head {
+  uint64_t checksum = 0;  // Of the rest of the table.
+  std::array<char, 4> magic = kMagic;
+  uint32_t version = kStoreVersion;
+  DatasetId dataset = 0;
+  uint32_t timestep = 0;
+  uint32_t count = 0;
+  Index3 shape{};
+  int32_t block = 0;
+};
+static_assert(sizeof(Head) == kPackHeadBytes && sizeof(PackItem) == 40);
+
+constexpr size_t size_for(size_t count) { return sizeof(Head) + count * sizeof(PackItem); }
+
+uint64_t checksum_of(std::span<const std::byte> table) { return checksum(table.subspan(sizeof(Head::checksum))); }
+
+std::optional<Head> decode_head(std::span<const std::byte> bytes) {
+  Head head;
+  if (bytes.size() < sizeof head) return {};
+  std::memcpy(&head, bytes.data(), sizeof head);
+  if (head.magic != kMagic || head.version != kStoreVersion || head.count == 0 || head.count > kMaxPackItems) return {};
+  return head;
+}
+
+bool makes_sense(const PackTable& table) {
+  try {
+    validate(table.geometry);
+  } catch (const Fault&) {
+    return false;
+  }
+  return std::ranges::all_of(table.items, [&](const PackItem& item) {
+    return item.id < table.geometry.block_count() && item.finest >= 0 && item.finest < kLevels;
+  });
+}
+
+}  // namespace
+
+IndexBox PackTable::blocks(const PackItem& item) const {
+  if (item.finest == 0) return IndexBox::of(geometry.block_at(item.id));
+  return blocks_of(geometry, {of, static_cast<Level>(item.finest), item.id});
+}
+
+uint64_t PackTable::flags_offset() const { return size_for(items.size()); }
+
+std::vector<std::byte> encode(const PackTable& table) {
+  const Head head{.dataset = table.of.dataset,
+                  .timestep = table.of.timestep,
+                  .count = static_cast<uint32_t>(table.items.size()),
+                  .shape = table.geometry.shape,
+                  .block = table.geometry.block};
+  std::vector<std::byte> bytes(size_for(head.count));
+  std::memcpy(bytes.data(), &head, sizeof head);
+  std::ranges::copy(std::as_bytes(std::span(table.items)), bytes.begin() + sizeof head);
+  const uint64_t sum = checksum_of(bytes);
+  std::memcpy(bytes.data(), &sum, sizeof sum);
+  return bytes;
+}
+
+std::optional<size_t> table_size(std::span<const std::byte> head) {
+  const auto decoded = decode_head(head);
+  if (!decoded) return {};
+  return size_for(decoded->count);
+}
+
+std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
+  const auto head = decode_head(bytes);
+  if (!head || bytes.size() != size_for(head->count) || head->checksum != checksum_of(bytes)) return {};
+  PackTable table{{head->dataset, head->timestep}, {.shape = head->shape, .block = head->block}, {}};
+  table.items.resize(head->count);
+  std::memcpy(table.items.data(), &bytes[sizeof(Head)], head->count * sizeof(PackItem));
+  if (!makes_sense(table)) return {};
+  return table;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,46 @@
+// The format of a pack: one file with the blocks of one batch, or with one region. See docs/formats.md.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "store/copy.h"
+
+namespace dlvr {
+
+constexpr uint32_t kStoreVersion = 1;
+constexpr uint32_t kMaxPackItems = 4096;
+
+// A block (finest is 0) or a region (id is its corner).
+struct PackItem {
+  BlockId id = 0;
+  int32_t finest = 0;
+  LevelChecksums checksums{};
+  bool operator==(const PackItem&) const = default;
+};
+
+// The part of a pack that never changes. Only the geometry's shape and block edge are stored.
+struct PackTable {
+  TimestepKey of;
+  Geometry geometry;
+  std::vector<PackItem> items;
+
+  IndexBox blocks(const PackItem& item) const;
+  uint64_t bytes(const PackItem& item) const { return stored_bytes(geometry, blocks(item), item.finest); }
+
+  // The table is followed by one byte for each item, which is not zero once it is dropped, and then by the voxels.
+  uint64_t flags_offset() const;
+  uint64_t voxels_offset() const { return flags_offset() + items.size(); }
+};
+
+std::vector<std::byte> encode(const PackTable& table);
+
+// How many bytes table_size() needs.
+constexpr size_t kPackHeadBytes = 48;
+
+// The size of the table that starts with `head`. Both return nothing for damaged bytes.
+std::optional<size_t> table_size(std::span<const std::byte> head);
+std::optional<PackTable> decode_table(std::span<const std::byte> bytes);
+
+}  // namespace dlvr

@@ -1,0 +1,266 @@
+#include "store/store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <system_error>
+
+#include "base/fault.h"
+
+namespace dlvr {
+namespace {
+
+// Left free for the file system's own records and for logs.
+constexpr uint64_t kSpareBytes = 64 << 20;
+
+ItemKey key_of(const TimestepKey& of, const PackItem& item) {
+  if (item.finest == 0) return BlockKey{of, item.id, fingerprint_of(item.checksums)};
+  return RegionKey{of, static_cast<Level>(item.finest), item.id};
+}
+
+BlockKey as_block(const ItemKey& key) { return {key.of, key.id, key.fingerprint}; }
+RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id}; }
+
+uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
+
+Fault absent() { return {FaultKind::not_found, "absent", "the holder has no such copy"}; }
+Fault disk_full() { return {FaultKind::unavailable, "disk_full", "the holder has no room"}; }
+
+template <class Work>
+auto on_disk(Work work) {
+  try {
+    return work();
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) throw disk_full();
+    throw Fault(FaultKind::unavailable, "disk_failed", std::string("the holder's disk failed: ") + error.what());
+  }
+}
+
+}  // namespace
+
+Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
+    : folder_(std::move(disk)), limit_bytes_(limit_bytes ? limit_bytes : UINT64_MAX) {
+  const Time now = Clock::now();
+  for (const auto& pack : folder_.load(usage_.damaged_copies)) admit(pack, now);
+}
+
+bool Store::has(const ItemKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return index_.contains(key);
+}
+
+std::vector<BlockKey> Store::blocks() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlockKey> keys;
+  for (const auto& [key, place] : index_) {
+    if (key.finest == 0) keys.push_back(as_block(key));
+  }
+  return keys;
+}
+
+std::vector<RegionKey> Store::regions() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<RegionKey> keys;
+  for (const auto& [key, place] : index_) {
+    if (key.finest > 0) keys.push_back(as_region(key));
+  }
+  return keys;
+}
+
+StoreUsage Store::usage() const {
+  const std::lock_guard lock(mutex_);
+  return usage_;
+}
+
+bool Store::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.find(key);
+  if (found == index_.end()) return false;
+  const Geometry& stored = found->second.pack->table.geometry;
+  if (stored.shape != geometry.shape || stored.block != geometry.block) return false;
+  found->second.recent = std::max(found->second.recent, now);
+  return true;
+}
+
+void Store::listen(std::function<void(const StoreChange&)> listener) {
+  const std::lock_guard lock(mutex_);
+  listeners_.push_back(std::move(listener));
+}
+
+uint64_t Store::room_bytes() const {
+  const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
+  const std::lock_guard lock(mutex_);
+  return room_given(free_bytes);
+}
+
+Voxels Store::read(const ItemKey& key, Level level) {
+  Voxels voxels{.level = level};
+  voxels.box = read_into(key, level, [&](size_t count) {
+    voxels.values.resize(count);
+    return std::as_writable_bytes(std::span(voxels.values));
+  });
+  return voxels;
+}
+
+void Store::read(const ItemKey& key, Level level, std::string& bytes) {
+  read_into(key, level, [&](size_t count) {
+    bytes.resize(count * sizeof(float));
+    return std::as_writable_bytes(std::span(bytes));
+  });
+}
+
+LevelChecksums Store::checksums(const ItemKey& key) const { return find(key).item().checksums; }
+
+bool Store::verify(const ItemKey& key, const Pace& pace) {
+  if (!has(key)) return false;
+  try {
+    std::string bytes;
+    for (Level level = key.finest; level < kLevels; ++level) read(key, level, bytes);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found) throw;
+    return false;
+  }
+  pace();
+  return true;
+}
+
+void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
+                const Pace& pace) {
+  PackTable table{of, geometry, {}};
+  std::vector<LevelBytes> voxels;
+  uint64_t bytes = 0;
+  for (const auto& [item, levels] : items) {
+    // A copy that is there already is read back, since it is about to be promised again.
+    const ItemKey key = key_of(of, item);
+    if ((key.finest > 0 || confirm(as_block(key), geometry, now)) && verify(key, pace)) continue;
+    table.items.push_back(item);
+    voxels.push_back(levels);
+    bytes += table.bytes(item);
+  }
+  if (table.items.empty()) return;
+  if (table.items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
+  reserve(bytes);
+  try {
+    admit(on_disk([&] { return folder_.write(std::move(table), voxels, pace); }), now);
+  } catch (...) {
+    unreserve(bytes);
+    throw;
+  }
+  unreserve(bytes);
+}
+
+void Store::drop(std::span<const ItemKey> keys, Time spare_from) {
+  remove_if(keys, false, [&](const Place& place) { return place.recent < spare_from; });
+}
+
+void Store::drop_dataset(DatasetId dataset) {
+  std::vector<ItemKey> keys;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, place] : index_) {
+      if (key.of.dataset == dataset) keys.push_back(key);
+    }
+  }
+  drop(keys);
+}
+
+Store::Place Store::find(const ItemKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.find(key);
+  if (found == index_.end()) throw absent();
+  return found->second;
+}
+
+IndexBox Store::read_into(const ItemKey& key, Level level,
+                          const std::function<std::span<std::byte>(size_t)>& allocate) {
+  if (level < key.finest || level > kCoarsest) throw absent();
+  const Place place = find(key);
+  const PackTable& table = place.pack->table;
+  const IndexBox box = stored_box(table.geometry, table.blocks(place.item()), level);
+  if (on_disk([&] { return folder_.read(*place.pack, place.slot, level, allocate(box.count())); })) return box;
+
+  // A drop that overtook the read is no damage, and a newer copy must stay.
+  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) == 0) throw absent();
+  spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
+  throw Fault(FaultKind::not_found, "damaged", "the holder's copy is damaged");
+}
+
+void Store::reserve(uint64_t bytes) {
+  const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
+  const std::lock_guard lock(mutex_);
+  if (bytes > room_given(free_bytes)) throw disk_full();
+  reserved_bytes_ += bytes;
+}
+
+void Store::unreserve(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  reserved_bytes_ -= bytes;
+}
+
+void Store::admit(const std::shared_ptr<Pack>& pack, Time now) {
+  std::vector<Place> twins;  // Left by two writers of one item.
+  {
+    const std::lock_guard lock(mutex_);
+    StoreChange change;
+    for (size_t slot = 0; slot < pack->dropped.size(); ++slot) {
+      if (pack->dropped[slot]) continue;
+      const Place place{pack, slot, now};
+      const ItemKey key = key_of(pack->table.of, place.item());
+      if (const auto [old, added] = index_.emplace(key, place); added) {
+        bytes_like(key) += place.bytes();
+        if (key.finest > 0) change.regions_added.push_back(as_region(key));
+      } else {
+        old->second.recent = std::max(old->second.recent, now);
+        twins.push_back(place);
+      }
+    }
+    if (!change.regions_added.empty()) announce(change);
+  }
+  release(twins);
+}
+
+size_t Store::remove_if(std::span<const ItemKey> keys, bool damage, const std::function<bool(const Place&)>& wanted) {
+  std::vector<Place> removed;
+  {
+    const std::lock_guard lock(mutex_);
+    StoreChange change{.damage = damage};
+    for (const ItemKey& key : keys) {
+      const auto found = index_.find(key);
+      if (found == index_.end() || !wanted(found->second)) continue;
+      bytes_like(key) -= found->second.bytes();
+      if (key.finest == 0) change.blocks_removed.push_back(as_block(key));
+      if (key.finest > 0) change.regions_removed.push_back(as_region(key));
+      removed.push_back(std::move(found->second));
+      index_.erase(found);
+    }
+    if (damage) usage_.damaged_copies += removed.size();
+    if (!removed.empty()) announce(change);
+  }
+  release(removed);
+  return removed.size();
+}
+
+// A failure only costs space: the items come back at the next start, and are dropped again.
+void Store::release(std::span<const Place> places) {
+  std::map<Pack*, std::vector<size_t>> slots;
+  for (const Place& place : places) slots[place.pack.get()].push_back(place.slot);
+  for (auto next = slots.begin(); next != slots.end();) {
+    const auto& [pack, its_slots] = *next++;
+    try {
+      folder_.release(*pack, its_slots);
+      if (next == slots.end()) folder_.sync_names();
+    } catch (const std::system_error& error) {
+      spdlog::warn("could not give back space in {}: {}", pack->name, error.what());
+    }
+  }
+}
+
+uint64_t Store::room_given(uint64_t free_bytes) const {
+  const uint64_t under_limit = minus_or_zero(limit_bytes_, usage_.block_bytes + usage_.region_bytes);
+  return minus_or_zero(std::min(under_limit, minus_or_zero(free_bytes, kSpareBytes)), reserved_bytes_);
+}
+
+void Store::announce(const StoreChange& change) const {
+  for (const auto& listener : listeners_) listener(change);
+}
+
+}  // namespace dlvr
