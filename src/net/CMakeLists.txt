@@ -1,0 +1,1 @@
+dlvr_folder(net USES protocol LINKS Boost::headers OpenSSL::SSL spdlog::spdlog)
