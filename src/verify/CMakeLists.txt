@@ -1,1 +1,1 @@
-dlvr_folder(verify USES volume)
+dlvr_folder(verify USES volume LINKS PNG::PNG)

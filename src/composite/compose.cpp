@@ -1,0 +1,113 @@
+#include "composite/compose.h"
+
+#include <algorithm>
+
+#include "composite/blend.h"
+#include "composite/png.h"
+
+namespace dlvr {
+namespace {
+
+// One job blends and encodes this many stripes.
+constexpr int kStripesPerBand = 4;
+
+// Finding the stripes of this many layers is one job. It is bound by cache misses.
+constexpr size_t kLayersPerShelf = 256;
+
+// What lies behind a pixel this opaque adds at most 0.02 of a level.
+constexpr float kOpaque = 1 - 0.02F / 255;
+
+int column_count(int width) { return (width + kTileSide - 1) / kTileSide; }
+
+// For each stripe of the image, the packed stripes of some layers, the nearest first.
+using Shelf = std::vector<std::vector<PackedStripe>>;
+
+Shelf shelve(std::span<const Layer> layers, int height) {
+  Shelf shelf(stripe_count(height));
+  for (Layer layer : layers) {
+    while (const auto stripe = take_stripe(layer.packed)) {
+      if (layer.stripes & stripe_bit(stripe->header.index)) shelf[stripe->header.index].push_back(*stripe);
+    }
+  }
+  return shelf;
+}
+
+bool is_opaque(const Tile& tile) {
+  return std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= kOpaque; });
+}
+
+void blend_stripe(std::span<const Shelf> shelves, int index, std::span<Tile> canvas) {
+  std::ranges::fill(canvas, Tile{});
+  for (const Shelf& shelf : shelves) {
+    for (const PackedStripe& stripe : shelf[index]) {
+      const auto covered =
+          canvas.subspan(stripe.header.first_column * kTilesPerColumn, stripe.header.columns() * kTilesPerColumn);
+      if (!std::ranges::all_of(covered, is_opaque)) blend_behind(stripe, covered);
+    }
+  }
+}
+
+uint8_t to_byte(float value) { return static_cast<uint8_t>(std::min(255.F, std::max(0.F, 255 * value + 0.5F))); }
+
+// Fills the rows that `rgb` has room for.
+void put_over_background(std::span<const Tile> canvas, const View& view, std::span<uint8_t> rgb) {
+  const float red = view.background[0], green = view.background[1], blue = view.background[2];
+  uint8_t* out = rgb.data();
+  for (size_t y = 0; y < rgb.size() / (3 * view.width); ++y) {
+    for (int x = 0; x < view.width; ++x) {
+      const Tile& tile = canvas[x / kTileSide * kTilesPerColumn + y / kTileSide];
+      const size_t pixel = y % kTileSide * kTileSide + x % kTileSide;
+      const float transmittance = 1 - tile.alpha[pixel];
+      *out++ = to_byte(tile.red[pixel] + transmittance * red);
+      *out++ = to_byte(tile.green[pixel] + transmittance * green);
+      *out++ = to_byte(tile.blue[pixel] + transmittance * blue);
+    }
+  }
+}
+
+PngBand compose_band(const View& view, std::span<const Shelf> shelves, int band) {
+  const int first_row = band * kStripesPerBand * kStripeRows;
+  const int rows = std::min(kStripesPerBand * kStripeRows, view.height - first_row);
+  const size_t row_bytes = 3 * view.width;
+  std::vector<uint8_t> rgb(rows * row_bytes);
+  std::vector<Tile> canvas(column_count(view.width) * kTilesPerColumn);
+  for (int y = 0; y < rows; y += kStripeRows) {
+    blend_stripe(shelves, (first_row + y) / kStripeRows, canvas);
+    put_over_background(canvas, view,
+                        std::span(rgb).subspan(y * row_bytes, std::min(kStripeRows, rows - y) * row_bytes));
+  }
+  return encode_band(rgb, view.width);
+}
+
+}  // namespace
+
+bool is_well_formed(std::string_view packed, int width, int height) {
+  while (const auto stripe = take_stripe(packed)) {
+    const StripeHeader& header = stripe->header;
+    if (header.version != kStripeFormatVersion || header.index >= stripe_count(height)) return false;
+    if (header.columns() < 1 || header.last_column >= column_count(width)) return false;
+  }
+  return packed.empty();
+}
+
+std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
+                        const ParallelFor& parallel_for) {
+  std::vector<Shelf> shelves((layers.size() + kLayersPerShelf - 1) / kLayersPerShelf);
+  parallel_for(static_cast<int>(shelves.size()), [&](int shelf) {
+    const auto rest = layers.subspan(shelf * kLayersPerShelf);
+    shelves[shelf] = shelve(rest.first(std::min(rest.size(), kLayersPerShelf)), view.height);
+  });
+
+  std::string manifest_chunk;
+  std::vector<PngBand> bands((stripe_count(view.height) + kStripesPerBand - 1) / kStripesPerBand);
+  parallel_for(static_cast<int>(bands.size()) + 1, [&](int job) {
+    if (job == 0) {
+      manifest_chunk = encode_manifest(manifest_json);
+    } else {
+      bands[job - 1] = compose_band(view, shelves, job - 1);
+    }
+  });
+  return assemble_png(view.width, view.height, manifest_chunk, bands);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace dlvr {
+
+using Pixel = std::array<uint8_t, 3>;
+
+struct Image {
+  int width = 0, height = 0;
+  std::vector<Pixel> pixels;  // Row by row.
+
+  const Pixel& at(int x, int y) const { return pixels[y * width + x]; }
+};
+
+// Reads a frame's picture with libpng. Throws a Fault unless it is a whole 8-bit RGB PNG.
+Image decode_png(std::string_view png);
+
+}  // namespace dlvr
