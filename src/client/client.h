@@ -29,8 +29,10 @@ class Client {
   std::string render(Json request);
 
  private:
+  GatewayConnection& connection(size_t gateway);
+
   Access access_;
-  std::vector<std::unique_ptr<GatewayConnection>> connections_;
+  std::vector<std::unique_ptr<GatewayConnection>> connections_;  // By gateway, and null until needed.
   size_t current_;
 };
 

@@ -1,4 +1,4 @@
-dlvr_folder(protocol USES volume LINKS nlohmann_json::nlohmann_json protobuf::libprotobuf)
+dlvr_folder(protocol USES volume LINKS nlohmann_json::nlohmann_json protobuf::libprotobuf ZLIB::ZLIB)
 
 file(GLOB protos CONFIGURE_DEPENDS *.proto)
 protobuf_generate(TARGET dlvr_protocol PROTOS ${protos} IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})

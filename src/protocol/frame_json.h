@@ -7,9 +7,14 @@
 
 namespace dlvr {
 
+constexpr int kDefaultLimitMs = 2000;
+
 // Reads and validates a request that is written out in full, as in a manifest. The gateway expands shorthand first.
 FrameRequest request_from_json(const Json& json);
 Json to_json(const FrameRequest& request);
+
+std::vector<TransferPoint> read_points(const JsonField& field);
+Json to_json(const Transfer& transfer);
 
 // The inverse of to_json_text(Manifest).
 Manifest manifest_from_json(const Json& json);

@@ -1,0 +1,162 @@
+#include "client/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+#include "protocol/frame_json.h"
+
+namespace dlvr {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Giving up takes a moment, and `late` too must come within the grace.
+constexpr milliseconds kTimeToGiveUp(15);
+
+// One frame, asked of one gateway after another. A gateway that seems stalled may only be slow, so it stays in the
+// race, and the first answer wins. Destroying the race hangs up on the rest, which cancels their work.
+class FrameRace {
+ public:
+  FrameRace(Time deadline, Duration patience) : deadline_(deadline), patience_(patience) {}
+
+  // Returns when there is an answer, when time is up, or when this gateway is dead or stalled.
+  void try_gateway(GatewayConnection& connection, const Access& access, const std::string& url, std::string body) {
+    std::unique_lock lock(mutex_);
+    const int attempt = ++attempts_;
+    ++unanswered_;
+    threads_.emplace_back(
+        [=, this, &connection](const std::stop_token& stop) { ask(connection, body, attempt, stop); });
+    threads_.emplace_back([=, this](const std::stop_token& stop) { watch(access, url, attempt, stop); });
+    changed_.wait_until(lock, deadline_, [&] { return answer_ || suspect_ == attempt; });
+  }
+
+  std::optional<HttpAnswer> wait_for_answer() {
+    std::unique_lock lock(mutex_);
+    changed_.wait_until(lock, deadline_, [&] { return answer_ || unanswered_ == 0; });
+    if (bad_input_) std::rethrow_exception(bad_input_);
+    return std::exchange(answer_, std::nullopt);
+  }
+
+  bool is_won() {
+    return locked([&] { return answer_.has_value(); });
+  }
+  std::string last_failure() {
+    return locked([&] { return last_failure_; });
+  }
+  std::vector<std::string> gateways_heard_of() {
+    return locked([&] { return gateways_; });
+  }
+
+ private:
+  template <typename Action>
+  auto locked(Action action) -> decltype(action()) {
+    const std::lock_guard lock(mutex_);
+    changed_.notify_all();
+    return action();
+  }
+
+  void ask(GatewayConnection& connection, const std::string& body, int attempt, const std::stop_token& stop) {
+    try {
+      HttpAnswer answer = connection.call({"POST", "/v1/frames", body}, deadline_, stop);
+      locked([&] {
+        if (!answer_) answer_ = std::move(answer);
+      });
+    } catch (const std::exception& error) {
+      const auto* fault = dynamic_cast<const Fault*>(&error);
+      locked([&] {
+        if (!fault || fault->kind == FaultKind::bad_input) bad_input_ = std::current_exception();
+        last_failure_ = error.what();
+        suspect_ = std::max(suspect_, attempt);
+        --unanswered_;
+      });
+    }
+  }
+
+  // A frame's connection is silent until its answer, so a second one asks for signs of life.
+  void watch(const Access& access, const std::string& url, int attempt, const std::stop_token& stop) {
+    try {
+      for (GatewayConnection probe(access, url); !stop.stop_requested();) {
+        const Json listed = Json::parse(probe.call({"GET", "/v1/gateways"}, Clock::now() + patience_, stop).body);
+        std::unique_lock lock(mutex_);
+        if (listed.is_array()) gateways_ = listed.get<std::vector<std::string>>();
+        changed_.wait_for(lock, stop, patience_ / 2, [] { return false; });
+      }
+    } catch (const std::exception&) {
+      locked([&] { suspect_ = std::max(suspect_, attempt); });
+    }
+  }
+
+  const Time deadline_;
+  const Duration patience_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  int attempts_ = 0, unanswered_ = 0, suspect_ = 0;
+  std::optional<HttpAnswer> answer_;
+  std::exception_ptr bad_input_;
+  std::string last_failure_ = "no answer came";
+  std::vector<std::string> gateways_;
+  std::vector<std::jthread> threads_;  // Last, so that they end before what they use.
+};
+
+}  // namespace
+
+Client::Client(Access access, size_t first_gateway) : access_(std::move(access)) {
+  DLVR_CHECK(!access_.gateways.empty());
+  current_ = first_gateway % access_.gateways.size();
+}
+
+GatewayConnection& Client::connection(size_t gateway) {
+  connections_.resize(access_.gateways.size());
+  auto& connection = connections_[gateway];
+  if (!connection) connection = std::make_unique<GatewayConnection>(access_, access_.gateways[gateway]);
+  return *connection;
+}
+
+HttpAnswer Client::call(const HttpCall& call, Duration timeout) {
+  for (size_t tries = 1;; ++tries) {
+    try {
+      return connection(current_).call(call, Clock::now() + timeout);
+    } catch (const Fault& fault) {
+      current_ = (current_ + 1) % access_.gateways.size();
+      if (fault.kind != FaultKind::unavailable || tries == access_.gateways.size()) throw;
+    }
+  }
+}
+
+Json Client::call_json(const std::string& method, const std::string& path, const Json& body, Duration timeout) {
+  const std::string text = body.is_null() ? "" : dump(body);
+  const std::string answer = body_or_throw(call({method, path, text}, timeout));
+  return answer.empty() ? Json() : parse_json(answer, "the gateway's answer");
+}
+
+std::string Client::render(Json request) {
+  const auto stated = JsonField(request).find("limit_ms");
+  const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
+  const Time due = Clock::now() + limit;
+  FrameRace race(due + milliseconds(kGraceMs) - kTimeToGiveUp,
+                 std::clamp(limit / 5, milliseconds(250), milliseconds(3000)));
+  std::vector<size_t> tried;
+  while (true) {
+    tried.push_back(current_);
+    race.try_gateway(connection(current_), access_, access_.gateways[current_], dump(request));
+    for (const std::string& url : race.gateways_heard_of()) {
+      if (std::ranges::find(access_.gateways, url) == access_.gateways.end()) access_.gateways.push_back(url);
+    }
+    if (race.is_won()) break;
+    current_ = (current_ + 1) % access_.gateways.size();
+    // The gateway uses part of the grace, so a shorter time than the shortest limit may still do.
+    const auto left = std::chrono::floor<milliseconds>(due - Clock::now()).count();
+    if (left < kMinLimitMs / 2 || std::ranges::find(tried, current_) != tried.end()) break;
+    request["limit_ms"] = std::max<int64_t>(left, kMinLimitMs);
+  }
+  if (auto answer = race.wait_for_answer()) return body_or_throw(std::move(*answer));
+  throw Fault(FaultKind::unavailable, "late",
+              fmt::format("late: no frame within {} ms ({})", limit.count(), race.last_failure()));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,70 @@
+#include "client/line.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <fmt/core.h>
+
+namespace dlvr {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+std::unique_ptr<asio::ssl::context> tls_context(const Access& access, const Url& url) {
+  if (!url.secure) {
+    if (url.is_loopback()) return nullptr;
+    throw Fault(FaultKind::bad_input, "bad_url", "use https:// for " + url.host + ": http:// would expose your token");
+  }
+  auto context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
+  access.ca_file.empty() ? context->set_default_verify_paths() : context->load_verify_file(access.ca_file);
+  context->set_verify_mode(asio::ssl::verify_peer);
+  context->set_verify_callback(asio::ssl::host_name_verification(url.host));
+  return context;
+}
+
+}  // namespace
+
+Line::Line(const Access& access, const Url& url)
+    : url_(url), tls_(tls_context(access, url)), stream_(tcp::socket(io_), tls_.get()) {}
+
+asio::awaitable<void> Line::open() {
+  tcp::resolver resolver(io_);
+  const auto endpoints = co_await resolver.async_resolve(url_.host, url_.port, asio::use_awaitable);
+  if (closed_) throw boost::system::system_error(asio::error::operation_aborted);
+  co_await asio::async_connect(stream_.next_layer(), endpoints, asio::use_awaitable);
+  stream_.next_layer().set_option(tcp::no_delay(true));
+  if (auto* tls = stream_.tls()) {
+    SSL_set_tlsext_host_name(tls->native_handle(), url_.host.c_str());
+    co_await tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+  }
+}
+
+void Line::close() {
+  closed_ = true;
+  boost::system::error_code ignored;
+  stream_.next_layer().close(ignored);
+}
+
+void Line::run(asio::awaitable<void> task, Time deadline) {
+  std::optional<std::exception_ptr> outcome;
+  asio::co_spawn(io_, std::move(task), [&](std::exception_ptr error) { outcome = std::move(error); });
+  io_.restart();
+  while (!outcome && io_.run_one_until(deadline)) {
+  }
+  if (outcome && !*outcome) return;
+
+  const bool timed_out = !outcome;
+  close();
+  io_.restart();
+  while (!outcome) io_.run_one();
+  std::string cause = "timed out";
+  try {
+    if (!timed_out) std::rethrow_exception(*outcome);
+  } catch (const boost::system::system_error& error) {
+    cause = error.code().message();
+  }
+  throw Fault(FaultKind::unavailable, "no_answer", fmt::format("no answer from {}: {}", url_.authority, cause));
+}
+
+}  // namespace dlvr

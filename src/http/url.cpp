@@ -1,0 +1,55 @@
+#include "http/url.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <charconv>
+#include <regex>
+
+#include "base/fault.h"
+
+namespace dlvr {
+
+Url::Url(const std::string& text) {
+  static const std::regex pattern(R"(http(s?)://((?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::(\d{1,5}))?)/?)");
+  std::smatch parts;
+  if (text.size() > 300 || !std::regex_match(text, parts, pattern)) {
+    throw Fault(FaultKind::bad_input, "bad_url", "a gateway's URL looks like https://HOST:PORT, with no path");
+  }
+  secure = parts[1].length() > 0;
+  authority = parts[2];
+  host = parts[3].matched ? parts[3] : parts[4];
+  port = parts[5].matched ? parts[5].str() : secure ? "443" : "80";
+}
+
+bool Url::is_loopback() const {
+  in_addr address{};
+  return host == "localhost" || host == "::1" ||
+         (inet_pton(AF_INET, host.c_str(), &address) == 1 && ntohl(address.s_addr) >> 24 == 127);
+}
+
+std::string percent_encode(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char c : text) {
+    encoded += std::isalnum(c) || c == '-' || c == '_' || c == '.' ? std::string(1, c) : fmt::format("%{:02X}", c);
+  }
+  return encoded;
+}
+
+std::string percent_decode(std::string_view text) {
+  std::string decoded;
+  for (size_t at = 0; at < text.size(); ++at) {
+    unsigned char c = text[at];
+    if (c == '%') {
+      const char* digits = text.data() + at + 1;
+      if (at + 3 > text.size() || std::from_chars(digits, digits + 2, c, 16).ptr != digits + 2) {
+        throw Fault(FaultKind::bad_input, "bad_url", "the path has a % without two hex digits");
+      }
+      at += 2;
+    }
+    decoded += static_cast<char>(c);
+  }
+  return decoded;
+}
+
+}  // namespace dlvr
