@@ -5,8 +5,6 @@
 // acknowledged holds on all of them. While the catalog is down, whatever only reads answers from memory.
 #pragma once
 
-#include <boost/asio/awaitable.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/thread_pool.hpp>
 
 #include <memory>
@@ -14,16 +12,14 @@
 #include <string>
 #include <vector>
 
+#include "net/async.h"
 #include "protocol/admin.h"
 #include "protocol/dataset.h"
 #include "score/timestep.h"
 
 namespace dlvr {
 
-class Credentials;
-class Fleet;
-class Router;
-struct NodeConfig;
+class Node;
 
 struct BlockPath {
   std::string dataset;
@@ -33,17 +29,10 @@ struct BlockPath {
 
 class Keeper {
  public:
-  template <class T>
-  using Async = boost::asio::awaitable<T>;
-
-  // Starts following the catalog, feeds `fleet` with its holders, and answers holders' joins on `router`. The loop
+  // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
   // must have stopped before the Keeper goes.
-  Keeper(boost::asio::io_context& loop, boost::asio::thread_pool& workers, const NodeConfig& config,
-         const Credentials& credentials, Fleet& fleet, Router& router);
+  Keeper(Node& node, boost::asio::thread_pool& workers);
   ~Keeper();
-
-  // Whether the catalog has been read since the start.
-  bool started() const;
 
   // These two do no I/O when warm.
   Async<User> authenticate(std::string token);
