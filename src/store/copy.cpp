@@ -12,36 +12,43 @@ static_assert(std::endian::native == std::endian::little, "voxels and headers ar
 
 Fingerprint fingerprint_of(const LevelChecksums& checksums) { return checksum(std::as_bytes(std::span(checksums))); }
 
-Fingerprint add_block(wire::PutBlocks& batch, BlockId block, const BlockLevels& levels) {
+Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, const BlockLevels& levels) {
   wire::BlockCopy& copy = *batch.add_copies();
   copy.set_block(block);
-  for (const Voxels& voxels : levels) {
-    const auto bytes = std::as_bytes(std::span(voxels.values));
+  for (const Voxels& level : levels) {
+    const auto bytes = std::as_bytes(std::span(level.values));
     copy.add_checksums(checksum(bytes));
-    copy.add_levels()->assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    voxels.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   }
   return fingerprint_of(checksums_from_wire(copy.checksums()));
 }
 
-std::span<const std::byte> verified_bytes(const Geometry& geometry, const wire::BlockCopy& copy,
-                                          Fingerprint fingerprint, Level level) {
-  require_wire(copy.block() < geometry.block_count() && copy.levels_size() == kLevels, "block");
-  const LevelChecksums checksums = checksums_from_wire(copy.checksums());
-  const auto bytes = std::as_bytes(std::span(copy.levels(level)));
-  const IndexBox box = stored_box(geometry, IndexBox::of(geometry.block_at(copy.block())), level);
-  require_wire(bytes.size() == box.count() * sizeof(float), "level");
-  if (fingerprint_of(checksums) != fingerprint || checksum(bytes) != checksums[level]) {
-    throw Fault(FaultKind::bad_input, "bad_checksum", "a block's bytes do not match its fingerprint");
+LevelBytes take_verified(const Geometry& geometry, const IndexBox& blocks, const LevelChecksums& checksums,
+                         Level finest, Level coarsest, std::span<const std::byte>& voxels) {
+  LevelBytes levels;
+  for (Level level = finest; level <= coarsest; ++level) {
+    const size_t size = stored_box(geometry, blocks, level).count() * sizeof(float);
+    require_wire(size <= voxels.size(), "attachment");
+    levels[level] = voxels.first(size);
+    voxels = voxels.subspan(size);
+    if (checksum(levels[level]) != checksums[level]) {
+      throw Fault(FaultKind::bad_input, "bad_checksum", "a copy's bytes do not match their checksum");
+    }
   }
-  return bytes;
+  return levels;
 }
 
-Voxels verified_level(const Geometry& geometry, const wire::BlockCopy& copy, Fingerprint fingerprint, Level level) {
-  const auto bytes = verified_bytes(geometry, copy, fingerprint, level);
-  Voxels voxels{level, stored_box(geometry, IndexBox::of(geometry.block_at(copy.block())), level), {}};
-  voxels.values.resize(voxels.box.count());
-  std::memcpy(voxels.values.data(), bytes.data(), bytes.size());
-  return voxels;
+Voxels verified_level(const Geometry& geometry, const BlockKey& key, Level level, const wire::BlockCopies& answer,
+                      std::span<const std::byte> voxels) {
+  if (answer.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
+  const LevelChecksums checksums = checksums_from_wire(answer.copies(0).checksums());
+  require_wire(fingerprint_of(checksums) == key.fingerprint, "fingerprint");
+  const IndexBox blocks = IndexBox::of(geometry.block_at(key.block));
+  const auto bytes = take_verified(geometry, blocks, checksums, level, level, voxels)[level];
+  Voxels result{level, stored_box(geometry, blocks, level), {}};
+  result.values.resize(result.box.count());
+  std::memcpy(result.values.data(), bytes.data(), bytes.size());
+  return result;
 }
 
 LevelChecksums checksums_from_wire(const google::protobuf::RepeatedField<uint64_t>& checksums) {

@@ -15,6 +15,8 @@ namespace dlvr {
 // checksum() of each level's bytes.
 using LevelChecksums = std::array<uint64_t, kLevels>;
 
+using LevelBytes = std::array<std::span<const std::byte>, kLevels>;
+
 // Senders close a batch once it has this many bytes, so it exceeds this by less than one block.
 constexpr size_t kBatchBytes = 8 << 20;
 
@@ -25,15 +27,17 @@ constexpr uint64_t digest_term(BlockId block, Fingerprint fingerprint) {
   return scramble(fingerprint ^ scramble(block + uint64_t{1}));
 }
 
-// Adds a block to a batch. The caller sets the batch's other fields.
-Fingerprint add_block(wire::PutBlocks& batch, BlockId block, const BlockLevels& levels);
+// Adds a block to a batch, and its levels to `voxels`, the batch's attachment. The caller sets the other fields.
+Fingerprint add_block(wire::PutBlocks& batch, std::string& voxels, BlockId block, const BlockLevels& levels);
 
-// One level of the answer to wire::ReadBlocks. Throws a Fault unless it belongs to the block with this fingerprint.
-Voxels verified_level(const Geometry& geometry, const wire::BlockCopy& copy, Fingerprint fingerprint, Level level);
+// Takes levels `finest` to `coarsest` of `blocks` off the front of `voxels`. Throws a Fault if they are cut short, or
+// do not match their checksums.
+LevelBytes take_verified(const Geometry& geometry, const IndexBox& blocks, const LevelChecksums& checksums,
+                         Level finest, Level coarsest, std::span<const std::byte>& voxels);
 
-// The same without a copy: the bytes, inside `copy`.
-std::span<const std::byte> verified_bytes(const Geometry& geometry, const wire::BlockCopy& copy,
-                                          Fingerprint fingerprint, Level level);
+// The answer to a wire::ReadBlocks of one level of one block. Throws a Fault unless it is that block.
+Voxels verified_level(const Geometry& geometry, const BlockKey& key, Level level, const wire::BlockCopies& answer,
+                      std::span<const std::byte> voxels);
 
 // Throws a Fault unless there are four.
 LevelChecksums checksums_from_wire(const google::protobuf::RepeatedField<uint64_t>& checksums);

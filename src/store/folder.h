@@ -15,8 +15,6 @@ namespace dlvr {
 // Called between small pieces of work. It may sleep, to let more urgent work go first.
 using Pace = std::function<void()>;
 
-using LevelBytes = std::array<std::span<const std::byte>, kLevels>;
-
 struct Pack {
   Pack(std::string name, PackTable table);
 
