@@ -48,9 +48,11 @@ struct NodeConfig {
   // The same on every node. `dlvr up --set policy.KEY=VALUE` sets them.
   struct Policy {
     int64_t cluster_edge = 0;     // Blocks are placed in aligned cubes with this many to an edge. 0 is automatic.
-    int64_t region_copies = 8;    // How many holders have each coarse region.
     double repair_grace_s = 600;  // How long a holder may be absent before its copies are made again.
     double orphan_age_s = 3600;   // How long a copy that is on no record is kept.
+    double scrub_period_s = 14 * 86400;  // How often a holder reads back all that it has.
+    // How many holders have each coarse region whose finest level is 1, 2 and 3.
+    std::string region_copies = "4,10,40";
   } policy;
 
   // For tests. The scheduler never reads these.
@@ -95,6 +97,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("catalog.peers", config.catalog.peers);
   visit("policy.cluster_edge", config.policy.cluster_edge);
   visit("policy.region_copies", config.policy.region_copies);
+  visit("policy.scrub_period_s", config.policy.scrub_period_s);
   visit("policy.repair_grace_s", config.policy.repair_grace_s);
   visit("policy.orphan_age_s", config.policy.orphan_age_s);
   visit("injected.slowdown", config.injected.slowdown);

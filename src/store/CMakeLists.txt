@@ -1,1 +1,1 @@
-dlvr_folder(store USES protocol LINKS spdlog::spdlog)
+dlvr_folder(store USES node)

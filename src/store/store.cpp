@@ -22,7 +22,6 @@ RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id}; }
 
 uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
 
-Fault absent() { return {FaultKind::not_found, "absent", "the holder has no such copy"}; }
 Fault disk_full() { return {FaultKind::unavailable, "disk_full", "the holder has no room"}; }
 
 template <class Work>
@@ -68,7 +67,9 @@ std::vector<RegionKey> Store::regions() const {
 
 StoreUsage Store::usage() const {
   const std::lock_guard lock(mutex_);
-  return usage_;
+  StoreUsage usage = usage_;
+  usage.items = index_.size();
+  return usage;
 }
 
 bool Store::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
@@ -93,34 +94,46 @@ uint64_t Store::room_bytes() const {
 }
 
 Voxels Store::read(const ItemKey& key, Level level) {
-  Voxels voxels{.level = level};
-  voxels.box = read_into(key, level, [&](size_t count) {
-    voxels.values.resize(count);
-    return std::as_writable_bytes(std::span(voxels.values));
-  });
+  const auto place = find(key);
+  if (!place || level < key.finest || level > kCoarsest) {
+    throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
+  }
+  Voxels voxels{level, place->box(level), {}};
+  voxels.values.resize(voxels.box.count());
+  if (!read_or_discard(key, *place, level, std::as_writable_bytes(std::span(voxels.values)))) {
+    throw Fault(FaultKind::not_found, "damaged", "the holder's copy is damaged");
+  }
   return voxels;
 }
 
-void Store::read(const ItemKey& key, Level level, std::string& bytes) {
-  read_into(key, level, [&](size_t count) {
-    bytes.resize(count * sizeof(float));
-    return std::as_writable_bytes(std::span(bytes));
-  });
+std::optional<LevelChecksums> Store::append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes) {
+  const auto place = find(key);
+  if (!place) return {};
+  const size_t old_size = bytes.size();
+  for (Level level = finest; level <= coarsest; ++level) {
+    const size_t start = bytes.size();
+    bytes.resize(start + place->box(level).count() * sizeof(float));
+    if (!read_or_discard(key, *place, level, std::as_writable_bytes(std::span(bytes)).subspan(start))) {
+      bytes.resize(old_size);
+      return {};
+    }
+  }
+  return place->item().checksums;
 }
 
-LevelChecksums Store::checksums(const ItemKey& key) const { return find(key).item().checksums; }
+uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const {
+  const auto place = find(key);
+  uint64_t bytes = 0;
+  for (Level level = finest; place && level <= coarsest; ++level) bytes += place->box(level).count() * sizeof(float);
+  return bytes;
+}
 
 bool Store::verify(const ItemKey& key, const Pace& pace) {
-  if (!has(key)) return false;
-  try {
-    std::string bytes;
-    for (Level level = key.finest; level < kLevels; ++level) read(key, level, bytes);
-  } catch (const Fault& fault) {
-    if (fault.kind != FaultKind::not_found) throw;
-    return false;
-  }
-  pace();
-  return true;
+  std::string bytes;
+  bytes.reserve(bytes_of(key, key.finest, kCoarsest));
+  const bool whole = append(key, key.finest, kCoarsest, bytes).has_value();
+  if (whole) pace();
+  return whole;
 }
 
 void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
@@ -163,25 +176,19 @@ void Store::drop_dataset(DatasetId dataset) {
   drop(keys);
 }
 
-Store::Place Store::find(const ItemKey& key) const {
+std::optional<Store::Place> Store::find(const ItemKey& key) const {
   const std::lock_guard lock(mutex_);
   const auto found = index_.find(key);
-  if (found == index_.end()) throw absent();
-  return found->second;
+  return found == index_.end() ? std::nullopt : std::optional(found->second);
 }
 
-IndexBox Store::read_into(const ItemKey& key, Level level,
-                          const std::function<std::span<std::byte>(size_t)>& allocate) {
-  if (level < key.finest || level > kCoarsest) throw absent();
-  const Place place = find(key);
-  const PackTable& table = place.pack->table;
-  const IndexBox box = stored_box(table.geometry, table.blocks(place.item()), level);
-  if (on_disk([&] { return folder_.read(*place.pack, place.slot, level, allocate(box.count())); })) return box;
-
+bool Store::read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes) {
+  if (on_disk([&] { return folder_.read(*place.pack, place.slot, level, bytes); })) return true;
   // A drop that overtook the read is no damage, and a newer copy must stay.
-  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) == 0) throw absent();
-  spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
-  throw Fault(FaultKind::not_found, "damaged", "the holder's copy is damaged");
+  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) > 0) {
+    spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
+  }
+  return false;
 }
 
 void Store::reserve(uint64_t bytes) {

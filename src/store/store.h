@@ -27,6 +27,7 @@ struct StoreOptions {
 };
 
 struct StoreUsage {
+  uint64_t items = 0;
   uint64_t block_bytes = 0, region_bytes = 0;
   uint64_t damaged_copies = 0;  // Found since the start.
 };
@@ -75,8 +76,11 @@ class Store {
 
   // One level with its border, checked. Throws a not_found Fault, with the reason "absent" or "damaged".
   Voxels read(const ItemKey& key, Level level);
-  void read(const ItemKey& key, Level level, std::string& bytes);
-  LevelChecksums checksums(const ItemKey& key) const;
+
+  // Appends these levels to `bytes`, and gives the item's checksums. Does neither if it is absent or damaged.
+  std::optional<LevelChecksums> append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes);
+  // How much that would append.
+  uint64_t bytes_of(const ItemKey& key, Level finest, Level coarsest) const;
 
   // Reads every level. False if the item is absent or damaged.
   bool verify(const ItemKey& key, const Pace& pace);
@@ -95,11 +99,13 @@ class Store {
     Time recent;
 
     const PackItem& item() const { return pack->table.items[slot]; }
+    IndexBox box(Level level) const { return stored_box(pack->table.geometry, pack->table.blocks(item()), level); }
     uint64_t bytes() const { return pack->offsets[slot + 1] - pack->offsets[slot]; }
   };
 
-  Place find(const ItemKey& key) const;
-  IndexBox read_into(const ItemKey& key, Level level, const std::function<std::span<std::byte>(size_t)>& allocate);
+  std::optional<Place> find(const ItemKey& key) const;
+  // False if the copy is damaged, and then it is gone.
+  bool read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes);
   void reserve(uint64_t bytes);
   void unreserve(uint64_t bytes);
   void admit(const std::shared_ptr<Pack>& pack, Time now);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "store/workers.h"
+
+namespace dlvr {
+
+// Brings blocks and regions from other holders to this one. protocol/storage.proto describes each call.
+class Copier {
+ public:
+  Copier(Endpoint& endpoint, StorageWorkers& workers) : endpoint_(endpoint), workers_(workers) {}
+
+  Async<wire::Lacking> fetch(const wire::FetchBlocks& order);
+  Async<> build(const wire::BuildRegion& order);
+  Async<> copy(const wire::CopyRegion& order);
+
+ private:
+  // Levels `finest` to 3 of blocks. `take` gets them on a worker thread, checked against their fingerprints.
+  struct Gathering {
+    Geometry geometry;
+    Level finest;
+    std::string grant;
+    std::function<void(std::span<const NewItem>)> take;
+  };
+  using Sources = google::protobuf::RepeatedPtrField<wire::Source>;
+
+  // Both give the blocks that they could not get.
+  Async<std::vector<BlockKey>> gather(const Gathering& gathering, std::vector<BlockKey> keys, const Sources& sources);
+  Async<std::vector<BlockKey>> gather_batch(const Gathering& gathering, std::vector<BlockKey> keys,
+                                            const wire::Source& source);
+
+  // Nothing, if the source fails in any way.
+  template <class Reply>
+  Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes);
+
+  Endpoint& endpoint_;
+  StorageWorkers& workers_;
+};
+
+}  // namespace dlvr
