@@ -1,0 +1,78 @@
+#include "api/caller.h"
+
+#include <netinet/tcp.h>
+#include <poll.h>
+
+namespace dlvr {
+namespace {
+
+// Keeps the kernel from taking a whole frame at once. So a write lasts as long as the sending does, and what has not
+// left yet can still make way for a newer frame.
+constexpr int kUnsentKernelBytes = 32 << 10;
+
+constexpr double kUnmeasuredBytesPerS = 100e6 / 8;
+
+TcpPath path_of(asio::ip::tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {std::chrono::microseconds(info.tcpi_rtt),
+          std::max<size_t>(1, size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss)};
+}
+
+}  // namespace
+
+Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::context* tls)
+    : api_(api),
+      stream_(ShapedSocket<>(std::move(accepted), api.node.link()), tls),
+      watchdog_(api.node.loop()),
+      gateway_share_(api.connections) {
+  boost::system::error_code ignored;
+  socket().set_option(asio::ip::tcp::no_delay(true), ignored);
+  setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));
+}
+
+void Caller::close() {
+  boost::system::error_code ignored;
+  socket().close(ignored);
+}
+
+void Caller::close_after(Duration timeout) {
+  watchdog_.expires_after(timeout);
+  watchdog_.async_wait([weak = weak_from_this()](boost::system::error_code error) {
+    const auto self = weak.lock();
+    if (!error && self && self->watchdog_.expiry() <= Clock::now()) self->close();
+  });
+}
+
+bool Caller::has_hung_up() {
+  pollfd watched{socket().native_handle(), POLLRDHUP, 0};
+  return poll(&watched, 1, 0) > 0;
+}
+
+void Caller::belongs_to(const std::string& user) {
+  if (user_ == user) return;
+  user_share_ = api_.quotas.open_connection(user);
+  user_ = user;
+}
+
+void Caller::begin_send(size_t bytes) {
+  sending_bytes_ = bytes;
+  sending_since_ = Clock::now();
+}
+
+void Caller::end_send() {
+  const Time now = Clock::now();
+  for (SendMeter* meter : {&sends_, &api_.sends}) meter->record(sending_bytes_, now - sending_since_, now);
+  sending_bytes_ = 0;
+}
+
+Duration Caller::time_to_send(size_t bytes) {
+  const Time now = Clock::now();
+  const double bytes_per_s =
+      sends_.cautious_bytes_per_s(now).value_or(api_.sends.usual_bytes_per_s().value_or(kUnmeasuredBytesPerS));
+  const double unsent = static_cast<double>(sending_bytes_) - bytes_per_s * to_seconds(now - sending_since_);
+  return delivery_time(bytes + static_cast<size_t>(std::max(unsent, 0.0)), bytes_per_s, path_of(socket()));
+}
+
+}  // namespace dlvr

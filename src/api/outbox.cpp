@@ -1,0 +1,49 @@
+#include "api/outbox.h"
+
+#include <fmt/core.h>
+
+#include "protocol/frame_json.h"
+
+namespace dlvr {
+namespace {
+
+Outbox::Message superseded_notice(int64_t seq) {
+  return {.bytes = dump({{"seq", seq},
+                         {"status", "superseded"},
+                         {"reason", "newer_request"},
+                         {"message", "this stream has asked for a newer view"}})};
+}
+
+}  // namespace
+
+Json no_time_json(int retry_limit_ms) {
+  Json json = refusal_json(Fault(
+      FaultKind::unavailable, "no_time",
+      fmt::format("at this load even the coarsest picture needs more time: try a limit of {} ms", retry_limit_ms)));
+  json["retry_limit_ms"] = retry_limit_ms;
+  return json;
+}
+
+void Outbox::add_frame(int64_t seq, bool final, std::string png) {
+  std::erase_if(messages_, [](const Message& message) { return message.kind == Kind::preview; });
+  for (Message& message : messages_) {
+    if (message.kind == Kind::final) message = superseded_notice(message.seq);
+  }
+  messages_.push_back({final ? Kind::final : Kind::preview, seq, std::move(png)});
+}
+
+void Outbox::add_refusal(std::optional<int64_t> seq, Json refusal) {
+  refusal["seq"] = seq ? Json(*seq) : Json();
+  messages_.push_back({.bytes = dump(refusal)});
+}
+
+void Outbox::add_superseded(int64_t seq) { messages_.push_back(superseded_notice(seq)); }
+
+std::optional<Outbox::Message> Outbox::take() {
+  if (messages_.empty()) return std::nullopt;
+  Message message = std::move(messages_.front());
+  messages_.pop_front();
+  return message;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "api/limits.h"
+
+namespace dlvr {
+
+// Adds to a total for as long as it lives.
+class Tally {
+ public:
+  Tally() = default;
+  explicit Tally(size_t& total, size_t amount = 1) : total_(&total), amount_(amount) { total += amount; }
+  Tally(Tally&& other) noexcept { *this = std::move(other); }
+  Tally& operator=(Tally&& other) noexcept {
+    std::swap(total_, other.total_);
+    std::swap(amount_, other.amount_);
+    return *this;
+  }
+  ~Tally() {
+    if (total_) *total_ -= amount_;
+  }
+
+ private:
+  size_t* total_ = nullptr;
+  size_t amount_ = 0;
+};
+
+// The per-user limits. Each call throws an over_limit Fault past its limit. The empty user has none.
+class Quotas {
+ public:
+  [[nodiscard]] Tally open_connection(const std::string& user);
+  [[nodiscard]] Tally open_stream(const std::string& user);
+  void count_call(const std::string& user, Time now);
+  void count_frame(const std::string& user, Time now);
+
+ private:
+  struct Use {
+    size_t connections = 0, streams = 0;
+    Time calls_paid_until, frames_paid_until;
+  };
+
+  std::map<std::string, Use> by_user_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,187 @@
+#include "api/routes.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "api/posted_frame.h"
+#include "api/web_files.h"
+#include "http/url.h"
+#include "protocol/dataset_json.h"
+
+namespace dlvr {
+namespace {
+
+constexpr std::string_view kBinary = "application/octet-stream";
+
+Answer json_answer(const Json& json) { return {200, dump(json)}; }
+Answer binary_answer(std::string bytes) { return {200, std::move(bytes), kBinary}; }
+Answer done() { return json_answer({{"status", "ok"}}); }
+
+uint32_t number_in_path(const std::string& text, const char* what) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("the {} in the path must be a whole number", what));
+  }
+  return number;
+}
+
+BlockPath block_path(const Call& call) {
+  return {call.names[0], number_in_path(call.names[1], "timestep"), number_in_path(call.names[2], "block id")};
+}
+
+Async<Answer> get_file(Call& call) {
+  static const std::map<std::string_view, std::string_view> types = {{".html", "text/html; charset=utf-8"},
+                                                                     {".css", "text/css; charset=utf-8"},
+                                                                     {".js", "text/javascript; charset=utf-8"},
+                                                                     {".svg", "image/svg+xml"},
+                                                                     {".yaml", "application/yaml"}};
+  const std::string name = call.names[0].empty() ? "index.html" : call.names[0];
+  const auto file = web_files().find(name);
+  if (file == web_files().end()) throw Fault(FaultKind::not_found, "no_route", "there is no such file");
+  co_return Answer{200, std::string(file->second), types.at(name.substr(name.rfind('.')))};
+}
+
+Async<Answer> get_health(Call&) { co_return done(); }
+Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.keeper.gateways()); }
+Async<Answer> get_user(Call& call) { co_return json_answer(call.user); }
+Async<Answer> get_status(Call& call) { co_return json_answer(co_await call.api.keeper.status()); }
+
+Async<Answer> get_datasets(Call& call) {
+  Json list = Json::array();
+  const std::vector<DatasetState> datasets = co_await call.api.keeper.datasets();
+  for (const DatasetState& dataset : datasets) list.push_back(to_json(dataset));
+  co_return json_answer(list);
+}
+
+Async<Answer> get_dataset(Call& call) {
+  co_return json_answer(to_json(co_await call.api.keeper.dataset(call.names[0])));
+}
+
+Async<Answer> put_dataset(Call& call) {
+  const Dataset description = dataset_from_json(call.names[0], parse_json(call.body, "the description"));
+  co_return json_answer(to_json(co_await call.api.keeper.create_dataset(description)));
+}
+
+Async<Answer> delete_dataset(Call& call) {
+  co_await call.api.keeper.delete_dataset(call.names[0]);
+  co_return done();
+}
+
+Async<Answer> put_block(Call& call) {
+  const BlockPath path = block_path(call);
+  co_await call.api.keeper.save_block(path, std::move(call.body));
+  co_return done();
+}
+
+Async<Answer> get_block(Call& call) {
+  const BlockPath path = block_path(call);
+  co_return binary_answer(co_await call.api.keeper.read_block(path));
+}
+
+Async<Answer> get_block_holders(Call& call) {
+  const BlockPath path = block_path(call);
+  co_return json_answer(co_await call.api.keeper.block_holders(path));
+}
+
+Async<Answer> plan_ingest(Call& call) {
+  co_return binary_answer(co_await call.api.keeper.plan_ingest(std::move(call.body)));
+}
+
+Async<Answer> commit_ingest(Call& call) {
+  co_return binary_answer(co_await call.api.keeper.commit_ingest(std::move(call.body)));
+}
+
+Async<Answer> get_tokens(Call& call) { co_return json_answer(co_await call.api.keeper.users()); }
+
+Async<Answer> post_token(Call& call) {
+  const Json json = parse_json(call.body, "the user");
+  const JsonField field(json);
+  field.allow_only({"name", "rights"});
+  const User user{field["name"].text(), parse_rights(field["rights"].text())};
+  const std::string token = co_await call.api.keeper.create_token(user);
+  co_return json_answer({{"token", token}});
+}
+
+Async<Answer> delete_token(Call& call) {
+  co_await call.api.keeper.revoke_token(call.names[0]);
+  co_return done();
+}
+
+template <bool kDraining>
+Async<Answer> set_draining(Call& call) {
+  co_await call.api.keeper.drain(call.names[0], kDraining);
+  co_return done();
+}
+
+constexpr Route kRoutes[] = {
+    {"GET", "/healthz", std::nullopt, Body::none, get_health},
+    {"GET", "/*", std::nullopt, Body::none, get_file},
+    {"POST", "/v1/frames", Rights::read, Body::request, post_frame},
+    {"GET", "/v1/stream", Rights::read, Body::none, nullptr},
+    {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
+    {"GET", "/v1/user", Rights::read, Body::none, get_user},
+    {"GET", "/v1/status", Rights::read, Body::none, get_status},
+    {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},
+    {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
+    {"PUT", "/v1/datasets/*", Rights::write, Body::other, put_dataset},
+    {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, delete_dataset},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, get_block},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},
+    {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
+    {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
+    {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
+    {"POST", "/v1/tokens", Rights::admin, Body::other, post_token},
+    {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, delete_token},
+    {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<true>},
+    {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<false>},
+};
+
+std::vector<std::string_view> segments_of(std::string_view path) {
+  std::vector<std::string_view> segments;
+  for (const auto segment : std::views::split(path, '/')) segments.emplace_back(segment.begin(), segment.end());
+  return segments;
+}
+
+}  // namespace
+
+const Route& find_route(std::string_view method, std::string_view target, std::vector<std::string>& names) {
+  const auto segments = segments_of(target.substr(0, target.find('?')));
+  for (const Route& route : kRoutes) {
+    if (route.method != method) continue;
+    const auto wanted = segments_of(route.path);
+    if (!std::ranges::equal(wanted, segments, [](auto want, auto got) { return want == "*" || want == got; })) continue;
+    for (size_t n = 0; n < wanted.size(); ++n) {
+      if (wanted[n] == "*") names.push_back(percent_decode(segments[n]));
+    }
+    return route;
+  }
+  throw Fault(FaultKind::not_found, "no_route", "there is no such call: /openapi.yaml lists them");
+}
+
+Async<size_t> admit_body(const Route& route, const Call& call, std::optional<uint64_t> stated_bytes) {
+  const size_t most = route.body == Body::block   ? kMaxBlockBytes
+                      : route.body == Body::other ? kMaxBodyBytes
+                      : route.body == Body::none  ? kMaxHeaderBytes
+                                                  : kMaxRequestBytes;
+  if (stated_bytes > most) {
+    throw Fault(FaultKind::too_large, "too_large", fmt::format("this call's body may have up to {} bytes", most));
+  }
+  if (route.body != Body::block) co_return most;
+
+  const BlockPath path = block_path(call);
+  const size_t wanted = co_await call.api.keeper.upload_bytes(path);
+  if (stated_bytes.value_or(wanted) != wanted) {
+    throw Fault(FaultKind::bad_input, "bad_block",
+                fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",
+                            wanted, *stated_bytes, path.block, kUploadMargin));
+  }
+  co_return wanted;
+}
+
+Answer refusal_answer(const Fault& fault) { return {static_cast<int>(fault.kind), dump(refusal_json(fault))}; }
+
+}  // namespace dlvr
