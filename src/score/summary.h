@@ -1,3 +1,8 @@
+// What a gateway keeps of a block, to score it by.
+//
+// A block's range of values is cut into bands. Whatever the transfer function, the light along a ray is about a
+// weighted sum of the ray's lengths above each band's lower edge. So probe rays, cast once, tell how those lengths
+// change with the level, and any transfer function's error follows from that.
 #pragma once
 
 #include <array>
@@ -7,13 +12,39 @@
 
 namespace dlvr {
 
-// What a gateway keeps of a block, to score it by. Stored as its bytes, so it has no padding.
+constexpr int kBands = 16;
+
+// A number from 0 to 4 in one byte, to within 3%.
+enum class LogByte : uint8_t {};
+LogByte to_log_byte(double value);
+float from_log_byte(LogByte byte);
+
+// How the probes' lengths above each band's lower edge deviate from some baseline. Lengths are in block edges.
+struct Deviation {
+  std::array<LogByte, kBands> rms{};         // For a ray one block edge long.
+  std::array<int8_t, kBands> correlation{};  // With the band below, times 127.
+  bool operator==(const Deviation&) const = default;
+};
+
+// Stored as its bytes, so it has no padding. Any bytes are safe to rank.
 struct Summary {
   // Of the finite level-0 voxels, the border included. min > max if there are none.
   float min = 0, max = 0;
-  std::array<uint8_t, 120> detail{};
+  float least_positive = 0;  // 0 if there is none.
+  float knee = 0;            // Bands are even in the value below this magnitude, and in its logarithm above it.
+  uint32_t no_data = 0;      // How many of the block's own level-0 voxels are not finite.
+  std::array<LogByte, kBands> share{};          // Of the block's volume.
+  Deviation unevenness;                         // Level 0 against the block's mean.
+  std::array<Deviation, kCoarsest> coarsening;  // Levels 1 to 3 against level 0.
+  std::array<uint8_t, 28> spare{};
+
+  bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;
 };
+static_assert(sizeof(Summary) == 192);
+
+// From min to max, never falling. The summary must have data.
+std::array<double, kBands + 1> band_edges(const Summary& summary);
 
 Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& levels);
 

@@ -1,0 +1,121 @@
+#include "score/palette.h"
+
+#include <algorithm>
+#include <bit>
+#include <cfloat>
+
+namespace dlvr {
+namespace {
+
+constexpr int kInnerBins = 1024;
+constexpr double kMostDepthPerBlock = 1e6;  // Far past opaque, and small enough to be squared in a float.
+
+TransferPoint point_at(const Transfer& transfer, double value) {
+  const auto next = std::ranges::upper_bound(transfer.points, value, {}, &TransferPoint::value);
+  if (next == transfer.points.begin()) return *next;
+  const TransferPoint& a = next[-1];
+  if (next == transfer.points.end()) return a;
+  const auto axis = [&](double v) { return transfer.scale == Scale::log ? std::log(v) : v / 2; };
+  const double width = axis(next->value) - axis(a.value), part = width > 0 ? (axis(value) - axis(a.value)) / width : 0;
+  TransferPoint point{value, {}, std::lerp(a.opacity, next->opacity, part)};
+  for (int n = 0; n < 3; ++n) point.colour[n] = std::lerp(a.colour[n], next->colour[n], part);
+  return point;
+}
+
+std::array<double, 6> moments_at(const Transfer& transfer, double value, double block_length) {
+  const auto [_, colour, opacity] = point_at(transfer, value);
+  const double depth = std::min(opacity * block_length / transfer.unit_length, kMostDepthPerBlock);
+  return {depth * colour[0], depth * colour[1], depth * colour[2], depth, depth * depth, opacity > 0 ? 1. : 0.};
+}
+
+// By the midpoint rule, cut at the transfer function's points so that the thinnest layer counts.
+std::array<double, 6> mean_moments(const Transfer& transfer, double low, double high, double block_length) {
+  if (high <= low) return moments_at(transfer, low, block_length);
+  std::array<double, 6> mean{};
+  auto next = std::ranges::upper_bound(transfer.points, low, {}, &TransferPoint::value);
+  for (double from = low; from < high;) {
+    const double to = next == transfer.points.end() ? high : std::min(high, next++->value);
+    const auto moments = moments_at(transfer, (from + to) / 2, block_length);
+    for (size_t n = 0; n < mean.size(); ++n) mean[n] += moments[n] * (to - from) / (high - low);
+    from = to;
+  }
+  return mean;
+}
+
+std::vector<std::pair<double, double>> shaded_intervals(const std::vector<TransferPoint>& points) {
+  std::vector<std::pair<double, double>> intervals;
+  for (size_t n = 0; n < points.size(); ++n) {
+    if (points[n].opacity == 0) continue;
+    intervals.emplace_back(n > 0 ? points[n - 1].value : -HUGE_VAL,
+                           n + 1 < points.size() ? points[n + 1].value : HUGE_VAL);
+  }
+  return intervals;
+}
+
+double within_floats(double value) { return std::clamp<double>(value, -FLT_MAX, FLT_MAX); }
+
+}  // namespace
+
+Palette::Palette(const Transfer& transfer, double block_length)
+    : scale_(transfer.scale),
+      first_(within_floats(transfer.points.front().value)),
+      last_(within_floats(transfer.points.back().value)),
+      first_place_(place_of(first_)),
+      bins_per_place_(kInnerBins / std::max(place_of(last_) - first_place_, 1e-100)),
+      shaded_(shaded_intervals(transfer.points)) {
+  bins_.reserve(kInnerBins + 2);
+  bins_.push_back({first_, moments_at(transfer, first_, block_length), {}});
+  Moments integral{};
+  double start = first_;
+  for (int bin = 1; bin <= kInnerBins; ++bin) {
+    const double end = std::clamp(value_at(first_place_ + bin / bins_per_place_), start, last_);
+    bins_.push_back({start, mean_moments(transfer, start, end, block_length), integral});
+    for (size_t n = 0; n < integral.size(); ++n) integral[n] += bins_.back().mean[n] * (end - start);
+    start = end;
+  }
+  bins_.push_back({last_, moments_at(transfer, last_, block_length), integral});
+}
+
+// A double's bits stand in for its logarithm.
+double Palette::place_of(double value) const {
+  return scale_ == Scale::log ? static_cast<double>(std::bit_cast<int64_t>(value)) : value;
+}
+
+double Palette::value_at(double place) const {
+  return scale_ == Scale::log ? std::bit_cast<double>(static_cast<int64_t>(place)) : place;
+}
+
+const Palette::Bin& Palette::bin_of(double value) const {
+  const double bin = 1 + (place_of(value) - first_place_) * bins_per_place_;
+  return bins_[static_cast<int>(std::clamp<double>(bin, 0, kInnerBins + 1))];
+}
+
+bool Palette::is_clear(double low, double high) const {
+  const auto next = std::ranges::upper_bound(shaded_, low, {}, &std::pair<double, double>::second);
+  return next == shaded_.end() || next->first >= high;
+}
+
+std::array<BandOptics, kBands> Palette::over_bands(const Summary& summary) const {
+  const auto edges = band_edges(summary);
+  std::array<BandOptics, kBands> bands;
+  const Bin* low = &bin_of(edges[0]);
+  for (int band = 0; band < kBands; ++band) {
+    const Bin* high = &bin_of(edges[band + 1]);
+    Moments mean = low->mean;
+    if (high != low) {
+      const double per_value = 1 / (edges[band + 1] - edges[band]);
+      const double into_low = edges[band] - low->start, into_high = edges[band + 1] - high->start;
+      for (size_t n = 0; n < mean.size(); ++n) {
+        const double integral = high->integral[n] - low->integral[n] + high->mean[n] * into_high - mean[n] * into_low;
+        mean[n] = std::clamp(integral * per_value, 0., kMostDepthPerBlock * kMostDepthPerBlock);
+      }
+    }
+    for (int n = 0; n < 4; ++n) bands[band].light[n] = mean[n];
+    bands[band].ripple = std::max(mean[4] - mean[3] * mean[3], 0.);
+    bands[band].shaded = mean[5];
+    low = high;
+  }
+  return bands;
+}
+
+}  // namespace dlvr

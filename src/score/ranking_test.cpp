@@ -1,0 +1,135 @@
+#include "score/ranking.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "picture/stripe.h"
+#include "score/test_volume.h"
+
+namespace dlvr {
+namespace {
+
+const Transfer kFog{Scale::linear, 64, {{-2, {0, 0, 1}, 0.1}, {2, {1, 1, 0}, 1}}};
+
+float ripples(int x, int y, int z) { return std::sin(0.9f * x) * std::sin(0.7f * y + 0.3f * z) + 0.01f * z; }
+
+View view_from(const Vec3& position, const Vec3& target, const Transfer& transfer = kFog) {
+  return {64, 64, {position, target, {{0, 0, 1}}}, transfer};
+}
+
+struct Met {
+  int rays = 0, top = 1 << 30, bottom = -1;
+  double path = 0;
+};
+
+// Tries every pixel's ray against every block.
+std::map<BlockId, Met> blocks_met(const Geometry& geometry, const View& view) {
+  const CameraAxes axes(view.camera);
+  const bool perspective = view.camera.lens == Lens::perspective;
+  std::map<BlockId, Met> met;
+  for (int pixel = 0; pixel < view.width * view.height; ++pixel) {
+    const int row = pixel / view.width;
+    const double x = (2 * (pixel % view.width) + 1.0 - view.width) / view.height, y = 1 - (2 * row + 1.0) / view.height;
+    const Vec3 offset = axes.half_height * (x * axes.right + y * axes.up);
+    const Vec3 start = perspective ? view.camera.position : view.camera.position + offset;
+    const Vec3 direction = perspective ? unit(axes.forward + offset) : axes.forward;
+    for (BlockId id = 0; id < geometry.block_count(); ++id) {
+      const Box box = geometry.bounds_of(IndexBox::of(geometry.block_at(id)));
+      double enter = 0, leave = HUGE_VAL;
+      for (int axis = 0; axis < 3; ++axis) {
+        const double low = std::max(box.min[axis], view.clip.value_or(box).min[axis]) - start[axis];
+        const double high = std::min(box.max[axis], view.clip.value_or(box).max[axis]) - start[axis];
+        if (low >= high || (direction[axis] == 0 && (low > 0 || high <= 0))) leave = 0;
+        if (direction[axis] == 0) continue;
+        enter = std::max(enter, std::min(low / direction[axis], high / direction[axis]));
+        leave = std::min(leave, std::max(low / direction[axis], high / direction[axis]));
+      }
+      if (enter >= leave) continue;
+      Met& block = met[id];
+      block = {block.rays + 1, std::min(block.top, row), row, block.path + leave - enter};
+    }
+  }
+  return met;
+}
+
+// Half of the coordinates lie exactly on blocks' faces.
+View random_view(std::mt19937& random, const Geometry& geometry) {
+  const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
+  const auto point = [&](double reach) {
+    Vec3 p;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double voxel = between(-reach, 1 + reach) * geometry.shape[axis];
+      p[axis] = geometry.origin[axis] + geometry.spacing[axis] * (random() % 2 ? voxel : 16 * std::round(voxel / 16));
+    }
+    return p;
+  };
+  View view = view_from(point(random() % 2 ? 0 : 2), point(0));
+  view.width = 1 + random() % 40;
+  view.height = 1 + random() % 100;
+  view.camera.opening = between(5, 170);
+  if (random() % 3 == 0) {
+    view.camera.lens = Lens::orthographic;
+    view.camera.opening *= geometry.spacing[0];
+  }
+  if (random() % 3 == 0) {
+    const Vec3 a = point(0.2), b = point(0.2);
+    view.clip = Box{a, b};
+    for (int axis = 0; axis < 3; ++axis)
+      std::tie(view.clip->min[axis], view.clip->max[axis]) = std::minmax(a[axis], b[axis]);
+  }
+  view.transfer.unit_length *= geometry.spacing[0];
+  const Vec3 direction = view.camera.target - view.camera.position;
+  return direction[0] == 0 && direction[1] == 0 ? random_view(random, geometry) : view;
+}
+
+void expect_well_formed(const Ranking& ranking) {
+  EXPECT_TRUE(
+      std::ranges::is_sorted(ranking, {}, [](const RankedBlock& block) { return std::pair(-block.score, block.id); }));
+  for (const RankedBlock& block : ranking) {
+    ASSERT_TRUE(std::isfinite(block.score + block.error[3] + block.effort[0] + block.pixels));
+    ASSERT_EQ(block.error[0], 0);
+    ASSERT_TRUE(std::ranges::is_sorted(block.error));
+    ASSERT_TRUE(std::ranges::is_sorted(block.effort, std::greater()));
+    ASSERT_GT(block.effort[3], 0);
+    ASSERT_LT(block.first_stripe, block.end_stripe);
+  }
+}
+
+class RankingAtScale : public testing::TestWithParam<double> {};
+
+TEST_P(RankingAtScale, ListsEveryBlockThatARayMeetsAndFewOthers) {
+  const double scale = GetParam();
+  const Geometry geometry{{70, 48, 33}, 16, scale * Vec3{{-3, 100, 0.1}}, scale * Vec3{{1, 0.7, 2}}};
+  const auto summaries = summarize_field(geometry, ripples);
+  const Ranker ranker(geometry, summaries);
+  std::mt19937 random(1);
+  size_t needed = 0, listed = 0, spare_stripes = 0;
+  for (int n = 0; n < 300; ++n) {
+    const View view = random_view(random, geometry);
+    const Ranking ranking = ranker.rank(view);
+    expect_well_formed(ranking);
+    for (const auto& [id, met] : blocks_met(geometry, view)) {
+      const auto block = std::ranges::find(ranking, id, &RankedBlock::id);
+      ASSERT_NE(block, ranking.end()) << "view " << n << ", block " << id;
+      ASSERT_LE(block->first_stripe, met.top / kStripeRows);
+      ASSERT_GT(block->end_stripe, met.bottom / kStripeRows);
+      ASSERT_LE(block->end_stripe, stripe_count(view.height));
+      spare_stripes += block->end_stripe - block->first_stripe - (met.bottom / kStripeRows + 1 - met.top / kStripeRows);
+      ++needed;
+    }
+    listed += ranking.size();
+  }
+  EXPECT_GT(needed, 3000);
+  EXPECT_LT(listed, 1.1 * needed);
+  EXPECT_LT(spare_stripes, 0.2 * needed);
+}
+
+INSTANTIATE_TEST_SUITE_P(, RankingAtScale, testing::Values(1, 1e22, 1e-9));
+
+}  // namespace
+}  // namespace dlvr
