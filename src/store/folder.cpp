@@ -74,8 +74,6 @@ std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
     if (name.ends_with(kUnfinishedSuffix)) disk_->remove(name);
     if (!name.ends_with(kBlocksSuffix) && !name.ends_with(kRegionSuffix)) continue;
     if (auto pack = load_pack(name)) {
-      // A crash may have come between the flag and the hole.
-      if (std::ranges::any_of(pack->dropped, std::identity())) release(*pack, {});
       packs.push_back(std::move(pack));
     } else {
       ++damaged;

@@ -204,25 +204,27 @@ void Store::unreserve(uint64_t bytes) {
 }
 
 void Store::admit(const std::shared_ptr<Pack>& pack, Time now) {
-  std::vector<Place> twins;  // Left by two writers of one item.
+  // Twins, left by two writers of one item, and dropped items, since a crash may have come before their holes.
+  std::vector<Place> unwanted;
   {
     const std::lock_guard lock(mutex_);
     StoreChange change;
     for (size_t slot = 0; slot < pack->dropped.size(); ++slot) {
-      if (pack->dropped[slot]) continue;
       const Place place{pack, slot, now};
       const ItemKey key = key_of(pack->table.of, place.item());
-      if (const auto [old, added] = index_.emplace(key, place); added) {
+      if (pack->dropped[slot]) {
+        unwanted.push_back(place);
+      } else if (const auto [old, added] = index_.emplace(key, place); added) {
         bytes_like(key) += place.bytes();
         if (key.finest > 0) change.regions_added.push_back(as_region(key));
       } else {
         old->second.recent = std::max(old->second.recent, now);
-        twins.push_back(place);
+        unwanted.push_back(place);
       }
     }
     if (!change.regions_added.empty()) announce(change);
   }
-  release(twins);
+  release(unwanted);
 }
 
 size_t Store::remove_if(std::span<const ItemKey> keys, bool damage, const std::function<bool(const Place&)>& wanted) {
