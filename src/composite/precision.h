@@ -1,0 +1,48 @@
+// How finely partial images are quantised, and why that is enough.
+//
+// A layer of alpha a and plain colour c, behind transmittance T and in front of the colour B, passes on to the pixel
+// the error T * (da * (c - B) + a * dc). The codec quantises sqrt(a) and c * sqrt(a), so both terms grow as sqrt(a),
+// and their variances as T^2 * a. Along any ray T^2 * a sums to at most 1, and to 1/2 over faint layers, however many
+// there are. The dither makes the layers' errors independent and unbiased even where the layers are identical.
+//
+// In 8-bit levels, a layer's steps are 0.66 sqrt(a) for alpha and 0.45 sqrt(a) for colour. Up to four layers cannot
+// reach the codec's share of the margin, 0.65. More layers have a standard deviation of at most 0.13 in fog.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "composite/packed_stripe.h"
+
+namespace dlvr {
+
+// Above this root of alpha its steps are half as long. Otherwise one opaque layer would use most of the margin.
+constexpr float kRootKnee = 0.6F;
+
+// Each grade of precision makes steps 2^(1/4) times shorter.
+inline int precision_for(int layers) {
+  // Alpha under one step is lost rather than dithered, and that does add up, by the square of the step.
+  constexpr double kLayersAtUsualPrecision = 200;
+  if (layers <= 2) return std::max(layers - 1, 0);
+  const double finer = std::ceil(2 * std::log2(layers / kLayersAtUsualPrecision));
+  return static_cast<int>(std::clamp(2 + finer, 2.0, 15.0));
+}
+
+struct Steps {
+  explicit Steps(const StripeHeader& header) {
+    constexpr std::array<float, 4> kQuarterOctaves{1, 1.1892071F, 1.4142135F, 1.6817929F};
+    constexpr std::array<unsigned, 4> kDitherMultipliers{149, 189, 227, 1};
+    const float fineness = kQuarterOctaves[header.precision % 4] * static_cast<float>(1 << header.precision / 4);
+    per_root = 545 * fineness;
+    per_colour = 400 * fineness;
+    for (int c = 0; c < 4; ++c) {
+      dither[c] = (static_cast<float>(header.dither * kDitherMultipliers[c] % kDithers) + 0.5F) / kDithers;
+    }
+  }
+
+  float per_root, per_colour;
+  std::array<float, 4> dither{};  // In 0..1, for red, green, blue and alpha. Added before rounding down.
+};
+
+}  // namespace dlvr
