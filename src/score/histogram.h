@@ -9,7 +9,7 @@
 
 namespace dlvr {
 
-// The range and the counts are exact. Percentiles and bins are estimates.
+// The range and the counts are exact. Percentiles and bins are estimates, from interpolated samples.
 class ValueHistogram {
  public:
   // `summaries` has one for each block. Takes about 10 ms for 32,768 blocks, so keep the result.

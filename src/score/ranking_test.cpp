@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
-#include <numeric>
 #include <random>
 #include <thread>
 
@@ -130,6 +130,101 @@ TEST_P(RankingAtScale, ListsEveryBlockThatARayMeetsAndFewOthers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RankingAtScale, testing::Values(1, 1e22, 1e-9));
+
+std::vector<BlockId> ids_of(const Ranking& ranking) {
+  std::vector<BlockId> ids;
+  for (const RankedBlock& block : ranking) ids.push_back(block.id);
+  return ids;
+}
+
+// Four blocks in a row along x.
+const Geometry kRow{{64, 16, 16}, 16};
+const Vec3 kMiddleOfRow{{32, 8, 8}}, kBesideRow{{32, -150, 8}};
+
+TEST(Ranking, LeavesOutBlocksThatAreClearOverTheirWholeRange) {
+  const auto summaries = summarize_field(kRow, [](int x, int, int) { return x < 47 ? x : NAN; });
+  const auto shown = [&](double low, double high) {
+    const Transfer layer{Scale::linear, 1, {{low, {}, 0}, {(low + high) / 2, {1, 1, 1}, 1}, {high, {}, 0}}};
+    std::vector<BlockId> ids = ids_of(Ranker(kRow, summaries).rank(view_from(kBesideRow, kMiddleOfRow, layer)));
+    std::ranges::sort(ids);
+    return ids;
+  };
+  EXPECT_EQ(shown(20.5, 20.5 + 1e-9), (std::vector<BlockId>{1}));
+  EXPECT_EQ(shown(16, 31), (std::vector<BlockId>{1}));
+  EXPECT_EQ(shown(15.99, 31.01), (std::vector<BlockId>{0, 1, 2}));
+  EXPECT_EQ(shown(46, 1e300), (std::vector<BlockId>{}));
+}
+
+TEST(Ranking, AClipBoxOnBlocksFacesLeavesOutTheNeighbours) {
+  const auto summaries = summarize_field(kRow, ripples);
+  View view = view_from(kBesideRow, kMiddleOfRow);
+  view.clip = Box{{{16, 0, 0}}, {{32, 16, 16}}};
+  EXPECT_EQ(ids_of(Ranker(kRow, summaries).rank(view)), std::vector<BlockId>{1});
+}
+
+TEST(Ranking, PutsDetailFirst) {
+  const auto summaries = summarize_field(kRow, [](int x, int y, int z) { return x / 16 == 2 ? ripples(x, y, z) : 0; });
+  EXPECT_EQ(Ranker(kRow, summaries).rank(view_from(kBesideRow, kMiddleOfRow)).front().id, 2);
+}
+
+TEST(Ranking, ListsHiddenBlocksLast) {
+  const auto summaries = summarize_field(kRow, ripples);
+  const Ranker ranker(kRow, summaries);
+  Transfer dense = kFog;
+  dense.unit_length = 4;
+  EXPECT_EQ(ids_of(ranker.rank(view_from({{-100, 8, 8}}, kMiddleOfRow, dense))), (std::vector<BlockId>{0, 1, 2, 3}));
+  EXPECT_EQ(ids_of(ranker.rank(view_from({{164, 8, 8}}, kMiddleOfRow, dense))), (std::vector<BlockId>{3, 2, 1, 0}));
+}
+
+TEST(Ranking, ScoresDifferEvenForAConstant) {
+  const Geometry geometry{{64, 64, 64}, 16};
+  const auto summaries = summarize_field(geometry, [](int, int, int) { return 1.0f; });
+  const Ranking ranking = Ranker(geometry, summaries).rank(view_from({{200, 90, 70}}, {{32, 32, 32}}));
+  ASSERT_EQ(ranking.size(), 64);
+  EXPECT_GT(ranking.front().score, ranking.back().score);
+}
+
+TEST(Ranking, DoesNotDependOnEarlierCallsOrOtherThreads) {
+  const auto summaries = summarize_field(kRow, ripples);
+  const auto scores = [](const Ranker& ranker, int number) {
+    View view = view_from(kBesideRow, kMiddleOfRow);
+    view.transfer.points[0].opacity += number % 11;
+    std::vector<float> all;
+    for (const RankedBlock& block : ranker.rank(view)) all.push_back(block.score);
+    return all;
+  };
+  const Ranker shared(kRow, summaries);
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int n = 0; n < 30; ++n) EXPECT_EQ(scores(shared, n), scores(Ranker(kRow, summaries), n));
+    });
+  }
+}
+
+TEST(Ranking, AnyBytesAndAbsurdViewsGiveAWellFormedList) {
+  const Geometry geometry{{48, 48, 48}, 16};
+  std::mt19937 random(1);
+  const auto extreme = [&] { return std::array{1e-300, 1e-30, 1.0, 1e30, 1e300}[random() % 5]; };
+  auto summaries = summarize_field(geometry, ripples);
+  size_t listed = 0;
+  for (int n = 0; n < 1000; ++n) {
+    std::array<uint8_t, sizeof(Summary)> bytes;
+    std::ranges::generate(bytes, std::ref(random));
+    summaries[random() % 14] = std::bit_cast<Summary>(bytes);
+    View view = view_from({{extreme(), -extreme(), 24}}, {{24, 24, 24}});
+    view.width = view.height = 9;
+    view.camera.lens = n % 2 ? Lens::perspective : Lens::orthographic;
+    view.camera.opening = n % 2 ? std::min(extreme(), 179.9999) : extreme();
+    const double first = extreme();
+    view.transfer = {n % 3 ? Scale::linear : Scale::log, extreme(), {{first, {1, 0, 1}, extreme()}}};
+    if (n % 5) view.transfer.points.push_back({std::min(2 * first + extreme(), 1e308), {0, 1, 1}, extreme()});
+    const Ranking ranking = Ranker(geometry, summaries).rank(view);
+    expect_well_formed(ranking);
+    listed += ranking.size();
+  }
+  EXPECT_GT(listed, 1000);
+}
 
 }  // namespace
 }  // namespace dlvr
