@@ -72,8 +72,7 @@ class Exchange {
     }
     if (parser_.get().method() == http::verb::options) co_return Answer{204};
 
-    const Route& route =
-        find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call.names);
+    const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
     if (route.rights) call.user = co_await authorize(*route.rights, call.arrived);
     admitted_ = true;
     if (!route.answer) {

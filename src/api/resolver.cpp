@@ -1,11 +1,46 @@
 #include "api/resolver.h"
 
+#include "base/fault.h"
+
 namespace dlvr {
 
+constexpr size_t kMaxKeptHistograms = 512;
+
 Async<ResolvedRequest> Resolver::resolve(Json request) {
-  ResolvedRequest resolved{request_from_json(request)};
-  resolved.timestep = co_await keeper_.ready_timestep(resolved.request.dataset, resolved.request.timestep);
-  co_return resolved;
+  const std::string dataset = JsonField(request)["dataset"].text();
+  const uint32_t timestep = co_await timestep_of(request);
+  request["timestep"] = timestep;
+
+  // A request in full is checked first, so that its mistakes are named even while its dataset is absent.
+  std::optional<Expansion> expansion;
+  if (!needs_geometry(request)) expansion = expand(request, {}, {});
+  ReadyTimestep ready = co_await keeper_.ready_timestep(dataset, timestep);
+  if (!expansion) {
+    std::shared_ptr<const ValueHistogram> values;
+    if (needs_values(request)) values = co_await values_of(ready.facts);
+    expansion = expand(std::move(request), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
+  }
+  co_return ResolvedRequest{std::move(*expansion), std::move(ready)};
+}
+
+Async<uint32_t> Resolver::timestep_of(const Json& request) {
+  if (const auto stated = JsonField(request).find("timestep")) co_return stated->integer(0, UINT32_MAX);
+  const DatasetState dataset = co_await keeper_.dataset(JsonField(request)["dataset"].text());
+  co_return dataset.ready.empty() ? 0 : dataset.ready.front();
+}
+
+Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {
+  if (const auto kept = values_.find(facts->key); kept != values_.end()) co_return kept->second;
+  const auto count = [facts] { return std::make_shared<const ValueHistogram>(facts->geometry, facts->summaries); };
+  auto values = co_await run_on(workers_, count);
+  if (values_.size() == kMaxKeptHistograms) values_.clear();
+  co_return values_[facts->key] = std::move(values);
+}
+
+Quantile quantile_of(const ValueHistogram& values) {
+  return [&values](double share) {
+    return share == 0 ? values.min() : share == 1 ? values.max() : values.quantile(share);
+  };
 }
 
 }  // namespace dlvr

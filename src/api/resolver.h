@@ -2,14 +2,16 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include <map>
+
 #include "keeper/keeper.h"
+#include "look/shorthand.h"
 #include "net/async.h"
-#include "protocol/frame_json.h"
+#include "score/histogram.h"
 
 namespace dlvr {
 
-struct ResolvedRequest {
-  FrameRequest request;
+struct ResolvedRequest : Expansion {
   ReadyTimestep timestep;
 };
 
@@ -21,9 +23,17 @@ class Resolver {
   // Throws the Fault to refuse it with.
   Async<ResolvedRequest> resolve(Json request);
 
+  Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
+
  private:
+  Async<uint32_t> timestep_of(const Json& request);
+
   Keeper& keeper_;
   asio::thread_pool& workers_;
+  std::map<TimestepKey, std::shared_ptr<const ValueHistogram>> values_;
 };
+
+// It borrows `values`.
+Quantile quantile_of(const ValueHistogram& values);
 
 }  // namespace dlvr

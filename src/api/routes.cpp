@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
 #include <ranges>
 
+#include "api/look_routes.h"
 #include "api/posted_frame.h"
 #include "api/web_files.h"
 #include "http/url.h"
@@ -15,21 +15,11 @@ namespace {
 
 constexpr std::string_view kBinary = "application/octet-stream";
 
-Answer json_answer(const Json& json) { return {200, dump(json)}; }
 Answer binary_answer(std::string bytes) { return {200, std::move(bytes), kBinary}; }
 Answer done() { return json_answer({{"status", "ok"}}); }
 
-uint32_t number_in_path(const std::string& text, const char* what) {
-  uint32_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size()) {
-    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("the {} in the path must be a whole number", what));
-  }
-  return number;
-}
-
 BlockPath block_path(const Call& call) {
-  return {call.names[0], number_in_path(call.names[1], "timestep"), number_in_path(call.names[2], "block id")};
+  return {call.names[0], call.number(1, "timestep"), call.number(2, "block id")};
 }
 
 Async<Answer> get_file(Call& call) {
@@ -121,6 +111,9 @@ constexpr Route kRoutes[] = {
     {"GET", "/*", std::nullopt, Body::none, get_file},
     {"POST", "/v1/frames", Rights::read, Body::request, post_frame},
     {"GET", "/v1/stream", Rights::read, Body::none, nullptr},
+    {"POST", "/v1/resolve", Rights::read, Body::request, post_resolve},
+    {"GET", "/v1/colormaps", Rights::read, Body::none, get_colormaps},
+    {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
     {"GET", "/v1/user", Rights::read, Body::none, get_user},
     {"GET", "/v1/status", Rights::read, Body::none, get_status},
@@ -148,14 +141,16 @@ std::vector<std::string_view> segments_of(std::string_view path) {
 
 }  // namespace
 
-const Route& find_route(std::string_view method, std::string_view target, std::vector<std::string>& names) {
-  const auto segments = segments_of(target.substr(0, target.find('?')));
+const Route& find_route(std::string_view method, std::string_view target, Call& call) {
+  const size_t mark = target.find('?');
+  if (mark != std::string_view::npos) call.query = target.substr(mark + 1);
+  const auto segments = segments_of(target.substr(0, mark));
   for (const Route& route : kRoutes) {
     if (route.method != method) continue;
     const auto wanted = segments_of(route.path);
     if (!std::ranges::equal(wanted, segments, [](auto want, auto got) { return want == "*" || want == got; })) continue;
     for (size_t n = 0; n < wanted.size(); ++n) {
-      if (wanted[n] == "*") names.push_back(percent_decode(segments[n]));
+      if (wanted[n] == "*") call.names.push_back(percent_decode(segments[n]));
     }
     return route;
   }
@@ -181,7 +176,5 @@ Async<size_t> admit_body(const Route& route, const Call& call, std::optional<uin
   }
   co_return wanted;
 }
-
-Answer refusal_answer(const Fault& fault) { return {static_cast<int>(fault.kind), dump(refusal_json(fault))}; }
 
 }  // namespace dlvr

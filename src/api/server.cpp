@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/http_session.h"
+#include "base/fault.h"
 #include "net/address.h"
 
 namespace dlvr {

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "api/outbox.h"
+#include "protocol/frame_json.h"
 
 namespace dlvr {
 namespace {

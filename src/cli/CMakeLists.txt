@@ -1,5 +1,6 @@
 dlvr_folder(cli
   USES
+    client
     protocol
   LINKS CLI11::CLI11 spdlog::spdlog)
 

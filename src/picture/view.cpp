@@ -33,7 +33,9 @@ void validate_camera(const Camera& camera) {
   }
 }
 
-void validate_transfer(const Transfer& transfer) {
+}  // namespace
+
+void validate(const Transfer& transfer) {
   require(transfer.unit_length > 0 && std::isfinite(transfer.unit_length), "transfer.unit_length", "must be positive");
   require(!transfer.points.empty() && transfer.points.size() <= kMaxTransferPoints, "transfer.points",
           "must hold 1 to 1024 points");
@@ -48,13 +50,11 @@ void validate_transfer(const Transfer& transfer) {
   }
 }
 
-}  // namespace
-
 void validate(const View& view) {
   require(view.width >= 1 && view.width <= kMaxImageSide, "width", "must be from 1 to 4096");
   require(view.height >= 1 && view.height <= kMaxImageSide, "height", "must be from 1 to 4096");
   validate_camera(view.camera);
-  validate_transfer(view.transfer);
+  validate(view.transfer);
   require(!view.clip || (is_finite(view.clip->min) && is_finite(view.clip->max)), "clip", "must be finite");
   require(is_colour(view.background), "background", "must have colours from 0 to 1");
 }

@@ -50,6 +50,7 @@ struct View {
 
 // Throws a Fault that names the field, unless the view can be drawn.
 void validate(const View& view);
+void validate(const Transfer& transfer);
 
 // The camera's axes. A pixel at (x, y), where y is 1 at the top edge and -1 at the bottom, is displaced by
 // half_height * (x * right + y * up): in its ray's direction under perspective, and otherwise in its ray's start.

@@ -14,6 +14,7 @@ FrameRequest request_from_json(const Json& json);
 Json to_json(const FrameRequest& request);
 
 std::vector<TransferPoint> read_points(const JsonField& field);
+Json to_json(const Camera& camera);
 Json to_json(const Transfer& transfer);
 
 // The inverse of to_json_text(Manifest).

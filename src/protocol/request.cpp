@@ -17,13 +17,6 @@ Transfer read_transfer(const JsonField& field) {
           read_points(field["points"])};
 }
 
-Json camera_json(const Camera& camera) {
-  return {{"position", to_json(camera.position)},
-          {"target", to_json(camera.target)},
-          {"up", to_json(camera.up)},
-          {camera.lens == Lens::perspective ? "fov_deg" : "ortho_height", camera.opening}};
-}
-
 }  // namespace
 
 std::vector<TransferPoint> read_points(const JsonField& field) {
@@ -62,6 +55,13 @@ FrameRequest request_from_json(const Json& json) {
   return request;
 }
 
+Json to_json(const Camera& camera) {
+  return {{"position", to_json(camera.position)},
+          {"target", to_json(camera.target)},
+          {"up", to_json(camera.up)},
+          {camera.lens == Lens::perspective ? "fov_deg" : "ortho_height", camera.opening}};
+}
+
 Json to_json(const Transfer& transfer) {
   Json points = Json::array();
   for (const auto& [value, colour, opacity] : transfer.points) {
@@ -79,7 +79,7 @@ Json to_json(const FrameRequest& request) {
                {"limit_ms", request.limit_ms},
                {"width", view.width},
                {"height", view.height},
-               {"camera", camera_json(view.camera)},
+               {"camera", to_json(view.camera)},
                {"transfer", to_json(view.transfer)},
                {"background", view.background}};
   if (view.clip) json["clip"] = {{"min", to_json(view.clip->min)}, {"max", to_json(view.clip->max)}};

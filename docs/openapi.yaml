@@ -1,0 +1,395 @@
+openapi: 3.1.0
+info:
+  title: dlvr
+  version: "1"
+  description: The public API of every gateway. docs/api.md and docs/requests.md explain it.
+security: [{token: []}]
+paths:
+  /healthz:
+    get:
+      summary: Whether this gateway serves
+      security: []
+      responses: {"200": {$ref: "#/components/responses/Done"}}
+  /v1/frames:
+    post:
+      summary: Draw one frame within its time limit
+      requestBody: {$ref: "#/components/requestBodies/Request"}
+      responses:
+        "200":
+          description: An 8-bit RGB PNG, whose maNF chunk holds a Manifest as zlib-compressed JSON.
+          content: {image/png: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/stream:
+    get:
+      summary: A WebSocket of requests (text, with a rising seq), frames (binary) and notices (text)
+      responses:
+        "101": {description: The stream is open.}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/resolve:
+    post:
+      summary: Write a request out, without drawing it
+      requestBody: {$ref: "#/components/requestBodies/Request"}
+      responses:
+        "200":
+          description: The request in full, and as it was given with every automatic choice written in.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  request: {$ref: "#/components/schemas/Request"}
+                  shorthand: {$ref: "#/components/schemas/Request"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/colormaps:
+    get:
+      summary: The named colormaps
+      responses:
+        "200":
+          description: Evenly spaced colours, by name.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Triple"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/gateways:
+    get:
+      summary: The gateways' URLs, for failover
+      responses:
+        "200":
+          description: Their URLs.
+          content: {application/json: {schema: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/user:
+    get:
+      summary: Whose token this is
+      responses:
+        "200":
+          description: The user. The cluster's own token has an empty name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/status:
+    get:
+      summary: Holders, copies and repair
+      responses:
+        "200":
+          description: The cluster as this gateway sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets:
+    get:
+      summary: List the datasets
+      responses:
+        "200":
+          description: Their descriptions.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Dataset"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      summary: Describe a dataset
+      responses:
+        "200": {$ref: "#/components/responses/Dataset"}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      summary: Create a dataset (write rights)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Dataset"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      summary: Delete a dataset (admin rights)
+      responses: &done
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}/histogram:
+    get:
+      summary: A ready timestep's distribution of values
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/timestep"
+        - {name: scale, in: query, schema: {$ref: "#/components/schemas/Scale"}}
+        - {name: range, in: query, explode: false, schema: {$ref: "#/components/schemas/Pair"}}
+        - {name: linear_width, in: query, schema: {type: number, exclusiveMinimum: 0}}
+        - {name: bins, in: query, schema: {type: integer, minimum: 1, maximum: 1024, default: 128}}
+      responses:
+        "200":
+          description: Estimated counts, and exact totals.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Histogram"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}:
+    parameters: &block
+      - $ref: "#/components/parameters/name"
+      - $ref: "#/components/parameters/timestep"
+      - {name: block, in: path, required: true, schema: {type: integer, minimum: 0}}
+    get:
+      summary: Read a block's level-0 voxels
+      responses:
+        "200":
+          description: Little-endian float32, x fastest, without the margin.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+    put:
+      summary: Save a block on three holders in three groups (write rights)
+      requestBody:
+        required: true
+        description: Little-endian float32, x fastest, with a margin of 8 voxels cut off at the volume's faces.
+        content: {application/octet-stream: {}}
+      responses: *done
+  /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}/holders:
+    parameters: *block
+    get:
+      summary: A block's live holders
+      responses:
+        "200":
+          description: Their names and groups.
+          content:
+            application/json:
+              schema: {type: array, items: {type: object, properties: {holder: {type: string}, group: {type: string}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ingest/plan:
+    post:
+      summary: Where to send blocks directly (write rights)
+      requestBody: &protobuf
+        description: A message of src/protocol/ingest.proto.
+        content: {application/octet-stream: {}}
+      responses:
+        "200": *protobuf
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/ingest/commit:
+    post:
+      summary: Record blocks that were sent directly (write rights)
+      requestBody: *protobuf
+      responses:
+        "200": *protobuf
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/tokens:
+    get:
+      summary: List the users (admin rights)
+      responses:
+        "200":
+          description: The users, without their tokens.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/User"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+    post:
+      summary: Make a user's token (admin rights)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
+      responses:
+        "200":
+          description: The token, which is shown only this once.
+          content: {application/json: {schema: {type: object, properties: {token: {type: string}}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/tokens/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      summary: Revoke a user's token (admin rights)
+      responses: *done
+  /v1/holders/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      summary: Start moving every copy off a holder (admin rights)
+      responses: *done
+    delete:
+      summary: Call that off (admin rights)
+      responses: *done
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
+    timestep: {name: timestep, in: path, required: true, schema: {type: integer, minimum: 0}}
+  requestBodies:
+    Request:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Request"}, example: {dataset: nova}}}
+  responses:
+    Done:
+      description: Done.
+      content: {application/json: {schema: {type: object, properties: {status: {const: ok}}}}}
+    Dataset:
+      description: Its description.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
+    Refusal:
+      description: 400, 401, 403, 404, 409, 413, 429 or 503.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Notice"}}}
+  schemas:
+    Pair: {type: array, items: {type: number}, minItems: 2, maxItems: 2}
+    Triple: {type: array, items: {type: number}, minItems: 3, maxItems: 3}
+    Scale: {enum: [linear, log, symlog]}
+    Notice:
+      type: object
+      required: [status, reason, message]
+      properties:
+        status: {enum: [refused, superseded]}
+        reason: {type: string}
+        message: {type: string}
+        retry_limit_ms: {type: integer}
+        seq: {type: [integer, "null"], description: Only on a stream.}
+    Request:
+      type: object
+      required: [dataset]
+      additionalProperties: false
+      properties:
+        dataset: {type: string}
+        timestep: {type: integer, minimum: 0}
+        limit_ms: {type: integer, minimum: 100, maximum: 600000, default: 2000}
+        width: {type: integer, minimum: 1, maximum: 4096}
+        height: {type: integer, minimum: 1, maximum: 4096}
+        camera: {oneOf: [{$ref: "#/components/schemas/Orbit"}, {$ref: "#/components/schemas/Camera"}]}
+        transfer: {oneOf: [{$ref: "#/components/schemas/Style"}, {$ref: "#/components/schemas/Points"}]}
+        clip:
+          type: object
+          required: [min, max]
+          properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
+        background: {$ref: "#/components/schemas/Triple"}
+        full_detail: {type: boolean, default: false}
+        seq: {type: integer, description: Required on a stream.}
+    Orbit:
+      type: object
+      minProperties: 1
+      additionalProperties: false
+      properties:
+        azimuth_deg: {type: number, default: -60}
+        elevation_deg: {type: number, default: 25}
+        zoom: {type: number, exclusiveMinimum: 0, default: 1}
+        focus: {$ref: "#/components/schemas/Triple"}
+        lens: {enum: [perspective, orthographic]}
+    Camera:
+      type: object
+      required: [position, target, up]
+      oneOf: [{required: [fov_deg]}, {required: [ortho_height]}]
+      additionalProperties: false
+      properties:
+        position: {$ref: "#/components/schemas/Triple"}
+        target: {$ref: "#/components/schemas/Triple"}
+        up: {$ref: "#/components/schemas/Triple"}
+        fov_deg: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 180}
+        ortho_height: {type: number, exclusiveMinimum: 0}
+    Style:
+      type: object
+      additionalProperties: false
+      properties:
+        scale: {$ref: "#/components/schemas/Scale"}
+        range: {$ref: "#/components/schemas/Pair"}
+        linear_width: {type: number, exclusiveMinimum: 0}
+        colormap: {type: string, pattern: "^(viridis|inferno|magma|plasma|coolwarm|gr[ae]y)(_r)?$"}
+        curve: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Pair"}}
+        layers:
+          oneOf:
+            - {type: integer, minimum: 0, maximum: 32}
+            - type: array
+              maxItems: 32
+              items:
+                type: object
+                required: [value]
+                additionalProperties: false
+                properties:
+                  value: {type: number}
+                  width: {type: number, default: 0.015}
+                  opacity: {type: number, default: 1}
+                  colour: {$ref: "#/components/schemas/Triple"}
+        opacity: {type: number, minimum: 0, default: 1}
+        unit_length: {type: number, exclusiveMinimum: 0}
+    Points:
+      type: object
+      required: [scale, unit_length, points]
+      additionalProperties: false
+      properties:
+        scale: {$ref: "#/components/schemas/Scale"}
+        linear_width: {type: number, exclusiveMinimum: 0}
+        opacity: {type: number, minimum: 0, default: 1}
+        unit_length: {type: number, exclusiveMinimum: 0}
+        points:
+          description: "Each is [value, red, green, blue, opacity]."
+          type: array
+          minItems: 1
+          maxItems: 1024
+          items: {type: array, items: {type: number}, minItems: 5, maxItems: 5}
+    Manifest:
+      type: object
+      required: [request, final, blocks, events]
+      properties:
+        request: {$ref: "#/components/schemas/Request"}
+        seq: {type: integer}
+        final: {type: boolean}
+        blocks:
+          type: object
+          properties:
+            id: {type: array, items: {type: integer}}
+            score: {type: array, items: {type: number}}
+            level: {type: array, items: {type: integer, minimum: -1, maximum: 3}}
+        events:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {enum: [timeout, failure]}
+              holder: {type: string}
+              level: {type: integer}
+              blocks: {type: array, items: {type: integer}}
+              sent_ms: {type: [integer, "null"]}
+              ended_ms: {type: integer}
+    Dataset:
+      type: object
+      required: [shape, block, timesteps]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        shape: {type: array, items: {type: integer, minimum: 1}, minItems: 3, maxItems: 3}
+        block: {enum: [16, 32, 64, 128, 256]}
+        timesteps: {type: integer, minimum: 1}
+        origin: {$ref: "#/components/schemas/Triple"}
+        spacing: {$ref: "#/components/schemas/Triple"}
+        field: {type: string}
+        units: {type: string}
+        times: {type: array, items: {type: number}}
+        ready: {type: array, items: {type: integer}, readOnly: true}
+    Histogram:
+      type: object
+      properties:
+        scale: {$ref: "#/components/schemas/Scale"}
+        range: {$ref: "#/components/schemas/Pair"}
+        linear_width: {type: number}
+        edges: {type: array, items: {type: number}}
+        counts: {type: array, items: {type: number}}
+        min: {type: number}
+        max: {type: number}
+        least_positive: {type: number}
+        finite_voxels: {type: integer}
+        no_data_voxels: {type: integer}
+    User:
+      type: object
+      required: [name, rights]
+      properties: {name: {type: string}, rights: {enum: [read, write, admin]}}
+    Status:
+      type: object
+      properties:
+        catalog_up: {type: boolean}
+        datasets: {type: integer}
+        blocks: {type: integer}
+        gateways: {type: array, items: {type: string}}
+        holders:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              group: {type: string}
+              address: {type: string}
+              state: {enum: [up, slow, down]}
+              draining: {type: boolean}
+              speed: {type: number}
+              usual_speed: {type: number}
+              free_bytes: {type: integer}
+              used_bytes: {type: integer}
+              copies: {type: integer}
+        repair:
+          type: object
+          properties:
+            director: {type: string}
+            blocks_short: {type: integer}
+            blocks_unreadable: {type: integer}
+            copies_to_make: {type: integer}
+            seconds_left: {type: number}
