@@ -23,11 +23,12 @@ namespace {
 using quantise::Patch;
 using Base = std::array<int, 3>;
 
+constexpr int kChannels = 4;
 constexpr int kWidthBits = 4;
 
 // The most that the writer or the reader touches for one patch, whatever the input.
 constexpr size_t kPatchRoomBytes =
-    (1 + kWidthBits + 3 * (1 << kWidthBits) + 4 * plane_code::kMostBits) / 8 + 1 + kBitStreamSlack;
+    (1 + kWidthBits + 3 * (1 << kWidthBits) + kChannels * plane_code::kMostBits) / 8 + 1 + kBitStreamSlack;
 
 // The change from the last base: the width of its three numbers, and then those, folded to be positive.
 HWY_INLINE void write_base(const Base& base, const Base& last, BitWriter& out) {
@@ -47,17 +48,9 @@ HWY_INLINE void read_base(BitReader& in, Base& base) {
   }
 }
 
-// Tints are predicted within their patch alone, because the next patch has another base.
-HWY_INLINE void write_patch(const Patch& patch, const Base& last_base, Predictor& roots, BitWriter& out) {
-  std::array<Residuals, 4> residuals;
-  roots.subtract(patch.roots, residuals[0]);
-  for (int c = 0; c < 3; ++c) Predictor().subtract(patch.tints[c], residuals[c + 1]);
-  write_base(patch.base, last_base, out);
-  for (const Residuals& channel : residuals) plane_code::write(channel, out);
-}
-
-HWY_INLINE void read_patch(BitReader& in, Predictor& roots, Patch& patch) {
-  read_base(in, patch.base);
+HWY_INLINE void read_patch(BitReader& in, Base& base, Predictor& roots, Patch& patch) {
+  read_base(in, base);
+  patch.base = base;
   Residuals residuals;
   if (!plane_code::read(in, residuals)) residuals = {};
   roots.add(residuals, patch.roots);
@@ -79,30 +72,89 @@ HWY_INLINE std::span<const Tile> without_clear_ends(std::span<const Tile> tiles,
   return tiles;
 }
 
+// Each stage takes a batch of patches before the next stage starts. That way the processor overlaps their long chains,
+// and wide loads do not wait for narrow stores.
+constexpr size_t kBatchPatches = 8;
+
+class BodyWriter {
+ public:
+  BodyWriter(const Steps& steps, char* body) : steps_(steps), out_(body) {}
+
+  // Takes the four tiles of each patch, or null for a clear one.
+  HWY_INLINE void write(std::span<const Tile* const> batch) {
+    size_t count = 0;
+    for (const Tile* tiles : batch) {
+      if (tiles) quantise::choose_base(tiles, patches_[count++]);
+    }
+    count = 0;
+    for (const Tile* tiles : batch) {
+      if (tiles) quantise::to_steps(tiles, steps_, patches_[count++]);
+    }
+    predict(batch);
+    for (size_t n = 0; n < kChannels * count; ++n) plane_code::fold(residuals_[n], folded_[n]);
+    for (size_t n = 0; n < kChannels * count; ++n) plane_code::prepare(folded_[n], codes_[n]);
+    emit(batch);
+  }
+
+  char* finish() { return out_.finish(); }
+
+ private:
+  // Tints are predicted within their patch alone, because the next patch has another base.
+  HWY_INLINE void predict(std::span<const Tile* const> batch) {
+    const Patch* patch = patches_.data();
+    Residuals* residuals = residuals_.data();
+    for (const Tile* tiles : batch) {
+      if (!tiles) {
+        roots_ = {};
+        continue;
+      }
+      roots_.subtract(patch->roots, *residuals++);
+      for (const Samples& tints : patch++->tints) Predictor().subtract(tints, *residuals++);
+    }
+  }
+
+  HWY_INLINE void emit(std::span<const Tile* const> batch) {
+    BitWriter out = out_;  // A local stays in registers.
+    const Patch* patch = patches_.data();
+    const plane_code::Code* code = codes_.data();
+    for (const Tile* tiles : batch) {
+      out.put(tiles != nullptr, 1);
+      if (!tiles) continue;
+      write_base(patch->base, last_base_, out);
+      last_base_ = patch++->base;
+      for (int c = 0; c < kChannels; ++c) plane_code::write(*code++, out);
+    }
+    out_ = out;
+  }
+
+  std::array<Patch, kBatchPatches> patches_;
+  std::array<Residuals, kChannels * kBatchPatches> residuals_;
+  std::array<plane_code::Folded, kChannels * kBatchPatches> folded_;
+  std::array<plane_code::Code, kChannels * kBatchPatches> codes_;
+  Predictor roots_;
+  Steps steps_;
+  BitWriter out_;
+  Base last_base_{};
+};
+
 // Returns the end of what it wrote.
 HWY_INLINE char* write_body(std::span<const Tile> tiles, const Steps& steps, char* body) {
-  BitWriter out(body);
-  Predictor roots;
-  Patch patch;
-  Base last_base{};
+  BodyWriter writer(steps, body);
   std::array<Tile, kPatchTiles> padded;
-  for (size_t first = 0; first < tiles.size(); first += kPatchTiles) {
-    const Tile* four = &tiles[first];
-    if (tiles.size() - first < kPatchTiles) {
-      padded = {four[0], four[1]};
-      four = padded.data();
+  std::array<const Tile*, kBatchPatches> batch;
+  for (size_t first = 0; first < tiles.size();) {
+    size_t count = 0;
+    for (; count < kBatchPatches && first < tiles.size(); first += kPatchTiles) {
+      const Tile* four = &tiles[first];
+      if (tiles.size() - first < kPatchTiles) {
+        padded = {four[0], four[1]};
+        four = padded.data();
+      }
+      batch[count++] = quantise::is_clear(four, kPatchTiles, steps) ? nullptr : four;
     }
-    if (quantise::is_clear(four, kPatchTiles, steps)) {
-      out.put(0, 1);
-      roots = {};
-      continue;
-    }
-    out.put(1, 1);
-    quantise::to_steps(four, steps, patch);
-    write_patch(patch, last_base, roots, out);
-    last_base = patch.base;
+    writer.write({batch.data(), count});
   }
-  return out.finish();
+  return writer.finish();
 }
 
 // Room that this thread keeps from stripe to stripe.
@@ -126,20 +178,28 @@ void pack(const Stripe& stripe, StripeHeader header, std::string& packed) {
 // Reads from a copy with room for one more patch behind it, so that the bounds need one check a patch.
 void unpack(const PackedStripe& stripe, std::span<Tile> canvas) {
   char* body = scratch(stripe.body.size() + kPatchRoomBytes);
-  std::ranges::copy(stripe.body, body);
+  stripe.body.copy(body, stripe.body.size());
   BitReader in(body);
   const Steps steps(stripe.header);
   Predictor roots;
-  Patch patch;
-  patch.base = {};
-  for (size_t first = 0; first < canvas.size() && in.bits_read() < 8 * stripe.body.size(); first += kPatchTiles) {
-    if (in.take(1) == 0) {
-      roots = {};
-      continue;
+  Base base{};
+  std::array<Patch, kBatchPatches> patches;
+  std::array<size_t, kBatchPatches> first_tiles;
+  for (size_t first = 0; first < canvas.size();) {
+    size_t count = 0;
+    for (; count < kBatchPatches && first < canvas.size(); first += kPatchTiles) {
+      if (in.take(1) == 0) {
+        roots = {};
+      } else {
+        read_patch(in, base, roots, patches[count]);
+        first_tiles[count++] = first;
+      }
+      if (in.bits_read() > 8 * stripe.body.size()) return;
     }
-    read_patch(in, roots, patch);
-    if (in.bits_read() > 8 * stripe.body.size()) return;
-    quantise::blend(patch, steps, canvas.subspan(first, std::min<size_t>(kPatchTiles, canvas.size() - first)));
+    for (size_t n = 0; n < count; ++n) {
+      const auto rest = canvas.subspan(first_tiles[n]);
+      quantise::blend(patches[n], steps, rest.first(std::min<size_t>(kPatchTiles, rest.size())));
+    }
   }
 }
 

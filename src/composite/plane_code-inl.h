@@ -90,26 +90,30 @@ HWY_INLINE void join_bytes(const PixelSet* planes, uint8_t* bytes) {
   }
 }
 
-// Folds 0, -1, 1, -2... to 0, 1, 2, 3... and splits those into planes. Returns how many it filled: 0, 8 or 16.
-HWY_INLINE int to_planes(const Residuals& residuals, PixelSet* planes) {
+// Residuals 0, -1, 1, -2... as 0, 1, 2, 3...
+struct alignas(64) Folded {
+  uint8_t low[kPatchPixels], high[kPatchPixels];
+};
+
+HWY_INLINE void fold(const Residuals& residuals, Folded& folded) {
   const hn::CappedTag<int16_t, kPatchPixels> words;
-  const hn::RebindToUnsigned<decltype(words)> folded_words;
+  const hn::RebindToUnsigned<decltype(words)> unsigned_words;
   const hn::Rebind<uint8_t, decltype(words)> bytes;
-  alignas(64) uint8_t low[kPatchPixels], high[kPatchPixels];
-  auto any = hn::Zero(folded_words);
 #pragma GCC unroll 4
   for (size_t n = 0; n < kPatchPixels; n += hn::Lanes(words)) {
     const auto residual = hn::Load(words, residuals.at + n);
-    const auto folded = hn::BitCast(folded_words, hn::Xor(hn::Add(residual, residual), hn::ShiftRight<15>(residual)));
-    hn::Store(hn::TruncateTo(bytes, folded), bytes, low + n);
-    hn::Store(hn::TruncateTo(bytes, hn::ShiftRight<8>(folded)), bytes, high + n);
-    any = hn::Or(any, folded);
+    const auto both = hn::BitCast(unsigned_words, hn::Xor(hn::Add(residual, residual), hn::ShiftRight<15>(residual)));
+    hn::Store(hn::TruncateTo(bytes, both), bytes, folded.low + n);
+    hn::Store(hn::TruncateTo(bytes, hn::ShiftRight<8>(both)), bytes, folded.high + n);
   }
-  if (hn::AllTrue(folded_words, hn::Eq(any, hn::Zero(folded_words)))) return 0;
-  split_bytes(low, planes);
-  if (hn::AllTrue(folded_words, hn::Eq(hn::ShiftRight<8>(any), hn::Zero(folded_words)))) return 8;
-  split_bytes(high, planes + 8);
-  return kPlanes;
+}
+
+HWY_INLINE bool is_zero(const uint8_t* bytes) {
+  const hn::CappedTag<uint8_t, kPatchPixels> tag;
+  auto any = hn::Zero(tag);
+#pragma GCC unroll 4
+  for (size_t n = 0; n < kPatchPixels; n += hn::Lanes(tag)) any = hn::Or(any, hn::Load(tag, bytes + n));
+  return hn::AllTrue(tag, hn::Eq(any, hn::Zero(tag)));
 }
 
 HWY_INLINE void from_planes(const PixelSet* planes, int count, Residuals& residuals) {
@@ -128,37 +132,55 @@ HWY_INLINE void from_planes(const PixelSet* planes, int count, Residuals& residu
   }
 }
 
-HWY_INLINE void write(const Residuals& residuals, BitWriter& out) {
+// All that writing takes, worked out beforehand.
+struct Code {
   PixelSet planes[kPlanes];
-  const int count = to_planes(residuals, planes);
-  if (count == 0) return out.put(0, 1);
+  PixelSet reaching[kPlanes + 1];  // The pixels of 2^b or more, up to the first empty set.
+  PixelSet coded;                  // The other pixels are zero.
+  int plain;                       // So many low planes are written as they are.
+  uint32_t head, head_bits;
+};
 
-  // reaching[b] has the pixels of 2^b or more.
-  PixelSet reaching[kPlanes + 1];
-  reaching[count] = 0;
-  if (count == kPlanes) {
+HWY_INLINE PixelSet split_from(const uint8_t* bytes, int first, PixelSet beyond, Code& code) {
+  PixelSet planes[8];
+  split_bytes(bytes, planes);
+  code.reaching[first + 8] = beyond;
 #pragma GCC unroll 8
-    for (int b = kPlanes - 1; b >= 8; --b) reaching[b] = reaching[b + 1] | planes[b];
+  for (int b = 7; b >= 0; --b) {
+    code.planes[first + b] = planes[b];
+    code.reaching[first + b] = beyond |= planes[b];
   }
-#pragma GCC unroll 8
-  for (int b = 7; b >= 0; --b) reaching[b] = reaching[b + 1] | planes[b];
+  return beyond;
+}
+
+HWY_INLINE void prepare(const Folded& folded, Code& code) {
+  const PixelSet large = is_zero(folded.high) ? 0 : split_from(folded.high, 8, 0, code);
+  const PixelSet nonzero = split_from(folded.low, 0, large, code);
 
   // Naming the quads that are not all zero pays where it spares a quarter of them.
-  const PixelSet pairs = reaching[0] | reaching[0] >> 1, quad_starts = (pairs | pairs >> 2) & kQuadStarts;
-  const bool sparse = size_of(quad_starts) <= kQuads * 3 / 4;
-  const PixelSet coded = (sparse ? quad_starts : kQuadStarts) * 15;
+  const PixelSet pairs = nonzero | nonzero >> 1, quad_starts = (pairs | pairs >> 2) & kQuadStarts;
+  const unsigned sparse = size_of(quad_starts) <= kQuads * 3 / 4;
+  code.coded = (quad_starts | (kQuadStarts & (sparse - PixelSet{1}))) * 15;
 
   // One more plain plane costs a bit for each pixel below it, and saves one for each that is two planes above.
   int plain = 0;
 #pragma GCC unroll 8
-  for (int b = 0; b < kMostPlainPlanes; ++b) plain += size_of(reaching[b]) + size_of(reaching[b + 1]) > size_of(coded);
+  for (int b = 0; b < kMostPlainPlanes; ++b) {
+    plain += size_of(code.reaching[b]) + size_of(code.reaching[b + 1]) > size_of(code.coded);
+  }
+  code.plain = plain;
+  const unsigned any = nonzero != 0;
+  code.head = any * (1 | plain << 1 | sparse << 4 | (extract(quad_starts, kQuadStarts) * sparse) << 5);
+  code.head_bits = 1 + any * (4 + kQuads * sparse);
+}
 
-  out.put(1 | plain << 1 | sparse << 4 | (extract(quad_starts, kQuadStarts) * sparse) << 5, 5 + kQuads * sparse);
-  for (int b = 0; b < plain; ++b) put(planes[b], coded, out);
-  put(reaching[plain], coded, out);
-  for (int b = plain; reaching[b] != 0; ++b) {
-    put(reaching[b + 1], reaching[b], out);
-    put(planes[b], reaching[b + 1], out);
+HWY_INLINE void write(const Code& code, BitWriter& out) {
+  out.put(code.head, code.head_bits);
+  for (int b = 0; b < code.plain; ++b) put(code.planes[b], code.coded, out);
+  put(code.reaching[code.plain], code.coded, out);
+  for (int b = code.plain; code.reaching[b] != 0; ++b) {
+    put(code.reaching[b + 1], code.reaching[b], out);
+    put(code.planes[b], code.reaching[b + 1], out);
   }
 }
 

@@ -35,14 +35,17 @@ struct Steps {
     constexpr std::array<unsigned, 4> kDitherMultipliers{149, 189, 227, 1};
     const float fineness = kQuarterOctaves[header.precision % 4] * static_cast<float>(1 << header.precision / 4);
     per_root = 545 * fineness;
-    per_colour = 400 * fineness;
+    per_tint = 400 * fineness;
+    root = 1 / per_root;
+    tint = 1 / per_tint;
     for (int c = 0; c < 4; ++c) {
-      dither[c] = (static_cast<float>(header.dither * kDitherMultipliers[c] % kDithers) + 0.5F) / kDithers;
+      dither[c] = (static_cast<float>(header.dither * kDitherMultipliers[c] % kDithers) + 0.5F) / kDithers - 0.5F;
     }
   }
 
-  float per_root, per_colour;
-  std::array<float, 4> dither{};  // In 0..1, for red, green, blue and alpha. Added before rounding down.
+  float root, tint;  // The length of a step.
+  float per_root, per_tint;
+  std::array<float, 4> dither{};  // Under half a step, for each channel. Added before rounding, and taken off after.
 };
 
 }  // namespace dlvr

@@ -41,8 +41,13 @@ HWY_INLINE Floats load(const int16_t* from) {
   return hn::ConvertTo(FloatTag(), hn::PromoteTo(IntTag(), hn::Load(SampleTag(), from)));
 }
 
-HWY_INLINE void store(Floats whole, int16_t* to) {
-  hn::Store(hn::DemoteTo(SampleTag(), hn::NearestInt(whole)), SampleTag(), to);
+// Rounds to the nearest whole number, and stores and returns that.
+HWY_INLINE Floats store_rounded(Floats values, int16_t* to) {
+  const Floats shift = all(0x1.8p23F), shifted = hn::Add(values, shift);  // The low bits are now the number.
+  const hn::RebindToUnsigned<SampleTag> words;
+  const auto whole = hn::TruncateTo(words, hn::BitCast(hn::RebindToUnsigned<FloatTag>(), shifted));
+  hn::Store(hn::BitCast(SampleTag(), whole), SampleTag(), to);
+  return hn::Sub(shifted, shift);
 }
 
 HWY_INLINE float total(const Tile* tiles, int count, decltype(&Tile::alpha) channel) {
@@ -61,53 +66,62 @@ HWY_INLINE bool is_clear(const Tile* tiles, int count, const Steps& steps) {
 
 // The root of alpha that a sample stands for. Zero stays zero.
 HWY_INLINE Floats root_of(Floats sample, const Steps& steps) {
-  const float step = 1 / steps.per_root;
-  const Floats stretched = hn::MulAdd(sample, all(step), all((0.5F - steps.dither[3]) * step));
+  const Floats stretched = hn::Mul(hn::Sub(sample, all(steps.dither[3])), all(steps.root));
   const Floats root = hn::Min(stretched, hn::MulAdd(stretched, all(0.5F), all(kRootKnee / 2)));
   return hn::IfThenElseZero(hn::Gt(sample, all(0)), hn::Min(root, all(1)));
 }
 
-// The tiles are not clear.
-HWY_INLINE void to_steps(const Tile* tiles, const Steps& steps, Patch& patch) {
+HWY_INLINE std::array<float, 3> base_colour(const Patch& patch) {
+  constexpr float kUnit = 1.F / kBaseWhite;
+  return {patch.base[0] * kUnit, patch.base[1] * kUnit, patch.base[2] * kUnit};
+}
+
+// The mean colour, weighted by alpha. The tiles are not clear.
+HWY_INLINE void choose_base(const Tile* tiles, Patch& patch) {
   const float per_alpha = kBaseWhite / total(tiles, kPatchTiles, &Tile::alpha);
 #pragma GCC unroll 3
   for (int c = 0; c < 3; ++c) {
-    const float mean = total(tiles, kPatchTiles, kColours[c]) * per_alpha;
-    patch.base[c] = static_cast<int>(std::min(float{kBaseWhite}, std::max(0.F, mean + 0.5F)));
+    const Floats mean = all(total(tiles, kPatchTiles, kColours[c]) * per_alpha);
+    patch.base[c] = std::clamp(hn::GetLane(hn::NearestInt(mean)), 0, kBaseWhite);
   }
+}
+
+// Here and below, `steps` is a copy so that the compiler knows that no store changes it.
+HWY_INLINE void to_steps(const Tile* tiles, const Steps steps, Patch& patch) {
+  const std::array<float, 3> base = base_colour(patch);
+#pragma GCC unroll 4
   for (int t = 0; t < kPatchTiles; ++t) {
     for (size_t n = 0; n < kTilePixels; n += hn::Lanes(FloatTag())) {
+      const size_t at = t * kTilePixels + n;
       const Floats alpha = hn::Max(load(tiles[t].alpha + n), all(1e-20F)), root = hn::Sqrt(alpha);
       const Floats stretched = hn::Max(root, hn::MulSub(root, all(2), all(kRootKnee)));
-      const Floats sample = hn::Floor(hn::MulAdd(stretched, all(steps.per_root), all(steps.dither[3])));
-      store(sample, patch.roots.at + t * kTilePixels + n);
-      const Floats weight = hn::Mul(root_of(sample, steps), all(steps.per_colour)), inverse = hn::Div(all(1), alpha);
+      const Floats sample =
+          store_rounded(hn::MulAdd(stretched, all(steps.per_root), all(steps.dither[3])), patch.roots.at + at);
+      const Floats weight = hn::Mul(root_of(sample, steps), all(steps.per_tint)), inverse = hn::Div(all(1), alpha);
 #pragma GCC unroll 3
       for (int c = 0; c < 3; ++c) {
-        const Floats colour = hn::Min(hn::Mul(load(tiles[t].*kColours[c] + n), inverse), all(1));
-        const Floats tint = hn::Sub(colour, all(patch.base[c] * (1.F / kBaseWhite)));
-        store(hn::MulAdd(tint, weight, all(steps.dither[c] - 0.5F)), patch.tints[c].at + t * kTilePixels + n);
+        const Floats off_base = hn::MulSub(hn::Min(load(tiles[t].*kColours[c] + n), alpha), inverse, all(base[c]));
+        store_rounded(hn::MulAdd(off_base, weight, all(steps.dither[c])), patch.tints[c].at + at);
       }
     }
   }
 }
 
 // `canvas` holds the patch's first two tiles, or all four.
-HWY_INLINE void blend(const Patch& patch, const Steps& steps, std::span<Tile> canvas) {
-  const float step = 1 / steps.per_colour;
+HWY_INLINE void blend(const Patch& patch, const Steps steps, std::span<Tile> canvas) {
+  const std::array<float, 3> base = base_colour(patch);
   for (size_t t = 0; t < canvas.size(); ++t) {
     for (size_t n = 0; n < kTilePixels; n += hn::Lanes(FloatTag())) {
-      const Floats root = root_of(load(patch.roots.at + t * kTilePixels + n), steps);
-      const Floats covered = load(canvas[t].alpha + n);
+      const size_t at = t * kTilePixels + n;
+      const Floats root = root_of(load(patch.roots.at + at), steps), covered = load(canvas[t].alpha + n);
       const Floats seen_root = hn::NegMulAdd(covered, root, root), seen_alpha = hn::Mul(seen_root, root);
+      const Floats seen_step = hn::Mul(seen_root, all(steps.tint));
       hn::Store(hn::Add(covered, seen_alpha), FloatTag(), canvas[t].alpha + n);
 #pragma GCC unroll 3
       for (int c = 0; c < 3; ++c) {
         float* light = canvas[t].*kColours[c] + n;
-        const Floats tint =
-            hn::MulAdd(load(patch.tints[c].at + t * kTilePixels + n), all(step), all((0.5F - steps.dither[c]) * step));
-        const Floats with_base = hn::MulAdd(seen_alpha, all(patch.base[c] * (1.F / kBaseWhite)), load(light));
-        hn::Store(hn::MulAdd(seen_root, tint, with_base), FloatTag(), light);
+        const Floats tint = hn::Sub(load(patch.tints[c].at + at), all(steps.dither[c]));
+        hn::Store(hn::MulAdd(seen_step, tint, hn::MulAdd(seen_alpha, all(base[c]), load(light))), FloatTag(), light);
       }
     }
   }
