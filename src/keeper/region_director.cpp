@@ -1,0 +1,222 @@
+#include "keeper/region_director.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/hash.h"
+#include "protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 200ms;
+constexpr Duration kReviewPeriod = 2s;
+constexpr int kMostDoublings = 5;  // Of that period, for a tier that cannot be completed.
+
+// Bound the work on the event loop, which frames share.
+constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
+
+std::vector<RegionKey> keys_from_wire(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages) {
+  std::vector<RegionKey> keys;
+  for (const wire::RegionKey& message : messages) keys.push_back(from_wire(message));
+  return keys;
+}
+
+std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
+  std::vector<HolderId> kept;
+  std::ranges::copy_if(holders, std::back_inserter(kept),
+                       [&](HolderId id) { return std::ranges::binary_search(hosts, id, {}, &RegionHost::id); });
+  return kept;
+}
+
+}  // namespace
+
+RegionDirector::RegionDirector(Node& node, Catalog& catalog, asio::thread_pool& workers)
+    : node_(node),
+      catalog_(catalog),
+      workers_(workers),
+      copies_(parse_region_copies(node.config().policy.region_copies)),
+      orders_(node, catalog, std::bind_front(&RegionDirector::note_failure, this)) {
+  node.fleet().on_connect([this](const FleetMember& member) { map_.expect_everything(member.id); });
+  node.fleet().on_regions([this](const FleetMember& member, const wire::Regions& change) {
+    map_.announce(member.id, keys_from_wire(change.added()), keys_from_wire(change.removed()));
+  });
+  spawn(node.loop(), run());
+}
+
+RegionProgress RegionDirector::progress(const TimestepKey& of, const Geometry& geometry) {
+  const std::vector<RegionHost> present = hosts();
+  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  RegionProgress progress;
+  for (const RegionTier& tier : tiers_of(of.dataset, geometry)) {
+    const size_t copies = std::min<size_t>(tier.copies, takers);
+    for (const BlockId corner : tier.corners) {
+      progress.built += std::min(copies, only_hosts(map_.holders({of, tier.finest, corner}), present).size());
+    }
+    progress.wanted += copies * tier.corners.size();
+  }
+  return progress;
+}
+
+RegionStatus RegionDirector::status() {
+  const std::vector<RegionHost> present = hosts();
+  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  double block_bytes = 0;
+  RegionStatus status;
+  for (const auto& [of, ledger] : catalog_.replica().ledgers()) {
+    if (!ledger.is_complete()) continue;
+    block_bytes += kCopies * timestep_bytes(ledger.geometry());
+    for (const RegionTier& tier : tiers_of(of.dataset, ledger.geometry())) {
+      const auto found = map_.tiers().find({of, tier.finest});
+      const size_t copies = found == map_.tiers().end() ? 0 : found->second.copies;
+      status.copies += copies;
+      status.wanted += std::min<size_t>(tier.copies, takers) * tier.corners.size();
+      status.bytes += copies * (tier.bytes / tier.corners.size());
+    }
+  }
+  if (block_bytes > 0) status.share_of_block_bytes = status.bytes / block_bytes;
+  return status;
+}
+
+Async<> RegionDirector::run() {
+  while (true) {
+    co_await sleep_for(kTick);
+    if (catalog_.directory().director == node_.config().name) {
+      co_await review_due_tiers();
+    } else {
+      orders_.queue().cancel_waiting();
+    }
+  }
+}
+
+Async<> RegionDirector::review_due_tiers() {
+  const std::vector<TierKey> due = due_tiers(Clock::now());
+  if (due.empty()) co_return;
+  const std::vector<RegionHost> present = hosts();
+  // Just after a start, most of what seems lost is only not yet announced.
+  const size_t unheard =
+      std::ranges::count_if(present, [&](const RegionHost& host) { return !map_.has_heard(host.id); });
+  const bool informed = unheard <= present.size() / 10;
+  size_t regions = 0;
+  for (const TierKey& key : due) {
+    if (regions >= kRegionsPerTick) break;
+    if (orders_.queue().has_tier(key.of, key.finest)) continue;
+    const RegionTier* tier = wanted(key);
+    const bool queue_is_full = key.finest < kCoarsest && orders_.queue().regions() >= kMostQueuedRegions;
+    if (!tier) {
+      discard(key);
+    } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || !map_.tiers().contains(key))) {
+      regions += tier->corners.size();
+      co_await review(key, *tier, present);
+    }
+  }
+}
+
+Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts) {
+  std::vector<RegionPlacement> placements;
+  for (const BlockId corner : tier.corners) {
+    placements.push_back({.have = only_hosts(map_.holders({key.of, key.finest, corner}), hosts)});
+  }
+  const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
+  const auto place = [&] { place_regions(placements, tier.copies, hosts, salt); };
+  co_await run_on(workers_, place);
+
+  std::map<HolderId, std::vector<RegionKey>> surplus;
+  size_t missing = 0;
+  for (size_t n = 0; n < placements.size(); ++n) {
+    auto& [have, add, drop] = placements[n];
+    const RegionKey region{key.of, key.finest, tier.corners[n]};
+    for (const HolderId holder : drop) surplus[holder].push_back(region);
+    missing += add.size();
+    std::erase_if(have, [&](HolderId id) { return !node_.fleet().is_live(id); });
+    orders_.queue().add(region, std::move(have), std::move(add));
+  }
+  for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions);
+  orders_.dispatch();
+
+  Review& state = reviews_[key];
+  state.due = Clock::now() + kReviewPeriod * (1 << std::min(state.tries, kMostDoublings));
+  state.tries = missing > 0 ? state.tries + 1 : 0;
+  if (missing > 0) {
+    spdlog::info("making {} copies of level-{} regions of timestep {}", missing, int{key.finest}, key.of.timestep);
+  }
+}
+
+// Needs no word from the catalog: at worst a stale replica costs regions, which are made again.
+void RegionDirector::discard(const TierKey& key) {
+  reviews_[key].due = Clock::now() + kReviewPeriod;
+  const auto tier = map_.tiers().find(key);
+  if (tier == map_.tiers().end()) return;
+  std::map<HolderId, std::vector<RegionKey>> unwanted;
+  for (const auto& [corner, holders] : tier->second.holders) {
+    for (const HolderId holder : holders) unwanted[holder].push_back({key.of, key.finest, corner});
+  }
+  for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions);
+}
+
+void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) {
+  spdlog::debug("could not make a region on holder {}: {}", order.target, fault.what());
+  if (fault.reason != "no_source")
+    avoided_until_[order.target] = Clock::now() + (fault.reason == "disk_full" ? 60s : 5s);
+}
+
+const std::vector<RegionTier>& RegionDirector::tiers_of(DatasetId dataset, const Geometry& geometry) {
+  if (!tiers_.contains(dataset)) tiers_[dataset] = region_tiers(geometry, copies_);
+  return tiers_[dataset];
+}
+
+// Those that should exist, and those that do. New ones come first, the coarsest before the others.
+std::vector<TierKey> RegionDirector::due_tiers(Time now) {
+  const Replica& replica = catalog_.replica();
+  std::erase_if(tiers_, [&](const auto& entry) { return !catalog_.directory().find(entry.first); });
+  std::map<TierKey, Review> reviews;
+  for (const auto& [of, ledger] : replica.ledgers()) {
+    if (!ledger.is_complete()) continue;
+    for (const RegionTier& tier : tiers_of(of.dataset, ledger.geometry())) {
+      reviews[{of, tier.finest}] = reviews_[{of, tier.finest}];
+    }
+  }
+  for (const auto& [key, tier] : map_.tiers()) {
+    if (replica.is_loaded(key.of)) reviews[key] = reviews_[key];
+  }
+  reviews_ = std::move(reviews);
+
+  std::vector<TierKey> due;
+  for (const auto& [key, review] : reviews_) {
+    if (review.due <= now) due.push_back(key);
+  }
+  std::ranges::stable_sort(due, {}, [&](const TierKey& key) { return std::pair(reviews_[key].due, -key.finest); });
+  return due;
+}
+
+const RegionTier* RegionDirector::wanted(const TierKey& key) {
+  const Ledger* ledger = catalog_.replica().find(key.of);
+  if (!ledger || !ledger->is_complete()) return nullptr;
+  const std::vector<RegionTier>& tiers = tiers_of(key.of.dataset, ledger->geometry());
+  const auto tier = std::ranges::find(tiers, key.finest, &RegionTier::finest);
+  return tier == tiers.end() ? nullptr : &*tier;
+}
+
+// In order of id: those whose copies count, which an absent holder's do for the grace period.
+std::vector<RegionHost> RegionDirector::hosts() const {
+  const Time now = Clock::now();
+  const Duration grace = from_seconds(node_.config().policy.repair_grace_s);
+  std::map<std::string, int> groups;
+  std::vector<RegionHost> hosts;
+  for (const FleetMember* member : node_.fleet().members()) {
+    const auto record = catalog_.directory().holders.find(member->name);
+    if (record == catalog_.directory().holders.end() || record->second.draining()) continue;
+    if (member->liveness == Liveness::failed && now - member->since > grace) continue;
+    const auto avoided = avoided_until_.find(member->id);
+    const bool measured = std::isnormal(member->load.usual_speed()) && member->load.usual_speed() > 0;
+    hosts.push_back({.id = member->id,
+                     .group = groups.emplace(member->group, groups.size()).first->second,
+                     .speed = measured ? member->load.usual_speed() : 1,
+                     .can_take = measured && member->liveness == Liveness::live &&
+                                 (avoided == avoided_until_.end() || avoided->second < now)});
+  }
+  return hosts;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "keeper/region_map.h"
+#include "keeper/region_orders.h"
+#include "keeper/region_plan.h"
+#include "protocol/region_status.h"
+
+namespace dlvr {
+
+// In copies of regions.
+struct RegionProgress {
+  uint64_t built = 0, wanted = 0;
+};
+
+// Keeps the coarse regions of every ready timestep on their number of holders. Every gateway follows what the holders
+// announce, and the one that directs repair acts on it. Nothing is recorded, so another can take over at any time.
+class RegionDirector {
+ public:
+  // Throws a Fault if policy.region_copies is malformed.
+  RegionDirector(Node& node, Catalog& catalog, asio::thread_pool& workers);
+
+  RegionProgress progress(const TimestepKey& of, const Geometry& geometry);
+  RegionStatus status();
+
+ private:
+  struct Review {
+    Time due;
+    int tries = 0;  // Reviews in a row that found copies missing.
+  };
+
+  Async<> run();
+  Async<> review_due_tiers();
+  Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts);
+  void discard(const TierKey& key);
+  void note_failure(const RegionOrder& order, const Fault& fault);
+
+  const std::vector<RegionTier>& tiers_of(DatasetId dataset, const Geometry& geometry);
+  std::vector<TierKey> due_tiers(Time now);
+  const RegionTier* wanted(const TierKey& key);
+  std::vector<RegionHost> hosts() const;
+
+  Node& node_;
+  Catalog& catalog_;
+  asio::thread_pool& workers_;
+  const RegionCopies copies_;
+  RegionMap map_;
+  RegionOrders orders_;
+  std::map<DatasetId, std::vector<RegionTier>> tiers_;
+  std::map<TierKey, Review> reviews_;
+  std::map<HolderId, Time> avoided_until_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,213 @@
+#include "keeper/region_plan.h"
+
+#include <cstdio>
+#include <queue>
+#include <set>
+#include <unordered_map>
+
+#include "base/fault.h"
+#include "store/copy.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kMaxRegionCopies = 1000;
+
+// How many of the neediest regions are tried for one that lacks the host's group.
+constexpr int kRegionsTried = 32;
+
+// Calls `visit` with each aligned cube of `edge` blocks.
+template <class Visit>
+void for_each_cell(const Geometry& geometry, int edge, Visit visit) {
+  const Index3 high = geometry.grid().high;
+  for (int z = 0; z < high[2]; z += edge) {
+    for (int y = 0; y < high[1]; y += edge) {
+      for (int x = 0; x < high[0]; x += edge) visit(geometry.cell_around({x, y, z}, edge));
+    }
+  }
+}
+
+bool holds(const std::vector<HolderId>& ids, HolderId id) { return std::ranges::find(ids, id) != ids.end(); }
+
+class Placer {
+ public:
+  Placer(std::span<RegionPlacement> regions, int copies, std::span<const RegionHost> hosts, uint64_t salt)
+      : regions_(regions), copies_(copies), hosts_(hosts), salt_(salt) {
+    for (const RegionHost& host : hosts) shares_[host.id].host = &host;
+    for (const RegionPlacement& region : regions) {
+      for (const HolderId id : region.have) ++shares_.at(id).regions;
+    }
+  }
+
+  void drop_surplus() {
+    for (RegionPlacement& region : regions_) {
+      std::vector<HolderId> kept = region.have;
+      while (std::ssize(kept) > copies_) {
+        const auto busiest = std::ranges::max_element(kept, {}, [&](HolderId id) { return shares_.at(id).load(-0.5); });
+        --shares_.at(*busiest).regions;
+        region.drop.push_back(*busiest);
+        kept.erase(busiest);
+      }
+    }
+  }
+
+  // First settles how many more each host takes, and then which. False if it could add nothing.
+  bool add_missing() {
+    needy_.clear();
+    int missing = 0;
+    for (size_t n = 0; n < regions_.size(); ++n) {
+      if (lack(regions_[n]) <= 0) continue;
+      missing += lack(regions_[n]);
+      needy_.insert(need_of(n));
+    }
+    std::vector<Share*> takers = apportion(missing);
+    // The fastest go first, so that the slow ones can even out the regions' totals.
+    std::ranges::stable_sort(takers, std::greater(), [](const Share* share) { return share->host->speed; });
+    bool added = false;
+    for (Share* taker : takers) added |= deal(*taker);
+    return added;
+  }
+
+ private:
+  struct Share {
+    const RegionHost* host = nullptr;
+    int regions = 0;
+    double load(double more) const { return (regions + more) / host->speed; }
+  };
+
+  // Sorts the region with the least speed first.
+  struct Need {
+    double speed;
+    uint64_t tie;
+    size_t region;
+    auto operator<=>(const Need&) const = default;
+  };
+
+  int lack(const RegionPlacement& region) const {
+    return copies_ - static_cast<int>(region.have.size() + region.add.size());
+  }
+
+  template <class Value>
+  double sum_over_hosts(const RegionPlacement& region, Value value) const {
+    double sum = 0;
+    for (const HolderId id : region.have) sum += value(*shares_.at(id).host);
+    for (const HolderId id : region.add) sum += value(*shares_.at(id).host);
+    return sum;
+  }
+
+  Need need_of(size_t n) const {
+    return {sum_over_hosts(regions_[n], [](const RegionHost& host) { return host.speed; }), scramble(salt_ + n), n};
+  }
+
+  // Webster's method: each copy goes to the host that is least loaded with half of it.
+  std::vector<Share*> apportion(int missing) {
+    std::unordered_map<HolderId, size_t> blocked;  // Needy regions that the host has, or is about to get.
+    for (const Need& need : needy_) {
+      for (const HolderId id : regions_[need.region].have) ++blocked[id];
+      for (const HolderId id : regions_[need.region].add) ++blocked[id];
+    }
+    using Bid = std::tuple<double, uint64_t, HolderId>;
+    std::priority_queue<Bid, std::vector<Bid>, std::greater<>> bids;
+    const auto bid = [&](HolderId id) {
+      if (blocked[id]++ < needy_.size()) bids.emplace(shares_.at(id).load(0.5), scramble(salt_ ^ id), id);
+    };
+    for (const RegionHost& host : hosts_) {
+      if (host.can_take) bid(host.id);
+    }
+    std::vector<Share*> takers;
+    while (std::ssize(takers) < missing && !bids.empty()) {
+      const HolderId id = std::get<HolderId>(bids.top());
+      bids.pop();
+      takers.push_back(&shares_.at(id));
+      ++takers.back()->regions;
+      bid(id);
+    }
+    return takers;
+  }
+
+  bool deal(Share& taker) {
+    const RegionHost& host = *taker.host;
+    auto best = needy_.end();
+    double best_in_group = 0;
+    int tried = 0;
+    for (auto need = needy_.begin(); need != needy_.end() && tried < kRegionsTried; ++need) {
+      const RegionPlacement& region = regions_[need->region];
+      if (holds(region.have, host.id) || holds(region.add, host.id)) continue;
+      const double in_group =
+          sum_over_hosts(region, [&](const RegionHost& other) { return other.group == host.group; });
+      if (tried++ == 0 || in_group < best_in_group) std::tie(best, best_in_group) = std::pair(need, in_group);
+      if (in_group == 0) break;
+    }
+    if (best == needy_.end()) {
+      --taker.regions;
+      return false;
+    }
+    const size_t n = needy_.extract(best).value().region;
+    regions_[n].add.push_back(host.id);
+    if (lack(regions_[n]) > 0) needy_.insert(need_of(n));
+    return true;
+  }
+
+  std::span<RegionPlacement> regions_;
+  int copies_;
+  std::span<const RegionHost> hosts_;
+  uint64_t salt_;
+  std::unordered_map<HolderId, Share> shares_;
+  std::set<Need> needy_;
+};
+
+}  // namespace
+
+RegionCopies parse_region_copies(const std::string& text) {
+  RegionCopies copies{};
+  char more = 0;
+  if (std::sscanf(text.c_str(), "%5d,%5d,%5d %c", &copies[1], &copies[2], &copies[3], &more) != 3 ||
+      std::ranges::min(copies) < 0 || std::ranges::max(copies) > kMaxRegionCopies) {
+    throw Fault(FaultKind::bad_input, "bad_config", "policy.region_copies must be three counts, such as 4,10,40");
+  }
+  return copies;
+}
+
+uint64_t timestep_bytes(const Geometry& geometry) {
+  uint64_t bytes = 0;
+  for (Level level = 0; level < kLevels; ++level) {
+    // Each face between two blocks adds a border on both its sides.
+    uint64_t voxels = 1;
+    const IndexBox grid = geometry.grid(), whole = geometry.voxels_of(grid, level);
+    for (int axis = 0; axis < 3; ++axis) voxels *= whole.size(axis) + 2 * kBorder * (grid.size(axis) - 1);
+    bytes += voxels * sizeof(float);
+  }
+  return bytes;
+}
+
+std::vector<RegionTier> region_tiers(const Geometry& geometry, const RegionCopies& wanted) {
+  std::vector<RegionTier> tiers;
+  IndexBox below = IndexBox::of({0, 0, 0});
+  for (Level finest = 1; finest < kLevels; ++finest) {
+    const int edge = region_edge(geometry.block, finest);
+    const IndexBox first = geometry.cell_around({0, 0, 0}, edge);
+    if (wanted[finest] == 0 || first == below) continue;
+    below = first;
+    RegionTier& tier = tiers.emplace_back(RegionTier{.finest = finest, .copies = wanted[finest]});
+    for_each_cell(geometry, edge, [&](const IndexBox& blocks) {
+      tier.corners.push_back(geometry.block_id(blocks.low));
+      tier.bytes += stored_bytes(geometry, blocks, finest);
+    });
+  }
+  std::ranges::reverse(tiers);
+  auto allowed_bytes = static_cast<uint64_t>(kRegionAllowance * kCopies * timestep_bytes(geometry));
+  for (RegionTier& tier : tiers) {
+    tier.copies = static_cast<int>(std::min<uint64_t>(tier.copies, allowed_bytes / tier.bytes));
+    allowed_bytes -= tier.copies * tier.bytes;
+  }
+  std::erase_if(tiers, [](const RegionTier& tier) { return tier.copies == 0; });
+  return tiers;
+}
+
+void place_regions(std::span<RegionPlacement> regions, int copies, std::span<const RegionHost> hosts, uint64_t salt) {
+  Placer placer(regions, copies, hosts, salt);
+  placer.drop_surplus();
+  for (bool added = true; added;) added = placer.add_missing();
+}
+
+}  // namespace dlvr

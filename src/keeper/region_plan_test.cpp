@@ -1,0 +1,135 @@
+#include "keeper/region_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/fault.h"
+#include "store/copy.h"
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr RegionCopies kDefault{0, 4, 10, 40};
+
+std::vector<RegionHost> tenfold_hosts(int count, int groups) {
+  std::mt19937 random(count);
+  std::vector<RegionHost> hosts;
+  for (HolderId id = 0; id < count; ++id) {
+    hosts.push_back({id, id % groups, std::pow(10, std::uniform_real_distribution()(random)), true});
+  }
+  return hosts;
+}
+
+std::vector<RegionPlacement> placed(int regions, int copies, std::span<const RegionHost> hosts) {
+  std::vector<RegionPlacement> placements(regions);
+  place_regions(placements, copies, hosts, 1);
+  for (RegionPlacement& placement : placements) placement.have = std::exchange(placement.add, {});
+  return placements;
+}
+
+std::vector<std::tuple<int, int, size_t>> outline(const Geometry& geometry, const RegionCopies& copies = kDefault) {
+  std::vector<std::tuple<int, int, size_t>> rows;
+  for (const RegionTier& tier : region_tiers(geometry, copies)) {
+    rows.emplace_back(tier.finest, tier.copies, tier.corners.size());
+  }
+  return rows;
+}
+
+TEST(RegionTiers, FollowTheGrid) {
+  using Row = std::tuple<int, int, size_t>;
+  EXPECT_THAT(outline({{1024, 1024, 1024}, 32}), ElementsAre(Row{3, 40, 8}, Row{2, 10, 64}, Row{1, 4, 512}));
+  EXPECT_THAT(outline({{8192, 8192, 8192}, 256}), ElementsAre(Row{3, 40, 64}, Row{2, 10, 512}, Row{1, 4, 4096}));
+  EXPECT_THAT(outline({{128, 128, 128}, 32}), ElementsAre(Row{1, 4, 1}));
+  EXPECT_THAT(outline({{30, 20, 10}, 32}), IsEmpty());
+  EXPECT_THAT(outline({{1024, 1024, 1024}, 32}, {}), IsEmpty());
+}
+
+TEST(RegionTiers, FitTheAllowance) {
+  for (const Geometry& geometry : {Geometry{{1024, 1024, 1024}, 32}, Geometry{{2048, 2048, 1}, 64},
+                                   Geometry{{4000, 3, 3}, 16}, Geometry{{999, 777, 555}, 256}}) {
+    for (const RegionCopies& copies : {kDefault, RegionCopies{0, 100, 100, 100}}) {
+      double bytes = 0;
+      for (const RegionTier& tier : region_tiers(geometry, copies)) bytes += tier.copies * tier.bytes;
+      EXPECT_GT(bytes, 0);
+      EXPECT_LE(bytes, 0.25 * 3 * timestep_bytes(geometry));
+    }
+  }
+}
+
+TEST(TimestepBytes, IsTheSumOverBlocks) {
+  const Geometry geometry{{97, 40, 5}, 16};
+  uint64_t bytes = 0;
+  for (BlockId id = 0; id < geometry.block_count(); ++id)
+    bytes += stored_bytes(geometry, IndexBox::of(geometry.block_at(id)));
+  EXPECT_EQ(timestep_bytes(geometry), bytes);
+}
+
+TEST(RegionCopies, AreThreeCounts) {
+  EXPECT_EQ(parse_region_copies("4,10,40"), kDefault);
+  for (const char* bad : {"", "4", "4,10", "4,10,40,1", "4,-1,3", "a,b,c", "1,1,99999999999"}) {
+    EXPECT_THROW(parse_region_copies(bad), Fault) << bad;
+  }
+}
+
+TEST(PlaceRegions, GivesEachHostItsShareAndEachRegionEqualSpeedInSeveralGroups) {
+  const auto hosts = tenfold_hosts(600, 6);
+  double fleet_speed = 0;
+  for (const RegionHost& host : hosts) fleet_speed += host.speed;
+  for (const auto& [regions, copies] : {std::pair{512, 4}, {64, 10}, {8, 40}}) {
+    std::map<HolderId, int> counts;
+    std::vector<double> speeds;
+    for (const RegionPlacement& region : placed(regions, copies, hosts)) {
+      EXPECT_EQ(std::set(region.have.begin(), region.have.end()).size(), copies);
+      std::set<int> groups;
+      double& speed = speeds.emplace_back();
+      for (const HolderId id : region.have) {
+        ++counts[id];
+        groups.insert(hosts[id].group);
+        speed += hosts[id].speed;
+      }
+      EXPECT_GE(groups.size(), 3);
+    }
+    for (const RegionHost& host : hosts)
+      EXPECT_NEAR(counts[host.id], regions * copies * host.speed / fleet_speed, 0.75);
+    EXPECT_LT(std::ranges::max(speeds) / std::ranges::min(speeds), 1.25);
+  }
+}
+
+TEST(PlaceRegions, UsesEveryHostWhenThereAreFewAndNoneThatCannotTake) {
+  auto hosts = tenfold_hosts(7, 3);
+  hosts[2].can_take = false;
+  for (const RegionPlacement& region : placed(8, 40, hosts)) {
+    EXPECT_THAT(region.have, testing::UnorderedElementsAre(0, 1, 3, 4, 5, 6));
+  }
+}
+
+TEST(PlaceRegions, MovesNothingWhenSpeedsChangeAndReplacesOnlyWhatIsLost) {
+  auto hosts = tenfold_hosts(60, 6);
+  auto regions = placed(64, 10, hosts);
+  for (RegionHost& host : hosts) host.speed = 11 - host.speed;
+  hosts.pop_back();
+  for (RegionPlacement& region : regions) std::erase(region.have, 59);
+  place_regions(regions, 10, hosts, 2);
+  for (const RegionPlacement& region : regions) {
+    EXPECT_EQ(region.have.size() + region.add.size(), 10);
+    EXPECT_THAT(region.drop, IsEmpty());
+  }
+}
+
+TEST(PlaceRegions, DropsSurplusFromTheMostLoadedHost) {
+  const std::vector<RegionHost> hosts{{0, 0, 5, true}, {1, 1, 1, true}, {2, 2, 4, true}};
+  std::vector<RegionPlacement> regions{{.have = {0, 1, 2}}};
+  place_regions(regions, 2, hosts, 1);
+  EXPECT_THAT(regions[0].drop, ElementsAre(1));
+  EXPECT_THAT(regions[0].add, IsEmpty());
+}
+
+}  // namespace
+}  // namespace dlvr
