@@ -15,6 +15,7 @@ namespace dlvr {
 struct ConnectionLimits {
   size_t total = 4096;
   size_t anonymous = 256;
+  size_t handshakes = 1024;  // Past this, the oldest unfinished one is closed instead.
 };
 
 // One party's end of the cluster's network: a node's, or a client's. Its loop must not run after it is destroyed.
@@ -28,6 +29,7 @@ class Endpoint {
   const Identity& identity() const;
   Router& router();
   Link& link();
+  size_t connection_count() const;
 
   // Accepts peers of these roles. Gives the address that it listens on, which tells the port if 0 was asked for.
   std::string listen(const std::string& address, Roles allowed, ConnectionLimits limits = {});

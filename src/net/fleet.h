@@ -33,7 +33,8 @@ struct FleetMember {
 };
 
 // A gateway's connections to all holders. Silence counts against a holder only while the gateway hears other holders,
-// so a gateway that was itself paused or cut off blames nobody for it. Fleet handles wire::Load on the router.
+// so a gateway that was itself paused or cut off blames nobody for it. Fleet handles wire::Load and wire::Regions on
+// the router.
 class Fleet {
  public:
   explicit Fleet(Endpoint& endpoint);
@@ -68,6 +69,8 @@ class Fleet {
   void on_liveness(Observer observer);
   // A heartbeat has brought a new `load`.
   void on_load(Observer observer);
+  using RegionsObserver = std::function<void(const FleetMember&, const wire::Regions&)>;
+  void on_regions(RegionsObserver observer);
 
  private:
   struct State;

@@ -45,7 +45,8 @@ class Pacer {
     asio::any_completion_handler<void()> resume;
   };
 
-  bool take(size_t bytes);
+  Duration cost(size_t bytes) const;
+  void set_timer();
   void release();
 
   double bytes_per_s_;

@@ -19,6 +19,7 @@ struct NodeConfig {
   // Relative paths start at the config file's folder.
   std::filesystem::path data_dir;
   std::filesystem::path keys_dir;  // See CredentialFiles.
+  std::filesystem::path pid_file;  // If set, the node keeps this file locked, which tells its process id.
 
   std::string listen;         // "host:port" for other nodes.
   std::string advertise;      // Where they reach it. By default, `listen`.
@@ -79,6 +80,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("group", config.group);
   visit("data_dir", config.data_dir);
   visit("keys_dir", config.keys_dir);
+  visit("pid_file", config.pid_file);
   visit("listen", config.listen);
   visit("advertise", config.advertise);
   visit("status_listen", config.status_listen);

@@ -10,6 +10,7 @@
 #include "net/fleet.h"
 #include "node/config.h"
 #include "node/metrics.h"
+#include "node/status_port.h"
 
 namespace dlvr {
 
@@ -22,7 +23,7 @@ namespace dlvr {
 // It sets up spdlog's default logger, so code logs with spdlog::info and the like.
 class Node {
  public:
-  // Loads the keys, and creates `data_dir`.
+  // Loads the keys, creates `data_dir`, and opens the status port.
   explicit Node(NodeConfig config);
   ~Node();
 
@@ -43,11 +44,15 @@ class Node {
   // `dlvr up` waits for that on every gateway.
   void add_health_check(std::function<std::string()> problem);
 
-  // Listens on `listen` and `status_listen`, and runs the loop on this thread. SIGTERM and SIGINT end the process on
+  // Listens on `listen`, and runs the loop on this thread. SIGTERM and SIGINT end the process on
   // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
   [[noreturn]] void run();
 
  private:
+  void add_own_metrics();
+  StatusAnswer answer(const StatusRequest& request);
+  StatusAnswer inject_fault(const StatusRequest& request);
+
   NodeConfig config_;
   asio::io_context loop_{1};
   Endpoint endpoint_;

@@ -1,0 +1,226 @@
+#include "net/endpoint.h"
+
+#include <boost/asio/redirect_error.hpp>
+#include <spdlog/spdlog.h>
+
+#include <list>
+#include <map>
+
+#include "net/tcp.h"
+#include "net/tls_connection.h"
+#include "protocol/net.pb.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using asio::ip::tcp;
+
+constexpr Duration kHandshakeTimeout = 20s;
+constexpr Duration kSharedIdle = 60s;
+constexpr Duration kAnonymousIdle = 5min;
+constexpr Duration kSweepPeriod = 20s;
+
+bool is_idle(const TlsConnection& connection, Duration limit) {
+  return !connection.has_calls() && Clock::now() - connection.last_heard() > limit;
+}
+
+// One try at connecting. It runs by itself, so that those who wait for it can leave on time whatever it is stuck on.
+struct Dial {
+  explicit Dial(asio::io_context& loop) : ended(loop) {}
+
+  std::shared_ptr<TlsStream> stream;
+  asio::steady_timer ended;  // Expires at the timeout, or sooner once there is an outcome.
+  std::shared_ptr<TlsConnection> connection;
+  std::string failure = "it did not answer in time";
+  bool reading = false;
+  Time last_used = Clock::now();
+
+  bool is_over() const { return ended.expiry() <= Clock::now(); }
+};
+
+Async<ConnectionPtr> outcome(std::shared_ptr<Dial> dial, std::string description) {
+  if (!dial->is_over()) {
+    boost::system::error_code woken;
+    co_await dial->ended.async_wait(asio::redirect_error(asio::use_awaitable, woken));
+  }
+  if (dial->connection) {
+    // Only now, so that the caller has the connection before its first message is handled.
+    if (!std::exchange(dial->reading, true)) dial->connection->start_reading();
+    co_return dial->connection;
+  }
+  boost::system::error_code ignored;
+  dial->stream->lowest_layer().close(ignored);
+  throw Fault(FaultKind::unavailable, "unreachable", fmt::format("cannot reach {}: {}", description, dial->failure));
+}
+
+}  // namespace
+
+struct Endpoint::State {
+  State(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
+      : loop(loop),
+        credentials(credentials),
+        identity(credentials.identity()),
+        tls(make_tls_context(credentials)),
+        shared{.link = Link(loop, link)} {}
+
+  std::shared_ptr<TlsStream> wrap(tcp::socket socket) {
+    return std::make_shared<TlsStream>(ShapedSocket(std::move(socket), shared.link), tls);
+  }
+
+  std::shared_ptr<TlsConnection> adopt(std::shared_ptr<TlsStream> stream, Identity peer, bool delayed) {
+    if (revoked.contains(peer.name)) throw Fault(FaultKind::forbidden, "revoked", peer.name + " is revoked");
+    std::string host = stream->lowest_layer().remote_endpoint().address().to_string();
+    const size_t anonymous = peer.role == Role::anonymous ? 1 : 0;
+    auto connection =
+        std::make_shared<TlsConnection>(std::move(stream), std::move(peer), std::move(host), shared, delayed);
+    anonymous_connections += anonymous;
+    connection->on_close([this, anonymous, place = connections.insert(connections.end(), connection)] {
+      connections.erase(place);
+      anonymous_connections -= anonymous;
+    });
+    if (!std::exchange(sweeping, true)) spawn(loop, sweep());
+    return connection;
+  }
+
+  Async<> accept(tcp::socket socket, Roles allowed, ConnectionLimits limits) {
+    if (connections.size() >= limits.total) co_return;
+    tune_socket(socket, shared.link.settings());
+    const auto stream = wrap(std::move(socket));
+    co_await shake_hands(stream, limits.handshakes);
+    Identity peer = verified_peer(*stream);
+    if (!allowed.contains(peer.role)) co_return;
+    if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous) co_return;
+    const auto connection = adopt(stream, std::move(peer), false);
+    connection->start_reading();
+    for (const auto& observer : accept_observers) observer(connection);
+  }
+
+  // At the limit the oldest handshake gives way, so that idle sockets cannot keep real peers out.
+  Async<> shake_hands(std::shared_ptr<TlsStream> stream, size_t limit) {
+    const auto timeout = std::make_shared<asio::steady_timer>(loop, kHandshakeTimeout);
+    const uint64_t number = ++last_handshake;
+    timeout->async_wait([this, number](auto error) {
+      if (!error) drop_handshake(number);
+    });
+    if (handshakes.size() >= limit) drop_handshake(handshakes.begin()->first);
+    handshakes[number] = stream;
+    boost::system::error_code error;
+    co_await stream->async_handshake(TlsStream::server, asio::redirect_error(asio::use_awaitable, error));
+    handshakes.erase(number);
+    if (error) throw boost::system::system_error(error);
+  }
+
+  void drop_handshake(uint64_t number) {
+    if (const auto entry = handshakes.extract(number)) entry.mapped()->lowest_layer().close();
+  }
+
+  std::shared_ptr<Dial> begin_dial(std::string address, Identity expected, Duration timeout) {
+    auto dial = std::make_shared<Dial>(loop);
+    dial->stream = wrap(tcp::socket(loop));
+    dial->ended.expires_after(timeout);
+    spawn(loop, run_dial(dial, std::move(address), std::move(expected)));
+    return dial;
+  }
+
+  Async<> run_dial(std::shared_ptr<Dial> dial, std::string address, Identity expected) {
+    try {
+      co_await connect_tcp(dial->stream->lowest_layer(), address);
+      tune_socket(dial->stream->lowest_layer(), shared.link.settings());
+      co_await dial->stream->async_handshake(TlsStream::client, asio::use_awaitable);
+      Identity peer = verified_peer(*dial->stream);
+      if (peer.role != expected.role || (!expected.name.empty() && peer.name != expected.name)) {
+        throw Fault(FaultKind::forbidden, "wrong_peer", fmt::format("{} {} answered", to_string(peer.role), peer.name));
+      }
+      // Only the dialling end injects the round trip, which spares holders the timers.
+      const double rtt_s = peer.group == identity.group ? 0 : shared.link.settings().rtt_ms / 1000;
+      if (rtt_s > 0) co_await sleep_for(from_seconds(2 * rtt_s));  // TCP's handshake, and TLS's.
+      if (!dial->is_over()) dial->connection = adopt(dial->stream, std::move(peer), rtt_s > 0);
+    } catch (const std::runtime_error& error) {
+      dial->failure = error.what();
+    }
+    dial->ended.expires_at(Time());
+  }
+
+  Async<> sweep() {
+    for (;;) {
+      co_await sleep_for(kSweepPeriod);
+      std::erase_if(shared_dials, [](const auto& entry) {
+        const Dial& dial = *entry.second;
+        if (!dial.connection) return dial.is_over();
+        if (Clock::now() - dial.last_used > kSharedIdle && is_idle(*dial.connection, kSharedIdle))
+          dial.connection->close();
+        return !dial.connection->is_open();
+      });
+      for (const auto& connection : connections) {
+        if (connection->peer().role == Role::anonymous && is_idle(*connection, kAnonymousIdle)) connection->close();
+      }
+    }
+  }
+
+  asio::io_context& loop;
+  Credentials credentials;
+  Identity identity;
+  asio::ssl::context tls;
+  TlsConnection::Shared shared;
+  std::set<std::string> revoked;
+  std::vector<std::function<void(const ConnectionPtr&)>> accept_observers;
+  std::list<std::shared_ptr<TlsConnection>> connections;
+  size_t anonymous_connections = 0;
+  std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes;  // Oldest first.
+  uint64_t last_handshake = 0;
+  std::map<std::tuple<std::string, Role, std::string>, std::shared_ptr<Dial>> shared_dials;
+  bool sweeping = false;
+};
+
+Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
+    : state_(std::make_unique<State>(loop, credentials, link)) {
+  router().serve<wire::Ping, wire::Ping>(
+      {Role::holder, Role::gateway, Role::admin},
+      [](auto /*ping*/) -> Async<Parcel<wire::Ping>> { co_return Parcel<wire::Ping>(); });
+}
+
+Endpoint::~Endpoint() {
+  for (const auto& connection : state_->connections) connection->close();
+}
+
+asio::io_context& Endpoint::loop() { return state_->loop; }
+const Credentials& Endpoint::credentials() const { return state_->credentials; }
+const Identity& Endpoint::identity() const { return state_->identity; }
+Router& Endpoint::router() { return state_->shared.router; }
+Link& Endpoint::link() { return state_->shared.link; }
+size_t Endpoint::connection_count() const { return state_->connections.size(); }
+
+std::string Endpoint::listen(const std::string& address, Roles allowed, ConnectionLimits limits) {
+  return listen_tcp(loop(), address, [this, allowed, limits](tcp::socket socket) {
+    return state_->accept(std::move(socket), allowed, limits);
+  });
+}
+
+void Endpoint::on_accept(std::function<void(const ConnectionPtr&)> observer) {
+  state_->accept_observers.push_back(std::move(observer));
+}
+
+Async<ConnectionPtr> Endpoint::dial(std::string address, Role role, std::string name, Duration timeout) {
+  return outcome(state_->begin_dial(address, {name, role}, timeout), name + " at " + address);
+}
+
+Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::string name, Duration timeout) {
+  auto& dial = state_->shared_dials[{address, role, name}];
+  if (!dial || (dial->connection ? !dial->connection->is_open() : dial->is_over())) {
+    dial = state_->begin_dial(address, {name, role}, timeout);
+  }
+  dial->last_used = Clock::now();
+  return outcome(dial, name + " at " + address);
+}
+
+void Endpoint::set_revoked(std::set<std::string> names) {
+  state_->revoked = std::move(names);
+  for (const auto& connection : state_->connections) {
+    if (is_revoked(connection->peer().name)) connection->close();
+  }
+}
+
+bool Endpoint::is_revoked(const std::string& name) const { return state_->revoked.contains(name); }
+
+}  // namespace dlvr

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include <functional>
+#include <string>
+
+#include "net/async.h"
+
+namespace dlvr {
+
+// Spawns `serve` for each connection, for as long as the loop runs. Gives the address that it listens on, which tells
+// the port if 0 was asked for. Throws a Fault if it cannot listen there.
+std::string listen_tcp(asio::io_context& loop, const std::string& address,
+                       std::function<Async<>(asio::ip::tcp::socket)> serve);
+
+// Throws a system_error.
+Async<> connect_tcp(asio::ip::tcp::socket& socket, std::string address);
+
+}  // namespace dlvr
