@@ -13,15 +13,14 @@
 namespace dlvr {
 namespace {
 
-constexpr std::string_view kMagic = "\x93NUMPY";
 constexpr uint32_t kLongestHeader = 1 << 16;
 
 // Leaves `file` at the first value.
 std::string read_header(const std::filesystem::path& path, std::ifstream& file) {
-  std::string start(kMagic.size() + 2, '\0');
+  std::string start(kNpyMagic.size() + 2, '\0');
   file.read(start.data(), std::ssize(start));
-  if (!start.starts_with(kMagic)) throw bad_file(path, "it is not a NumPy .npy file");
-  const int version = start[kMagic.size()];
+  if (!start.starts_with(kNpyMagic)) throw bad_file(path, "it is not a NumPy .npy file");
+  const int version = start[kNpyMagic.size()];
   if (version < 1 || version > 3) throw bad_file(path, fmt::format(".npy version {} is unknown", version));
   uint32_t length = 0;
   file.read(reinterpret_cast<char*>(&length), version == 1 ? 2 : 4);

@@ -52,14 +52,13 @@ Fault bad_file(const std::filesystem::path& path, std::string_view problem) {
 }
 
 std::unique_ptr<StoredArray> open_raw(const std::filesystem::path& path, const ArrayLayout& layout,
-                                      uint64_t header_bytes) {
+                                      uint64_t header_bytes, uint64_t trailer_bytes) {
   const auto [nx, ny, nz] = layout.shape;
   if (std::min({nx, ny, nz}) < 1) throw bad_file(path, fmt::format("{} x {} x {} voxels is no volume", nx, ny, nz));
   std::error_code error;
   const uint64_t length = std::filesystem::file_size(path, error);
   if (error) throw bad_file(path, error.message());
-  // In floating point, which cannot overflow and is exact for any file that can exist.
-  const double needed = static_cast<double>(header_bytes) + 1.0 * nx * ny * nz * layout.encoding.type.bytes;
+  const double needed = static_cast<double>(header_bytes + trailer_bytes) + layout.bytes();
   if (static_cast<double>(length) != needed) {
     throw bad_file(path, fmt::format("it has {} bytes, but a header of {} and {} x {} x {} values of {} bytes make "
                                      "{:.0f}. Either the file is incomplete, or its shape or type is another.",

@@ -26,6 +26,11 @@ IndexBox StoredArray::in_file_order(IndexBox box) const {
   return box;
 }
 
+void StoredArray::swap_x_and_z() {
+  std::ranges::reverse(layout_.shape);
+  layout_.fastest = layout_.fastest == FastestAxis::x ? FastestAxis::z : FastestAxis::x;
+}
+
 void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
   std::vector<std::byte> stored(values.size() * encoding().type.bytes);

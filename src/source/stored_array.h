@@ -12,6 +12,9 @@ struct ArrayLayout {
   Index3 shape{};  // nx, ny, nz
   FastestAxis fastest = FastestAxis::x;
   Encoding encoding;
+
+  // In floating point, which cannot overflow, and is exact for any file that can exist.
+  double bytes() const { return 1.0 * shape[0] * shape[1] * shape[2] * encoding.type.bytes; }
 };
 
 // An array in a file. A format supplies the stored bytes of a box, and this class gives them their meaning.
@@ -23,7 +26,8 @@ class StoredArray : public VolumeSource {
   void read(const IndexBox& box, std::span<float> values) const final;
   Magnitudes measure(const IndexBox& box) const;
 
-  // Not while it is being read.
+  // These two change how the array is understood, so they come before any reading.
+  void swap_x_and_z();
   Encoding& encoding() { return layout_.encoding; }
   const Encoding& encoding() const { return layout_.encoding; }
 

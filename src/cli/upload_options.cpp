@@ -1,0 +1,123 @@
+#include "cli/upload_options.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "ingest/progress_line.h"
+#include "ingest/uploader.h"
+#include "protocol/dataset_json.h"
+
+namespace dlvr {
+namespace {
+
+constexpr uint64_t kUsualMemoryMb = 2048;
+constexpr int64_t kUsualMostBlocks = 32768;
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint64_t machine_memory_mb() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) >> 20; }
+
+int usual_block(Geometry geometry) {
+  geometry.block = 32;
+  while (geometry.block < 256 && geometry.grid().count() > kUsualMostBlocks) geometry.block *= 2;
+  return geometry.block;
+}
+
+Share parse_share(const std::string& text) {
+  std::istringstream words(text);
+  Share share;
+  char slash = 0;
+  words >> share.index >> slash >> share.count;
+  if (!words || !words.eof() || slash != '/' || share.index < 0 || share.index >= share.count) {
+    throw Fault(FaultKind::bad_input, "bad_part", fmt::format("--part {} is not I/N with I from 0 to N-1", text));
+  }
+  return share;
+}
+
+}  // namespace
+
+UploadOptions::UploadOptions()
+    : threads_(usable_cores()), memory_mb_(std::min(kUsualMemoryMb, machine_memory_mb() / 4)) {}
+
+void UploadOptions::add_to(CLI::App& command) {
+  access_.add_to(command);
+  command.add_option("--dataset", name_, "The dataset's name")->required();
+  command.add_option("--block", block_, "Block edge in voxels (default: the least from 32 that gives at most 32,768)")
+      ->check(CLI::IsMember({16, 32, 64, 128, 256}));
+  add_triple(command, "--origin", origin_, "The volume's low corner (default: the file's, or 0,0,0)");
+  add_triple(command, "--spacing", spacing_, "A voxel's size (default: the file's, or 1,1,1)");
+  command.add_option("--field", field_, "What the values measure, such as density");
+  command.add_option("--units", units_, "The values' units, such as g/cm^3");
+  command.add_option("--times", times_, "Every timestep's simulation time")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("T0,T1,...");
+  command.add_option("--timesteps", timesteps_, "How many the dataset has in all, if more will follow")
+      ->check(CLI::Range(1U, kMaxTimesteps));
+  command.add_option("--first-timestep", first_timestep_, "The number of the first one to load")
+      ->check(CLI::Range(0U, kMaxTimesteps - 1));
+  command.add_option("--part", part_, "Load only share I (from 0) of N, so that N machines can load at once")
+      ->type_name("I/N");
+  command.add_option("--threads", threads_, "Threads that make blocks")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  command.add_option("--memory-mb", memory_mb_, "Memory for voxels on their way")
+      ->check(CLI::Range(1, 1 << 24))
+      ->capture_default_str();
+  command.add_option("--wait", wait_s_, "Seconds to wait at the end for the coarse copies that speed up overviews")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+  command.add_flag("--json", json_, "Print a summary as JSON");
+}
+
+Dataset UploadOptions::describe(Dataset found, size_t count) const {
+  Geometry& geometry = found.geometry;
+  found.name = name_;
+  geometry.block = block_.value_or(usual_block(geometry));
+  if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
+  if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
+  found.field = field_.value_or(found.field);
+  found.units = units_.value_or(found.units);
+  found.timesteps = timesteps_.value_or(first_timestep_ + count);
+  if (count == 0 || first_timestep_ + count > found.timesteps) {
+    throw Fault(FaultKind::bad_input, "bad_timesteps",
+                fmt::format("--timesteps {} is too few to load timestep {}", found.timesteps,
+                            first_timestep_ + std::max<size_t>(count, 1) - 1));
+  }
+  if (!times_.empty() || count != found.timesteps) found.times = times_;
+  validate(found);
+  return found;
+}
+
+void UploadOptions::upload(Dataset found, size_t count,
+                           const std::function<std::unique_ptr<VolumeSource>(size_t)>& open) const {
+  const Time started = Clock::now();
+  const Share share = parse_share(part_);
+  GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
+  gateway.create_dataset();
+
+  ProgressLine line(gateway.dataset().geometry);
+  Uploader uploader(gateway, share, {.threads = threads_, .memory_bytes = memory_mb_ << 20},
+                    {.on_progress = [&](const UploadProgress& progress) { line.show(progress); },
+                     .on_warning = [&](const std::string& warning) { line.say(warning); }});
+  size_t saved = 0, saved_earlier = 0;
+  for (size_t n = 0; n < count; ++n) {
+    const UploadProgress done = uploader.upload(first_timestep_ + n, *open(n));
+    line.finish(done);
+    saved += done.saved;
+    saved_earlier += done.found;
+  }
+  if (!json_) return;
+  fmt::print("{}\n", dump({{"dataset", to_json(gateway.dataset())},
+                           {"blocks_saved", saved},
+                           {"blocks_saved_earlier", saved_earlier},
+                           {"seconds", to_seconds(Clock::now() - started)}}));
+}
+
+}  // namespace dlvr

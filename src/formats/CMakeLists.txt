@@ -1,0 +1,1 @@
+dlvr_folder(formats USES source LINKS static_hdf5)
