@@ -1,6 +1,8 @@
 dlvr_folder(cli
   USES
     client
+    formats
+    ingest
     protocol
   LINKS CLI11::CLI11 spdlog::spdlog)
 

@@ -53,7 +53,7 @@ void ingest(IngestOptions& options) {
     options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
     options.read.raw_type = *parse_number_type(options.type);
   }
-  const Series series(options.files, options.read, options.upload.threads());
+  const FileSeries series(options.files, options.read, options.upload.threads());
   const VolumeFile& first = series.first();
   Dataset found{
       .geometry = {.shape = series.shape()}, .field = first.field, .units = first.units, .times = series.times()};

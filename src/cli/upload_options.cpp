@@ -29,9 +29,9 @@ int usual_block(Geometry geometry) {
   return geometry.block;
 }
 
-Share parse_share(const std::string& text) {
+WriterShare parse_share(const std::string& text) {
   std::istringstream words(text);
-  Share share;
+  WriterShare share;
   char slash = 0;
   words >> share.index >> slash >> share.count;
   if (!words || !words.eof() || slash != '/' || share.index < 0 || share.index >= share.count) {
@@ -98,7 +98,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
 void UploadOptions::upload(Dataset found, size_t count,
                            const std::function<std::unique_ptr<VolumeSource>(size_t)>& open) const {
   const Time started = Clock::now();
-  const Share share = parse_share(part_);
+  const WriterShare share = parse_share(part_);
   GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
   gateway.create_dataset();
 

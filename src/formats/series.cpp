@@ -6,7 +6,7 @@
 
 namespace dlvr {
 
-Series::Series(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads)
+FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads)
     : options_(std::move(options)), first_(open_volume_file(paths.front(), options_)) {
   shape_ = first_.array->shape();
   first_.array.reset();
@@ -28,7 +28,7 @@ Series::Series(const std::vector<std::filesystem::path>& paths, ReadOptions opti
   }
 }
 
-std::unique_ptr<VolumeSource> Series::open(size_t timestep) const {
+std::unique_ptr<VolumeSource> FileSeries::open(size_t timestep) const {
   const Place& place = timesteps_.at(timestep);
   auto array = open_volume_file(place.path, options_, place.timestep).array;
   if (array->shape() != shape_) throw bad_file(place.path, "it has changed since the upload began");

@@ -5,11 +5,11 @@
 namespace dlvr {
 
 // Files that make up consecutive timesteps. Only the timestep in use is open, however many there are.
-class Series {
+class FileSeries {
  public:
   // Checks every file, since a saved block cannot be taken back: each can be read, has the first one's shape, position
   // and units, and fits float32.
-  Series(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads);
+  FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads);
 
   size_t size() const { return timesteps_.size(); }
   std::unique_ptr<VolumeSource> open(size_t timestep) const;

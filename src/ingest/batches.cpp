@@ -26,7 +26,7 @@ IndexBox blocks_around(const Geometry& geometry, std::span<const BlockId> blocks
 
 }  // namespace
 
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, Share share) {
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, WriterShare share) {
   IndexBox cubes = geometry.grid();
   for (int32_t& size : cubes.high) size = (size + cube_edge - 1) / cube_edge;
   std::vector<BlockId> blocks;
@@ -54,13 +54,13 @@ IndexBox upload_box(const Geometry& geometry, std::span<const BlockId> blocks) {
   return geometry.voxels_of(blocks_around(geometry, blocks), 0, kUploadMargin);
 }
 
-std::vector<Batch> make_batches(const Geometry& geometry, std::span<const Destination> destinations) {
+std::vector<UploadBatch> make_batches(const Geometry& geometry, std::span<const Destination> destinations) {
   std::map<std::pair<std::array<HolderId, kCopies>, int>, std::vector<BlockId>> by_homes_and_slab;
   for (auto [block, homes] : destinations) {
     std::ranges::sort(homes);
     by_homes_and_slab[{homes, geometry.block_at(block)[2] * geometry.block / kSlabDepth}].push_back(block);
   }
-  std::vector<Batch> batches;
+  std::vector<UploadBatch> batches;
   for (const auto& [key, blocks] : by_homes_and_slab) {
     batches.push_back({.homes = key.first});
     for (Clump& members : clump(geometry, blocks)) {
@@ -71,7 +71,7 @@ std::vector<Batch> make_batches(const Geometry& geometry, std::span<const Destin
       batches.back().clumps.push_back(std::move(members));
     }
   }
-  std::ranges::sort(batches, {}, [](const Batch& batch) { return batch.clumps.front().front(); });
+  std::ranges::sort(batches, {}, [](const UploadBatch& batch) { return batch.clumps.front().front(); });
   return batches;
 }
 

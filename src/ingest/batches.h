@@ -10,12 +10,12 @@
 namespace dlvr {
 
 // One writer's share: number `index`, from 0, of `count`.
-struct Share {
+struct WriterShare {
   int index = 0, count = 1;
 };
 
 // The shares are runs of whole placement cubes, of nearly equal length, and cover every block once.
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, Share share);
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, WriterShare share);
 
 // Neighbouring blocks that are read from the source as one box, since their margins overlap.
 using Clump = std::vector<BlockId>;
@@ -32,13 +32,13 @@ struct Destination {
 };
 
 // What goes to the same three holders in one call.
-struct Batch {
+struct UploadBatch {
   std::array<HolderId, kCopies> homes{};
   std::vector<Clump> clumps;
   uint64_t bytes = 0;
 };
 
 // In roughly the order of the file, so that a reader's caches stay useful.
-std::vector<Batch> make_batches(const Geometry& geometry, std::span<const Destination> destinations);
+std::vector<UploadBatch> make_batches(const Geometry& geometry, std::span<const Destination> destinations);
 
 }  // namespace dlvr

@@ -23,7 +23,7 @@ void read_clump(const VolumeSource& source, const Geometry& geometry, const Clum
 
 }  // namespace
 
-PackedBatch pack_batch(const VolumeSource& source, const Geometry& geometry, const Batch& batch) {
+PackedBatch pack_batch(const VolumeSource& source, const Geometry& geometry, const UploadBatch& batch) {
   PackedBatch packed;
   *packed.put.mutable_geometry() = to_wire(geometry);
   packed.voxels.reserve(batch.bytes);

@@ -18,7 +18,7 @@ struct PackedBatch {
 };
 
 // Reads the batch's blocks, and makes their levels, checksums and summaries.
-PackedBatch pack_batch(const VolumeSource& source, const Geometry& geometry, const Batch& batch);
+PackedBatch pack_batch(const VolumeSource& source, const Geometry& geometry, const UploadBatch& batch);
 
 // What the fingerprints of these blocks would be if they were uploaded, in the same order.
 std::vector<Fingerprint> fingerprints_of(const VolumeSource& source, const Geometry& geometry, const Clump& blocks);

@@ -24,8 +24,8 @@ std::vector<Destination> unsaved_blocks(const Geometry& geometry, const wire::In
 
 }  // namespace
 
-Sender::Sender(const VolumeSource& source, const Geometry& geometry, uint32_t timestep, const wire::IngestPlan& plan,
-               const WriterLimits& limits)
+BatchSender::BatchSender(const VolumeSource& source, const Geometry& geometry, uint32_t timestep,
+                         const wire::IngestPlan& plan, const WriterLimits& limits)
     : source_(source),
       geometry_(geometry),
       timestep_{plan.dataset(), timestep},
@@ -37,7 +37,7 @@ Sender::Sender(const VolumeSource& source, const Geometry& geometry, uint32_t ti
   while (workers_.size() < limits.threads) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
 }
 
-void Sender::work(const std::stop_token& stop) {
+void BatchSender::work(const std::stop_token& stop) {
   try {
     while (!stop.stop_requested()) {
       std::unique_lock lock(mutex_);
@@ -54,7 +54,7 @@ void Sender::work(const std::stop_token& stop) {
   }
 }
 
-void Sender::send(size_t batch) {
+void BatchSender::send(size_t batch) {
   PackedBatch packed = pack_batch(source_, geometry_, batches_[batch]);
   *packed.put.mutable_of() = to_wire(timestep_);
   {
@@ -70,7 +70,7 @@ void Sender::send(size_t batch) {
   }
 }
 
-void Sender::note_answer(size_t batch, HolderId holder, const std::optional<Fault>& failure) {
+void BatchSender::note_answer(size_t batch, HolderId holder, const std::optional<Fault>& failure) {
   const std::scoped_lock lock(mutex_);
   if (failure) failures_.try_emplace(holder, holders_.at(holder).name() + ": " + failure->what());
   if (queue_.answered(batch, holder, !failure)) {
@@ -79,7 +79,7 @@ void Sender::note_answer(size_t batch, HolderId holder, const std::optional<Faul
   (queue_.finished() ? ended_ : room_).notify_one();
 }
 
-std::optional<std::vector<wire::StoredBlock>> Sender::collect(Time until) {
+std::optional<std::vector<wire::StoredBlock>> BatchSender::collect(Time until) {
   std::unique_lock lock(mutex_);
   ended_.wait_until(lock, until, [&] { return error_ || queue_.finished(); });
   if (error_) std::rethrow_exception(error_);
@@ -87,12 +87,12 @@ std::optional<std::vector<wire::StoredBlock>> Sender::collect(Time until) {
   return std::exchange(stored_, {});
 }
 
-void Sender::renew_grant(std::string grant) {
+void BatchSender::renew_grant(std::string grant) {
   const std::scoped_lock lock(mutex_);
   grant_ = std::move(grant);
 }
 
-std::map<HolderId, std::string> Sender::failures() const {
+std::map<HolderId, std::string> BatchSender::failures() const {
   const std::scoped_lock lock(mutex_);
   return failures_;
 }

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "ingest/holder_links.h"
-#include "ingest/send_queue.h"
+#include "ingest/upload_queue.h"
 #include "source/source.h"
 #include "volume/keys.h"
 
@@ -22,10 +22,10 @@ struct WriterLimits {
 
 // Makes the unsaved blocks of one plan and sends them to their holders, in the background, from its construction on.
 // Blocks with a holder that fails are left out, for the next plan.
-class Sender {
+class BatchSender {
  public:
-  Sender(const VolumeSource& source, const Geometry& geometry, uint32_t timestep, const wire::IngestPlan& plan,
-         const WriterLimits& limits);
+  BatchSender(const VolumeSource& source, const Geometry& geometry, uint32_t timestep, const wire::IngestPlan& plan,
+              const WriterLimits& limits);
 
   // Waits until `until`, or until all is done. Gives the blocks that have reached all three holders since the last
   // call, or nothing once there will be no more. Throws what reading the source threw.
@@ -44,12 +44,12 @@ class Sender {
   const VolumeSource& source_;
   const Geometry geometry_;
   const TimestepKey timestep_;
-  const std::vector<Batch> batches_;
+  const std::vector<UploadBatch> batches_;
   std::map<HolderId, wire::IngestHolder> holders_;
 
   mutable std::mutex mutex_;  // Guards the members down to `error_`.
   std::condition_variable_any room_, ended_;
-  SendQueue queue_;
+  UploadQueue queue_;
   std::string grant_;
   std::map<size_t, std::vector<wire::StoredBlock>> unanswered_;  // By batch.
   std::vector<wire::StoredBlock> stored_;

@@ -80,7 +80,7 @@ void Uploader::compare_saved(const wire::IngestPlan& plan, const VolumeSource& s
 void Uploader::send_unsaved(const wire::IngestPlan& plan, const VolumeSource& source) {
   const Duration grant_half_life = from_seconds(plan.grant_lifetime_s() / 2.0);
   Time granted = Clock::now();
-  Sender sender(source, geometry(), progress_.timestep, plan, limits_);
+  BatchSender sender(source, geometry(), progress_.timestep, plan, limits_);
   while (const auto stored = sender.collect(Clock::now() + kCommitInterval)) {
     for (size_t done = 0; done < stored->size(); done += kMostBlocksPerCommit) {
       commit(plan.dataset(), std::span(*stored).subspan(done, std::min(kMostBlocksPerCommit, stored->size() - done)));

@@ -13,10 +13,10 @@ namespace dlvr {
 // Chooses the next batch to make and send, so that every holder stays busy within a fixed amount of memory. A batch
 // whose holder is behind is passed over, and so never holds up the others. One whose holder has failed is dropped.
 // Batches are known by their index. It does no I/O, and is not thread-safe.
-class SendQueue {
+class UploadQueue {
  public:
   // One batch is allowed even if it is larger than `memory_bytes`.
-  SendQueue(std::span<const Batch> batches, uint64_t memory_bytes);
+  UploadQueue(std::span<const UploadBatch> batches, uint64_t memory_bytes);
 
   // Nothing if no batch can start before another has made progress.
   std::optional<size_t> take();
@@ -28,7 +28,6 @@ class SendQueue {
   bool answered(size_t batch, HolderId holder, bool stored);
 
   bool finished() const { return waiting_.empty() && under_way_.empty(); }
-  const std::set<HolderId>& failed() const { return failed_; }
 
  private:
   struct Backlog {
@@ -42,7 +41,7 @@ class SendQueue {
   bool has_room(HolderId holder) const;
   void fail(HolderId holder);
 
-  std::span<const Batch> batches_;
+  std::span<const UploadBatch> batches_;
   uint64_t memory_bytes_, used_bytes_ = 0, backlog_bytes_ = 0;
   std::deque<size_t> waiting_;
   std::unordered_map<size_t, Answers> under_way_;

@@ -1,4 +1,4 @@
-#include "ingest/send_queue.h"
+#include "ingest/upload_queue.h"
 
 #include <algorithm>
 
@@ -17,7 +17,7 @@ constexpr size_t kLookAhead = 2048;
 
 }  // namespace
 
-SendQueue::SendQueue(std::span<const Batch> batches, uint64_t memory_bytes)
+UploadQueue::UploadQueue(std::span<const UploadBatch> batches, uint64_t memory_bytes)
     : batches_(batches), memory_bytes_(memory_bytes) {
   for (size_t index = 0; index < batches.size(); ++index) {
     waiting_.push_back(index);
@@ -27,19 +27,19 @@ SendQueue::SendQueue(std::span<const Batch> batches, uint64_t memory_bytes)
   backlog_bytes_ = std::clamp(share_bytes, kLeastBacklogBytes, kMostBacklogBytes);
 }
 
-bool SendQueue::has_room(HolderId holder) const {
+bool UploadQueue::has_room(HolderId holder) const {
   const Backlog& backlog = backlogs_.at(holder);
   return backlog.batches < kLeastBacklog || backlog.bytes < backlog_bytes_;
 }
 
-std::optional<size_t> SendQueue::take() {
+std::optional<size_t> UploadQueue::take() {
   const auto horizon = waiting_.begin() + static_cast<ptrdiff_t>(std::min(waiting_.size(), kLookAhead));
   const auto next = std::find_if(waiting_.begin(), horizon, [&](size_t index) {
     return std::ranges::all_of(batches_[index].homes, [&](HolderId home) { return has_room(home); });
   });
   if (next == horizon) return std::nullopt;
   const size_t index = *next;
-  const Batch& batch = batches_[index];
+  const UploadBatch& batch = batches_[index];
   if (used_bytes_ > 0 && used_bytes_ + kCopiesWhileMaking * batch.bytes > memory_bytes_) return std::nullopt;
 
   waiting_.erase(next);
@@ -52,9 +52,9 @@ std::optional<size_t> SendQueue::take() {
   return index;
 }
 
-void SendQueue::made(size_t batch) { used_bytes_ -= (kCopiesWhileMaking - 1) * batches_[batch].bytes; }
+void UploadQueue::made(size_t batch) { used_bytes_ -= (kCopiesWhileMaking - 1) * batches_[batch].bytes; }
 
-bool SendQueue::answered(size_t batch, HolderId holder, bool stored) {
+bool UploadQueue::answered(size_t batch, HolderId holder, bool stored) {
   --backlogs_[holder].batches;
   backlogs_[holder].bytes -= batches_[batch].bytes;
   if (!stored) fail(holder);
@@ -68,7 +68,7 @@ bool SendQueue::answered(size_t batch, HolderId holder, bool stored) {
   return complete;
 }
 
-void SendQueue::fail(HolderId holder) {
+void UploadQueue::fail(HolderId holder) {
   if (!failed_.insert(holder).second) return;
   std::erase_if(waiting_, [&](size_t index) { return std::ranges::count(batches_[index].homes, holder) > 0; });
 }
