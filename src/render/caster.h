@@ -13,7 +13,7 @@ namespace dlvr {
 
 // One level of a block or of a region, with its border, ready to be drawn from any view. Immutable.
 class Brick;
-std::shared_ptr<const Brick> make_brick(Voxels voxels);
+std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels);
 size_t memory_bytes(const Brick& brick);
 
 // A transfer function, ready to be drawn with. Immutable, and worth keeping from frame to frame.

@@ -1,0 +1,26 @@
+// Which cells of a brick a transfer function tints.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "render/brick.h"
+
+namespace dlvr {
+
+// One look-up answers for any box of up to this many cells a side.
+constexpr int kOccupancyReach = 3;
+
+class Occupancy {
+ public:
+  Occupancy(const Brick& brick, const Optics& optics);
+
+  bool tints(const IndexBox& cells) const;
+
+  // A word for each cell. Bit x + 3y + 9z tells whether anything is tinted from that cell to the one (x, y, z) further.
+  std::vector<int32_t> words;
+  IndexBox box;
+  bool has_clear_cells;
+};
+
+}  // namespace dlvr
