@@ -5,9 +5,10 @@ namespace dlvr {
 // Four floats with arithmetic lane by lane, which every processor that we run on does in one instruction.
 using Float4 = float __attribute__((vector_size(16)));
 
-inline Float4 clamp_to_unit(Float4 x) {
-  x = x > 0 ? x : 0;
-  return x < 1 ? x : 1;
-}
+// Both give `b` for a NaN.
+inline Float4 larger(Float4 a, Float4 b) { return a > b ? a : b; }
+inline Float4 smaller(Float4 a, Float4 b) { return a < b ? a : b; }
+
+inline Float4 clamp_to_unit(Float4 x) { return smaller(larger(x, Float4{}), Float4{} + 1); }
 
 }  // namespace dlvr
