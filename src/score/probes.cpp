@@ -60,7 +60,9 @@ class Sampler {
 
   // Not finite where there is no data.
   float at(float distance) const {
-    const Float4 place = smaller(larger(start_ + distance * direction_, Float4{}), last_);
+    Float4 place = start_ + distance * direction_;
+    place = place > 0 ? place : 0;
+    place = place < last_ ? place : last_;
     using Int4 = int __attribute__((vector_size(16)));
     const Int4 cell = __builtin_convertvector(place, Int4);
     const Float4 part = place - __builtin_convertvector(cell, Float4);
@@ -78,53 +80,33 @@ class Sampler {
   std::array<int, 3> stride_{};
 };
 
-// A ramp for each band, which rises from 0 in the middle of the band below to 1 in its own middle. The lowest band's
-// is always 1. Values are scaled so that no difference overflows or vanishes.
-class Ramps {
- public:
-  explicit Ramps(const Summary& summary) : scale_(1 / std::clamp(std::max(-summary.min, summary.max), 1e-30f, 1e30f)) {
+// The bands' lower edges, scaled so that no difference of two values overflows or vanishes.
+struct Thresholds {
+  explicit Thresholds(const Summary& summary)
+      : scale(1 / std::clamp(std::max(-summary.min, summary.max), 1e-30f, 1e30f)) {
     const auto edges = band_edges(summary);
-    float below = -2e9f;
-    for (int band = 0; band < kBands; ++band) {
-      const float middle = static_cast<float>((edges[band] + edges[band + 1]) / 2) * scale_;
-      const float top = band > 0 ? middle : -1e9f;
-      feet_[band / 4][band % 4] = below;
-      tops_[band / 4][band % 4] = top;
-      half_slopes_[band / 4][band % 4] = 0.5f / (top - below + kTiny);
-      below = middle;
-    }
+    for (int band = 0; band < kBands; ++band) values[band / 4][band % 4] = static_cast<float>(edges[band]) * scale;
+    values[0][0] = -INFINITY;
   }
 
-  // Adds `weight` times each ramp's mean over the values from a to b, unless one of them is no data.
-  void add_means(float a, float b, float weight, std::array<Float4, kBands / 4>& sums) const {
-    if (!std::isfinite(a * scale_ - b * scale_)) return;
-    const Float4 low = Float4{} + std::min(a, b) * scale_, high = Float4{} + std::max(a, b) * scale_;
-    const float per_value = 1 / (high[0] - low[0] + kTiny);
-#pragma GCC unroll 4
-    for (size_t n = 0; n < sums.size(); ++n) {
-      const Float4 foot = feet_[n], top = tops_[n];
-      const Float4 past_foot = clamp_to_unit((high - foot) * per_value),
-                   past_top = clamp_to_unit((high - top) * per_value);
-      const Float4 height = (larger(low, foot) - foot + (smaller(high, top) - foot)) * half_slopes_[n];
-      sums[n] += weight * (past_top + (past_foot - past_top) * height);
-    }
-  }
-
- private:
-  static constexpr float kTiny = 1e-20f;
-  float scale_;
-  std::array<Float4, kBands / 4> feet_, tops_, half_slopes_;
+  float scale;
+  std::array<Float4, kBands / 4> values;
 };
 
 // Steps as the ray caster does, with the value running evenly along each step.
-ByBand lengths_above(const Voxels& voxels, const Probe& probe, const Ramps& ramps, int block_edge) {
+ByBand lengths_above(const Voxels& voxels, const Probe& probe, const Thresholds& thresholds, int block_edge) {
   const Sampler sampler(voxels, probe);
   const float step = 1 << voxels.level, length = probe.length, per_edge = 1.0f / block_edge;
   std::array<Float4, kBands / 4> sums{};
-  float from = 0, before = sampler.at(0);
+  float from = 0, before = sampler.at(0) * thresholds.scale;
   for (float cut = probe.phase * step; from < length; cut += step) {
-    const float to = std::min(cut, length), after = sampler.at(to);
-    ramps.add_means(before, after, (to - from) * per_edge, sums);
+    const float to = std::min(cut, length), after = sampler.at(to) * thresholds.scale;
+    if (std::isfinite(after - before)) {
+      const float high = std::max(before, after), per_value = 1 / (std::abs(after - before) + 1e-20f);
+      const float weight = (to - from) * per_edge;
+      for (size_t n = 0; n < sums.size(); ++n)
+        sums[n] += weight * clamp_to_unit((high - thresholds.values[n]) * per_value);
+    }
     from = to;
     before = after;
   }
@@ -162,7 +144,7 @@ class DeviationSums {
 
 void cast_probes(const BlockLevels& levels, const IndexBox& own, int block_edge, Summary& summary) {
   const int count = kProbesPerVoxelOfEdge * block_edge;
-  const Ramps ramps(summary);
+  const Thresholds thresholds(summary);
   std::vector<std::pair<float, ByBand>> finest;
   finest.reserve(count);
   std::array<DeviationSums, kCoarsest> coarsening;
@@ -170,10 +152,10 @@ void cast_probes(const BlockLevels& levels, const IndexBox& own, int block_edge,
   for (int number = 0; number < count; ++number) {
     const Probe probe = make_probe(number, own);
     const auto& [length, above] =
-        finest.emplace_back(probe.length / block_edge, lengths_above(levels[0], probe, ramps, block_edge));
+        finest.emplace_back(probe.length / block_edge, lengths_above(levels[0], probe, thresholds, block_edge));
     for (int band = 0; band < kBands; ++band) share_above[band] += above[band] / (double{length} * count);
     for (Level level = 1; level < kLevels; ++level) {
-      coarsening[level - 1].add(lengths_above(levels[level], probe, ramps, block_edge), above, length);
+      coarsening[level - 1].add(lengths_above(levels[level], probe, thresholds, block_edge), above, length);
     }
   }
 
