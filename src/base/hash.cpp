@@ -1,6 +1,9 @@
 #include "base/hash.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Picks AVX2 or AVX-512 at run time. The result is the same.
+#endif
 
 namespace dlvr {
 

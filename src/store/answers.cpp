@@ -1,6 +1,7 @@
 #include "store/answers.h"
 
 #include "base/fault.h"
+#include "base/huge_pages.h"
 #include "protocol/convert.h"
 
 namespace dlvr {
@@ -72,7 +73,7 @@ Parcel<wire::BlockCopies> read_blocks(Store& store, const wire::ReadBlocks& requ
 
   wire::BlockCopies answer;
   std::string voxels;
-  voxels.reserve(bytes);
+  reserve_huge(voxels, bytes);
   BytePace progress(pace);
   for (const BlockKey& key : keys) {
     const auto checksums = store.append(key, request.finest(), request.coarsest(), voxels);
@@ -88,7 +89,7 @@ Parcel<wire::BlockCopies> read_blocks(Store& store, const wire::ReadBlocks& requ
 Parcel<wire::RegionCopy> read_region(Store& store, const wire::ReadRegion& request) {
   const RegionKey region = from_wire(request.region());
   std::string voxels;
-  voxels.reserve(store.bytes_of(region, region.finest, kCoarsest));
+  reserve_huge(voxels, store.bytes_of(region, region.finest, kCoarsest));
   const auto checksums = store.append(region, region.finest, kCoarsest, voxels);
   if (!checksums) throw Fault(FaultKind::not_found, "absent", "the holder has no such region");
   wire::RegionCopy answer;

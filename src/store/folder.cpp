@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t kWriteStepBytes = 1 << 20;
 constexpr const char* kIdentityName = "identity";
-constexpr const char* kBlocksSuffix = ".blocks";
-constexpr const char* kRegionSuffix = ".region";
 constexpr const char* kUnfinishedSuffix = ".unfinished";
 
 struct Identity {
@@ -72,8 +70,10 @@ std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
   std::vector<std::shared_ptr<Pack>> packs;
   for (const std::string& name : disk_->list()) {
     if (name.ends_with(kUnfinishedSuffix)) disk_->remove(name);
-    if (!name.ends_with(kBlocksSuffix) && !name.ends_with(kRegionSuffix)) continue;
-    if (auto pack = load_pack(name)) {
+    if (!is_pack_name(name)) continue;
+    if (auto table = table_in_name(name)) {
+      packs.push_back(std::make_shared<Pack>(name, std::move(*table)));
+    } else if (auto pack = load_pack(name)) {
       packs.push_back(std::move(pack));
     } else {
       ++damaged;
@@ -102,8 +102,8 @@ std::shared_ptr<Pack> Folder::load_pack(const std::string& name) const {
 }
 
 std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace) {
-  const char* suffix = table.items.front().finest == 0 ? kBlocksSuffix : kRegionSuffix;
-  auto pack = std::make_shared<Pack>(fmt::format("{:016x}-{}{}", boot_id_, packs_written_++, suffix), std::move(table));
+  std::string name = pack_name(fmt::format("{:016x}-{}", boot_id_, packs_written_++), table);
+  auto pack = std::make_shared<Pack>(std::move(name), std::move(table));
   std::vector<std::byte> start = encode(pack->table);
   start.resize(pack->table.voxels_offset());
   std::vector<std::span<const std::byte>> pieces{start};
@@ -144,6 +144,11 @@ bool Folder::read(const Pack& pack, size_t slot, Level level, std::span<std::byt
   const uint64_t offset = pack.offsets[slot + 1] - stored_bytes(pack.table.geometry, pack.table.blocks(item), level);
   return readable([&] { return disk_->open(pack.name, OpenMode::read)->read(offset, bytes); }) &&
          checksum(bytes) == item.checksums[level];
+}
+
+bool Folder::is_listed_on_disk(const Pack& pack, size_t slot) const {
+  const auto loaded = load_pack(pack.name);
+  return loaded && encode(loaded->table) == encode(pack.table) && !loaded->dropped[slot];
 }
 
 void Folder::release(Pack& pack, std::span<const size_t> slots) {

@@ -43,6 +43,9 @@ class Folder {
   // False if the bytes are gone, unreadable or fail their checksum.
   [[nodiscard]] bool read(const Pack& pack, size_t slot, Level level, std::span<std::byte> bytes) const;
 
+  // Whether the file's table and flag would bring the item back at a start.
+  [[nodiscard]] bool is_listed_on_disk(const Pack& pack, size_t slot) const;
+
   // Gives the items' space back, and needs none itself. Follow it with sync_names().
   void release(Pack& pack, std::span<const size_t> slots);
   void sync_names() { disk_->sync_names(); }

@@ -1,5 +1,8 @@
 #include "store/pack.h"
 
+#include <fmt/format.h>
+
+#include <charconv>
 #include <cstring>
 
 #include "base/fault.h"
@@ -8,6 +11,7 @@ namespace dlvr {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'};
+constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
 
 struct Head {
   uint64_t checksum = 0;  // Of the rest of the table.
@@ -81,6 +85,23 @@ std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
   std::memcpy(table.items.data(), &bytes[sizeof(Head)], head->count * sizeof(PackItem));
   if (!makes_sense(table)) return {};
   return table;
+}
+
+std::string pack_name(const std::string& stem, const PackTable& table) {
+  const std::string_view suffix = table.items.front().finest == 0 ? kBlocksSuffix : kRegionSuffix;
+  if (table.items.size() > 1) return fmt::format("{}{}", stem, suffix);
+  return fmt::format("{}.{:02x}{}", stem, fmt::join(encode(table), ""), suffix);
+}
+
+bool is_pack_name(std::string_view name) { return name.ends_with(kBlocksSuffix) || name.ends_with(kRegionSuffix); }
+
+std::optional<PackTable> table_in_name(std::string_view name) {
+  std::array<uint8_t, size_for(1)> bytes{};
+  name.remove_prefix(name.find('.') + 1);
+  if (name.find('.') != 2 * bytes.size()) return {};
+  // A bad digit leaves a zero, for the checksum to find.
+  for (size_t n = 0; n < bytes.size(); ++n) std::from_chars(&name[2 * n], &name[2 * n + 2], bytes[n], 16);
+  return decode_table(std::as_bytes(std::span(bytes)));
 }
 
 }  // namespace dlvr

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "store/copy.h"
@@ -42,5 +43,11 @@ constexpr size_t kPackHeadBytes = 48;
 // The size of the table that starts with `head`. Both return nothing for damaged bytes.
 std::optional<size_t> table_size(std::span<const std::byte> head);
 std::optional<PackTable> decode_table(std::span<const std::byte> bytes);
+
+// A pack of one item has its table in its name too, so that a holder of large blocks starts without a seek for each.
+// `stem` is unique, and has no dot.
+std::string pack_name(const std::string& stem, const PackTable& table);
+bool is_pack_name(std::string_view name);
+std::optional<PackTable> table_in_name(std::string_view name);
 
 }  // namespace dlvr

@@ -5,12 +5,16 @@
 #include <system_error>
 
 #include "base/fault.h"
+#include "base/huge_pages.h"
 
 namespace dlvr {
 namespace {
 
 // Left free for the file system's own records and for logs.
 constexpr uint64_t kSpareBytes = 64 << 20;
+
+// Regions are a luxury, and may not take the last of the room from uploads and repair.
+constexpr double kShareKeptForBlocks = 0.1;
 
 ItemKey key_of(const TimestepKey& of, const PackItem& item) {
   if (item.finest == 0) return BlockKey{of, item.id, fingerprint_of(item.checksums)};
@@ -99,6 +103,7 @@ Voxels Store::read(const ItemKey& key, Level level) {
     throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   }
   Voxels voxels{level, place->box(level), {}};
+  reserve_huge(voxels.values, voxels.box.count());
   voxels.values.resize(voxels.box.count());
   if (!read_or_discard(key, *place, level, std::as_writable_bytes(std::span(voxels.values)))) {
     throw Fault(FaultKind::not_found, "damaged", "the holder's copy is damaged");
@@ -129,10 +134,16 @@ uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const
 }
 
 bool Store::verify(const ItemKey& key, const Pace& pace) {
+  const auto place = find(key);
+  if (!place) return false;
+  if (!on_disk([&] { return folder_.is_listed_on_disk(*place->pack, place->slot); })) {
+    discard(key, *place);
+    return false;
+  }
   std::string bytes;
-  bytes.reserve(bytes_of(key, key.finest, kCoarsest));
+  reserve_huge(bytes, place->bytes());
   const bool whole = append(key, key.finest, kCoarsest, bytes).has_value();
-  if (whole) pace();
+  pace();
   return whole;
 }
 
@@ -151,7 +162,7 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   }
   if (table.items.empty()) return;
   if (table.items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
-  reserve(bytes);
+  reserve(bytes, table.items.front().finest > 0);
   try {
     admit(on_disk([&] { return folder_.write(std::move(table), voxels, pace); }), now);
   } catch (...) {
@@ -184,17 +195,22 @@ std::optional<Store::Place> Store::find(const ItemKey& key) const {
 
 bool Store::read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes) {
   if (on_disk([&] { return folder_.read(*place.pack, place.slot, level, bytes); })) return true;
-  // A drop that overtook the read is no damage, and a newer copy must stay.
-  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) > 0) {
-    spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
-  }
+  discard(key, place);
   return false;
 }
 
-void Store::reserve(uint64_t bytes) {
+// A drop that overtook the read is no damage, and a newer copy must stay.
+void Store::discard(const ItemKey& key, const Place& place) {
+  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) > 0) {
+    spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
+  }
+}
+
+void Store::reserve(uint64_t bytes, bool for_region) {
   const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
   const std::lock_guard lock(mutex_);
-  if (bytes > room_given(free_bytes)) throw disk_full();
+  const uint64_t room = room_given(free_bytes), capacity = room + usage_.block_bytes + usage_.region_bytes;
+  if (bytes + (for_region ? kShareKeptForBlocks * capacity : 0) > room) throw disk_full();
   reserved_bytes_ += bytes;
 }
 

@@ -82,7 +82,7 @@ class Store {
   // How much that would append.
   uint64_t bytes_of(const ItemKey& key, Level finest, Level coarsest) const;
 
-  // Reads every level. False if the item is absent or damaged.
+  // Reads every level, and the pack's table. False if the item is absent or damaged.
   bool verify(const ItemKey& key, const Pace& pace);
 
   // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
@@ -106,7 +106,8 @@ class Store {
   std::optional<Place> find(const ItemKey& key) const;
   // False if the copy is damaged, and then it is gone.
   bool read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes);
-  void reserve(uint64_t bytes);
+  void discard(const ItemKey& key, const Place& place);
+  void reserve(uint64_t bytes, bool for_region);
   void unreserve(uint64_t bytes);
   void admit(const std::shared_ptr<Pack>& pack, Time now);
   size_t remove_if(std::span<const ItemKey> keys, bool damage, const std::function<bool(const Place&)>& wanted);

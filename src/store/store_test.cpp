@@ -78,8 +78,9 @@ TEST_F(StoreTest, NoFlippedBitIsEverReturned) {
   for (size_t n = 0; n < good.size(); n += n < 200 ? 1 : 37) {
     disk->names = names;
     only_pack() = good;
-    only_pack()[n] ^= std::byte{1} << (n % 8);
     restart();
+    only_pack()[n] ^= std::byte{1} << (n % 8);
+    if (n % 2 == 0) restart();
     int lost = 0;
     for (const BlockKey& key : batch.keys) {
       if (store->verify(key, [] {})) expect_whole(*store, key);
@@ -103,6 +104,15 @@ TEST_F(StoreTest, ReportsADamagedCopyOnceAndKeepsItsNeighbours) {
   EXPECT_EQ(store->usage().damaged_copies, 1);
   restart();
   EXPECT_THAT(store->blocks(), ElementsAre(batch.keys[0]));
+  expect_whole(*store, batch.keys[0]);
+}
+
+TEST_F(StoreTest, StartsWithoutOpeningAPackOfOneItem) {
+  const SampleBatch batch({4});
+  batch.put_in(*store);
+  const FaultyDisk::Bytes contents = std::exchange(only_pack(), {});
+  restart();
+  only_pack() = contents;
   expect_whole(*store, batch.keys[0]);
 }
 
