@@ -3,7 +3,9 @@ dlvr_folder(cli
     client
     formats
     ingest
+    launch
     protocol
+    quorum
   LINKS CLI11::CLI11 spdlog::spdlog)
 
 add_executable(dlvr main.cpp)

@@ -1,0 +1,18 @@
+#include "base/secret.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/check.h"
+
+namespace dlvr {
+
+std::string random_secret() {
+  std::array<unsigned char, 32> bytes{};
+  DLVR_CHECK(getentropy(bytes.data(), bytes.size()) == 0);
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,46 @@
+#include "launch/keyring.h"
+
+#include "base/fault.h"
+#include "base/text_file.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+
+Authority create_authority(const fs::path& dir, const std::string& name) {
+  if (fs::exists(dir / (name + ".key"))) throw Fault(FaultKind::conflict, "exists", dir.string() + " has keys already");
+  Authority authority = Authority::create("dlvr " + name);
+  write_private_text(dir / (name + ".pem"), authority.certificate);
+  write_private_text(dir / (name + ".key"), authority.key);
+  return authority;
+}
+
+Authority open_authority(const fs::path& dir, const std::string& name) {
+  return {read_text(dir / (name + ".pem")), read_text(dir / (name + ".key"))};
+}
+
+}  // namespace
+
+Keyring Keyring::create(const fs::path& dir) {
+  Keyring keyring;
+  keyring.cluster_ = create_authority(dir, "cluster-ca");
+  keyring.catalog_ = create_authority(dir, "catalog-ca");
+  return keyring;
+}
+
+Keyring Keyring::open(const fs::path& dir) {
+  Keyring keyring;
+  keyring.cluster_ = open_authority(dir, "cluster-ca");
+  keyring.catalog_ = open_authority(dir, "catalog-ca");
+  return keyring;
+}
+
+void Keyring::issue(const Identity& identity, const std::vector<std::string>& hosts, const fs::path& keys_dir) const {
+  if (identity.role == Role::holder || identity.role == Role::gateway) {
+    CredentialFiles::of_cluster(keys_dir).save(cluster_.issue(identity, hosts));
+  }
+  if (identity.role != Role::holder) CredentialFiles::of_catalog(keys_dir).save(catalog_.issue(identity, hosts));
+}
+
+}  // namespace dlvr

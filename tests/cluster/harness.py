@@ -1,0 +1,204 @@
+"""Starts, faults and calls a real cluster, through `dlvr` and cluster.json alone."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import time
+import tomllib
+import zlib
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+Json = dict[str, Any]
+T = TypeVar("T")
+
+DLVR = Path(os.environ.get("DLVR", Path(__file__).parents[2] / "build/bin/dlvr")).absolute()
+
+
+def dlvr(*arguments: object, check: bool = True, timeout_s: float = 600) -> subprocess.CompletedProcess[str]:
+    done = subprocess.run([DLVR, *map(str, arguments)], capture_output=True, text=True, timeout=timeout_s, check=False)
+    assert not check or done.returncode == 0, f"dlvr {arguments} exited with {done.returncode}: {done.stderr}"
+    return done
+
+
+def wait_for(condition: Callable[[], T | None], what: str, timeout_s: float = 90) -> T:
+    """Polls until `condition` gives something true, and returns that. A connection that fails counts as false."""
+    give_up = time.monotonic() + timeout_s
+    while True:
+        with contextlib.suppress(OSError):
+            if result := condition():
+                return result
+        assert time.monotonic() < give_up, f"gave up waiting for {what}"
+        time.sleep(0.05)
+
+
+def manifest_of(png: bytes) -> Json:
+    offset = 8
+    while True:
+        length, kind = struct.unpack_from(">I4s", png, offset)
+        if kind == b"maNF":
+            manifest: Json = json.loads(zlib.decompress(png[offset + 8 : offset + 8 + length]))
+            return manifest
+        offset += length + 12
+
+
+@dataclass
+class Answer:
+    status: int
+    body: bytes
+
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+
+def http_call(url: str, method: str, path: str, body: bytes | None = None, token: str = "") -> Answer:
+    with contextlib.closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=120)) as connection:
+        connection.request(method, path, body, {"Authorization": f"Bearer {token}"} if token else {})
+        response = connection.getresponse()
+        return Answer(response.status, response.read())
+
+
+class Node:
+    """One entry of cluster.json."""
+
+    def __init__(self, entry: Json, cluster_dir: Path) -> None:
+        self.id: str = entry["id"]
+        self.role: str = entry["role"]
+        self.group: str = entry["group"]
+        self.pid: int = entry["pid"]
+        self.url: str = entry.get("url", "")
+        self.status_url: str = entry.get("status_url", "")
+        self.slowdown: float | None = entry.get("slowdown")
+        self.command: list[str] = entry["command"]
+        self.dir = Path(entry["dir"])
+        self.config_file = Path(self.command[-1])
+        self.log = cluster_dir / "logs" / f"{self.id}.log"
+        self._snapshot = cluster_dir / "snapshots" / self.id
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def __repr__(self) -> str:
+        return self.id
+
+    @property
+    def config(self) -> Json:
+        return tomllib.loads(self.config_file.read_text())
+
+    @property
+    def running(self) -> bool:
+        if self._child:
+            return self._child.poll() is None
+        try:
+            fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            return False
+        state, threads = fields[0], int(fields[17])
+        return state not in "ZX" or threads > 1
+
+    def kill(self) -> None:
+        if self.running:
+            os.kill(self.pid, signal.SIGKILL)
+        wait_for(lambda: not self.running, f"{self.id} to die")
+
+    def pause(self) -> None:
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def resume(self) -> None:
+        os.kill(self.pid, signal.SIGCONT)
+
+    def restart(self) -> None:
+        """Kills it first if it runs. Does not wait until it serves."""
+        self.kill()
+        with self.log.open("ab") as log:
+            self._child = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        self.pid = self._child.pid
+
+    def wipe(self) -> None:
+        """Kills it, and empties its folder."""
+        self.kill()
+        shutil.rmtree(self.dir)
+        self.dir.mkdir()
+
+    def snapshot(self) -> None:
+        """Copies its folder, for roll_back()."""
+        shutil.rmtree(self._snapshot, ignore_errors=True)
+        self.pause()
+        try:
+            shutil.copytree(self.dir, self._snapshot)
+        finally:
+            self.resume()
+
+    def roll_back(self) -> None:
+        """Kills it, and puts the snapshot in place of its folder."""
+        self.wipe()
+        shutil.copytree(self._snapshot, self.dir, dirs_exist_ok=True)
+
+    def metrics(self) -> dict[str, float]:
+        """By name, with any labels as they are written: 'dlvr_holders{state="live"}'."""
+        lines = http_call(self.status_url, "GET", "/metrics").body.decode().splitlines()
+        return {line.rpartition(" ")[0]: float(line.rpartition(" ")[2]) for line in lines if not line.startswith("#")}
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        self.dir = folder
+        self.token = ""
+        self.nodes: list[Node] = []
+
+    def up(self, *options: object) -> None:
+        self.run("up", *options)
+        description = json.loads((self.dir / "cluster.json").read_text())
+        self.token = description["token"]
+        self.nodes = [Node(entry, self.dir) for entry in description["nodes"]]
+
+    def down(self) -> None:
+        self.run("down")
+
+    def run(self, command: str, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Runs a command that takes --dir. `command` may be two words, such as "token add"."""
+        return dlvr(*command.split(), "--dir", self.dir, *arguments, check=check)
+
+    @property
+    def holders(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "holder"]
+
+    @property
+    def gateways(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "gateway"]
+
+    @property
+    def catalog(self) -> list[Node]:
+        return [node for node in self.nodes if node.role == "catalog"]
+
+    def node(self, name: str) -> Node:
+        return next(node for node in self.nodes if node.id == name)
+
+    def fault(self, action: str, node: Node, *factor: float) -> None:
+        """`action` is "slow", "cut" or "heal"."""
+        self.run("fault", action, node.id, *factor)
+
+    def call(
+        self, method: str, path: str, body: bytes | Json | None = None, *, gateway: int = 0, token: str | None = None
+    ) -> Answer:
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        return http_call(self.gateways[gateway].url, method, path, data, self.token if token is None else token)
+
+    def wait_until_serving(self) -> None:
+        """Waits until each running gateway is healthy, and sees exactly the running holders."""
+
+        def serves(gateway: Node) -> bool:
+            healthy = http_call(gateway.status_url, "GET", "/healthz").status == 200
+            return healthy and gateway.metrics()["dlvr_holders_ready"] == sum(node.running for node in self.holders)
+
+        wait_for(lambda: all(serves(gateway) for gateway in self.gateways if gateway.running), "the gateways to serve")
+
+
+StartCluster = Callable[..., Cluster]
