@@ -1,6 +1,8 @@
 dlvr_folder(cli
   USES
     client
+    gateway
+    holder
     formats
     ingest
     launch

@@ -54,6 +54,8 @@ struct NodeConfig {
     double scrub_period_s = 14 * 86400;  // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
     std::string region_copies = "4,10,40";
+    std::string schedule = "default";  // Or a baseline to measure against: see schedule/policy.cpp.
+    double price_steepness = 25;       // Higher keeps holders' queues shorter, and uses less of their time.
   } policy;
 
   // For tests. The scheduler never reads these.
@@ -102,6 +104,8 @@ void for_each_key(Config& config, Visit visit) {
   visit("policy.scrub_period_s", config.policy.scrub_period_s);
   visit("policy.repair_grace_s", config.policy.repair_grace_s);
   visit("policy.orphan_age_s", config.policy.orphan_age_s);
+  visit("policy.schedule", config.policy.schedule);
+  visit("policy.price_steepness", config.policy.price_steepness);
   visit("injected.slowdown", config.injected.slowdown);
   visit("injected.link_mbit", config.injected.link_mbit);
   visit("injected.rtt_ms", config.injected.rtt_ms);

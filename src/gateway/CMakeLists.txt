@@ -1,0 +1,1 @@
+dlvr_folder(gateway USES composite node schedule)

@@ -1,0 +1,1 @@
+dlvr_folder(holder USES composite node queue render store)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace dlvr {
+
+// Injected slowness: holds the whole process to a fraction of one core, by sleeping in proportion to the CPU time that
+// it has used. Idle time earns no credit. Thread-safe.
+class Throttle {
+ public:
+  // `slowdown` is 0 for none. `further` may change at any time.
+  Throttle(double slowdown, const std::atomic<double>& further) : slowdown_(slowdown), further_(further) {}
+
+  // Call it before working, after a rest. What other threads used in the meantime is paid for from that rest.
+  void resume();
+
+  // Sleeps until all the CPU time used so far has been paid for.
+  void pace();
+
+ private:
+  Time charge(bool rested);
+
+  const double slowdown_;
+  const std::atomic<double>& further_;
+  std::mutex mutex_;
+  Duration charged_cpu_{};
+  Time paid_until_;
+};
+
+}  // namespace dlvr

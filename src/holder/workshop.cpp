@@ -1,0 +1,96 @@
+#include "holder/workshop.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kFirstProbes = 6;
+constexpr Duration kProbeInterval = 2s, kSlowedProbeInterval = 400ms;
+
+// Other work gets a piece done at least this often.
+constexpr Duration kLongestWait = 250ms;
+
+// Reads shorter than this came from memory, and are not worth a sleep of their own to time.
+constexpr Duration kTellingRead = std::chrono::microseconds(150);
+
+}  // namespace
+
+Workshop::Workshop(int threads, Painter& painter, Throttle& throttle, std::function<void()> answers_ready)
+    : painter_(painter), throttle_(throttle), answers_ready_(std::move(answers_ready)), queue_(threads) {
+  for (int n = 0; n < threads; ++n)
+    threads_.emplace_back([this, n](const std::stop_token& stop) { work(stop, n == 0); });
+}
+
+Workshop::Waker::~Waker() {
+  if (workshop.queue_.has_work()) workshop.work_arrived_.notify_all();
+}
+
+Duration Workshop::probe_interval() const {
+  if (probes_ < kFirstProbes) return Duration::zero();
+  const HolderLoad load = queue_.load();
+  return load.speed < load.usual_speed / 2 ? kSlowedProbeInterval : kProbeInterval;
+}
+
+void Workshop::work(const std::stop_token& stop, bool probes) {
+  const auto has_work = [this] { return queue_.has_work(); };
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    if (!has_work()) {
+      if (queue_.is_idle()) became_idle_.notify_all();
+      if (!work_arrived_.wait_for(lock, stop, probes ? probe_interval() : 1h, has_work)) {
+        // Other work shares the processor, and would make the holder seem slow.
+        if (probes_ >= kFirstProbes && (!queue_.is_idle() || Clock::now() < other_work_seen_ + kProbeInterval))
+          continue;
+        lock.unlock();
+        probe();
+        lock.lock();
+        continue;
+      }
+      throttle_.resume();
+    }
+    Turn turn = queue_.start_turn();
+    lock.unlock();
+    take_turn(turn);
+    lock.lock();
+    queue_.finish_turn(std::move(turn), Clock::now());
+    answers_ready_();
+  }
+}
+
+void Workshop::take_turn(Turn& turn) {
+  const Time start = Clock::now();
+  for (Slice& slice : turn.slices) painter_.prepare(slice);
+  Time prepared = start;
+  if (Clock::now() - start > kTellingRead) {
+    throttle_.pace();
+    prepared = Clock::now();
+  }
+  for (Slice& slice : turn.slices) painter_.draw(slice);
+  throttle_.pace();
+  turn.read_seconds = to_seconds(prepared - start);
+  turn.draw_seconds = to_seconds(Clock::now() - prepared);
+}
+
+void Workshop::probe() {
+  if (probes_ == 0) painter_.probe();  // The first one builds the scene.
+  throttle_.pace();
+  throttle_.resume();
+  const Time start = Clock::now();
+  const double effort = painter_.probe();
+  throttle_.pace();
+  const double seconds = to_seconds(Clock::now() - start);
+  const std::scoped_lock lock(mutex_);
+  ++probes_;
+  queue_.probed(effort, seconds);
+}
+
+void Workshop::give_way() {
+  throttle_.pace();
+  std::unique_lock lock(mutex_);
+  other_work_seen_ = Clock::now();
+  became_idle_.wait_for(lock, kLongestWait, [this] { return queue_.is_idle(); });
+  throttle_.resume();
+}
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(plan USES protocol score)

@@ -1,0 +1,118 @@
+#include "plan/cuts.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "volume/effort.h"
+
+namespace dlvr {
+namespace {
+
+// About how many blocks deep a piece is whose finest level is this.
+constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
+
+constexpr double kFullHolders = 0.8, kFullLink = 0.7;
+
+// The present backlog is noisy, and a price that followed it alone would make some frames needlessly bad.
+constexpr double kWeightOfNow = 0.3;
+
+// Below this usual pressure nobody else seems to be about, so a frame need not leave room.
+constexpr double kBusyPressure = 0.05;
+
+// A plan's own shares of the holders and the link.
+struct Basket {
+  Cuts cuts;
+  double holders = 0, link = 0;
+};
+
+class Shop {
+ public:
+  Shop(const Lineup& lineup, const FleetModel& fleet, const Market& market)
+      : marks_(lineup.marks()), fleet_(fleet), market_(market) {}
+
+  // The cuts with the least error plus cost. The sum splits into one term for each cut, so one pass finds them.
+  Basket buy(double holders_price, double link_price) const {
+    const auto loss = [&](const Lineup::Mark& mark, Level level) {
+      return mark.error[level] + holders_price * holders_share(mark, level) + link_price * link_share(mark, level);
+    };
+    std::array<double, kCoarsest> best{};
+    std::array<std::array<size_t, kCoarsest>, kCoarsest> chosen{};
+    for (size_t n = 0; n < marks_.size(); ++n) {
+      for (Level level = 0; level < kCoarsest; ++level) {
+        const double total = (level ? best[level - 1] : 0) + loss(marks_[n], level) - loss(marks_[n], level + 1);
+        if (marks_[n].rank > market_.most.ends[level] || total > best[level]) continue;
+        best[level] = total;
+        if (level) chosen[level] = chosen[level - 1];
+        chosen[level][level] = n;
+      }
+    }
+    Basket basket{{}, holders_share(marks_.back(), kCoarsest), link_share(marks_.back(), kCoarsest)};
+    for (Level level = 0; level < kCoarsest; ++level) {
+      const Lineup::Mark& mark = marks_[chosen.back()[level]];
+      basket.cuts.ends[level] = mark.rank;
+      basket.holders += holders_share(mark, level) - holders_share(mark, level + 1);
+      basket.link += link_share(mark, level) - link_share(mark, level + 1);
+    }
+    return basket;
+  }
+
+  // Whether `price` covers what taking `own` of a resource does to other frames.
+  bool is_fair(double price, const Pressure& pressure, double own, double full) const {
+    const double company = std::min(pressure.usually / kBusyPressure, 1.0);
+    const double felt = kWeightOfNow * (pressure.now + company * own) + (1 - kWeightOfNow) * pressure.usually;
+    return pressure.now + own <= full && price >= std::expm1(market_.steepness * felt);
+  }
+
+ private:
+  double holders_share(const Lineup::Mark& mark, Level level) const {
+    const double effort = mark.effort[level] + kEffortPerPixel * mark.pixels / kTypicalDepth[level];
+    return fleet_.effort[level].factor() * effort / market_.holders.size;
+  }
+
+  double link_share(const Lineup::Mark& mark, Level level) const {
+    return fleet_.bytes_per_pixel[level].factor() * mark.pixels / kTypicalDepth[level] / market_.link.size;
+  }
+
+  const std::vector<Lineup::Mark>& marks_;
+  const FleetModel& fleet_;
+  const Market& market_;
+};
+
+// The lowest price that is enough, to within a few percent.
+template <class IsEnough>
+double lowest_price(IsEnough is_enough) {
+  if (is_enough(0)) return 0;
+  double low = 1e-3, high = 1e12;
+  while (high > 1.1 * low) {
+    const double middle = std::sqrt(low * high);
+    (is_enough(middle) ? high : low) = middle;
+  }
+  return high;
+}
+
+}  // namespace
+
+Cuts Cuts::no_finer_than(Level least) const {
+  Cuts cuts = *this;
+  std::fill_n(cuts.ends.begin(), least, 0);
+  return cuts;
+}
+
+Cuts choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {
+  const Shop shop(lineup, fleet, market);
+  const auto holders_price_given = [&](double link_price) {
+    return lowest_price([&](double price) {
+      const double own = shop.buy(price, link_price).holders;
+      return own <= market.most_holders_share && shop.is_fair(price, market.holders, own, kFullHolders);
+    });
+  };
+  const auto link_price_given = [&](double holders_price) {
+    return lowest_price(
+        [&](double price) { return shop.is_fair(price, market.link, shop.buy(holders_price, price).link, kFullLink); });
+  };
+  // Each price lowers the demand for the other resource too, so they are found in turn.
+  const double link_price = link_price_given(holders_price_given(0));
+  return shop.buy(holders_price_given(link_price), link_price).cuts;
+}
+
+}  // namespace dlvr

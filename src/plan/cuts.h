@@ -1,0 +1,38 @@
+// Which level each block gets. Under the order rule that is three cut points in the ranking.
+#pragma once
+
+#include "plan/fleet_model.h"
+#include "plan/lineup.h"
+
+namespace dlvr {
+
+struct Cuts {
+  // The blocks before ends[L] are at level L or finer. It never falls. All zero is the floor.
+  std::array<Rank, kCoarsest> ends{};
+
+  Level level(Rank rank) const { return (rank >= ends[0]) + (rank >= ends[1]) + (rank >= ends[2]); }
+  bool is_floor() const { return ends.back() == 0; }
+  // The same, but with no block finer than `least`.
+  Cuts no_finer_than(Level least) const;
+  static Cuts all_at(Level level) { return Cuts{{~Rank{0}, ~Rank{0}, ~Rank{0}}}.no_finer_than(level); }
+  bool operator==(const Cuts&) const = default;
+};
+
+// How full something is that all frames share, as a share of what it can do in this frame's time.
+struct Pressure {
+  double now = 0, usually = 0;
+  double size = 1;  // What it can do in this frame's time: effort, or bytes.
+};
+
+struct Market {
+  Pressure holders, link;
+  double steepness = 0;  // How fast the price rises with pressure. At 0, detail is free until something is full.
+  double most_holders_share = 1;
+  Cuts most = Cuts::all_at(0);
+};
+
+// Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same
+// price, which moves the fleet's time to the frames that look worst.
+Cuts choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market);
+
+}  // namespace dlvr

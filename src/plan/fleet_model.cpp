@@ -1,0 +1,99 @@
+#include "plan/fleet_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+constexpr double kUsualSeconds = 4;
+constexpr double kLongestUsualWait = 2;
+constexpr double kKeptPerObservation = 0.9995;
+
+// An order may be this long, beyond the round trip, in showing up in a holder's reports.
+constexpr Duration kReportLag = std::chrono::milliseconds(15);
+
+}  // namespace
+
+void HolderModel::book(Priority priority, double seconds, Time now) {
+  for (size_t later = static_cast<size_t>(priority); later < free_at.size(); ++later) {
+    free_at[later] = std::max(free_at[later], now) + from_seconds(seconds);
+  }
+  last_booked = now;
+}
+
+void Correction::observe(double actual, double expected) {
+  // One holder's word, true or not, moves the ratio only so far.
+  actual_ = kKeptPerObservation * actual_ + std::min(actual, 20 * factor() * expected);
+  expected_ = kKeptPerObservation * expected_ + expected;
+}
+
+void FleetModel::make_room_for(HolderId id) {
+  if (id < holders_.size()) return;
+  holders_.resize(id + 1);
+  names_.resize(id + 1);
+}
+
+void FleetModel::set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip) {
+  make_room_for(id);
+  names_[id] = name;
+  holders_[id].standing = standing;
+  holders_[id].round_trip = round_trip;
+}
+
+void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
+  make_room_for(id);
+  HolderModel& holder = holders_[id];
+  if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
+  holder.read_s_per_byte = load.read_s_per_byte;
+  const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
+  for (int priority = 0; priority < kPriorities; ++priority) {
+    const Time reported = now + from_seconds(load.backlog_s[priority]) - holder.round_trip;
+    holder.free_at[priority] = orders_unseen ? std::max(reported, holder.free_at[priority]) : reported;
+  }
+}
+
+void FleetModel::add_region(const RegionKey& region, HolderId id) {
+  make_room_for(id);
+  std::vector<HolderId>& holders = regions_[region];
+  if (std::ranges::find(holders, id) == holders.end()) holders.push_back(id);
+}
+
+void FleetModel::remove_region(const RegionKey& region, HolderId id) {
+  const auto found = regions_.find(region);
+  if (found != regions_.end() && std::erase(found->second, id) && found->second.empty()) regions_.erase(found);
+}
+
+void FleetModel::remove_regions(HolderId id) {
+  for (auto& [region, holders] : regions_) std::erase(holders, id);
+  std::erase_if(regions_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+const std::vector<HolderId>& FleetModel::region_holders(const RegionKey& region) const {
+  static const std::vector<HolderId> kNone;
+  const auto found = regions_.find(region);
+  return found == regions_.end() ? kNone : found->second;
+}
+
+double FleetModel::capacity() const {
+  double sum = 0;
+  for (const HolderModel& holder : holders_) sum += holder.standing == Standing::well ? holder.speed : 0;
+  return std::max(sum, 1.0);
+}
+
+double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
+  double effort_waiting = 0;
+  for (const HolderModel& holder : holders_) {
+    if (holder.standing != Standing::well) continue;
+    effort_waiting += holder.speed * std::min(to_seconds(holder.free_for(priority, now) - now), most_s);
+  }
+  return effort_waiting / capacity();
+}
+
+void FleetModel::sample(double pending_bytes, Time now) {
+  const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
+  usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
+  usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,85 @@
+// What a gateway believes about the holders and its own link. All of it comes from measurements.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "protocol/work.h"
+
+namespace dlvr {
+
+enum class Standing : uint8_t {
+  well,
+  doubtful,  // Silent for a moment: used only where no other holder will do.
+  failed,    // Down, stalled or cut off.
+};
+
+struct HolderModel {
+  Standing standing = Standing::failed;
+  double speed = 1e7;  // Effort a second.
+  double read_s_per_byte = 0;
+  Duration round_trip{};
+  std::array<Time, kPriorities> free_at{};  // When it will be done with the work up to each priority.
+  Time last_booked;
+
+  Time free_for(Priority priority, Time now) const { return std::max(free_at[static_cast<int>(priority)], now); }
+  void book(Priority priority, double seconds, Time now);
+};
+
+// A ratio of what happened to what was expected.
+class Correction {
+ public:
+  explicit Correction(double first_guess, double weight) : actual_(first_guess * weight), expected_(weight) {}
+  void observe(double actual, double expected);
+  double factor() const { return actual_ / expected_; }
+
+ private:
+  double actual_, expected_;
+};
+
+class FleetModel {
+ public:
+  void set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip);
+  void note_load(HolderId id, const HolderLoad& load, Time now);
+
+  // Holders that are named by the catalog but not yet met count as failed.
+  void make_room_for(HolderId id);
+  std::vector<HolderModel>& holders() { return holders_; }
+  const std::vector<HolderModel>& holders() const { return holders_; }
+  const std::string& name(HolderId id) const { return names_[id]; }
+
+  void add_region(const RegionKey& region, HolderId id);
+  void remove_region(const RegionKey& region, HolderId id);
+  void remove_regions(HolderId id);
+  const std::vector<HolderId>& region_holders(const RegionKey& region) const;
+
+  // The effort a second of all holders that are well.
+  double capacity() const;
+  // The mean wait at this priority, weighted by speed, counting no holder's as more than `most_s`.
+  double backlog_s(Priority priority, double most_s, Time now) const;
+
+  // Keeps the running means below. Call it several times a second.
+  void sample(double pending_bytes, Time now);
+  double usual_backlog_s() const { return usual_backlog_s_; }
+  double usual_link_backlog_s() const { return usual_link_backlog_s_; }
+
+  // What the gateway can take in, until it has been measured.
+  double link_bytes_per_s = 50e6;
+
+  // By the finest level of a task.
+  std::array<Correction, kLevels> effort{Correction(1, 1e8), Correction(1, 1e8), Correction(1, 1e8),
+                                         Correction(1, 1e8)};
+  std::array<Correction, kLevels> bytes_per_pixel{Correction(1.5, 2e6), Correction(1.5, 2e6), Correction(1.5, 2e6),
+                                                  Correction(1.5, 2e6)};
+
+ private:
+  std::vector<HolderModel> holders_;
+  std::vector<std::string> names_;
+  std::map<RegionKey, std::vector<HolderId>> regions_;
+  Time sampled_;
+  double usual_backlog_s_ = 0, usual_link_backlog_s_ = 0;
+};
+
+}  // namespace dlvr

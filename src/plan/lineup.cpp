@@ -1,0 +1,89 @@
+#include "plan/lineup.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace dlvr {
+namespace {
+
+constexpr uint64_t kMarks = 256;
+
+// One axis's share of each block's path down the octree, with a 0 wherever it takes the half that rays meet first.
+std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera, int axis) {
+  const double eye = camera.lens == Lens::perspective
+                         ? (camera.position[axis] - geometry.origin[axis]) / (geometry.spacing[axis] * geometry.block)
+                         : (camera.target[axis] < camera.position[axis] ? INFINITY : -INFINITY);
+  std::vector<uint64_t> keys(geometry.grid().size(axis));
+  for (uint32_t at = 0; at < keys.size(); ++at) {
+    for (uint32_t bit = 0; size_t{1} << bit < keys.size(); ++bit) {
+      const uint32_t plane = (at >> bit | 1) << bit;
+      const bool is_far = (at >= plane) != (eye >= plane);
+      keys[at] |= uint64_t{is_far} << (3 * bit + axis);
+    }
+  }
+  return keys;
+}
+
+// Closest together at the head of the ranking, where blocks matter most.
+std::vector<Lineup::Mark> make_marks(const Ranking& ranking) {
+  std::vector<Lineup::Mark> marks(1);
+  Lineup::Mark sums;
+  for (uint64_t n = 1; n <= kMarks; ++n) {
+    for (; sums.rank < ranking.size() * n * n / (kMarks * kMarks); ++sums.rank) {
+      const RankedBlock& block = ranking[sums.rank];
+      for (Level level = 0; level < kLevels; ++level) {
+        sums.error[level] += block.error[level];
+        sums.effort[level] += block.effort[level];
+      }
+      sums.pixels += block.pixels;
+    }
+    if (sums.rank > marks.back().rank) marks.push_back(sums);
+  }
+  return marks;
+}
+
+}  // namespace
+
+Lineup::Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking)
+    : ranking_(std::move(ranking)), marks_(make_marks(ranking_)) {
+  const std::array keys{depth_keys(geometry, camera, 0), depth_keys(geometry, camera, 1),
+                        depth_keys(geometry, camera, 2)};
+  const IndexBox grid = geometry.grid();
+  entries_.reserve(ranking_.size());
+  for (Rank rank = 0; rank < ranking_.size(); ++rank) {
+    const Index3 at = grid.at(ranking_[rank].id);
+    entries_.push_back({keys[0][at[0]] | keys[1][at[1]] | keys[2][at[2]], rank, at});
+  }
+  std::ranges::sort(entries_, {}, &Entry::depth_key);
+  if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
+}
+
+Piece Lineup::piece_of(uint32_t begin, uint32_t end, int edge) const {
+  Piece piece{begin, end, edge, IndexBox::of(entries_[begin].at)};
+  for (const Entry& entry : entries(piece)) {
+    for (int axis = 0; axis < 3; ++axis) {
+      piece.box.low[axis] = std::min(piece.box.low[axis], entry.at[axis]);
+      piece.box.high[axis] = std::max(piece.box.high[axis], entry.at[axis] + 1);
+    }
+  }
+  return piece;
+}
+
+std::vector<Piece> Lineup::split(const Piece& piece) const {
+  const int bit = (std::bit_width(entries_[piece.begin].depth_key ^ entries_[piece.end - 1].depth_key) - 1) / 3;
+  std::vector<Piece> parts;
+  parts.reserve(8);
+  for (uint32_t begin = piece.begin, end = begin; begin < piece.end; begin = end) {
+    while (end < piece.end && (entries_[end].depth_key ^ entries_[begin].depth_key) >> (3 * bit) == 0) ++end;
+    parts.push_back(piece_of(begin, end, 1 << bit));
+  }
+  return parts;
+}
+
+int Lineup::layers(int edge) const {
+  int faces = 0;
+  for (int axis = 0; axis < 3; ++axis) faces += (whole_.box.high[axis] - 1) / edge - whole_.box.low[axis] / edge;
+  return faces + 1;
+}
+
+}  // namespace dlvr

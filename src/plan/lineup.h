@@ -1,0 +1,66 @@
+// A view's visible blocks in two orders: by score, to choose levels, and by depth, to group and blend them.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "score/ranking.h"
+
+namespace dlvr {
+
+// A block's place in the ranking.
+using Rank = uint32_t;
+
+// The visible blocks of one aligned cube of the grid. Every ray meets any two disjoint pieces in the order of `begin`.
+struct Piece {
+  uint32_t begin = 0, end = 0;  // In depth order.
+  int edge = 1;                 // Of the cube, in blocks.
+  IndexBox box;                 // Tight around its visible blocks.
+
+  uint32_t size() const { return end - begin; }
+};
+
+class Lineup {
+ public:
+  struct Entry {
+    uint64_t depth_key = 0;
+    Rank rank = 0;
+    Index3 at{};
+  };
+
+  // Sums over the ranking's first `rank` blocks, if all were drawn at each level.
+  struct Mark {
+    Rank rank = 0;
+    std::array<double, kLevels> error{}, effort{};
+    double pixels = 0;
+  };
+
+  Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking);
+
+  const Ranking& ranking() const { return ranking_; }
+  std::span<const Entry> entries(const Piece& piece) const {
+    return std::span(entries_).subspan(piece.begin, piece.size());
+  }
+
+  // Where a plan may cut the ranking, from 0 to its length.
+  const std::vector<Mark>& marks() const { return marks_; }
+
+  // All the blocks. It may be empty.
+  const Piece& whole() const { return whole_; }
+
+  // Two to eight smaller pieces, the nearest first. `piece` has more than one block.
+  std::vector<Piece> split(const Piece& piece) const;
+
+  // The most pieces of this edge that one ray can meet.
+  int layers(int edge) const;
+
+ private:
+  Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
+
+  Ranking ranking_;
+  std::vector<Entry> entries_;
+  std::vector<Mark> marks_;
+  Piece whole_;
+};
+
+}  // namespace dlvr

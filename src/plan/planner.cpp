@@ -1,0 +1,120 @@
+#include "plan/planner.h"
+
+#include <algorithm>
+#include <queue>
+
+namespace dlvr {
+namespace {
+
+// A piece that would keep all its holders busy for longer is split, since smaller pieces have more holders.
+constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.12, 0.5, 5};
+
+// The share of a frame's blocks that may be tried though they are not expected in time.
+constexpr double kHopefulShare = 0.025;
+
+// With more of the effort late than this, the plan is too big as a whole, and not only in a few hot spots.
+constexpr double kWidelyLate = 0.25;
+
+constexpr int kMostTrials = 7;
+
+bool has_region_holder(const std::vector<Candidate>& candidates) {
+  return std::ranges::any_of(candidates, [](const Candidate& candidate) { return candidate.region != 0; });
+}
+
+bool is_better_split(const Allotment& allotment, const std::vector<Candidate>& candidates, const PassTerms& terms) {
+  if (candidates.empty()) return true;
+  const Sharing& sharing = allotment.sharing;
+  if (has_region_holder(candidates)) {
+    return allotment.late || sharing.least_seconds > kLongestPieceSeconds[static_cast<int>(terms.priority)];
+  }
+  // Its parts have no other holders, but the most important of them may fit alone.
+  return allotment.late && terms.priority != Priority::urgent &&
+         sharing.finish - from_seconds(0.7 * sharing.least_seconds) < terms.deadline;
+}
+
+Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
+  const double seconds = to_seconds(terms.pass.deadline - terms.pass.now);
+  const double link_bytes = fleet.link_bytes_per_s * seconds;
+  return {.holders = {fleet.backlog_s(terms.pass.priority, seconds, terms.pass.now) / seconds,
+                      fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
+          .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / seconds, link_bytes},
+          .steepness = terms.steepness};
+}
+
+// The blocks that a plan would leave coarser than it says.
+struct Shortfall {
+  std::vector<Rank> ranks;
+  double late_effort = 0, effort = 0;
+};
+
+Shortfall shortfall_of(const PassPlan& plan, const Assigner& assigner) {
+  Shortfall shortfall;
+  for (const auto& [sketch, sharing, late] : plan.allotments) {
+    shortfall.effort += assigner.effort(sketch);
+    if (!late) continue;
+    shortfall.late_effort += assigner.effort(sketch);
+    for (const Lineup::Entry& entry : assigner.lineup().entries(sketch.piece)) {
+      if (plan.cuts.level(entry.rank) == sketch.finest) shortfall.ranks.push_back(entry.rank);
+    }
+  }
+  std::ranges::sort(shortfall.ranks);
+  return shortfall;
+}
+
+}  // namespace
+
+PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const PassTerms& terms) {
+  const auto is_later = [](const Sketch& a, const Sketch& b) { return a.best_rank > b.best_rank; };
+  std::priority_queue<Sketch, std::vector<Sketch>, decltype(is_later)> waiting;
+  if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
+  PassPlan plan{.cuts = cuts, .finish = terms.now};
+  while (!waiting.empty()) {
+    Allotment allotment{waiting.top()};
+    waiting.pop();
+    const Sketch& sketch = allotment.sketch;
+    const std::vector<Candidate> candidates = assigner.candidates(sketch.piece, sketch.finest);
+    if (!candidates.empty()) {
+      allotment.sharing = assigner.share(sketch, sketch.stripes, candidates, terms.priority, terms.now);
+      allotment.late = allotment.sharing.finish > terms.deadline;
+    }
+    if (sketch.piece.size() > 1 && is_better_split(allotment, candidates, terms)) {
+      for (const Piece& part : assigner.lineup().split(sketch.piece)) waiting.push(assigner.sketch(part, cuts));
+      continue;
+    }
+    if (!allotment.late || terms.priority == Priority::urgent)
+      assigner.book(allotment.sharing, terms.priority, terms.now);
+    plan.finish = std::max(plan.finish, allotment.sharing.finish);
+    plan.bytes += assigner.bytes(sketch);
+    plan.allotments.push_back(std::move(allotment));
+  }
+  return plan;
+}
+
+PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
+                         const RefinementTerms& terms) {
+  if (terms.pass.deadline <= terms.pass.now) return {};
+  const size_t most_hopeful = std::max(kHopefulShare * lineup.ranking().size(), 1.0);
+  Market market = market_for(fleet, terms);
+  for (int trial = 1; trial <= kMostTrials; ++trial) {
+    const Cuts cuts = choose_cuts(lineup, fleet, market);
+    if (cuts.is_floor()) break;
+    std::vector<HolderModel> holders = fleet.holders();
+    Assigner assigner(lineup, timestep, fleet, holders, terms.seed);
+    PassPlan plan = cover(assigner, lineup.whole(), cuts, terms.pass);
+    const Shortfall shortfall = shortfall_of(plan, assigner);
+    if (shortfall.ranks.size() <= most_hopeful) return plan;
+
+    // A lower cut also lightens the pieces before it, so the first trials go only part of the way to the first late
+    // block.
+    const Rank first_too_many = shortfall.ranks[most_hopeful];
+    const Level level = std::min<Level>(cuts.level(first_too_many), kCoarsest - 1);
+    const Rank end = trial < 3 ? (first_too_many + cuts.ends[level]) / 2 : first_too_many;
+    for (Level finer = 0; finer <= level; ++finer) market.most.ends[finer] = std::min(market.most.ends[finer], end);
+    if (shortfall.late_effort > kWidelyLate * shortfall.effort || level > 0) {
+      market.most_holders_share = 0.8 * shortfall.effort / market.holders.size;
+    }
+  }
+  return {};
+}
+
+}  // namespace dlvr

@@ -1,0 +1,41 @@
+// Covers a view's blocks with partial images, and gives each to holders.
+#pragma once
+
+#include "plan/assign.h"
+
+namespace dlvr {
+
+struct Allotment {
+  Sketch sketch;
+  Sharing sharing;    // It has no shares if all of a block's holders have failed.
+  bool late = false;  // It is not expected in time, and has not been booked.
+};
+
+struct PassPlan {
+  Cuts cuts;
+  std::vector<Allotment> allotments;  // The finest and most important first.
+  Time finish;
+  double bytes = 0;
+};
+
+struct PassTerms {
+  Priority priority = Priority::normal;
+  Time now, deadline;
+};
+
+// Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
+PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const PassTerms& terms);
+
+struct RefinementTerms {
+  PassTerms pass;
+  double steepness = 0;      // See Market.
+  double pending_bytes = 0;  // What the gateway's frames already expect on its link.
+  uint64_t seed = 0;
+};
+
+// The best cuts that the price allows and the holders can meet. A few blocks that seem too heavy for their holders are
+// tried all the same, rather than let them coarsen every block after them. Books nothing.
+PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
+                         const RefinementTerms& terms);
+
+}  // namespace dlvr

@@ -1,0 +1,88 @@
+// What a gateway asks of a holder for a frame, and what comes back.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "picture/stripe.h"
+#include "picture/view.h"
+#include "volume/keys.h"
+
+namespace dlvr {
+
+using FrameId = uint64_t;  // Unique within one gateway process.
+using TaskId = uint32_t;   // Unique within one frame.
+
+// A holder does earlier priorities first, and within one, earlier deadlines.
+enum class Priority : uint8_t {
+  urgent,      // Floors, and backups near a deadline.
+  normal,      // Refinement.
+  background,  // Refinement with a long limit, or beyond its user's share.
+};
+constexpr int kPriorities = 3;
+
+// What all the tasks of a frame share.
+struct Subject {
+  TimestepKey timestep;
+  Geometry geometry;
+  View view;
+};
+
+// Some stripes of one partial image.
+struct Task {
+  TaskId id = 0;
+  Priority priority = Priority::normal;
+  Duration time_left{};  // The holder hands back what it finds that it cannot draw within this.
+  IndexBox blocks;
+  std::shared_ptr<const std::vector<Level>> levels;  // For each block of the box.
+  Level region = 0;                       // The finest level of the region to draw from, or 0 for whole blocks.
+  std::vector<Fingerprint> fingerprints;  // With whole blocks: of each one that is drawn.
+  StripeMask stripes = 0;
+  int first_stripe = 0, end_stripe = 0;
+  float effort = 0;  // As the gateway expects it.
+  int layers = 1;    // See pack_stripe.
+};
+
+// What a holder spends on a task besides drawing it: messages, look-ups and set-up.
+constexpr double kEffortPerTask = 15'000;
+
+// How many blocks are drawn at each level.
+using LevelCounts = std::array<int, kLevels>;
+LevelCounts count_levels(const std::vector<Level>& levels);
+
+// The voxels that a task draws from, as bytes. A holder that has not cached them must read them.
+double bytes_drawn_from(const Geometry& geometry, const IndexBox& blocks, const LevelCounts& counts, Level region);
+
+struct Order {
+  FrameId frame = 0;
+  std::shared_ptr<const Subject> subject;
+  std::vector<Task> tasks;
+};
+
+enum class OutcomeKind : uint8_t {
+  progress,  // More of this task follows.
+  drawn,     // The last of it.
+  declined,  // By the holder's measurements, the rest could not be drawn in time.
+  absent,    // A copy is absent or damaged.
+};
+
+struct Outcome {
+  FrameId frame = 0;
+  TaskId task = 0;
+  OutcomeKind kind = OutcomeKind::drawn;
+  StripeMask stripes = 0;  // Those in `packed`, whatever the kind.
+  std::string packed;
+  float effort = 0;  // What they took.
+};
+
+// A holder's measurements of itself.
+struct HolderLoad {
+  double speed = 0, usual_speed = 0;  // Effort a second.
+  double read_s_per_byte = 0;
+  std::array<double, kPriorities> backlog_s{};  // Each counts the earlier priorities too.
+};
+
+}  // namespace dlvr

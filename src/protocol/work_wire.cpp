@@ -1,0 +1,212 @@
+#include "protocol/work_wire.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+using Doubles = google::protobuf::RepeatedField<double>;
+
+constexpr int kNumbersPerPoint = 5;
+constexpr uint32_t kRunUnit = 8;
+
+void add(Doubles& numbers, const std::array<double, 3>& v) { numbers.Add(v.begin(), v.end()); }
+Vec3 vec_at(const Doubles& numbers, int at) { return {{numbers[at], numbers[at + 1], numbers[at + 2]}}; }
+
+// Bounds a peer's measurement, NaN included, so that no sum of them overflows a Duration.
+double bounded(double value, double most) { return value > 0 ? std::min(value, most) : 0; }
+
+wire::Transfer encode_transfer(const Transfer& transfer) {
+  wire::Transfer message;
+  message.set_log(transfer.scale == Scale::log);
+  message.set_unit_length(transfer.unit_length);
+  for (const TransferPoint& point : transfer.points) {
+    message.add_points(point.value);
+    add(*message.mutable_points(), point.colour);
+    message.add_points(point.opacity);
+  }
+  return message;
+}
+
+Transfer decode_transfer(const wire::Transfer& message) {
+  require_wire(message.points_size() % kNumbersPerPoint == 0, "transfer function");
+  Transfer transfer{message.log() ? Scale::log : Scale::linear, message.unit_length(), {}};
+  for (int at = 0; at < message.points_size(); at += kNumbersPerPoint) {
+    transfer.points.push_back({message.points(at), vec_at(message.points(), at + 1), message.points(at + 4)});
+  }
+  return transfer;
+}
+
+void encode_view(const View& view, wire::View& message) {
+  message.set_width(view.width);
+  message.set_height(view.height);
+  for (const Vec3& v : {view.camera.position, view.camera.target, view.camera.up}) add(*message.mutable_camera(), v);
+  message.set_orthographic(view.camera.lens == Lens::orthographic);
+  message.set_opening(view.camera.opening);
+  if (view.clip) {
+    add(*message.mutable_clip(), view.clip->min);
+    add(*message.mutable_clip(), view.clip->max);
+  }
+}
+
+View decode_view(const wire::View& message, const Transfer& transfer) {
+  require_wire(message.camera_size() == 9 && (message.clip_size() == 0 || message.clip_size() == 6), "view");
+  View view{.width = message.width(), .height = message.height(), .transfer = transfer};
+  view.camera = {vec_at(message.camera(), 0), vec_at(message.camera(), 3), vec_at(message.camera(), 6),
+                 message.orthographic() ? Lens::orthographic : Lens::perspective, message.opening()};
+  if (message.clip_size()) view.clip = Box{vec_at(message.clip(), 0), vec_at(message.clip(), 3)};
+  validate(view);
+  return view;
+}
+
+void encode_task(const Task& task, wire::Task& message) {
+  message.set_id(task.id);
+  message.set_priority(static_cast<uint32_t>(task.priority));
+  message.set_time_left_ms(std::max<int64_t>(task.time_left / std::chrono::milliseconds(1), 0));
+  for (const Index3& corner : {task.blocks.low, task.blocks.high}) {
+    message.mutable_blocks()->Add(corner.begin(), corner.end());
+  }
+  for (auto run = task.levels->begin(); run != task.levels->end();) {
+    const auto end = std::find_if(run, task.levels->end(), [&](Level level) { return level != *run; });
+    message.add_level_runs(kRunUnit * (end - run) + *run + 1);
+    run = end;
+  }
+  message.mutable_fingerprints()->Add(task.fingerprints.begin(), task.fingerprints.end());
+  message.set_region(task.region);
+  message.set_stripes(task.stripes);
+  message.set_first_stripe(task.first_stripe);
+  message.set_end_stripe(task.end_stripe);
+  message.set_effort(task.effort);
+  message.set_layers(task.layers);
+}
+
+IndexBox decode_blocks(const wire::Task& message, const Geometry& geometry) {
+  require_wire(message.blocks_size() == 6 && message.region() <= kCoarsest, "task");
+  IndexBox blocks;
+  for (int axis = 0; axis < 3; ++axis) {
+    blocks.low[axis] = message.blocks(axis);
+    blocks.high[axis] = message.blocks(3 + axis);
+    require_wire(blocks.low[axis] < blocks.high[axis], "box of blocks");
+  }
+  require_wire(geometry.grid().contains(blocks), "box of blocks");
+  const Level region = message.region();
+  require_wire(!region || geometry.cell_around(blocks.low, region_edge(geometry.block, region)).contains(blocks),
+               "region");
+  return blocks;
+}
+
+std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
+  std::vector<Level> levels;
+  for (const uint32_t run : message.level_runs()) {
+    const Level level = static_cast<int>(run % kRunUnit) - 1;
+    require_wire(level == kMissing || (level >= static_cast<Level>(message.region()) && level <= kCoarsest), "level");
+    require_wire(std::ssize(levels) + run / kRunUnit <= count, "run of levels");
+    levels.insert(levels.end(), run / kRunUnit, level);
+  }
+  const int64_t drawn = count - std::ranges::count(levels, kMissing);
+  require_wire(std::ssize(levels) == count && message.fingerprints_size() == (message.region() ? 0 : drawn), "task");
+  return levels;
+}
+
+Task decode_task(const wire::Task& message, const Subject& subject) {
+  require_wire(message.priority() < kPriorities && message.stripes() && message.layers() >= 1 &&
+                   message.layers() <= 2 * kMaxBlocksPerTimestep && message.first_stripe() < message.end_stripe() &&
+                   message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.height)),
+               "task");
+  const IndexBox blocks = decode_blocks(message, subject.geometry);
+  return {.id = message.id(),
+          .priority = static_cast<Priority>(message.priority()),
+          .time_left = std::chrono::milliseconds(message.time_left_ms()),
+          .blocks = blocks,
+          .levels = std::make_shared<const std::vector<Level>>(decode_levels(message, blocks.count())),
+          .region = static_cast<Level>(message.region()),
+          .fingerprints = {message.fingerprints().begin(), message.fingerprints().end()},
+          .stripes = message.stripes(),
+          .first_stripe = static_cast<int>(message.first_stripe()),
+          .end_stripe = static_cast<int>(message.end_stripe()),
+          .effort = static_cast<float>(bounded(message.effort(), 1e14)),
+          .layers = static_cast<int>(message.layers())};
+}
+
+}  // namespace
+
+wire::Order OrderEncoder::encode(const Order& order) {
+  const Subject& subject = *order.subject;
+  wire::Order message;
+  message.set_frame(order.frame);
+  *message.mutable_timestep() = to_wire(subject.timestep);
+  *message.mutable_geometry() = to_wire(subject.geometry);
+  encode_view(subject.view, *message.mutable_view());
+
+  const Transfer& transfer = subject.view.transfer;
+  const uint64_t hash =
+      checksum(std::as_bytes(std::span(transfer.points)),
+               scramble(std::bit_cast<uint64_t>(transfer.unit_length)) + (transfer.scale == Scale::log));
+  uint32_t slot = std::ranges::find(hashes_, std::optional(hash)) - hashes_.begin();
+  if (slot == kTransferSlots) {
+    slot = next_slot_++ % kTransferSlots;
+    hashes_[slot] = hash;
+    *message.mutable_view()->mutable_transfer() = encode_transfer(transfer);
+  }
+  message.mutable_view()->set_transfer_slot(slot);
+
+  for (const Task& task : order.tasks) encode_task(task, *message.add_tasks());
+  return message;
+}
+
+Order OrderDecoder::decode(const wire::Order& message) {
+  const wire::View& view = message.view();
+  require_wire(view.transfer_slot() < kTransferSlots, "transfer slot");
+  if (view.has_transfer()) transfers_[view.transfer_slot()] = decode_transfer(view.transfer());
+  Order order{message.frame(),
+              std::make_shared<const Subject>(from_wire(message.timestep()), from_wire(message.geometry()),
+                                              decode_view(view, transfers_[view.transfer_slot()]))};
+  for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
+  return order;
+}
+
+wire::Load to_wire(const HolderLoad& load) {
+  wire::Load message;
+  message.set_speed(load.speed);
+  message.set_usual_speed(load.usual_speed);
+  message.set_read_s_per_byte(load.read_s_per_byte);
+  message.set_urgent_backlog_s(load.backlog_s[0]);
+  message.set_backlog_s(load.backlog_s[1]);
+  message.set_total_backlog_s(load.backlog_s[2]);
+  return message;
+}
+
+HolderLoad from_wire(const wire::Load& message) {
+  constexpr double kMostSpeed = 1e12, kMostBacklogSeconds = 3600;
+  return {bounded(message.speed(), kMostSpeed),
+          bounded(message.usual_speed(), kMostSpeed),
+          bounded(message.read_s_per_byte(), 1e-3),
+          {bounded(message.urgent_backlog_s(), kMostBacklogSeconds), bounded(message.backlog_s(), kMostBacklogSeconds),
+           bounded(message.total_backlog_s(), kMostBacklogSeconds)}};
+}
+
+wire::Outcome to_wire(Outcome outcome) {
+  wire::Outcome message;
+  message.set_frame(outcome.frame);
+  message.set_task(outcome.task);
+  message.set_kind(static_cast<uint32_t>(outcome.kind));
+  message.set_stripes(outcome.stripes);
+  message.set_packed(std::move(outcome.packed));
+  message.set_effort(outcome.effort);
+  return message;
+}
+
+Outcome from_wire(wire::Outcome message) {
+  require_wire(message.kind() <= static_cast<uint32_t>(OutcomeKind::absent), "outcome");
+  return {message.frame(),
+          message.task(),
+          static_cast<OutcomeKind>(message.kind()),
+          message.stripes(),
+          std::move(*message.mutable_packed()),
+          static_cast<float>(bounded(message.effort(), 1e14))};
+}
+
+}  // namespace dlvr

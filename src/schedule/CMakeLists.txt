@@ -1,0 +1,1 @@
+dlvr_folder(schedule USES plan)

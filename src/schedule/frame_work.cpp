@@ -1,0 +1,299 @@
+#include "schedule/frame_work.h"
+
+#include <algorithm>
+
+namespace dlvr {
+namespace {
+
+// After this many timeouts for each task first sent, a drawing is given up.
+constexpr size_t kMostTimeouts = 8;
+
+// A fallback must be expected within this share of the time that is left, since little stands behind it.
+constexpr double kSafeShare = 0.6;
+
+constexpr double kHedgeShare = 0.04;
+
+// The budget saves up for a burst, but only so much: this many seconds of the whole fleet.
+constexpr double kMostSavedSeconds = 0.05;
+
+}  // namespace
+
+FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times,
+                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed)
+    : lineup_(std::move(lineup)),
+      timestep_(std::move(timestep)),
+      times_(times),
+      fleet_(fleet),
+      policy_(policy),
+      totals_(totals),
+      seed_(seed),
+      dispatcher_(*lineup_, timestep_, fleet, seed) {}
+
+PassPlan FrameWork::plan_floor(Time now) const {
+  std::vector<HolderModel> holders = fleet_.holders();
+  Assigner assigner(*lineup_, timestep_, fleet_, holders, seed_);
+  const Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
+  return cover(assigner, lineup_->whole(), cuts, {Priority::urgent, now, times_.finish});
+}
+
+void FrameWork::start_floor(const PassPlan& plan, Time now) {
+  start(plan, {true, false}, Priority::urgent, times_.finish, now);
+}
+
+void FrameWork::start_refinement(Priority priority, double steepness, double pending_bytes, Time now) {
+  if (policy_.one_level) return;
+  PassPlan plan =
+      plan_refinement(*lineup_, timestep_, fleet_, {{priority, now, times_.rescue}, steepness, pending_bytes, seed_});
+  if (plan.cuts.is_floor()) return;
+  refining_ = true;
+
+  // What stays at the coarsest level is not drawn again, where the floor has that very piece.
+  std::map<std::pair<uint32_t, uint32_t>, Place*> floor_places;
+  for (Place& place : places_) {
+    const Piece& piece = dispatcher_.drawing(place.drawings[0]).sketch.piece;
+    if (place.in_pass[kFloor]) floor_places[{piece.begin, piece.end}] = &place;
+  }
+  std::erase_if(plan.allotments, [&](const Allotment& allotment) {
+    const auto found = floor_places.find({allotment.sketch.piece.begin, allotment.sketch.piece.end});
+    if (allotment.sketch.finest != kCoarsest || found == floor_places.end()) return false;
+    found->second->in_pass[kFine] = true;
+    open_[kFine] += found->second->open;
+    return true;
+  });
+  start(plan, {false, true}, priority, times_.rescue, now);
+}
+
+void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Priority priority, Time deadline, Time now) {
+  std::vector<DrawingId> unassigned;
+  // Holders take tasks in the order given, so the hopeful ones go last and displace nothing.
+  for (const bool late : {false, true}) {
+    for (const Allotment& allotment : plan.allotments) {
+      if (allotment.late != late) continue;
+      places_.push_back({in_pass});
+      for (const Pass pass : {kFloor, kFine}) open_[pass] += in_pass[pass];
+      const DrawingId id = add_drawing(places_.size() - 1, allotment.sketch, priority, deadline);
+      if (late && priority != Priority::urgent) {
+        dispatcher_.send(id, allotment.sharing, priority, deadline, now);
+      } else {
+        send(id, allotment.sharing, priority, deadline, now);
+      }
+      if (allotment.sharing.shares.empty()) unassigned.push_back(id);
+    }
+  }
+  totals_.hedge_budget = std::min(totals_.hedge_budget, kMostSavedSeconds * fleet_.capacity());
+  for (const DrawingId id : unassigned) attend(id, now);
+}
+
+DrawingId FrameWork::add_drawing(size_t place, const Sketch& sketch, Priority priority, Time deadline) {
+  place_of_.push_back(place);
+  return places_[place].drawings.emplace_back(dispatcher_.add(sketch, priority, deadline));
+}
+
+void FrameWork::send(DrawingId id, const Sharing& sharing, Priority priority, Time deadline, Time now) {
+  dispatcher_.assigner().book(sharing, priority, now);
+  dispatcher_.send(id, sharing, priority, deadline, now);
+  for (const Share& share : sharing.shares) {
+    const double effort = share.part * dispatcher_.assigner().effort(dispatcher_.drawing(id).sketch);
+    totals_.ordered += effort;
+    totals_.hedge_budget += kHedgeShare * effort;
+  }
+}
+
+void FrameWork::drop_refinement() {
+  for (size_t place = 0; place < places_.size(); ++place) {
+    if (!places_[place].in_pass[kFloor]) close(place);
+  }
+  refining_ = false;
+}
+
+void FrameWork::drop_all() {
+  for (size_t place = 0; place < places_.size(); ++place) close(place);
+}
+
+void FrameWork::close(size_t place) {
+  if (!std::exchange(places_[place].open, false)) return;
+  for (const Pass pass : {kFloor, kFine}) open_[pass] -= places_[place].in_pass[pass];
+  for (const DrawingId id : places_[place].drawings) dispatcher_.abandon(id);
+}
+
+void FrameWork::take(HolderId holder, Outcome outcome, Time now) {
+  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(outcome), now)) attend(*id, now);
+}
+
+void FrameWork::lose(HolderId holder, Time now) {
+  for (const DrawingId id : dispatcher_.lose(holder, now)) attend(id, now);
+}
+
+void FrameWork::attend(DrawingId id, Time now) {
+  const size_t place = place_of_[id];
+  if (!places_[place].open || dispatcher_.drawing(id).abandoned) return;
+  if (dispatcher_.unclaimed(id)) retry(id, now);
+  if (!places_[place].open) return;
+  if (dispatcher_.drawing(places_[place].drawings.back()).abandoned) fall_back(place, now);
+  for (const DrawingId other : places_[place].drawings) {
+    const Drawing& drawing = dispatcher_.drawing(other);
+    if (drawing.is_complete()) break;
+    if (!drawing.abandoned) return;
+  }
+  close(place);
+}
+
+// Sends the stripes that nobody is drawing to the holders that can still do them, or gives the drawing up.
+void FrameWork::retry(DrawingId id, Time now) {
+  const Drawing& drawing = dispatcher_.drawing(id);
+  const Sketch& sketch = drawing.sketch;
+  const std::vector<Candidate> candidates = dispatcher_.candidates(id);
+  if (candidates.empty()) {
+    if (sketch.piece.size() > 1 && places_[place_of_[id]].drawings[0] == id) return regroup(place_of_[id], now);
+    if (sketch.piece.size() == 1) dispatcher_.blame_homes(id, now);
+    return dispatcher_.abandon(id);
+  }
+  const Sharing sharing =
+      dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, drawing.priority, now);
+  const size_t timeouts = std::ranges::count(drawing.setbacks, EventKind::timeout, &Setback::kind);
+  // A prediction alone is no excuse, and the coarsest level has nothing behind it.
+  const bool is_hopeless = sharing.finish > drawing.deadline && !drawing.setbacks.empty() && sketch.finest < kCoarsest;
+  if (is_hopeless || timeouts > kMostTimeouts + candidates.size()) return dispatcher_.abandon(id);
+  send(id, sharing, drawing.priority, drawing.deadline, now);
+}
+
+// No one holder has all of the place's piece any more, so its parts become places of their own.
+void FrameWork::regroup(size_t place, Time now) {
+  const Drawing planned = dispatcher_.drawing(places_[place].drawings[0]);
+  close(place);
+  const std::array<bool, 2> in_pass = std::exchange(places_[place].in_pass, {});
+  std::vector<HolderModel> holders = fleet_.holders();
+  Assigner assigner(*lineup_, timestep_, fleet_, holders, seed_);
+  for (const Piece& part : lineup_->split(planned.sketch.piece)) {
+    const PassPlan plan = cover(assigner, part, planned.sketch.cuts, {planned.priority, now, planned.deadline});
+    start(plan, in_pass, planned.priority, planned.deadline, now);
+  }
+}
+
+// Adds the finest coarser drawing that is safe to count on.
+void FrameWork::fall_back(size_t place, Time now) {
+  Assigner& assigner = dispatcher_.assigner();
+  const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
+  const Priority planned = last.priority;
+  const Time safe = now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
+  for (Level level = last.sketch.finest + 1; level < kLevels; ++level) {
+    const Sketch sketch = assigner.sketch(last.sketch.piece, last.sketch.cuts.no_finer_than(level));
+    const std::vector<Candidate> candidates = assigner.candidates(sketch.piece, level);
+    if (candidates.empty()) continue;
+    for (const Priority priority : {planned, Priority::urgent}) {
+      const bool is_urgent = priority == Priority::urgent;
+      const Sharing sharing = assigner.share(sketch, sketch.stripes, candidates, priority, now);
+      if (sharing.finish > (is_urgent ? safe : times_.rescue) && !(is_urgent && level == kCoarsest)) continue;
+      if (!last.abandoned) totals_.hedged += assigner.effort(sketch);
+      const Time deadline = is_urgent ? times_.finish : times_.rescue;
+      return send(add_drawing(place, sketch, priority, deadline), sharing, priority, deadline, now);
+    }
+  }
+}
+
+void FrameWork::tick(Time now) {
+  if (policy_.hedging != Hedging::none) hedge_stragglers(now);
+  if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
+}
+
+// A holder hands back refinement by itself once it has measured that it is too slow. That leaves the holders that have
+// gone silent, and urgent work, which is wanted well before its deadline.
+void FrameWork::hedge_stragglers(Time now) {
+  const std::vector<Attempt>& attempts = dispatcher_.attempts();
+  for (TaskId task = 0; task < attempts.size(); ++task) {
+    const Attempt& attempt = attempts[task];
+    if (!attempt.owed || attempt.hedged) continue;
+    const bool is_silent = fleet_.holders()[attempt.holder].standing != Standing::well;
+    const bool is_overdue =
+        now > attempt.expected + (attempt.expected - attempt.sent) / 3 + std::chrono::milliseconds(40);
+    const bool is_pressing = attempt.priority == Priority::urgent && (totals_.hedge_budget > 0 || rescued_);
+    if (!is_silent && !(is_overdue && (is_pressing || policy_.hedging == Hedging::all))) continue;
+    hedge(task, attempt.priority, attempt.priority == Priority::urgent ? times_.finish : times_.rescue, now);
+  }
+}
+
+void FrameWork::hedge(TaskId task, Priority priority, Time deadline, Time now) {
+  dispatcher_.mark_hedged(task);
+  const Attempt attempt = dispatcher_.attempts()[task];
+  const Drawing& drawing = dispatcher_.drawing(attempt.drawing);
+  const StripeMask stripes = attempt.owed & ~drawing.done;
+  std::vector<Candidate> others = dispatcher_.candidates(attempt.drawing);
+  std::erase_if(others, [&](const Candidate& other) {
+    const auto is_at_it = [&](TaskId id) {
+      return dispatcher_.attempts()[id].holder == other.holder && (dispatcher_.attempts()[id].owed & stripes);
+    };
+    return fleet_.holders()[other.holder].standing != Standing::well || std::ranges::any_of(drawing.tasks, is_at_it);
+  });
+  if (others.empty()) return;
+  const Sharing sharing = dispatcher_.assigner().share(drawing.sketch, stripes, others, priority, now);
+  if (sharing.finish > deadline) return;
+  const double ordered_before = totals_.ordered;
+  send(attempt.drawing, sharing, priority, deadline, now);
+  totals_.hedged += totals_.ordered - ordered_before;
+  totals_.hedge_budget -= totals_.ordered - ordered_before;
+}
+
+// Whatever refinement is still out gets a coarser backup, and a second holder if there is time for that too.
+void FrameWork::rescue(Time now) {
+  const size_t attempts_before = dispatcher_.attempts().size();
+  for (size_t place = 0; place < places_.size(); ++place) {
+    const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
+    if (places_[place].open && last.priority != Priority::urgent && !last.is_complete()) fall_back(place, now);
+  }
+  for (TaskId task = 0; task < attempts_before && policy_.hedging != Hedging::none; ++task) {
+    const Attempt& attempt = dispatcher_.attempts()[task];
+    if (!attempt.owed || attempt.priority == Priority::urgent) continue;
+    if (totals_.hedge_budget > 0 || dispatcher_.drawing(attempt.drawing).sketch.finest == kCoarsest) {
+      hedge(task, Priority::urgent, times_.finish, now);
+    }
+  }
+}
+
+const Drawing* FrameWork::best_drawing(const Place& place) const {
+  for (const DrawingId id : place.drawings) {
+    if (dispatcher_.drawing(id).is_complete()) return &dispatcher_.drawing(id);
+  }
+  return nullptr;
+}
+
+size_t FrameWork::missing_blocks(Pass pass) const {
+  size_t count = 0;
+  for (const Place& place : places_) {
+    if (place.in_pass[pass] && !best_drawing(place))
+      count += dispatcher_.drawing(place.drawings[0]).sketch.piece.size();
+  }
+  return count;
+}
+
+// A hole looks like physics, so a coarse picture without one is better.
+Picture FrameWork::best_picture(Time now) const {
+  return picture(refining_ && missing_blocks(kFine) <= missing_blocks(kFloor) ? kFine : kFloor, now);
+}
+
+Picture FrameWork::picture(Pass pass, Time now) const {
+  Picture picture;
+  Manifest& manifest = picture.manifest;
+  for (const RankedBlock& block : lineup_->ranking()) {
+    manifest.ids.push_back(block.id);
+    manifest.scores.push_back(block.score);
+  }
+  manifest.levels.assign(manifest.ids.size(), kMissing);
+  std::vector<const Drawing*> drawn;
+  for (const Place& place : places_) {
+    if (!place.in_pass[pass]) continue;
+    const Drawing* best = best_drawing(place);
+    if (best) drawn.push_back(best);
+    if (best == &dispatcher_.drawing(place.drawings[0])) continue;
+    std::ranges::move(dispatcher_.events(place.drawings[0], times_.arrived, now), std::back_inserter(manifest.events));
+  }
+  std::ranges::sort(drawn, {}, [](const Drawing* drawing) { return drawing->sketch.piece.begin; });
+  for (const Drawing* drawing : drawn) {
+    picture.parts.insert(picture.parts.end(), drawing->parts.begin(), drawing->parts.end());
+    for (const Lineup::Entry& entry : lineup_->entries(drawing->sketch.piece)) {
+      manifest.levels[entry.rank] = drawing->sketch.cuts.level(entry.rank);
+    }
+  }
+  return picture;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+
+namespace dlvr {
+
+enum class Hedging {
+  budgeted,  // Stragglers' most pressing work, within a small share of all work.
+  none,      // A baseline.
+  all,       // A baseline: every task that is later than expected.
+};
+
+struct SchedulePolicy {
+  Hedging hedging = Hedging::budgeted;
+  std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
+  double price_steepness = 25;     // See Market.
+};
+
+// From the config key policy.schedule. Throws a Fault on an unknown name.
+SchedulePolicy parse_policy(const std::string& name);
+
+}  // namespace dlvr

@@ -1,0 +1,241 @@
+#include "schedule/scheduler.h"
+
+#include <algorithm>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
+constexpr Duration kSafety = 120ms;
+constexpr double kPngBytesPerPixel = 2;
+
+constexpr Duration kRescueTime = 260ms;
+
+// A refusal must leave within this, or the frame has to be drawn as well as it can be.
+constexpr Duration kLatestRefusal = 140ms;
+
+// Other gateways admit floors at the same time, which this one cannot see yet.
+constexpr double kAdmissionMargin = 1.3;
+
+// Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
+constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
+
+// Refinement goes to the background with a longer limit, or for a user with more frames under way.
+constexpr int kLongestInteractiveMs = 5000;
+constexpr int kInteractiveFramesPerUser = 2;
+
+double megapixels(const View& view) { return std::max(view.width * view.height / 1e6, 0.25); }
+
+}  // namespace
+
+Scheduler::Frame* Scheduler::find(FrameId frame) {
+  const auto found = frames_.find(frame);
+  return found == frames_.end() ? nullptr : &found->second;
+}
+
+const View* Scheduler::view_of(FrameId frame) const {
+  const auto found = frames_.find(frame);
+  return found == frames_.end() ? nullptr : &found->second.request.view;
+}
+
+StreamId Scheduler::open(const std::string& user, FrameSink& sink) {
+  streams_[++last_id_] = {user, &sink};
+  return last_id_;
+}
+
+void Scheduler::close(StreamId id) {
+  const std::deque<FrameId>& frames = streams_.at(id).frames;
+  while (!frames.empty()) end(frames_.at(frames.front()));
+  streams_.erase(id);
+}
+
+// Works back from the client's deadline, through its link and the making of the PNG.
+FrameTimes Scheduler::times_for(const FrameRequest& request, const FrameSink& sink, Time arrived) const {
+  const View& view = request.view;
+  const Duration limit = std::chrono::milliseconds(request.limit_ms);
+  const Time finish = arrived + limit + std::chrono::milliseconds(kGraceMs) - kSafety -
+                      from_seconds(compose_s_per_megapixel_ * megapixels(view)) -
+                      sink.time_to_send(kPngBytesPerPixel * view.width * view.height);
+  return {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
+}
+
+void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
+                        Time arrived, Time now) {
+  Stream& stream = streams_.at(stream_id);
+  for (const FrameId older : std::deque(stream.frames)) outdate(frames_.at(older));
+
+  Frame& frame = frames_[++last_id_];
+  frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq};
+  frame.times = times_for(frame.request, *stream.sink, arrived);
+  // In a drag the next view is about to come, so refinement waits to see whether it does.
+  const Duration since_last = stream.last_request ? arrived - *stream.last_request : Duration::max();
+  const bool is_drag = since_last < kDragStep;
+  frame.refine_at = arrived + (is_drag ? std::min(since_last * 3 / 2, (frame.times.finish - arrived) / 4) : 0s);
+  stream.last_request = arrived;
+  stream.frames.push_back(frame.id);
+  start_if_due(frame, now);
+}
+
+// An outdated view that has begun and has shown nothing yet finishes its floor, so that a dragging user sees pictures.
+void Scheduler::outdate(Frame& frame) {
+  if (frame.final_begun) return;
+  if (!frame.started || frame.shown) return supersede(frame);
+  frame.outdated = true;
+  frame.refine_at.reset();
+  if (!frame.work) return;
+  frame.work->drop_refinement();
+  post(frame);
+}
+
+void Scheduler::start_if_due(Frame& frame, Time now) {
+  Stream& stream = streams_.at(frame.stream);
+  // Waiting is safe only behind a picture that will come in time to stand in for this one.
+  const Frame& oldest = frames_.at(stream.frames.front());
+  const bool can_wait = oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
+                        now - frame.times.arrived < (frame.times.finish - frame.times.arrived) / 4;
+  if (can_wait && (now < *stream.last_start + kDragPictureStep || stream.frames.size() > 3)) return;
+  frame.started = true;
+  stream.last_start = now;
+  host_.line_up(frame.id, frame.request.view, frame.timestep);
+}
+
+void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time now) {
+  Frame* frame = find(id);
+  if (!frame) return;
+  const TimestepFacts& facts = *frame->timestep.facts;
+  frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view);
+  frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
+                                            seed_ + (id << 16));
+  const PassPlan floor = frame->work->plan_floor(now);
+  if (!admit(*frame, floor, now)) return;
+  frame->work->start_floor(floor, now);
+  post(*frame);  // The floor leaves first, and the next tick plans the rest.
+}
+
+bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
+  const double link_s = (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s;
+  const Duration needed = from_seconds(kAdmissionMargin * std::max(to_seconds(floor.finish - now), link_s));
+  const Duration lacking = now + needed - frame.times.finish;
+  if (lacking <= 0s || policy_.one_level || now > frame.times.arrived + kLatestRefusal) return true;
+  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed / 2) / 1ms + 50;
+  FrameSink& sink = *streams_.at(frame.stream).sink;
+  const std::optional<int64_t> seq = frame.seq;
+  end(frame);
+  sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+  return false;
+}
+
+void Scheduler::refine(Frame& frame, Time now) {
+  frame.refine_at.reset();
+  const std::string& user = streams_.at(frame.stream).user;
+  const auto competes = [&](const auto& entry) {
+    const Frame& other = entry.second;
+    return other.id != frame.id && other.started && !other.outdated && streams_.at(other.stream).user == user;
+  };
+  const int others = user.empty() ? 0 : std::ranges::count_if(frames_, competes);
+  const FrameRequest& request = frame.request;
+  const bool is_background =
+      request.full_detail || request.limit_ms > kLongestInteractiveMs || others >= kInteractiveFramesPerUser;
+  frame.work->start_refinement(is_background ? Priority::background : Priority::normal,
+                               request.full_detail ? 0 : policy_.price_steepness, pending_bytes(), now);
+}
+
+void Scheduler::take(HolderId holder, Outcome outcome, Time now) {
+  Frame* frame = find(outcome.frame);
+  if (!frame || !frame->work) return;
+  frame->work->take(holder, std::move(outcome), now);
+  advance(*frame, now);
+}
+
+void Scheduler::lose(HolderId holder, Time now) {
+  for (auto& [id, frame] : frames_) {
+    if (frame.work) frame.work->lose(holder, now);
+  }
+}
+
+void Scheduler::tick(Time now) {
+  if (now >= sampled_ + 90ms) {
+    sampled_ = now;
+    fleet_.sample(pending_bytes(), now);
+  }
+  for (auto& [id, frame] : frames_) {
+    if (!frame.started) start_if_due(frame, now);
+    if (!frame.work || frame.final_begun) continue;
+    if (frame.refine_at && now >= *frame.refine_at) refine(frame, now);
+    frame.work->tick(now);
+    advance(frame, now);
+  }
+}
+
+void Scheduler::advance(Frame& frame, Time now) {
+  if (frame.final_begun) return;
+  FrameWork& work = *frame.work;
+  const bool more_may_come = frame.refine_at || (work.is_refining() && !work.is_refinement_over());
+  const bool is_over = work.is_refinement_whole() || (work.is_floor_over() && !more_may_come && !frame.outdated);
+  if (is_over || now >= frame.times.finish) {
+    frame.final_begun = now;
+    compose(frame, work.best_picture(now), true);
+    work.drop_all();
+  } else if (work.is_floor_over() && frame.seq && !frame.preview_begun) {
+    frame.preview_begun = now;
+    compose(frame, work.floor_picture(now), false);
+  }
+  post(frame);
+}
+
+void Scheduler::compose(Frame& frame, Picture picture, bool final) {
+  picture.manifest.request = frame.request;
+  picture.manifest.seq = frame.seq;
+  picture.manifest.final = final;
+  host_.compose(frame.id, std::move(picture));
+}
+
+void Scheduler::composed(FrameId id, bool final, std::string png, Time now) {
+  Frame* frame = find(id);
+  if (!frame) return;
+  const double took = to_seconds(now - *(final ? frame->final_begun : frame->preview_begun));
+  const double sample = 1.3 * took / megapixels(frame->request.view);
+  compose_s_per_megapixel_ += (sample > compose_s_per_megapixel_ ? 0.5 : 0.02) * (sample - compose_s_per_megapixel_);
+
+  Stream& stream = streams_.at(frame->stream);
+  while (stream.frames.front() != id) supersede(frames_.at(stream.frames.front()));
+  frame->shown = true;
+  stream.sink->frame(frame->seq, final, std::move(png));
+  if (final) {
+    end(*frame);
+  } else if (frame->outdated) {
+    supersede(*frame);
+  }
+}
+
+void Scheduler::post(Frame& frame) {
+  Post post = frame.work->take_post();
+  for (auto& [holder, tasks] : post.tasks) host_.order(holder, {frame.id, frame.subject, std::move(tasks)});
+  for (const auto& [holder, tasks] : post.cancels) host_.cancel(holder, frame.id, tasks);
+}
+
+void Scheduler::supersede(Frame& frame) {
+  FrameSink& sink = *streams_.at(frame.stream).sink;
+  const int64_t seq = *frame.seq;
+  end(frame);
+  sink.superseded(seq);
+}
+
+void Scheduler::end(Frame& frame) {
+  if (frame.work) {
+    frame.work->drop_all();
+    post(frame);
+  }
+  std::erase(streams_.at(frame.stream).frames, frame.id);
+  frames_.erase(FrameId{frame.id});
+}
+
+double Scheduler::pending_bytes() const {
+  double bytes = 0;
+  for (const auto& [id, frame] : frames_) bytes += frame.work ? frame.work->pending_bytes() : 0;
+  return std::max(bytes, 0.0);
+}
+
+}  // namespace dlvr

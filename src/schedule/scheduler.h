@@ -1,0 +1,104 @@
+// A gateway's frames, from request to ending. It does no I/O and reads no clock: events and the time come in, and its
+// host does what it asks.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "schedule/frame_work.h"
+#include "schedule/frames.h"
+
+namespace dlvr {
+
+// None of these may call back into the scheduler before it returns.
+class SchedulerHost {
+ public:
+  virtual ~SchedulerHost() = default;
+  // Answer with Scheduler::lined_up.
+  virtual void line_up(FrameId frame, const View& view, const ReadyTimestep& timestep) = 0;
+  virtual void order(HolderId holder, const Order& order) = 0;
+  virtual void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) = 0;
+  // Answer with Scheduler::composed.
+  virtual void compose(FrameId frame, Picture picture) = 0;
+};
+
+using StreamId = uint64_t;
+
+class Scheduler {
+ public:
+  // While there are frames, tick this often. Otherwise ten times a second will do.
+  static constexpr Duration kTick = std::chrono::milliseconds(5);
+
+  Scheduler(SchedulerHost& host, const SchedulePolicy& policy, uint64_t seed)
+      : host_(host), policy_(policy), seed_(seed) {}
+
+  FleetModel& fleet() { return fleet_; }
+  const WorkTotals& totals() const { return totals_; }
+  size_t frame_count() const { return frames_.size(); }
+  // Null once the frame has ended.
+  const View* view_of(FrameId frame) const;
+
+  // See FrameSource and FrameStream.
+  StreamId open(const std::string& user, FrameSink& sink);
+  void close(StreamId stream);
+  void request(StreamId stream, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived,
+               Time now);
+
+  void lined_up(FrameId frame, std::shared_ptr<const Lineup> lineup, Time now);
+  // Its packed stripes must be well formed.
+  void take(HolderId holder, Outcome outcome, Time now);
+  // All that the holder was asked is lost. Update its standing first.
+  void lose(HolderId holder, Time now);
+  void composed(FrameId frame, bool final, std::string png, Time now);
+  void tick(Time now);
+
+ private:
+  struct Frame {
+    FrameId id = 0;
+    StreamId stream = 0;
+    FrameRequest request;
+    ReadyTimestep timestep;
+    std::optional<int64_t> seq;
+    FrameTimes times;
+    std::optional<Time> refine_at;  // Until its refinement has been planned or dropped.
+    bool started = false;           // Otherwise it waits behind an older view's picture.
+    bool outdated = false;          // A newer view has come, and this one only owes its floor.
+    bool shown = false;
+    std::optional<Time> preview_begun, final_begun;
+    std::shared_ptr<const Subject> subject;
+    std::unique_ptr<FrameWork> work;
+  };
+
+  struct Stream {
+    std::string user;
+    FrameSink* sink = nullptr;
+    std::deque<FrameId> frames;  // The oldest first.
+    std::optional<Time> last_request, last_start;
+  };
+
+  Frame* find(FrameId frame);
+  FrameTimes times_for(const FrameRequest& request, const FrameSink& sink, Time arrived) const;
+  void outdate(Frame& frame);
+  void start_if_due(Frame& frame, Time now);
+  bool admit(Frame& frame, const PassPlan& floor, Time now);
+  void refine(Frame& frame, Time now);
+  void advance(Frame& frame, Time now);
+  void compose(Frame& frame, Picture picture, bool final);
+  void post(Frame& frame);
+  void supersede(Frame& frame);
+  void end(Frame& frame);
+  double pending_bytes() const;
+
+  SchedulerHost& host_;
+  const SchedulePolicy policy_;
+  const uint64_t seed_;
+  FleetModel fleet_;
+  WorkTotals totals_;
+  std::map<StreamId, Stream> streams_;
+  std::map<FrameId, Frame> frames_;
+  uint64_t last_id_ = 0;
+  Time sampled_;
+  double compose_s_per_megapixel_ = 0.04;  // Nearer the worst of late than the mean.
+};
+
+}  // namespace dlvr
