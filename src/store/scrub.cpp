@@ -1,6 +1,5 @@
 #include "store/scrub.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -34,13 +33,10 @@ Async<> scrub_forever(StorageWorkers& workers, Duration period) {
       spdlog::warn("could not scrub: {}", fault.what());
     }
   };
-  // Batches leave megabytes free in each thread's heap, which an idle holder should not keep.
-  const auto trim_heaps = [] { malloc_trim(0); };
   for (double items_due = 0;;) {
     co_await sleep_for(tick);
     items_due += workers.store.usage().items * to_seconds(tick) / to_seconds(std::max(period, tick));
     for (; items_due >= 1; --items_due) co_await workers.read(read_next);
-    co_await workers.read(trim_heaps);
   }
 }
 

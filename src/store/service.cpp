@@ -44,6 +44,7 @@ class StorageService::Parts {
     serve(Role::gateway, &Parts::copy_region);
     report_losses();
     add_metrics();
+    spawn(node.loop(), workers_.trim_heaps_forever());
     spawn(node.loop(), scrub_forever(workers_, from_seconds(node.config().policy.scrub_period_s)));
   }
 

@@ -22,12 +22,16 @@ class StorageWorkers {
     return run_on(writers_, paced(std::move(work)));
   }
 
+  // Batches leave megabytes free in each thread's heap. This gives them back once the work has ended.
+  Async<> trim_heaps_forever();
+
   Store& store;
   const Pace pace;
 
  private:
   template <class Work>
   auto paced(Work work) {
+    ++jobs_;
     return [this, work = std::move(work)] {
       if constexpr (std::is_void_v<decltype(work())>) {
         work();
@@ -41,6 +45,7 @@ class StorageWorkers {
   }
 
   asio::thread_pool readers_{2}, writers_{2};
+  uint64_t jobs_ = 0;
 };
 
 }  // namespace dlvr
