@@ -123,15 +123,15 @@ void FrameService::take_report(const Connection& from, wire::Report report) {
   const Time now = Clock::now();
   fleet_.note_load(member->id, report.load());
   scheduler_.fleet().note_load(member->id, from_wire(report.load()), now);
-  Outcome outcome = from_wire(std::move(*report.mutable_outcome()));
-  link_probe_.received(outcome.packed.size(), now);
-  const View* view = scheduler_.view_of(outcome.frame);
+  TaskResult result = from_wire(std::move(*report.mutable_result()));
+  link_probe_.received(result.packed.size(), now);
+  const View* view = scheduler_.view_of(result.frame);
   if (!view) return;
-  if (!is_well_formed(outcome.packed, view->width, view->height)) {
+  if (!is_well_formed(result.packed, view->width, view->height)) {
     spdlog::warn("{} sent a malformed partial image", member->name);
-    outcome = {outcome.frame, outcome.task, OutcomeKind::absent};
+    result = {result.frame, result.task, ResultKind::absent};
   }
-  scheduler_.take(member->id, std::move(outcome), now);
+  scheduler_.take(member->id, std::move(result), now);
 }
 
 void FrameService::line_up(FrameId frame, const View& view, const ReadyTimestep& timestep) {

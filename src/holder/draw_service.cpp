@@ -117,10 +117,10 @@ void DrawService::send_answers_soon() {
 }
 
 void DrawService::send_answers() {
-  std::vector<Answer> answers = workshop_.with_queue([](DrawQueue& queue) { return queue.take_answers(); });
+  std::vector<QueueAnswer> answers = workshop_.with_queue([](DrawQueue& queue) { return queue.take_answers(); });
   if (answers.empty()) return;
   const wire::Load load_now = to_wire(load());
-  for (Answer& answer : answers) {
+  for (QueueAnswer& answer : answers) {
     const auto gateway = gateways_.find(answer.requester);
     if (gateway == gateways_.end()) continue;
     const SendTag tag = tag_of(answer.outcome.frame, answer.outcome.task);

@@ -64,11 +64,11 @@ const Homes& Assigner::homes(const Lineup::Entry& entry) const {
   return (*timestep_.homes)[lineup_.ranking()[entry.rank].id];
 }
 
-std::vector<Candidate> Assigner::candidates(const Piece& piece, Level finest) const {
-  std::vector<Candidate> found;
+std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const {
+  std::vector<Drawer> found;
   const auto add = [&](HolderId holder, Level region) {
     if (holder >= holders_.size() || holders_[holder].standing == Standing::failed) return;
-    if (std::ranges::find(found, holder, &Candidate::holder) == found.end()) found.push_back({holder, region});
+    if (std::ranges::find(found, holder, &Drawer::holder) == found.end()) found.push_back({holder, region});
   };
   const Geometry& geometry = timestep_.facts->geometry;
   for (Level region = finest; region > 0; --region) {
@@ -105,13 +105,13 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const Sketch& sketch) co
   return parts;
 }
 
-Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Candidate>& candidates,
+Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
   const double grain_s = kGrainSeconds[static_cast<int>(priority)], stretch = kStretch[static_cast<int>(priority)];
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;
-  for (const Candidate& candidate : candidates) {
+  for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
     const double bytes = bytes_drawn_from(timestep_.facts->geometry, sketch.piece.box, sketch.counts, candidate.region);
     offers.push_back(

@@ -19,13 +19,13 @@ struct Sketch {
   double raw_effort = 0;  // Before the model's correction.
 };
 
-struct Candidate {
+struct Drawer {
   HolderId holder = 0;
   Level region = 0;  // As in Task.
 };
 
 struct Share {
-  Candidate by;
+  Drawer by;
   StripeMask stripes = 0;
   double part = 0;  // Of the sketch's effort and pixels.
   double seconds = 0;
@@ -50,11 +50,11 @@ class Assigner {
   double bytes(const Sketch& sketch) const { return sketch.pixels * fleet_.bytes_per_pixel[sketch.finest].factor(); }
 
   // The holders that have not failed and have all of the piece at this level.
-  std::vector<Candidate> candidates(const Piece& piece, Level finest) const;
+  std::vector<Drawer> candidates(const Piece& piece, Level finest) const;
   const Homes& homes(const Lineup::Entry& entry) const;
 
   // Gets these stripes done soon, without cutting the work into crumbs. `candidates` is not empty.
-  Sharing share(const Sketch& sketch, StripeMask stripes, const std::vector<Candidate>& candidates, Priority priority,
+  Sharing share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates, Priority priority,
                 Time now) const;
   void book(const Sharing& sharing, Priority priority, Time now);
 

@@ -17,11 +17,11 @@ constexpr double kWidelyLate = 0.25;
 
 constexpr int kMostTrials = 7;
 
-bool has_region_holder(const std::vector<Candidate>& candidates) {
-  return std::ranges::any_of(candidates, [](const Candidate& candidate) { return candidate.region != 0; });
+bool has_region_holder(const std::vector<Drawer>& candidates) {
+  return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
 }
 
-bool is_better_split(const Allotment& allotment, const std::vector<Candidate>& candidates, const PassTerms& terms) {
+bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& candidates, const PassTerms& terms) {
   if (candidates.empty()) return true;
   const Sharing& sharing = allotment.sharing;
   if (has_region_holder(candidates)) {
@@ -72,7 +72,7 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
     Allotment allotment{waiting.top()};
     waiting.pop();
     const Sketch& sketch = allotment.sketch;
-    const std::vector<Candidate> candidates = assigner.candidates(sketch.piece, sketch.finest);
+    const std::vector<Drawer> candidates = assigner.candidates(sketch.piece, sketch.finest);
     if (!candidates.empty()) {
       allotment.sharing = assigner.share(sketch, sketch.stripes, candidates, terms.priority, terms.now);
       allotment.late = allotment.sharing.finish > terms.deadline;

@@ -62,17 +62,17 @@ struct Order {
   std::vector<Task> tasks;
 };
 
-enum class OutcomeKind : uint8_t {
+enum class ResultKind : uint8_t {
   progress,  // More of this task follows.
   drawn,     // The last of it.
   declined,  // By the holder's measurements, the rest could not be drawn in time.
   absent,    // A copy is absent or damaged.
 };
 
-struct Outcome {
+struct TaskResult {
   FrameId frame = 0;
   TaskId task = 0;
-  OutcomeKind kind = OutcomeKind::drawn;
+  ResultKind kind = ResultKind::drawn;
   StripeMask stripes = 0;  // Those in `packed`, whatever the kind.
   std::string packed;
   float effort = 0;  // What they took.

@@ -188,22 +188,22 @@ HolderLoad from_wire(const wire::Load& message) {
            bounded(message.total_backlog_s(), kMostBacklogSeconds)}};
 }
 
-wire::Outcome to_wire(Outcome outcome) {
-  wire::Outcome message;
-  message.set_frame(outcome.frame);
-  message.set_task(outcome.task);
-  message.set_kind(static_cast<uint32_t>(outcome.kind));
-  message.set_stripes(outcome.stripes);
-  message.set_packed(std::move(outcome.packed));
-  message.set_effort(outcome.effort);
+wire::TaskResult to_wire(TaskResult result) {
+  wire::TaskResult message;
+  message.set_frame(result.frame);
+  message.set_task(result.task);
+  message.set_kind(static_cast<uint32_t>(result.kind));
+  message.set_stripes(result.stripes);
+  message.set_packed(std::move(result.packed));
+  message.set_effort(result.effort);
   return message;
 }
 
-Outcome from_wire(wire::Outcome message) {
-  require_wire(message.kind() <= static_cast<uint32_t>(OutcomeKind::absent), "outcome");
+TaskResult from_wire(wire::TaskResult message) {
+  require_wire(message.kind() <= static_cast<uint32_t>(ResultKind::absent), "result");
   return {message.frame(),
           message.task(),
-          static_cast<OutcomeKind>(message.kind()),
+          static_cast<ResultKind>(message.kind()),
           message.stripes(),
           std::move(*message.mutable_packed()),
           static_cast<float>(bounded(message.effort(), 1e14))};

@@ -32,7 +32,7 @@ class OrderDecoder {
 wire::Load to_wire(const HolderLoad& load);
 HolderLoad from_wire(const wire::Load& message);
 
-wire::Outcome to_wire(Outcome outcome);
-Outcome from_wire(wire::Outcome message);
+wire::TaskResult to_wire(TaskResult result);
+TaskResult from_wire(wire::TaskResult message);
 
 }  // namespace dlvr

@@ -60,7 +60,7 @@ void DrawQueue::decline_late(Time now) {
       continue;
     }
     ++totals_.tasks_declined;
-    answer(*entry, OutcomeKind::declined);
+    answer(*entry, ResultKind::declined);
     entry = drop(entry);
   }
 }
@@ -134,31 +134,31 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
 
 void DrawQueue::record(Entries::iterator entry, Slice& slice) {
   if (slice.absent) {
-    answer(*entry, OutcomeKind::absent);
+    answer(*entry, ResultKind::absent);
     drop(entry);
     return;
   }
   entry->running ^= slice.stripes;
   entry->effort_done += slice.effort;
-  Outcome& unsent = entry->unsent;
+  TaskResult& unsent = entry->unsent;
   unsent.stripes |= slice.stripes;
   unsent.effort += slice.effort;
   unsent.packed = unsent.packed.empty() ? std::move(slice.packed) : std::move(unsent.packed) + slice.packed;
   if (!entry->waiting && !entry->running) {
-    answer(*entry, OutcomeKind::drawn);
+    answer(*entry, ResultKind::drawn);
     entries_.erase(entry);
   } else if (unsent.packed.size() >= kProgressBytes) {
-    answer(*entry, OutcomeKind::progress);
+    answer(*entry, ResultKind::progress);
   }
 }
 
-void DrawQueue::answer(Entry& entry, OutcomeKind kind) {
-  Outcome outcome = std::exchange(entry.unsent, {});
-  outcome.frame = entry.job->frame;
-  outcome.task = entry.job->task.id;
-  outcome.kind = kind;
-  totals_.answered += outcome.effort;
-  answers_.push_back({entry.job->requester, std::move(outcome)});
+void DrawQueue::answer(Entry& entry, ResultKind kind) {
+  TaskResult result = std::exchange(entry.unsent, {});
+  result.frame = entry.job->frame;
+  result.task = entry.job->task.id;
+  result.kind = kind;
+  totals_.answered += result.effort;
+  answers_.push_back({entry.job->requester, std::move(result)});
 }
 
 HolderLoad DrawQueue::load() const {

@@ -43,9 +43,9 @@ struct Turn {
   double draw_seconds = 0, read_seconds = 0;
 };
 
-struct Answer {
+struct QueueAnswer {
   Requester requester = 0;
-  Outcome outcome;
+  TaskResult result;
 };
 
 // Effort that was drawn, by what became of it.
@@ -84,7 +84,7 @@ class DrawQueue {
   // Call it now and then: time passes even when no turn ends.
   void decline_late(Time now);
 
-  std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
+  std::vector<QueueAnswer> take_answers() { return std::exchange(answers_, {}); }
   HolderLoad load() const;
   const DrawTotals& totals() const { return totals_; }
 
@@ -95,7 +95,7 @@ class DrawQueue {
     StripeMask waiting = 0, running = 0;
     double cold_bytes = 0;  // Until its first slice is done.
     double effort_done = 0;
-    Outcome unsent;
+    TaskResult unsent;
 
     double effort_per_bit() const;
   };
@@ -104,12 +104,12 @@ class DrawQueue {
   void insert(Requester requester, const Order& order, Task task, double cold_bytes, Time now);
   double seconds_left(const Entry& entry) const;
   void record(Entries::iterator entry, Slice& slice);
-  void answer(Entry& entry, OutcomeKind kind);
+  void answer(Entry& entry, ResultKind kind);
   Entries::iterator drop(Entries::iterator entry);
 
   int threads_;
   Entries entries_;  // By priority, then deadline, then arrival.
-  std::vector<Answer> answers_;
+  std::vector<QueueAnswer> answers_;
   SpeedMeter meter_;
   SpeedMeter disk_;  // Its speed is in bytes that were really read.
   DrawTotals totals_;

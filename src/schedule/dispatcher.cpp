@@ -89,37 +89,37 @@ StripeMask Dispatcher::unclaimed(DrawingId id) const {
   return drawing.sketch.stripes & ~claimed;
 }
 
-std::vector<Candidate> Dispatcher::candidates(DrawingId id) const {
+std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
   const Drawing& drawing = drawings_[id];
-  std::vector<Candidate> found = assigner_.candidates(drawing.sketch.piece, drawing.sketch.finest);
-  std::erase_if(found, [&](const Candidate& one) { return std::ranges::count(drawing.lacking, one.holder) > 0; });
+  std::vector<Drawer> found = assigner_.candidates(drawing.sketch.piece, drawing.sketch.finest);
+  std::erase_if(found, [&](const Drawer& one) { return std::ranges::count(drawing.lacking, one.holder) > 0; });
   return found;
 }
 
-std::optional<DrawingId> Dispatcher::take(HolderId holder, Outcome outcome, Time now) {
-  if (outcome.task >= attempts_.size()) return std::nullopt;
-  Attempt& attempt = attempts_[outcome.task];
+std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
+  if (result.task >= attempts_.size()) return std::nullopt;
+  Attempt& attempt = attempts_[result.task];
   if (attempt.holder != holder || !attempt.owed) return std::nullopt;
   Drawing& drawing = drawings_[attempt.drawing];
 
-  attempt.effort_seen += outcome.effort;
-  attempt.bytes_seen += outcome.packed.size();
-  if (const StripeMask fresh = outcome.stripes & attempt.owed & ~drawing.done) {
+  attempt.effort_seen += result.effort;
+  attempt.bytes_seen += result.packed.size();
+  if (const StripeMask fresh = result.stripes & attempt.owed & ~drawing.done) {
     drawing.done |= fresh;
-    if (!outcome.packed.empty())
-      drawing.parts.push_back({std::make_shared<const std::string>(std::move(outcome.packed)), fresh});
+    if (!result.packed.empty())
+      drawing.parts.push_back({std::make_shared<const std::string>(std::move(result.packed)), fresh});
   }
-  attempt.owed &= ~outcome.stripes;
+  attempt.owed &= ~result.stripes;
 
   if (!attempt.owed) {
     const Sketch& sketch = drawing.sketch;
     fleet_.effort[sketch.finest].observe(attempt.effort_seen, attempt.part * sketch.raw_effort);
     fleet_.bytes_per_pixel[sketch.finest].observe(attempt.bytes_seen, attempt.part * sketch.pixels);
     end(attempt);
-  } else if (outcome.kind == OutcomeKind::declined) {
+  } else if (result.kind == ResultKind::declined) {
     drawing.setbacks.push_back({EventKind::timeout, holder, attempt.sent, now});
     end(attempt);
-  } else if (outcome.kind != OutcomeKind::progress) {
+  } else if (result.kind != ResultKind::progress) {
     // It does not say which copy it lacks, so only a single block can be named.
     if (drawing.sketch.piece.size() == 1) drawing.setbacks.push_back({EventKind::failure, holder, attempt.sent, now});
     drawing.lacking.push_back(holder);

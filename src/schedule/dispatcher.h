@@ -75,10 +75,10 @@ class Dispatcher {
   // The stripes that nobody has drawn or is drawing.
   StripeMask unclaimed(DrawingId id) const;
   // Leaves out the holders that have said that they lack it.
-  std::vector<Candidate> candidates(DrawingId id) const;
+  std::vector<Drawer> candidates(DrawingId id) const;
 
-  // Each returns the drawings that changed. An outcome that fits no open task of that holder is ignored.
-  std::optional<DrawingId> take(HolderId holder, Outcome outcome, Time now);
+  // Each returns the drawings that changed. A result that fits no open task of that holder is ignored.
+  std::optional<DrawingId> take(HolderId holder, TaskResult result, Time now);
   std::vector<DrawingId> lose(HolderId holder, Time now);
   // For a single block with no candidates: records the failure of each of its holders on record.
   void blame_homes(DrawingId id, Time now);

@@ -116,8 +116,8 @@ void FrameWork::close(size_t place) {
   for (const DrawingId id : places_[place].drawings) dispatcher_.abandon(id);
 }
 
-void FrameWork::take(HolderId holder, Outcome outcome, Time now) {
-  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(outcome), now)) attend(*id, now);
+void FrameWork::take(HolderId holder, TaskResult result, Time now) {
+  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(result), now)) attend(*id, now);
 }
 
 void FrameWork::lose(HolderId holder, Time now) {
@@ -142,7 +142,7 @@ void FrameWork::attend(DrawingId id, Time now) {
 void FrameWork::retry(DrawingId id, Time now) {
   const Drawing& drawing = dispatcher_.drawing(id);
   const Sketch& sketch = drawing.sketch;
-  const std::vector<Candidate> candidates = dispatcher_.candidates(id);
+  const std::vector<Drawer> candidates = dispatcher_.candidates(id);
   if (candidates.empty()) {
     if (sketch.piece.size() > 1 && places_[place_of_[id]].drawings[0] == id) return regroup(place_of_[id], now);
     if (sketch.piece.size() == 1) dispatcher_.blame_homes(id, now);
@@ -178,7 +178,7 @@ void FrameWork::fall_back(size_t place, Time now) {
   const Time safe = now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
   for (Level level = last.sketch.finest + 1; level < kLevels; ++level) {
     const Sketch sketch = assigner.sketch(last.sketch.piece, last.sketch.cuts.no_finer_than(level));
-    const std::vector<Candidate> candidates = assigner.candidates(sketch.piece, level);
+    const std::vector<Drawer> candidates = assigner.candidates(sketch.piece, level);
     if (candidates.empty()) continue;
     for (const Priority priority : {planned, Priority::urgent}) {
       const bool is_urgent = priority == Priority::urgent;
@@ -217,8 +217,8 @@ void FrameWork::hedge(TaskId task, Priority priority, Time deadline, Time now) {
   const Attempt attempt = dispatcher_.attempts()[task];
   const Drawing& drawing = dispatcher_.drawing(attempt.drawing);
   const StripeMask stripes = attempt.owed & ~drawing.done;
-  std::vector<Candidate> others = dispatcher_.candidates(attempt.drawing);
-  std::erase_if(others, [&](const Candidate& other) {
+  std::vector<Drawer> others = dispatcher_.candidates(attempt.drawing);
+  std::erase_if(others, [&](const Drawer& other) {
     const auto is_at_it = [&](TaskId id) {
       return dispatcher_.attempts()[id].holder == other.holder && (dispatcher_.attempts()[id].owed & stripes);
     };

@@ -39,7 +39,7 @@ class FrameWork {
   void drop_refinement();
   void drop_all();
 
-  void take(HolderId holder, Outcome outcome, Time now);
+  void take(HolderId holder, TaskResult result, Time now);
   void lose(HolderId holder, Time now);
   void tick(Time now);
 

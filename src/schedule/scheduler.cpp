@@ -142,10 +142,10 @@ void Scheduler::refine(Frame& frame, Time now) {
                                request.full_detail ? 0 : policy_.price_steepness, pending_bytes(), now);
 }
 
-void Scheduler::take(HolderId holder, Outcome outcome, Time now) {
-  Frame* frame = find(outcome.frame);
+void Scheduler::take(HolderId holder, TaskResult result, Time now) {
+  Frame* frame = find(result.frame);
   if (!frame || !frame->work) return;
-  frame->work->take(holder, std::move(outcome), now);
+  frame->work->take(holder, std::move(result), now);
   advance(*frame, now);
 }
 

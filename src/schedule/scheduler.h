@@ -46,7 +46,7 @@ class Scheduler {
 
   void lined_up(FrameId frame, std::shared_ptr<const Lineup> lineup, Time now);
   // Its packed stripes must be well formed.
-  void take(HolderId holder, Outcome outcome, Time now);
+  void take(HolderId holder, TaskResult result, Time now);
   // All that the holder was asked is lost. Update its standing first.
   void lose(HolderId holder, Time now);
   void composed(FrameId frame, bool final, std::string png, Time now);
