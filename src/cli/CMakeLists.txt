@@ -6,6 +6,7 @@ dlvr_folder(cli
     formats
     ingest
     launch
+    load
     protocol
     quorum
   LINKS CLI11::CLI11 spdlog::spdlog)

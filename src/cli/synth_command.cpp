@@ -1,10 +1,6 @@
-#include <map>
-
 #include "cli/command.h"
 #include "cli/upload_options.h"
-#include "source/jet.h"
-#include "source/nova.h"
-#include "source/web.h"
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {
@@ -12,19 +8,6 @@ namespace {
 constexpr const char* kExamples = R"(Examples:
   dlvr synth --dir cluster --dataset nova --shape 512 --timesteps 4
   dlvr synth --url https://gateway:8443 --token-file token --dataset nova --shape 8192 --part 17/600)";
-
-template <typename Source>
-std::unique_ptr<VolumeSource> make(const Index3& shape, uint32_t timestep, uint32_t seed) {
-  return std::make_unique<Source>(shape, timestep, seed);
-}
-
-struct VolumeKind {
-  std::string field;
-  decltype(&make<Nova>) make_source;
-};
-
-const std::map<std::string, VolumeKind> kKinds{
-    {"nova", {"density", make<Nova>}}, {"web", {"density", make<Web>}}, {"jet", {"velocity", make<Jet>}}};
 
 struct SynthOptions {
   UploadOptions upload;
@@ -38,7 +21,7 @@ void synthesize(const SynthOptions& options) {
   if (sides.size() != 1 && sides.size() != 3) throw CLI::ValidationError("--shape", "give one number or three");
   const Index3 shape{sides.front(), sides[sides.size() / 2], sides.back()};
   const uint32_t first = options.upload.first_timestep(), end = options.upload.timesteps().value_or(first + 1);
-  const VolumeKind& kind = kKinds.at(options.kind);
+  const SyntheticKind& kind = synthetic_kinds().at(options.kind);
   const Dataset found{.geometry = {.shape = shape}, .field = kind.field};
   options.upload.upload(found, end - std::min(first, end),
                         [&](size_t n) { return kind.make_source(shape, first + n, options.seed); });
@@ -53,7 +36,7 @@ const Command kSynth([](CLI::App& program) {
       ->delimiter(',')
       ->type_name("N|X,Y,Z");
   command.add_option("--kind", options->kind, "A supernova, a cosmic web, or the signed velocity of a jet")
-      ->check(CLI::IsMember(kKinds))
+      ->check(CLI::IsMember(synthetic_kinds()))
       ->capture_default_str();
   command.add_option("--seed", options->seed, "Chooses the turbulence")->capture_default_str();
   command.footer(kExamples);

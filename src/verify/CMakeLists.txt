@@ -1,1 +1,1 @@
-dlvr_folder(verify USES volume LINKS PNG::PNG)
+dlvr_folder(verify USES client source LINKS PNG::PNG)

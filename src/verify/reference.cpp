@@ -14,6 +14,17 @@ constexpr double kNegligibleTransmittance = 1e-7;
 
 }  // namespace
 
+void Light::add_behind(const Light& farther) {
+  for (int c = 0; c < 3; ++c) colour[c] += transmittance * farther.colour[c];
+  transmittance *= farther.transmittance;
+}
+
+Rgb Light::over(const Rgb& background) const {
+  Rgb pixel;
+  for (int c = 0; c < 3; ++c) pixel[c] = 255 * (colour[c] + transmittance * background[c]);
+  return pixel;
+}
+
 Reference::Reference(const VoxelSource& source, const View& view) : source_(source), view_(view) {
   for (int axis = 0; axis < 3; ++axis) {
     drawn_.min[axis] = geometry().origin[axis];
@@ -45,10 +56,7 @@ Light Reference::trace(const Crossing& crossing, Level level, double x, double y
 }
 
 Rgb Reference::pixel(std::span<const Level> levels, double x, double y) const {
-  const Light light = trace(levels, x, y);
-  Rgb pixel;
-  for (int c = 0; c < 3; ++c) pixel[c] = 255 * (light.colour[c] + light.transmittance * view_.background[c]);
-  return pixel;
+  return trace(levels, x, y).over(view_.background);
 }
 
 Reference::Ray Reference::ray_through(double x, double y) const {
@@ -131,8 +139,7 @@ void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Lig
     if (std::isfinite(front) && std::isfinite(back)) {
       const StepOptics optics = step_optics(view_.transfer, front, back);
       const double alpha = -std::expm1(-optics.opacity * ((end - t) / view_.transfer.unit_length));
-      for (int c = 0; c < 3; ++c) light.colour[c] += light.transmittance * alpha * optics.colour[c];
-      light.transmittance *= 1 - alpha;
+      light.add_behind({{alpha * optics.colour[0], alpha * optics.colour[1], alpha * optics.colour[2]}, 1 - alpha});
     }
     t = end;
     front = back;

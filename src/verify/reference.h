@@ -14,6 +14,11 @@ namespace dlvr {
 struct Light {
   Rgb colour{};
   double transmittance = 1;
+
+  void add_behind(const Light& farther);
+
+  // In 0..255, and not rounded.
+  Rgb over(const Rgb& background) const;
 };
 
 // The part of a ray that lies in one block, the volume and the clip box, as distances from the ray's start.

@@ -3,10 +3,11 @@
 
 #include <array>
 #include <functional>
-#include <span>
+#include <memory>
 #include <vector>
 
-#include "volume/geometry.h"
+#include "source/source.h"
+#include "volume/voxels.h"
 
 namespace dlvr {
 
@@ -25,23 +26,6 @@ class VoxelSource {
   Geometry geometry_;
 };
 
-// The mean of the finite values, or NaN if there are none.
-float finite_mean(std::span<const float> values);
-
-// All four levels of a box of level-0 voxels, which starts at multiples of 8 and ends at those or the volume's faces.
-class Pyramid {
- public:
-  Pyramid(const IndexBox& box, std::vector<float> values);
-
-  float voxel(Level level, const Index3& at) const { return values_[level][boxes_[level].offset(at)]; }
-
- private:
-  void reduce_to(Level level);
-
-  std::array<IndexBox, kLevels> boxes_;
-  std::array<std::vector<float>, kLevels> values_;
-};
-
 // A whole timestep in memory.
 class WholeVolume : public VoxelSource {
  public:
@@ -49,10 +33,26 @@ class WholeVolume : public VoxelSource {
   WholeVolume(const Geometry& geometry, std::vector<float> values);
   WholeVolume(const Geometry& geometry, const std::function<float(const Index3&)>& value_at);
 
-  float voxel(Level level, const Index3& at) const override { return pyramid_.voxel(level, at); }
+  float voxel(Level level, const Index3& at) const override { return levels_[level].at(at); }
 
  private:
-  Pyramid pyramid_;
+  std::array<Voxels, kLevels> levels_;
 };
+
+// Reads only the few voxels around each ray, so it serves a volume of any size. Each thread keeps about 2 MB of them.
+class LazyVolume : public VoxelSource {
+ public:
+  LazyVolume(const Geometry& geometry, std::unique_ptr<const VolumeSource> source);
+
+  float voxel(Level level, const Index3& at) const override;
+
+ private:
+  std::unique_ptr<const VolumeSource> source_;
+  uint64_t serial_;  // Tells this volume's voxels from others' in a thread's cache.
+};
+
+// A whole volume if that fits in `memory_bytes` and so many rays repay it, or else a lazy one.
+std::unique_ptr<VoxelSource> voxels_for_rays(const Geometry& geometry, std::unique_ptr<const VolumeSource> source,
+                                             double rays, double memory_bytes);
 
 }  // namespace dlvr

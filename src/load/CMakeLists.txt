@@ -1,0 +1,1 @@
+dlvr_folder(load USES launch verify)

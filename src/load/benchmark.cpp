@@ -1,0 +1,77 @@
+#include "load/benchmark.h"
+
+#include <fmt/core.h>
+
+#include <future>
+#include <random>
+
+#include "base/fault.h"
+#include "client/client.h"
+#include "load/figures.h"
+#include "load/replay.h"
+#include "load/troublemaker.h"
+#include "verify/cluster_source.h"
+
+namespace dlvr {
+namespace {
+
+// For the users to connect in.
+constexpr Duration kHeadStart = std::chrono::seconds(1);
+
+std::vector<Transfer> transfers_for(const Access& access, const DatasetState& dataset) {
+  if (dataset.ready.empty()) throw Fault(FaultKind::conflict, "not_ready", "the dataset has no timestep that is wholly saved");
+  const Json histogram = Client(access).call_json("GET", fmt::format("/v1/datasets/{}/timesteps/{}/histogram", dataset.description.name, dataset.ready.front()));
+  const Json& range = histogram.at("range");
+  return usual_transfers(dataset.description.geometry, histogram.at("scale") == "log" ? Scale::log : Scale::linear, range.at(0), range.at(1));
+}
+
+// Every stream asks again as soon as its last request has settled, and drags often.
+TrafficOptions flood_of(const Benchmark& benchmark) {
+  TrafficOptions flood = benchmark.traffic;
+  flood.users = benchmark.flood_streams;
+  flood.drag_share = 0.25;
+  flood.rate = 0.95 * flood.users / seconds_per_request(flood);
+  flood.seed = ~flood.seed;
+  return flood;
+}
+
+// The flooding user's token exists only while this runs.
+std::vector<StreamLog> replay_flood(const Access& access, std::span<const PlannedRequest> plan, Time start, Spool& spool) {
+  if (plan.empty()) return {};
+  const std::string name = fmt::format("bench-flood-{:x}", std::random_device()());
+  Access own = access;
+  own.token = Client(access).call_json("POST", "/v1/tokens", {{"name", name}, {"rights", "read"}}).at("token");
+  std::vector<StreamLog> logs = replay(own, plan, start, spool);
+  Client(access).call_json("DELETE", "/v1/tokens/" + name);
+  return logs;
+}
+
+}  // namespace
+
+Json run_benchmark(const Benchmark& benchmark, const Access& access, const DatasetState& dataset, Violations& found) {
+  const std::vector<Transfer> transfers = transfers_for(access, dataset);
+  const std::vector<PlannedRequest> plan = plan_traffic(benchmark.traffic, dataset, transfers);
+  const std::vector<PlannedRequest> flood = plan_traffic(flood_of(benchmark), dataset, transfers);
+  std::optional<Troublemaker> troublemaker;
+  if (benchmark.troubles.stragglers > 0 || benchmark.troubles.churn) {
+    troublemaker.emplace(benchmark.cluster_dir, benchmark.troubles, benchmark.traffic.seconds, benchmark.traffic.seed);
+  }
+
+  Spool spool;
+  const Time start = Clock::now() + kHeadStart;
+  auto troubling = std::async(std::launch::async, [&] {
+    if (troublemaker) troublemaker->run(start);
+  });
+  auto flooding = std::async(std::launch::async, [&] { return replay_flood(access, flood, start, spool); });
+  const std::vector<StreamLog> logs = replay(access, plan, start, spool), flood_logs = flooding.get();
+  troubling.get();
+
+  JudgeOptions judging = benchmark.judging;
+  judging.holders = holder_names(access);
+  Json figures = figures_of(plan, judge(plan, logs, spool, judging, found));
+  judging.gateways_may_fail = true;  // Its streams past the limit are turned away.
+  if (!flood.empty()) figures["flood"] = figures_of(flood, judge(flood, flood_logs, spool, judging, found));
+  return figures;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "load/judge.h"
+#include "protocol/json.h"
+
+namespace dlvr {
+
+// The figures of a run, which docs/checking.md defines.
+Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
+std::string figures_text(const Json& figures);
+
+}  // namespace dlvr

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "client/access.h"
+#include "load/stream_log.h"
+#include "load/traffic.h"
+
+namespace dlvr {
+
+// Sends each request at `start` plus its time, whatever has come back, on its user's WebSocket. User n begins on
+// gateway n modulo their count. When a stream breaks or lets a deadline pass in silence, its user moves to the next
+// gateway, and asks there for the newest view if time remains. Returns each user's streams in the order of time.
+std::vector<StreamLog> replay(const Access& access, std::span<const PlannedRequest> plan, Time start, Spool& spool);
+
+}  // namespace dlvr

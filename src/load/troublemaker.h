@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/time.h"
+#include "launch/folder.h"
+#include "load/troubles.h"
+#include "node/child.h"
+
+namespace dlvr {
+
+// Brings stragglers and churn on the holders of a local cluster.
+class Troublemaker {
+ public:
+  // Throws a Fault unless the cluster runs, and was started with --faults.
+  Troublemaker(const std::filesystem::path& dir, const TroubleOptions& options, double seconds, uint64_t seed);
+
+  // Returns when all is undone.
+  void run(Time start) const;
+
+ private:
+  struct Holder {
+    std::string name;
+    CommandLine command;
+  };
+
+  void apply(Trouble::Kind kind, const Holder& holder) const;
+
+  ClusterFolder folder_;
+  std::vector<Holder> holders_;
+  std::vector<Trouble> plan_;
+};
+
+}  // namespace dlvr
