@@ -4,7 +4,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <mutex>
 #include <system_error>
+#include <utility>
 
 namespace dlvr {
 namespace {
@@ -61,13 +63,11 @@ class PosixFile final : public File {
   int fd_;
 };
 
-// A new folder's name is in its parent, so the parent is synced.
+// A folder's name is in its parent, which whoever made the folder may not have synced.
 fs::path create_synced(const fs::path& dir) {
-  if (!fs::exists(dir)) {
-    const fs::path parent = create_synced(dir.parent_path());
-    fs::create_directory(dir);
-    PosixFile(parent, O_RDONLY | O_DIRECTORY).sync();
-  }
+  if (!fs::exists(dir.parent_path())) create_synced(dir.parent_path());
+  fs::create_directory(dir);
+  PosixFile(dir / "..", O_RDONLY | O_DIRECTORY).sync();
   return dir;
 }
 
@@ -91,12 +91,21 @@ class PosixDisk final : public Disk {
 
   void rename(const std::string& from, const std::string& to) override { fs::rename(dir_ / from, dir_ / to); }
   void remove(const std::string& name) override { fs::remove(dir_ / name); }
-  void sync_names() override { folder_.sync(); }
   uint64_t free_bytes() override { return fs::space(dir_).available; }
+
+  // The kernel reports a failure only once, though it may have lost other threads' names too. So it is kept.
+  void sync_names() override {
+    const std::lock_guard lock(sync_mutex_);
+    if (std::exchange(sync_failed_, true)) throw std::system_error(EIO, std::generic_category(), "an earlier sync");
+    folder_.sync();
+    sync_failed_ = false;
+  }
 
  private:
   fs::path dir_;
   PosixFile folder_;
+  std::mutex sync_mutex_;
+  bool sync_failed_ = false;
 };
 
 }  // namespace

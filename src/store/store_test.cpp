@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <cstring>
 #include <thread>
 
@@ -132,6 +134,19 @@ TEST_F(StoreTest, RefusesCleanlyAtItsLimitAndOnAFullDisk) {
   EXPECT_THAT(store->blocks(), ElementsAre(first.keys[0]));
 }
 
+TEST_F(StoreTest, RegionsLeaveTheLastTenthOfTheRoomToBlocks) {
+  const RegionKey region{kSampleTimestep, 3, 0};
+  const std::vector<std::byte> voxels(stored_bytes(kSampleGeometry, blocks_of(kSampleGeometry, region), 3));
+  const NewItem item{{0, 3, {0, 0, 0, checksum(voxels)}}, {{{}, {}, {}, voxels}}};
+  const auto put = [&] { store->put(kSampleTimestep, kSampleGeometry, {&item, 1}, Clock::now(), [] {}); };
+  restart(voxels.size() * 1.05);
+  EXPECT_THAT(put, fails_with("disk_full"));
+  restart(voxels.size() * 1.15);
+  put();
+  restart();
+  EXPECT_THAT(store->regions(), ElementsAre(region));
+}
+
 TEST_F(StoreTest, ADropSparesWhatWasClaimedSinceItsStamp) {
   const SampleBatch batch({0, 1, 2}), again({2});
   batch.put_in(*store);
@@ -257,6 +272,22 @@ TEST_F(RealDiskTest, GivesSpaceBack) {
   store.drop_dataset(kSampleTimestep.dataset);
   EXPECT_THAT(store.blocks(), ElementsAre(other.keys[0]));
   EXPECT_LT(allocated_bytes(), other.voxels.size() + 16384);
+}
+
+// The kernel cuts a write short at the limit, and fails the next.
+TEST_F(RealDiskTest, APartialWriteIsRefusedAndLeavesNothing) {
+  const SampleBatch batch({35});
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{batch.voxels.size() + 80, usual.rlim_max};  // Inside the last level.
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tight);
+  EXPECT_THAT([&] { batch.put_in(store); }, fails_with("disk_failed"));
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_THAT(store.blocks(), IsEmpty());
+  EXPECT_LE(allocated_bytes(), 4096);
+  batch.put_in(store);
+  expect_whole(store, batch.keys[0]);
 }
 
 TEST_F(RealDiskTest, IsLockedAgainstASecondStore) { EXPECT_THROW(Store{StoreOptions{dir}}, std::system_error); }
