@@ -1,20 +1,15 @@
 #include "api/server.h"
 
-#include <boost/asio/redirect_error.hpp>
-#include <spdlog/spdlog.h>
-
 #include "api/http_session.h"
 #include "base/fault.h"
 #include "net/address.h"
+#include "net/tcp.h"
 
 namespace dlvr {
 namespace {
 
-using asio::ip::tcp;
-
 // Connections past the limit get a refusal, until there are so many that even that costs too much.
 constexpr size_t kMaxRefusedConnections = 1024;
-constexpr std::chrono::milliseconds kAcceptRetryPeriod(100);
 
 std::unique_ptr<asio::ssl::context> tls_context(const NodeConfig::Gateway& config) {
   if (config.tls_certificate.empty() && config.tls_key.empty()) {
@@ -29,33 +24,18 @@ std::unique_ptr<asio::ssl::context> tls_context(const NodeConfig::Gateway& confi
   return context;
 }
 
-tcp::endpoint endpoint_of(asio::io_context& loop, const std::string& address) {
-  const HostPort parts = HostPort::parse(address);
-  return *tcp::resolver(loop).resolve(parts.host, std::to_string(parts.port)).begin();
-}
+Async<> hang_up() { co_return; }
 
 }  // namespace
 
 ApiServer::ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, FrameSource& frames)
-    : api_{node, keeper, frames, Resolver(keeper, workers)},
-      tls_(tls_context(node.config().gateway)),
-      acceptor_(node.loop(), endpoint_of(node.loop(), node.config().gateway.http_listen)) {
+    : api_{node, keeper, frames, Resolver(keeper, workers)}, tls_(tls_context(node.config().gateway)) {
   node.metrics().gauge("dlvr_client_connections", "Open connections of users.", [this] { return api_.connections; });
   node.metrics().gauge("dlvr_client_streams", "Open WebSockets.", [this] { return api_.streams; });
-  spawn(node.loop(), accept_callers());
-}
-
-Async<> ApiServer::accept_callers() {
-  while (true) {
-    boost::system::error_code error;
-    tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
-    if (error) {
-      spdlog::warn("cannot accept a client: {}", error.message());
-      co_await sleep_for(kAcceptRetryPeriod);
-    } else if (api_.connections < kMaxConnections + kMaxRefusedConnections) {
-      spawn(api_.node.loop(), serve_http(api_, std::make_shared<Caller>(api_, std::move(socket), tls_.get())));
-    }
-  }
+  listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) {
+    if (api_.connections >= kMaxConnections + kMaxRefusedConnections) return hang_up();
+    return serve_http(api_, std::make_shared<Caller>(api_, std::move(socket), tls_.get()));
+  });
 }
 
 }  // namespace dlvr

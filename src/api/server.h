@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/context.hpp>
 
 #include "api/context.h"
@@ -14,11 +13,8 @@ class ApiServer {
   ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, FrameSource& frames);
 
  private:
-  Async<> accept_callers();
-
   ApiContext api_;
   std::unique_ptr<asio::ssl::context> tls_;
-  asio::ip::tcp::acceptor acceptor_;
 };
 
 }  // namespace dlvr

@@ -1,25 +1,13 @@
 #include "client/files.h"
 
-#include <cstring>
 #include <fstream>
 #include <iostream>
-#include <sstream>
 
-#include "base/fault.h"
+#include "base/text_file.h"
 
 namespace dlvr {
 
-std::string read_input(const std::filesystem::path& path) {
-  std::ifstream file;
-  if (path != "-") file.open(path, std::ios::binary);
-  if (!file || is_directory(path)) {
-    throw Fault(FaultKind::bad_input, "bad_file",
-                "cannot read " + path.string() + ": " + std::strerror(file ? EISDIR : errno));
-  }
-  std::ostringstream text;
-  text << (path == "-" ? std::cin.rdbuf() : file.rdbuf());
-  return std::move(text).str();
-}
+std::string read_input(const std::filesystem::path& path) { return read_text(path == "-" ? "/dev/stdin" : path); }
 
 void write_output(const std::filesystem::path& path, std::string_view bytes) {
   std::ofstream file;

@@ -1,0 +1,53 @@
+import { byId, make } from "./dom.js";
+import { formatBytes, formatCount, formatSeconds, formatValue } from "./numbers.js";
+
+const TROUBLE_FIRST = ["down", "slow", "up"];
+
+/** @param {import("./gateways.js").Gateways} gateways */
+export async function showCluster(gateways) {
+  try {
+    /** @type {ClusterStatus} */
+    const status = await gateways.call("/v1/status");
+    byId("cluster-cards").replaceChildren(...cards(status));
+    byId("holders").replaceChildren(...holderRows(status.holders));
+    byId("cluster-problem").textContent = "";
+  } catch (error) {
+    byId("cluster-problem").textContent = `These figures are not current: ${/** @type {Error} */ (error).message}.`;
+  }
+}
+
+/** @param {ClusterStatus} status */
+function cards({ holders, repair, catalog_up, datasets, blocks, gateways }) {
+  /** @type {(figure: string, label: string, bad?: boolean) => HTMLElement} */
+  const card = (figure, label, bad) => make("div", bad ? "bad" : "", make("strong", "", figure), label);
+  const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
+  const repairing = repair.copies_to_make > 0 ? `; ${formatSeconds(repair.seconds_left)} of repair left` : "";
+  return [
+    card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, down > 0),
+    card(formatCount(blocks), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
+    card(formatCount(repair.blocks_short), `short of copies${repairing}`, repair.blocks_short > 0),
+    card(formatCount(repair.blocks_unreadable), "with no live copy", repair.blocks_unreadable > 0),
+    card(catalog_up ? "Up" : "Down", `catalog; ${gateways.length} ${gateways.length === 1 ? "gateway" : "gateways"}`, !catalog_up),
+  ];
+}
+
+/** @param {HolderStatus[]} holders */
+function holderRows(holders) {
+  const fastest = Math.max(1, ...holders.map(({ speed }) => speed));
+  const byName = new Intl.Collator("en", { numeric: true }).compare;
+  holders.sort((a, b) => TROUBLE_FIRST.indexOf(a.state) - TROUBLE_FIRST.indexOf(b.state) || byName(a.name, b.name));
+  return holders.map(({ name, group, state, draining, speed, copies, used_bytes, free_bytes }) => {
+    const bar = make("div", "");
+    bar.style.width = `${(100 * speed) / fastest}%`;
+    const figures = [formatCount(copies), formatBytes(used_bytes), formatBytes(free_bytes)];
+    return make(
+      "tr",
+      "",
+      make("td", "", name),
+      make("td", "", group),
+      make("td", state, state + (draining ? ", draining" : "")),
+      make("td", "speed", bar),
+      ...[formatValue(speed / 1e6), ...figures].map((figure) => make("td", "number", figure)),
+    );
+  });
+}

@@ -1,0 +1,151 @@
+import { clamp } from "./numbers.js";
+import { readManifest } from "./png.js";
+
+const GRACE_MS = 200;
+const MIN_LIMIT_MS = 100;
+const RECONNECT_MS = 1000;
+
+/**
+ * @typedef {object} Ask One request, which keeps its deadline when it is sent again to another gateway.
+ * @property {number} seq
+ * @property {FrameRequest} request
+ * @property {number} askedAt
+ * @property {boolean} ended
+ *
+ * @typedef {object} Listener
+ * @property {(frame: Frame, newest: boolean) => void} frame `newest` is whether it answers the newest request.
+ * @property {(notice: Notice) => void} problem The newest request was refused, or is late.
+ * @property {(url: string) => void} connected
+ */
+
+/** The stream of frames. It passes on no frame that is late, or older than one that it has passed on. */
+export class Feed {
+  #gateways;
+  #listener;
+  /** @type {WebSocket | undefined} */
+  #socket;
+  #url = "";
+  #failuresInARow = 0;
+  #seq = 0;
+  /**
+   * The requests that may still get a frame, by seq.
+   * @type {Map<number, Ask>}
+   */
+  #asks = new Map();
+  #lateTimer = 0;
+  #watching = false;
+  #heardAt = 0;
+  #inbox = Promise.resolve();
+
+  /** @param {import("./gateways.js").Gateways} gateways @param {Listener} listener */
+  constructor(gateways, listener) {
+    this.#gateways = gateways;
+    this.#listener = listener;
+    this.#connect();
+  }
+
+  /** @param {FrameRequest} request */
+  ask(request) {
+    const ask = { seq: ++this.#seq, request, askedAt: performance.now(), ended: false };
+    this.#forget((old) => deadlineOf(old) < ask.askedAt);
+    this.#asks.set(ask.seq, ask);
+    clearTimeout(this.#lateTimer);
+    const late = () => this.#fail(ask, { status: "late", reason: "late", message: "no gateway answered in time" });
+    this.#lateTimer = setTimeout(late, request.limit_ms + GRACE_MS);
+    this.#send(request.limit_ms);
+    this.#watch();
+  }
+
+  get #awaited() {
+    const newest = this.#asks.get(this.#seq);
+    return newest?.ended ? undefined : newest;
+  }
+
+  #connect() {
+    this.#url = this.#gateways.url;
+    const socket = new WebSocket(`${this.#url.replace("http", "ws")}/v1/stream`, ["dlvr", this.#gateways.token]);
+    this.#socket = socket;
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      this.#failuresInARow = 0;
+      const ask = this.#awaited;
+      if (ask) this.#send(Math.floor(ask.askedAt + ask.request.limit_ms - performance.now()));
+      this.#listener.connected(this.#url);
+    };
+    socket.onmessage = ({ data }) => {
+      const arrivedAt = (this.#heardAt = performance.now());
+      // Decoding takes a varying time, so messages queue to keep their order.
+      const take = () => (typeof data === "string" ? this.#takeNotice(data) : this.#takeFrame(data, arrivedAt));
+      this.#inbox = this.#inbox.then(take).catch(console.error);
+    };
+    socket.onclose = () => this.#moveOn();
+  }
+
+  #moveOn() {
+    if (!this.#socket) return;
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+    this.#socket = undefined;
+    this.#gateways.leave(this.#url);
+    setTimeout(() => this.#connect(), ++this.#failuresInARow > this.#gateways.urls.length ? RECONNECT_MS : 0);
+  }
+
+  /** @param {number} limitMs */
+  #send(limitMs) {
+    const ask = this.#awaited;
+    if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
+    this.#socket.send(JSON.stringify({ ...ask.request, limit_ms: Math.max(limitMs, MIN_LIMIT_MS), seq: ask.seq }));
+  }
+
+  /** A stalled gateway closes no socket, so while a frame is awaited it has to show signs of life. */
+  async #watch() {
+    if (this.#watching || this.#gateways.urls.length === 1) return;
+    this.#watching = true;
+    for (let ask = this.#awaited; ask; ask = this.#awaited) {
+      const patienceMs = clamp(ask.request.limit_ms / 5, 400, 3000);
+      await new Promise((resolve) => setTimeout(resolve, patienceMs / 2));
+      const socket = this.#socket;
+      const since = performance.now();
+      const alive = await this.#gateways.isAlive(this.#url, patienceMs);
+      if (!alive && socket === this.#socket && this.#heardAt < since) this.#moveOn();
+    }
+    this.#watching = false;
+  }
+
+  /** @param {string} text */
+  #takeNotice(text) {
+    /** @type {Notice} */
+    const notice = JSON.parse(text);
+    const ask = this.#asks.get(notice.seq ?? this.#seq);
+    if (ask) this.#fail(ask, notice);
+  }
+
+  /** @param {ArrayBuffer} bytes @param {number} arrivedAt */
+  async #takeFrame(bytes, arrivedAt) {
+    const png = new Blob([bytes], { type: "image/png" });
+    const [manifest, image] = await Promise.all([readManifest(bytes), createImageBitmap(png)]);
+    const ask = this.#asks.get(manifest.seq);
+    if (!ask || ask.ended || arrivedAt > deadlineOf(ask)) return image.close();
+    ask.ended = manifest.final;
+    this.#forget((old) => old.seq < ask.seq);
+    const frame = { asked: ask.request, png, image, manifest, tookMs: arrivedAt - ask.askedAt, arrivedAt };
+    this.#listener.frame(frame, ask.seq === this.#seq);
+  }
+
+  /** @param {Ask} ask @param {Notice} notice */
+  #fail(ask, notice) {
+    const wasAwaited = ask === this.#awaited;
+    ask.ended = true;
+    if (wasAwaited) this.#listener.problem(notice);
+  }
+
+  /** @param {(ask: Ask) => boolean} isOver */
+  #forget(isOver) {
+    for (const ask of this.#asks.values()) if (isOver(ask)) this.#asks.delete(ask.seq);
+  }
+}
+
+/** @param {Ask} ask */
+function deadlineOf(ask) {
+  return ask.askedAt + ask.request.limit_ms + GRACE_MS;
+}

@@ -1,0 +1,66 @@
+import { showCluster } from "./cluster.js";
+import { button, byId, input } from "./dom.js";
+import { Gateways, Refusal } from "./gateways.js";
+import { Viewer } from "./viewer.js";
+
+const TOKEN_KEY = "dlvr-token";
+const CLUSTER_PERIOD_MS = 2000;
+
+/** @param {string} token */
+async function signIn(token) {
+  const gateways = new Gateways(token);
+  try {
+    await gateways.discover();
+  } catch (error) {
+    const isBadToken = (error instanceof Refusal && error.status === 401) || /[^!-~]/.test(token);
+    return showSignIn(isBadToken ? "This cluster does not know that token." : `${/** @type {Error} */ (error).message}.`);
+  }
+  localStorage.setItem(TOKEN_KEY, token);
+  byId("sign-in").hidden = true;
+  byId("app").hidden = false;
+  addHeader(gateways);
+  await new Viewer(gateways).start();
+}
+
+/** @param {string} problem */
+function showSignIn(problem) {
+  byId("sign-in").hidden = false;
+  byId("sign-in").inert = false;
+  byId("sign-in-problem").textContent = problem;
+  input("token").focus();
+}
+
+/** @param {Gateways} gateways */
+function addHeader(gateways) {
+  const pages = ["picture", "cluster"];
+  const refresh = () => byId("cluster-page").hidden || document.hidden || showCluster(gateways);
+  setInterval(refresh, CLUSTER_PERIOD_MS);
+  for (const chosen of pages) {
+    button(`show-${chosen}`).onclick = () => {
+      for (const page of pages) {
+        byId(`${page}-page`).hidden = page !== chosen;
+        button(`show-${page}`).ariaPressed = String(page === chosen);
+      }
+      refresh();
+    };
+  }
+  button("copy-link").onclick = async () => {
+    await navigator.clipboard.writeText(location.href);
+    button("copy-link").textContent = "Copied";
+    setTimeout(() => (button("copy-link").textContent = "Copy link"), 1500);
+  };
+  button("sign-out").onclick = () => {
+    localStorage.removeItem(TOKEN_KEY);
+    location.reload();
+  };
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  byId("sign-in").inert = true;
+  signIn(input("token").value.trim());
+};
+
+const remembered = localStorage.getItem(TOKEN_KEY);
+if (remembered) signIn(remembered);
+else showSignIn("");

@@ -1,0 +1,30 @@
+/** @type {(value: number, low: number, high: number) => number} */
+export const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
+
+/** @type {(value: number, digits: number) => number} */
+export const rounded = (value, digits) => Number(value.toPrecision(digits));
+
+/** Short, at any magnitude. */
+export function formatValue(/** @type {number} */ value, digits = 3) {
+  const size = Math.abs(value);
+  if (size === 0 || (size >= 1e-3 && size < 1e5)) return String(rounded(value, digits));
+  return rounded(value, digits).toExponential().replace("e+", "e");
+}
+
+export function formatSeconds(/** @type {number} */ seconds) {
+  if (seconds < 100) return `${rounded(seconds, 3)} s`;
+  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+export function formatBytes(/** @type {number} */ bytes) {
+  const power = clamp(Math.floor(Math.log10(bytes) / 3), 0, 5);
+  return `${rounded(bytes / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+export const formatCount = (/** @type {number} */ count) => count.toLocaleString("en");
+
+/** Never says 0% or 100% unless that is exact. */
+export function formatShare(/** @type {number} */ share) {
+  if (share > 0 && share < 0.01) return "<1%";
+  return share > 0.99 && share < 1 ? ">99%" : `${Math.round(100 * share)}%`;
+}

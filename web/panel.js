@@ -1,0 +1,160 @@
+// The side panel: each control changes the model, and is shown anew from it.
+
+import { button, byId, input, make, select } from "./dom.js";
+import { joinColormap, splitColormap } from "./model.js";
+import { clamp, formatCount, formatValue, rounded } from "./numbers.js";
+import { pointAt } from "./space.js";
+
+/** @typedef {import("./model.js").Model} Model */
+
+/** @param {Model} model */
+export function addPanel(model) {
+  addDataControls(model);
+  addStyleControls(model);
+  addClipControls(model);
+  addCameraControls(model);
+  model.addEventListener("change", () => byId("controls").removeAttribute("disabled"));
+}
+
+/** @param {Model} model @param {(view: View, dataset: Dataset) => void} show */
+function onChange(model, show) {
+  for (const type of ["change", "catalog"]) {
+    model.addEventListener(type, () => model.view && model.dataset && show(model.view, model.dataset));
+  }
+}
+
+/** @param {Model} model @param {HTMLInputElement} slider @param {(view: View) => void} edit */
+function onSlide(model, slider, edit) {
+  slider.oninput = () => model.change(edit, true);
+  slider.onchange = () => model.change(edit);
+}
+
+/**
+ * Leaves alone what the user is typing.
+ * @param {HTMLInputElement} field
+ * @param {string} text
+ */
+function showInField(field, text) {
+  if (field !== document.activeElement) field.value = text;
+}
+
+/** @param {Model} model */
+function addDataControls(model) {
+  const [picker, time, limit] = /** @type {const} */ ([select("dataset"), input("time"), input("limit")]);
+  model.addEventListener("catalog", () => {
+    const options = model.datasets.map(({ name, field, ready }) => {
+      const label = [name, field, ready.length === 0 && "still loading"].filter(Boolean).join(" · ");
+      return Object.assign(new Option(label, name), { disabled: ready.length === 0 });
+    });
+    const labels = (/** @type {HTMLOptionElement[]} */ list) => list.map((option) => option.text).join();
+    if (labels(options) !== labels([...picker.options])) picker.replaceChildren(...options);
+    picker.value = model.view?.dataset ?? "";
+  });
+  picker.onchange = () => model.open({ dataset: picker.value, limit_ms: model.view?.limit_ms });
+  onSlide(model, time, (view) => (view.timestep = model.dataset?.ready[time.valueAsNumber] ?? view.timestep));
+  limit.onchange = () => limit.reportValidity() && model.change((view) => (view.limit_ms = Math.round(1000 * limit.valueAsNumber)));
+
+  onChange(model, (view, { shape, block, ready }) => {
+    picker.value = view.dataset;
+    byId("dataset-facts").textContent = `${shape.join(" × ")} voxels, in blocks of ${block}`;
+    time.max = String(ready.length - 1);
+    time.valueAsNumber = ready.indexOf(view.timestep);
+    time.disabled = button("play").disabled = ready.length < 2;
+    byId("timestep").textContent = `${view.timestep} / ${ready[ready.length - 1]}`;
+    showInField(limit, String(view.limit_ms / 1000));
+  });
+}
+
+/** @param {Model} model */
+function addStyleControls(model) {
+  const [colormap, scale] = ["colormap", "scale"].map(select);
+  const [reversed, low, high, opacity, layers] = ["reversed", "low", "high", "opacity", "layers"].map(input);
+  model.addEventListener("catalog", () => {
+    if (colormap.length === 0) colormap.append(...Object.keys(model.colormaps).map((name) => new Option(name)));
+  });
+  colormap.onchange = reversed.onchange = () =>
+    model.change(({ transfer }) => (transfer.colormap = joinColormap(colormap.value, reversed.checked)));
+  onSlide(model, opacity, ({ transfer }) => (transfer.opacity = rounded(10 ** opacity.valueAsNumber, 3)));
+  button("automatic").onclick = () => model.rechoose("transfer");
+
+  /** @param {object} changes Those that are undefined are chosen by the gateway. */
+  const restyle = (changes) => {
+    const style = model.view?.transfer;
+    model.rechoose("transfer", { ...style, layers: style?.layers.length, ...changes });
+  };
+  scale.onchange = () =>
+    restyle({ scale: scale.value, range: undefined, linear_width: undefined, unit_length: undefined });
+  layers.oninput = () => restyle({ layers: layers.valueAsNumber, curve: undefined, unit_length: undefined });
+  low.onchange = high.onchange = () =>
+    low.reportValidity() && high.reportValidity() && restyle({ range: [low.valueAsNumber, high.valueAsNumber] });
+
+  onChange(model, ({ transfer }) => {
+    ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));
+    scale.value = transfer.scale;
+    [low, high].forEach((field, end) => showInField(field, formatValue(transfer.range[end], 6)));
+    opacity.valueAsNumber = clamp(Math.log10(transfer.opacity), -2, 2);
+    byId("opacity-value").textContent = `×${formatValue(transfer.opacity, 2)}`;
+    layers.valueAsNumber = transfer.layers.length;
+    byId("layers-value").textContent = String(transfer.layers.length || "none");
+  });
+  model.addEventListener("axis", () => {
+    if (!model.axis) return;
+    const { min, max, no_data_voxels } = model.axis.histogram;
+    const gaps = no_data_voxels ? `; ${formatCount(no_data_voxels)} voxels have no data` : "";
+    byId("value-facts").textContent = `This timestep runs from ${formatValue(min)} to ${formatValue(max)}${gaps}.`;
+  });
+}
+
+/**
+ * The sliders count voxels.
+ * @param {Model} model
+ */
+function addClipControls(model) {
+  const rows = [..."xyz"].map((name) => {
+    const [from, to] = ["from", "to"].map((end) =>
+      Object.assign(make("input", ""), { type: "range", id: `clip-${name}-${end}`, ariaLabel: `Clip ${name} ${end}` }),
+    );
+    const [pair, output] = [make("span", "pair", from, to), make("output", "")];
+    byId("clip").append(make("div", "row", make("span", "", name), pair, output));
+    return { from, to, pair, output };
+  });
+
+  /** @param {View} view */
+  const readSliders = (view) => {
+    const dataset = model.dataset;
+    if (!dataset) return;
+    const [min, max] = [Math.min, Math.max].map((pick) => rows.map(({ from, to }) => pick(from.valueAsNumber, to.valueAsNumber)));
+    const whole = dataset.shape.every((side, axis) => max[axis] - min[axis] === side);
+    view.clip = whole ? undefined : { min: pointAt(dataset, min), max: pointAt(dataset, max) };
+  };
+  for (const slider of rows.flatMap(({ from, to }) => [from, to])) onSlide(model, slider, readSliders);
+  button("unclip").onclick = () => model.change((view) => delete view.clip);
+
+  onChange(model, ({ clip }, { shape, origin, spacing }) =>
+    rows.forEach(({ from, to, pair, output }, axis) => {
+      const toVoxel = (/** @type {number[]} */ point) => clamp(Math.round((point[axis] - origin[axis]) / spacing[axis]), 0, shape[axis]);
+      const [first, last] = clip ? [toVoxel(clip.min), toVoxel(clip.max)] : [0, shape[axis]];
+      from.max = to.max = String(shape[axis]);
+      // While one is dragged past the other, they keep their places.
+      if (!model.passing) [from.valueAsNumber, to.valueAsNumber] = [first, last];
+      pair.style.setProperty("--from", `${(100 * first) / shape[axis]}%`);
+      pair.style.setProperty("--to", `${(100 * last) / shape[axis]}%`);
+      output.textContent = `${first} – ${last}`;
+    }),
+  );
+}
+
+/** @param {Model} model */
+function addCameraControls(model) {
+  const [orthographic, white] = ["orthographic", "white"].map(input);
+  for (const [axis, azimuth_deg, elevation_deg] of [["x", 0, 0], ["y", 90, 0], ["z", -90, 90]]) {
+    button(`from-${axis}`).onclick = () => model.change(({ camera }) => Object.assign(camera, { azimuth_deg, elevation_deg }));
+  }
+  button("reset-camera").onclick = () => model.rechoose("camera");
+  orthographic.onchange = () => model.change(({ camera }) => (camera.lens = orthographic.checked ? "orthographic" : "perspective"));
+  white.onchange = () => model.change((view) => (view.background = white.checked ? [1, 1, 1] : undefined));
+  onChange(model, ({ camera, background }) => {
+    orthographic.checked = camera.lens === "orthographic";
+    white.checked = background?.every((part) => part === 1) ?? false;
+  });
+}

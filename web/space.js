@@ -1,0 +1,48 @@
+// Where things lie in a volume, and where a camera sees them.
+
+/** @type {(a: number[], scale: number, b: number[]) => number[]} */
+export const addScaled = (a, scale, b) => [a[0] + scale * b[0], a[1] + scale * b[1], a[2] + scale * b[2]];
+/** @type {(a: number[], b: number[]) => number} */
+const dot = (a, b) => a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
+/** @type {(a: number[], b: number[]) => number[]} */
+const cross = (a, b) => [a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]];
+/** @type {(a: number[]) => number[]} */
+const unit = (a) => a.map((part) => part / Math.hypot(...a));
+
+/** @param {Dataset} dataset @param {number[]} voxel */
+export const pointAt = (dataset, voxel) => voxel.map((at, axis) => dataset.origin[axis] + at * dataset.spacing[axis]);
+
+/** @param {Dataset} dataset */
+export const boundsOf = (dataset) => ({ min: dataset.origin, max: pointAt(dataset, dataset.shape) });
+
+/** Positions in a picture are in its heights, from its centre, with y downwards. */
+export class Projection {
+  /** @param {Camera} camera */
+  constructor(camera) {
+    this.camera = camera;
+    this.forward = unit(addScaled(camera.target, -1, camera.position));
+    this.right = unit(cross(this.forward, camera.up));
+    this.up = cross(this.right, this.forward);
+    this.targetDepth = this.depthOf(camera.target);
+  }
+
+  /** @param {number[]} point */
+  depthOf(point) {
+    return dot(addScaled(point, -1, this.camera.position), this.forward);
+  }
+
+  /**
+   * The length that fills the picture's height at this depth.
+   * @param {number} depth
+   */
+  heightAt(depth) {
+    return this.camera.ortho_height ?? 2 * depth * Math.tan(((this.camera.fov_deg ?? 0) * Math.PI) / 360);
+  }
+
+  /** @param {number[]} point It must lie before the camera. */
+  project(point) {
+    const offset = addScaled(point, -1, this.camera.position);
+    const height = this.heightAt(dot(offset, this.forward));
+    return { x: dot(offset, this.right) / height, y: -dot(offset, this.up) / height, height };
+  }
+}

@@ -1,0 +1,156 @@
+import { button, byId, canvas, input, make, penOf } from "./dom.js";
+import { LEVELS, MISSING, countAt } from "./levels.js";
+import { formatCount, formatSeconds, formatShare, formatValue } from "./numbers.js";
+import { drawOverlay } from "./overlay.js";
+
+const STATES = {
+  idle: "Nothing to show",
+  waiting: "Drawing…",
+  preview: "Refining…",
+  final: "Current",
+  refused: "Refused",
+  late: "Late",
+};
+
+/** Shows a frame, and says truly how it stands to what the user asked for. All its labels describe that frame. */
+export class Stage {
+  element = byId("stage");
+  /** @type {Frame | undefined} */
+  frame;
+  /** @type {keyof typeof STATES} */
+  state = "idle";
+  #model;
+
+  /** @param {import("./model.js").Model} model */
+  constructor(model) {
+    this.#model = model;
+    input("show-box").onchange = input("show-levels").onchange = () => this.#drawOverlay();
+    model.addEventListener("axis", () => this.#showColourBar());
+    button("save").onclick = () => this.#save();
+    setInterval(() => this.#showAge(), 1000);
+    this.setState("idle");
+  }
+
+  /** @param {keyof typeof STATES} state */
+  setState(state) {
+    this.state = byId("state").dataset.state = state;
+    byId("state").textContent = STATES[state];
+  }
+
+  /** @param {Frame} frame @param {boolean} current */
+  show(frame, current) {
+    const picture = canvas("picture");
+    [picture.width, picture.height] = [frame.image.width, frame.image.height];
+    penOf(picture).drawImage(frame.image, 0, 0);
+    frame.image.close();
+    picture.dataset.seq = String(frame.manifest.seq);
+    this.frame = frame;
+    if (current) this.setState(frame.manifest.final ? "final" : "preview");
+    if (current || this.state === "waiting") {
+      byId("problem").hidden = true;
+      this.element.classList.remove("outdated");
+    }
+    const background = frame.asked.background ?? [0, 0, 0];
+    this.element.classList.toggle("light", background[0] + background[1] + background[2] > 1.5);
+    button("save").disabled = false;
+    this.#showCaption(frame);
+    this.#showLevels(frame.manifest);
+    this.#showColourBar();
+    this.#showAge();
+    this.#drawOverlay();
+  }
+
+  /**
+   * The newest request has failed, so the picture is dimmed.
+   * @param {Notice} notice
+   * @param {number} limitMs
+   */
+  showFailure(notice, limitMs) {
+    const limit = formatSeconds(limitMs / 1000);
+    const retryMs = notice.retry_limit_ms;
+    let cause = `The request was refused: ${notice.message}.`;
+    if (notice.status === "late") cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
+    if (retryMs) cause = `The cluster is too busy to draw even a coarse picture in ${limit}.`;
+    this.setState(notice.status === "late" ? "late" : "refused");
+    this.element.classList.add("outdated");
+    const text = cause + (this.frame ? " The dimmed picture is not current." : "");
+    const retry = () => this.#model.change((view) => (view.limit_ms = retryMs ?? view.limit_ms));
+    this.showProblem(text, retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again", retry);
+  }
+
+  /** @param {string} text */
+  showProblem(text, label = "Dismiss", action = () => {}) {
+    byId("problem").hidden = false;
+    byId("problem-text").textContent = text;
+    button("retry").textContent = label;
+    button("retry").onclick = () => {
+      byId("problem").hidden = true;
+      action();
+    };
+  }
+
+  get #dataset() {
+    return this.#model.datasets.find(({ name }) => name === this.frame?.asked.dataset);
+  }
+
+  /** @param {Frame} frame */
+  #showCaption({ asked: { dataset, timestep } }) {
+    const time = this.#dataset?.times[timestep];
+    byId("caption").textContent = `${dataset}\ntimestep ${timestep}${time === undefined ? "" : `, t = ${formatValue(time, 5)}`}`;
+    document.title = `${dataset} · dlvr`;
+  }
+
+  /** @param {Manifest} manifest */
+  #showLevels(manifest) {
+    const visible = manifest.blocks.id.length;
+    const drawn = LEVELS.map((entry) => ({ ...entry, count: countAt(manifest, entry.level) })).filter(({ count }) => count);
+    const swatches = (/** @type {boolean} */ labelled) =>
+      drawn.map(({ level, name, colour, count }) => {
+        const swatch = make("span", "", labelled ? `${name} ${formatShare(count / visible)}` : "");
+        swatch.title = `${formatCount(count)} blocks ${level === MISSING ? name : `at level ${level}: ${name} resolution`}`;
+        swatch.style.setProperty("--colour", colour);
+        if (!labelled) swatch.style.flexGrow = String(count);
+        return swatch;
+      });
+    byId("level-bar").replaceChildren(...swatches(false));
+    byId("levels").replaceChildren(...(visible ? swatches(true) : ["Nothing visible is in view"]));
+
+    const missing = countAt(manifest, MISSING);
+    this.element.classList.toggle("holed", missing > 0);
+    byId("missing").hidden = missing === 0;
+    byId("missing").textContent =
+      `Part of the data is missing: ${formatCount(missing)} of ${formatCount(visible)} visible blocks could not be ` +
+      "drawn. Gaps in the area marked red are not physical.";
+  }
+
+  /** The model's axis serves only while it lays out the frame's own range. */
+  #showColourBar() {
+    const [axis, style, dataset] = [this.#model.axis, this.frame?.asked.transfer, this.#dataset];
+    const fits = axis && axis.histogram.scale === style?.scale && String([axis.edges[0], axis.edges[axis.bins]]) === String(style.range);
+    byId("colour-bar").hidden = !fits;
+    if (!fits || !dataset) return;
+    byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
+    byId("colour-bar-colours").style.background = this.#model.gradient(style.colormap);
+    byId("colour-bar-ticks").replaceChildren(...axis.tickLabels());
+  }
+
+  #showAge() {
+    if (!this.frame) return;
+    const { asked, tookMs, arrivedAt } = this.frame;
+    const age = formatSeconds(Math.floor((performance.now() - arrivedAt) / 1000));
+    byId("age").textContent = `${asked.width} × ${asked.height} in ${formatSeconds(Math.round(tookMs) / 1000)}, ${age} ago`;
+  }
+
+  #drawOverlay() {
+    const show = { box: input("show-box").checked, levels: input("show-levels").checked };
+    if (this.frame && this.#dataset) drawOverlay(canvas("overlay"), this.frame.manifest, this.#dataset, show);
+  }
+
+  #save() {
+    if (!this.frame) return;
+    const { png, asked } = this.frame;
+    const link = Object.assign(make("a", ""), { href: URL.createObjectURL(png), download: `${asked.dataset}-t${asked.timestep}.png` });
+    link.click();
+    URL.revokeObjectURL(link.href);
+  }
+}

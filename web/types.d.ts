@@ -1,0 +1,123 @@
+// The public API's shapes (docs/openapi.yaml), as far as the viewer uses them.
+
+type Scale = "linear" | "log" | "symlog";
+
+interface Orbit {
+  azimuth_deg: number;
+  elevation_deg: number;
+  zoom: number;
+  focus: number[];
+  lens: "perspective" | "orthographic";
+}
+
+interface Camera {
+  position: number[];
+  target: number[];
+  up: number[];
+  fov_deg?: number;
+  ortho_height?: number;
+}
+
+interface Layer {
+  value: number;
+  width: number;
+  opacity: number;
+}
+
+interface Style {
+  colormap: string;
+  scale: Scale;
+  range: number[];
+  linear_width?: number;
+  curve: number[][];
+  layers: Layer[];
+  opacity: number;
+  unit_length: number;
+}
+
+/** All that a shared URL holds. With a size, it is a request. */
+interface View {
+  dataset: string;
+  timestep: number;
+  limit_ms: number;
+  camera: Orbit;
+  transfer: Style;
+  clip?: { min: number[]; max: number[] };
+  background?: number[];
+}
+
+interface FrameRequest extends View {
+  width: number;
+  height: number;
+}
+
+interface Manifest {
+  request: Omit<FrameRequest, "camera" | "transfer"> & { camera: Camera };
+  seq: number;
+  final: boolean;
+  blocks: { id: number[]; level: number[] };
+  events: { kind: "timeout" | "failure"; holder: string }[];
+}
+
+interface Frame {
+  asked: FrameRequest;
+  png: Blob;
+  image: ImageBitmap;
+  manifest: Manifest;
+  tookMs: number;
+  arrivedAt: number;
+}
+
+interface Notice {
+  seq?: number;
+  status: "refused" | "superseded" | "late";
+  reason: string;
+  message: string;
+  retry_limit_ms?: number;
+}
+
+interface Dataset {
+  name: string;
+  shape: number[];
+  block: number;
+  origin: number[];
+  spacing: number[];
+  field: string;
+  units: string;
+  times: number[];
+  ready: number[];
+}
+
+interface Histogram {
+  scale: Scale;
+  edges: number[];
+  counts: number[];
+  min: number;
+  max: number;
+  no_data_voxels: number;
+}
+
+interface HolderStatus {
+  name: string;
+  group: string;
+  state: "up" | "slow" | "down";
+  draining: boolean;
+  speed: number;
+  free_bytes: number;
+  used_bytes: number;
+  copies: number;
+}
+
+interface ClusterStatus {
+  catalog_up: boolean;
+  datasets: number;
+  blocks: number;
+  gateways: string[];
+  holders: HolderStatus[];
+  repair: { blocks_short: number; blocks_unreadable: number; copies_to_make: number; seconds_left: number };
+}
+
+// TypeScript 4.8 does not declare it.
+declare class DecompressionStream extends TransformStream<Uint8Array, Uint8Array> {
+  constructor(format: "deflate");
+}
