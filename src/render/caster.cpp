@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "render/march.h"
-#include "volume/effort.h"
+
 
 namespace dlvr {
 namespace {
@@ -36,11 +36,6 @@ void crop_to_light(Stripe& stripe) {
   const auto clear_columns = (std::ranges::find_if_not(tiles, is_clear) - tiles.begin()) / kTilesPerColumn;
   tiles.erase(tiles.begin(), tiles.begin() + clear_columns * kTilesPerColumn);
   stripe.first_column += clear_columns;
-}
-
-double effort_of(const Work& work) {
-  return kEffortPerRay * work.crossings + kEffortPerClearStep * (work.near_samples + work.far_samples) +
-         (1 - kEffortPerClearStep) * work.blended;
 }
 
 }  // namespace
@@ -86,14 +81,14 @@ Caster::Caster(const Geometry& geometry, const View& view, std::shared_ptr<const
 
 Caster::~Caster() = default;
 
-double Caster::draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const {
+Work Caster::draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const {
   stripe.index = stripe_index;
   stripe.first_column = 0;
   stripe.tiles.clear();
   thread_local std::vector<Sighting> sightings;
   sightings.clear();
   state_->stage.find_blocks(stripe_index, state_->tinted, sightings);
-  if (sightings.empty()) return 0;
+  if (sightings.empty()) return {};
 
   thread_local std::vector<BlockToDraw> blocks;
   blocks.clear();
@@ -103,7 +98,7 @@ double Caster::draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe
   stripe.tiles.resize((end_column - stripe.first_column) * kTilesPerColumn);
   const Work work = march(state_->stage, *state_->optics, blocks, cancelled, stripe);
   crop_to_light(stripe);
-  return effort_of(work);
+  return work;
 }
 
 }  // namespace dlvr

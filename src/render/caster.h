@@ -7,6 +7,7 @@
 
 #include "picture/stripe.h"
 #include "picture/view.h"
+#include "render/work.h"
 #include "volume/voxels.h"
 
 namespace dlvr {
@@ -35,7 +36,8 @@ class Caster {
 
   // Overwrites `stripe`, and returns the effort that it took (volume/effort.h). Returns soon after `cancelled` is set,
   // leaving the stripe unfinished.
-  double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
+  double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const { return draw_and_count(stripe_index, cancelled, stripe).effort(); }
+  Work draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
 
  private:
   struct State;

@@ -76,7 +76,7 @@ class BlockPainter {
     }
   }
 
-  HWY_NOINLINE void flush() {
+  HWY_NOINLINE HWY_FLATTEN void flush() {
     if (batch_.count == 0) return;
     if (centre_ == 0) {
       sample_stations<false>(grid_, centre_, batch_, work_);
@@ -106,7 +106,7 @@ void clamp_light(Stripe& stripe) {
   }
 }
 
-Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
+HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
                   const std::atomic<bool>& cancelled, Stripe& stripe) {
   thread_local const auto scratch = std::make_unique<Scratch>();
   const int columns = stripe.tiles.size() / kTilesPerColumn, packet_count = columns * kPacketsPerColumn;

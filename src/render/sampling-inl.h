@@ -100,7 +100,7 @@ HWY_INLINE Pair load_pairs(const float* values, const int32_t* offsets) {
 
 // For rays that are too far apart for a window.
 template <bool kCentred>
-HWY_NOINLINE void sample_lane_by_lane(const Grid grid, float centre, uint64_t stations, Batch& batch) {
+HWY_NOINLINE HWY_FLATTEN void sample_lane_by_lane(const Grid grid, float centre, uint64_t stations, Batch& batch) {
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
   alignas(64) int32_t offsets[Batch::kCapacity][kLanes];
   for_each_bit(stations, [&](int station) {
@@ -129,7 +129,7 @@ HWY_INLINE __m512 load_window_plane(const float* first, int64_t row) {
 // Loads 4x4x4 voxels and lets each lane pick its eight. A lane needs one even plane and one odd one, so each corner is
 // a single permute of two registers.
 template <bool kCentred>
-HWY_NOINLINE void sample_through_windows(const Grid grid, float centre, uint64_t stations, Batch& batch) {
+HWY_NOINLINE HWY_FLATTEN void sample_through_windows(const Grid grid, float centre, uint64_t stations, Batch& batch) {
   for_each_bit(stations, [&](int station) {
     const Spot spot = locate(batch, station);
     const float* window = grid.values + batch.window[station];

@@ -89,7 +89,7 @@ HWY_INLINE void add_means(const Piece& piece, uint64_t steps, Batch& batch) {
 }
 
 template <bool kLogarithmic>
-HWY_NOINLINE void shade_piece(const Piece piece, uint64_t within, uint64_t partly, Batch& batch) {
+HWY_NOINLINE HWY_FLATTEN void shade_piece(const Piece piece, uint64_t within, uint64_t partly, Batch& batch) {
   set_means<kLogarithmic>(piece, within, batch);
   add_means<kLogarithmic>(piece, partly, batch);
 }
@@ -136,7 +136,7 @@ HWY_INLINE uint64_t shade_steps(std::span<const Piece> pieces, Batch& batch, Wor
 }
 
 // Blends the steps into their pixels, and clears their means. `depth_per_step` is that of an opacity of 1.
-HWY_NOINLINE void blend_steps(uint64_t steps, float depth_per_step, Batch& batch) {
+HWY_NOINLINE HWY_FLATTEN void blend_steps(uint64_t steps, float depth_per_step, Batch& batch) {
   for_each_bit(steps, [&](int step) {
     auto& means = batch.means[step];
     const Pixels pixels = batch.crossings[batch.crossing.at[step]].pixels;

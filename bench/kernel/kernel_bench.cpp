@@ -1,0 +1,139 @@
+// Times one core on the scenes that holders get: scene by scene, each from cold memory.
+#include <fmt/core.h>
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <ctime>
+#include <mutex>
+#include <thread>
+
+#include "render/caster.h"
+#include "volume/keys.h"
+#include "workbench.h"
+
+namespace dlvr {
+namespace {
+
+double thread_ms() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return 1e3 * now.tv_sec + 1e-6 * now.tv_nsec;
+}
+
+struct Sample {
+  std::vector<Scene> scenes;
+  double share = 1;  // Of all the volume's scenes.
+  double brick_ms = 0;
+};
+
+// One level of some blocks, as a single array.
+Voxels read_level(const VolumeSource& source, const Geometry& geometry, const IndexBox& blocks, Level level) {
+  Voxels voxels{level, geometry.voxels_of(blocks, level, kBorder), {}};
+  if (level == 0) return read_voxels(source, voxels.box);
+  voxels.values.resize(voxels.box.count());
+  std::mutex mutex;
+  in_parallel(blocks.count(), std::thread::hardware_concurrency(), [&](int n) {
+    const Voxels part = read_levels(source, geometry, geometry.block_id(blocks.at(n)))[level];
+    const std::scoped_lock lock(mutex);
+    copy_overlap(part.box, part.values, voxels.box, voxels.values);
+  });
+  return voxels;
+}
+
+// At level 0, cubes of 2x2x2 blocks with a brick each. At the others, regions that share one.
+Sample load(const VolumeSource& source, const Geometry& geometry, Level level, int every) {
+  const int edge = level == 0 ? 2 : region_edge(geometry.block, level);
+  std::vector<IndexBox> cubes;
+  for (BlockId id = 0; id < geometry.block_count(); ++id) {
+    const IndexBox cube = geometry.cell_around(geometry.block_at(id), edge);
+    if (cube.low == geometry.block_at(id)) cubes.push_back(cube);
+  }
+  Sample sample;
+  const auto brick_of = [&](const IndexBox& blocks) {
+    Voxels voxels = read_level(source, geometry, blocks, level);
+    const double start = thread_ms();
+    auto brick = make_brick(geometry, std::move(voxels));
+    sample.brick_ms += thread_ms() - start;
+    return brick;
+  };
+  for (size_t n = 0; n < cubes.size(); n += cubes.size() > 100 ? every : 1) {
+    Scene scene{cubes[n], {}};
+    if (level > 0) scene.bricks.assign(scene.blocks.count(), brick_of(scene.blocks));
+    while (std::ssize(scene.bricks) < scene.blocks.count()) {
+      scene.bricks.push_back(brick_of(IndexBox::of(scene.blocks.at(scene.bricks.size()))));
+    }
+    sample.scenes.push_back(std::move(scene));
+  }
+  sample.share = 1.0 * sample.scenes.size() / cubes.size();
+  return sample;
+}
+
+struct Result {
+  double ms = std::numeric_limits<double>::infinity();
+  Work work;
+};
+
+Result draw_all(const Geometry& geometry, const View& view, const Sample& sample) {
+  const auto optics = make_optics(view.transfer);
+  const std::atomic<bool> cancelled = false;
+  Result result;
+  Stripe stripe;
+  const double start = thread_ms();
+  for (const Scene& scene : sample.scenes) {
+    const Caster caster(geometry, view, optics, scene);
+    for (int n = 0; n < stripe_count(view.height); ++n) result.work += caster.draw_and_count(n, cancelled, stripe);
+  }
+  result.ms = thread_ms() - start;
+  return result;
+}
+
+void report(Level level, const std::string& view, const std::string& transfer, const Result& result, double share) {
+  const Work& work = result.work;
+  fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share, 1e6 * result.ms / work.effort());
+  for (const int64_t count : {work.rays, work.crossings, work.planned, work.near_samples, work.far_samples, work.pieces, work.blended}) {
+    fmt::print("{:9.2f}", count / share / 1e6);
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace dlvr
+
+int main(int argc, char** argv) {
+  using namespace dlvr;
+  CLI::App app("Prints the CPU time of whole frames, and the millions of each kind of work in them.");
+  Workbench bench(1024);
+  bench.add_options(app);
+  std::vector<int> levels{0, 1, 2, 3};
+  int block = 32, every = 13, runs = 3;
+  app.add_option("--levels", levels)->check(CLI::Range(0, 3));
+  app.add_option("--block", block);
+  app.add_option("--every", every, "Where there are over 100 scenes, draw one in so many")->check(CLI::PositiveNumber);
+  app.add_option("--runs", runs, "The fastest counts")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+
+  // Loading frees and takes back much memory, which is slow if the system gets it in between.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  const auto source = bench.open();
+  const Geometry geometry{source->shape(), block};
+  validate(geometry);
+  fmt::print("level view     transfer      ms ns/effort    rays  crossed  planned     near      far   pieces  blended\n");
+  for (const int level : levels) {
+    const Sample sample = load(*source, geometry, level, every);
+    double total_ms = 0;
+    for (const std::string& view : bench.views) {
+      for (const std::string& transfer : bench.transfers) {
+        Result best;
+        for (int run = 0; run < runs; ++run) {
+          const Result result = draw_all(geometry, bench.view(view, transfer, geometry.shape[0]), sample);
+          if (result.ms < best.ms) best = result;
+        }
+        report(level, view, transfer, best, sample.share);
+        total_ms += best.ms / sample.share;
+      }
+    }
+    fmt::print("level {}: {:.1f} ms a frame on average, and {:.1f} ms to make every brick\n", level,
+               total_ms / (bench.views.size() * bench.transfers.size()), sample.brick_ms / sample.share);
+  }
+}
