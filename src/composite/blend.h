@@ -8,7 +8,12 @@
 
 namespace dlvr {
 
-// Blends `stripe` behind what `canvas` holds. The canvas has the tiles of the stripe's own columns.
+// The tiles that a well-formed stripe covers, among those of the image's whole width.
+inline std::span<Tile> columns_of(const StripeHeader& header, std::span<Tile> whole_width) {
+  return whole_width.subspan(header.first_column * kTilesPerColumn, header.columns() * kTilesPerColumn);
+}
+
+// Blends `stripe` behind what `canvas` holds. The canvas has the stripe's own columns, or the first few of them.
 // A damaged body gives wrong pixels, but touches no other memory.
 void blend_behind(const PackedStripe& stripe, std::span<Tile> canvas);
 

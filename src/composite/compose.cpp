@@ -40,9 +40,11 @@ void blend_stripe(std::span<const Shelf> shelves, int index, std::span<Tile> can
   std::ranges::fill(canvas, Tile{});
   for (const Shelf& shelf : shelves) {
     for (const PackedStripe& stripe : shelf[index]) {
-      const auto covered =
-          canvas.subspan(stripe.header.first_column * kTilesPerColumn, stripe.header.columns() * kTilesPerColumn);
-      if (!std::ranges::all_of(covered, is_opaque)) blend_behind(stripe, covered);
+      std::span<Tile> shown = columns_of(stripe.header, canvas);
+      while (!shown.empty() && std::ranges::all_of(shown.last(kTilesPerColumn), is_opaque)) {
+        shown = shown.first(shown.size() - kTilesPerColumn);
+      }
+      if (!shown.empty()) blend_behind(stripe, shown);
     }
   }
 }

@@ -8,26 +8,14 @@
 
 #include "base/hash.h"
 #include "verify/step_optics.h"
+#include "verify/test_views.h"
 
 namespace dlvr {
 namespace {
 
 constexpr double kExact = 1e-6;
-constexpr Geometry kFog{{32, 32, 32}, 16};
 
-float one(const Index3& /*voxel*/) { return 1; }
 double brightness(double optical_depth) { return 255 * (1 - std::exp(-optical_depth)); }
-Transfer white(double unit_length) { return {Scale::linear, unit_length, {{0, {1, 1, 1}, 1}}}; }
-
-// Orthographic, 65 x 65, so that the middle row and column lie in block faces.
-View face_on(const Geometry& geometry, int axis, double side, const Transfer& transfer) {
-  const Box bounds = geometry.bounds_of(geometry.grid());
-  const Vec3 size = bounds.max - bounds.min, centre = bounds.min + 0.5 * size;
-  Vec3 position = centre, up{};
-  position[axis] += side * length(size);
-  up[(axis + 1) % 3] = 1;
-  return {65, 65, {position, centre, up, Lens::orthographic, 1.5 * std::ranges::max(size)}, transfer};
-}
 
 Rgb centre_pixel(const VoxelSource& source, const View& view, Level level = 0) {
   return Reference(source, view).pixel(uniform_levels(source.geometry(), level), 32, 32);

@@ -1,0 +1,183 @@
+#include "composite/codec.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "composite/blend.h"
+#include "composite/compose.h"
+
+namespace dlvr {
+namespace {
+
+// The codec's share of the margin, in 8-bit levels.
+constexpr double kShare = 0.65;
+
+// Not premultiplied.
+struct Tint {
+  std::array<float, 3> colour{};
+  float alpha = 0;
+};
+
+Stripe paint(int columns, const std::function<Tint(int pixel)>& tint_of) {
+  Stripe stripe{0, 0, std::vector<Tile>(columns * kTilesPerColumn)};
+  for (int n = 0; n < std::ssize(stripe.tiles) * kTilePixels; ++n) {
+    const auto [colour, alpha] = tint_of(n);
+    Tile& tile = stripe.tiles[n / kTilePixels];
+    tile.red[n % kTilePixels] = alpha * colour[0];
+    tile.green[n % kTilePixels] = alpha * colour[1];
+    tile.blue[n % kTilePixels] = alpha * colour[2];
+    tile.alpha[n % kTilePixels] = alpha;
+  }
+  return stripe;
+}
+
+std::string pack(const Stripe& stripe, int layers = 4, uint32_t seed = 0) {
+  std::string packed;
+  pack_stripe(stripe, layers, seed, packed);
+  return packed;
+}
+
+void unpack(std::string_view packed, std::vector<Tile>& canvas) {
+  while (const auto stripe = take_stripe(packed)) blend_behind(*stripe, columns_of(stripe->header, canvas));
+}
+
+// The error of each channel of each pixel, over black and over white.
+std::vector<double> errors_of(const std::vector<Stripe>& layers, uint32_t seed) {
+  std::vector<Tile> canvas(layers[0].tiles.size());
+  for (const Stripe& layer : layers) unpack(pack(layer, static_cast<int>(layers.size()), seed++), canvas);
+  std::vector<double> errors;
+  for (size_t n = 0; n < canvas.size() * kTilePixels; ++n) {
+    const size_t tile = n / kTilePixels, pixel = n % kTilePixels;
+    for (const auto channel : {&Tile::red, &Tile::green, &Tile::blue}) {
+      double light = 0, alpha = 0;
+      for (const Stripe& layer : layers) {
+        light += (1 - alpha) * (layer.tiles[tile].*channel)[pixel];
+        alpha += (1 - alpha) * layer.tiles[tile].alpha[pixel];
+      }
+      const double error = (canvas[tile].*channel)[pixel] - light;
+      errors.insert(errors.end(), {255 * std::abs(error), 255 * std::abs(error + alpha - canvas[tile].alpha[pixel])});
+    }
+  }
+  return errors;
+}
+
+class CodecTest : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  float uniform() { return std::uniform_real_distribution<float>()(random_); }
+
+  // From smooth to pure noise, with clear stretches and the extremes of every channel.
+  Stripe ragged(int columns) {
+    const float roughness = std::pow(uniform(), 4.F), depth = std::pow(uniform(), 3.F);
+    bool clear = false;
+    return paint(columns, [&](int pixel) {
+      const auto wave = [&](float pace) { return std::clamp(0.5F + 0.6F * std::sin(pace * pixel) + roughness * (2 * uniform() - 1), 0.F, 1.F); };
+      clear ^= uniform() < 0.01F;
+      return Tint{{wave(0.001F), wave(0.01F), 1}, clear ? 0 : std::min(1.F, 2 * depth * wave(0.003F))};
+    });
+  }
+
+  std::mt19937 random_{1};
+};
+
+TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
+  for (uint32_t round = 0; round < 400; ++round) {
+    std::vector<Stripe> layers(1 + round % 4);
+    std::ranges::generate(layers, [&] { return ragged(static_cast<int>(1 + round % 41)); });
+    ASSERT_LT(std::ranges::max(errors_of(layers, 4 * round)), kShare) << "round " << round;
+  }
+}
+
+// The worst case: every layer rounds the same values, and they are as unlike the background as can be.
+TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
+  for (const int count : {10, 46, 190, 3000}) {
+    const Stripe fog = paint(4, [&](int pixel) {
+      return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)};
+    });
+    double worst = 0;
+    std::vector<double> squares(fog.tiles.size() * kTilePixels * 6);
+    const int rounds = 30'000 / count;
+    for (int round = 0; round < rounds; ++round) {
+      const std::vector<double> errors = errors_of(std::vector(count, fog), round * count);
+      worst = std::max(worst, std::ranges::max(errors));
+      for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
+    }
+    EXPECT_LT(worst, kShare) << count << " layers";
+    if (rounds > 500) EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers";
+  }
+}
+
+TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
+  EXPECT_EQ(pack({}), "");
+  EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; })), "");
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    const std::string packed = pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), 4, seed);
+    EXPECT_LT(packed.size(), 64);
+    std::vector<Tile> canvas(2000);
+    unpack(packed, canvas);
+    for (int n = 0; n < 2000 * kTilePixels; ++n) {
+      const Tile& tile = canvas[n / kTilePixels];
+      ASSERT_EQ(tile.alpha[n % kTilePixels] != 0 || tile.red[n % kTilePixels] != 0, n == 777);
+    }
+  }
+}
+
+TEST_P(CodecTest, TheWidestNoisiestStripeFitsAtTheFinestPrecision) {
+  const auto coin = [&] { return static_cast<float>(random_() % 2); };
+  const Stripe noise = paint(1024, [&](int) { return Tint{{coin(), coin(), coin()}, 0.01F + 0.99F * coin()}; });
+  const std::string packed = pack(noise, 1 << 30);
+  ASSERT_TRUE(is_well_formed(packed, 4096, 8));
+  std::vector<Tile> canvas(noise.tiles.size());
+  unpack(packed, canvas);
+  for (size_t n = 0; n < canvas.size(); ++n) ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 3e-4);
+}
+
+TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {
+  const std::string packed = pack(ragged(200));
+  std::vector<Tile> here(400), there(400);
+  unpack(packed, here);
+  hwy::SetSupportedTargetsForTest(0);
+  unpack(packed, there);
+  for (size_t n = 0; n < here.size() * kTilePixels; ++n) {
+    ASSERT_NEAR(here[n / kTilePixels].green[n % kTilePixels], there[n / kTilePixels].green[n % kTilePixels], 1e-6);
+  }
+}
+
+TEST_P(CodecTest, DamagedBodiesTouchOnlyTheirOwnColumns) {
+  for (int round = 0; round < 300; ++round) {
+    Stripe stripe = ragged(1 + round % 9);
+    stripe.first_column = 1;
+    std::string packed = pack(stripe);
+    for (size_t n = sizeof(StripeHeader) + round % 7; n < packed.size(); ++n) packed[n] = static_cast<char>(round % 2 ? 255 : random_());
+    std::vector<Tile> canvas(stripe.tiles.size() + 2 * kTilesPerColumn);
+    unpack(packed, canvas);
+    EXPECT_EQ(std::ranges::max(canvas[1].alpha) + std::ranges::max(canvas[canvas.size() - 2].alpha), 0);
+    for (const Tile& tile : canvas) EXPECT_TRUE(std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= 0 && alpha <= 1; }));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, CodecTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& target) { return hwy::TargetName(target.param); });
+
+TEST(PackedStripes, AreWellFormedOnlyWholeAndInsideTheImage) {
+  Stripe stripe = paint(3, [](int) { return Tint{{1, 0, 0}, 0.5}; });
+  stripe.index = 2;
+  stripe.first_column = 5;
+  std::string packed = pack(stripe);
+  EXPECT_TRUE(is_well_formed("", 1, 1));
+  EXPECT_TRUE(is_well_formed(packed + packed, 29, 17));
+  EXPECT_FALSE(is_well_formed(packed, 28, 17));
+  EXPECT_FALSE(is_well_formed(packed, 29, 16));
+  for (size_t size = 1; size < packed.size(); ++size) EXPECT_FALSE(is_well_formed(packed.substr(0, size), 29, 17));
+  packed[0] ^= 1;
+  EXPECT_FALSE(is_well_formed(packed, 29, 17)) << "another version";
+}
+
+}  // namespace
+}  // namespace dlvr
