@@ -1,8 +1,7 @@
 // Bytes, time and error of partial images: whole 1024x1024 frames of the synthetic supernova, in blocks of 32.
+#include <CLI/CLI.hpp>
 #include <fmt/core.h>
 #include <hwy/targets.h>
-
-#include <CLI/CLI.hpp>
 
 #include <ctime>
 #include <thread>
@@ -71,17 +70,20 @@ Packed pack(const std::vector<PartialImage>& images, int layers) {
 double worst_packing_error(const View& view, const std::vector<PartialImage>& images, const Packed& packed) {
   std::vector<Light> exact(kSide * kSide), unpacked(kSide * kSide);
   std::vector<Stripe> canvas;
-  for (int index = 0; index < stripe_count(kSide); ++index) canvas.push_back({index, 0, std::vector<Tile>(kSide / kTileSide * kTilesPerColumn)});
+  for (int index = 0; index < stripe_count(kSide); ++index)
+    canvas.push_back({index, 0, std::vector<Tile>(kSide / kTileSide * kTilesPerColumn)});
   for (size_t n = 0; n < images.size(); ++n) {
     for (const Stripe& stripe : images[n]) blend_behind(stripe, view, exact);
     std::string_view rest = packed.images[n];
-    while (const auto stripe = take_stripe(rest)) blend_behind(*stripe, columns_of(stripe->header, canvas[stripe->header.index].tiles));
+    while (const auto stripe = take_stripe(rest))
+      blend_behind(*stripe, columns_of(stripe->header, canvas[stripe->header.index].tiles));
   }
   for (const Stripe& stripe : canvas) blend_behind(stripe, view, unpacked);
   double worst = 0;
   for (size_t n = 0; n < exact.size(); ++n) {
     for (const Rgb& background : {Rgb{0, 0, 0}, Rgb{1, 1, 1}}) {
-      for (int c = 0; c < 3; ++c) worst = std::max(worst, std::abs(exact[n].over(background)[c] - unpacked[n].over(background)[c]));
+      for (int c = 0; c < 3; ++c)
+        worst = std::max(worst, std::abs(exact[n].over(background)[c] - unpacked[n].over(background)[c]));
     }
   }
   return worst;
@@ -94,7 +96,9 @@ struct Composed {
 Composed compose(const View& view, const Packed& packed) {
   std::vector<Layer> layers;
   for (const std::string& image : packed.images) layers.push_back({image, ~StripeMask{0}});
-  const ParallelFor on_threads = [](int count, const std::function<void(int)>& job) { for_each_in_parallel(count, kComposeThreads, job); };
+  const ParallelFor on_threads = [](int count, const std::function<void(int)>& job) {
+    for_each_in_parallel(count, kComposeThreads, job);
+  };
   Composed best;
   for (int repeat = 0; repeat < kRepeats; ++repeat) {
     const Time began = Clock::now();
@@ -110,10 +114,12 @@ void measure(const std::string& name, const VoxelSource& volume, const View& vie
   const std::vector<PartialImage> images = draw(volume, view, options);
   const int layers = 3 * (volume.geometry().grid().size(0) / options.edge - 1) + 1;
   Packed packed = pack(images, layers);
-  for (int repeat = 1; repeat < kRepeats; ++repeat) packed.seconds = std::min(packed.seconds, pack(images, layers).seconds);
+  for (int repeat = 1; repeat < kRepeats; ++repeat)
+    packed.seconds = std::min(packed.seconds, pack(images, layers).seconds);
   const Composed composed = compose(view, packed);
-  fmt::print("{:<17}{:>7.1f}{:>7.1f}{:>9.2f}{:>7.2f}{:>9.1f}{:>9.1f}{:>8.2f}\n", name, packed.tinted_pixels / 1e6, packed.bytes / 1e6,
-             1e9 * packed.seconds / packed.tinted_pixels, worst_packing_error(view, images, packed), composed.cpu_ms, composed.wall_ms, composed.png_bytes / 1e6);
+  fmt::print("{:<17}{:>7.1f}{:>7.1f}{:>9.2f}{:>7.2f}{:>9.1f}{:>9.1f}{:>8.2f}\n", name, packed.tinted_pixels / 1e6,
+             packed.bytes / 1e6, 1e9 * packed.seconds / packed.tinted_pixels, worst_packing_error(view, images, packed),
+             composed.cpu_ms, composed.wall_ms, composed.png_bytes / 1e6);
 }
 
 void run(const Options& options) {
@@ -122,8 +128,11 @@ void run(const Options& options) {
   const Geometry geometry{{side, side, side}, 32};
   const auto volume = voxels_for_rays(geometry, std::make_unique<Nova>(geometry.shape), INFINITY, INFINITY);
   const std::vector<Transfer> transfers = usual_transfers(geometry, Scale::log, 0.004, 50);
-  const auto camera = [&](const Vec3& position, const Vec3& target) { return Camera{side * position, side * target, {{0, 0, 1}}}; };
-  fmt::print("{:<17}{:>7}{:>7}{:>9}{:>7}{:>9}{:>9}{:>8}\n", "view", "Mpx", "MB", "pack ns", "error", "CPU ms", "wall ms", "PNG MB");
+  const auto camera = [&](const Vec3& position, const Vec3& target) {
+    return Camera{side * position, side * target, {{0, 0, 1}}};
+  };
+  fmt::print("{:<17}{:>7}{:>7}{:>9}{:>7}{:>9}{:>9}{:>8}\n", "view", "Mpx", "MB", "pack ns", "error", "CPU ms",
+             "wall ms", "PNG MB");
   for (const auto& [view_name, aim] : {std::pair{"overview", camera({{1.95, 1.22, 1.27}}, {{0.5, 0.5, 0.5}})},
                                        {"zoom", camera({{1.03, 0.78, 0.8}}, {{0.59, 0.55, 0.59}})}}) {
     auto transfer = transfers.begin();

@@ -109,7 +109,7 @@ TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
       for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
     }
     EXPECT_LT(worst, kShare) << count << " layers";
-    if (rounds > 500) EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers";
+    if (rounds > 500) { EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers"; }
   }
 }
 
