@@ -1,0 +1,1 @@
+dlvr_folder(catalog USES net score)

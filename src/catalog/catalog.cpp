@@ -1,0 +1,209 @@
+#include "catalog/catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "catalog/keys.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kWriteTimeout = 20s;
+constexpr Duration kReadPatience = 1500ms;  // Before a reader makes do with the replica.
+constexpr Duration kStartPatience = 5s;
+constexpr Duration kLoadPatience = 30s;
+constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
+constexpr Duration kWatchSilence = 3s;
+constexpr int64_t kPagesPerRead = 512;
+
+Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
+
+}  // namespace
+
+Async<> back_off(int attempt, Time deadline) {
+  if (Clock::now() > deadline) throw Fault(FaultKind::unavailable, "catalog_busy", "the catalog is too busy");
+  const double longest_s = 0.005 * (1 << std::min(attempt, 6));
+  std::random_device random;
+  const Duration pause = from_seconds(std::uniform_real_distribution(0.0, longest_s)(random));
+  co_await sleep_for(pause);
+}
+
+Catalog::Catalog(asio::io_context& loop, Etcd& etcd) : etcd_(etcd) {
+  spawn(loop, follow());
+  spawn(loop, probe());
+  spawn(loop, load_in_background());
+}
+
+void Catalog::announce() {
+  last_progress_ = Clock::now();
+  changed_.notify_all();
+  if (std::exchange(announced_edition_, directory().edition) == directory().edition) return;
+  for (const auto& observer : observers_) observer();
+}
+
+Async<> Catalog::follow() {
+  const std::vector whole_directory = {KeyRange::under(keys::kDirectory)};
+  const KeyRange live = KeyRange::under(keys::kLive);
+  const std::function apply = [this](std::vector<KeyValue> changes) {
+    replica_.follow(changes);
+    announce();
+  };
+  for (bool must_read = true;;) {
+    try {
+      if (must_read) {
+        const Snapshot snapshot = co_await etcd_.read(whole_directory);
+        replica_.reset(snapshot.ranges.at(0), snapshot.revision);
+        ++resets_;
+        must_read = false;
+        announce();
+      }
+      last_progress_ = Clock::now();
+      co_await etcd_.watch(live, replica_.revision() + 1, apply);
+      must_read = true;
+    } catch (const Fault& fault) {
+      spdlog::log(fault.reason == "catalog_down" ? spdlog::level::debug : spdlog::level::err,
+                  "following the catalog: {}", fault.what());
+    }
+    co_await sleep_for(kRetryPause);
+  }
+}
+
+// Also runs when nobody asks, which is how a watch on a stalled member is found out.
+Async<> Catalog::probe() {
+  const std::vector<KeyRange> beacon = {{keys::kBeacon}};
+  while (true) {
+    const uint64_t number = ++probes_begun_;
+    std::string problem;
+    try {
+      const Snapshot snapshot = co_await etcd_.read(beacon);
+      const auto& found = snapshot.ranges.at(0);
+      co_await reach(found.empty() ? 1 : found[0].revision);
+    } catch (const Fault& fault) {
+      problem = fault.what();
+    }
+    if (up_ != problem.empty()) spdlog::warn("{}", up_ ? problem : "the catalog is working again");
+    up_ = problem.empty();
+    probes_ended_ = number;
+    probed_.notify_all();
+    if (probes_wanted_ <= number) co_await probe_wanted_.wait(Clock::now() + kProbeInterval);
+  }
+}
+
+Async<> Catalog::reach(Revision revision) {
+  const Time began = Clock::now();
+  while (replica_.revision() < revision) {
+    const Time now = Clock::now();
+    if (now > began + kWriteTimeout) throw catalog_down();
+    if (now - std::max(began, last_progress_) >= (etcd_.watches_answering_member() ? kWatchSilence : kWatchLag)) {
+      etcd_.restart_watch();
+    }
+    co_await changed_.wait(now + kWatchLag);
+  }
+}
+
+Async<bool> Catalog::await_probe(Time deadline) {
+  const uint64_t needed = probes_wanted_ = probes_begun_ + 1;
+  probe_wanted_.notify_all();
+  while (probes_ended_ < needed && Clock::now() < deadline) co_await probed_.wait(deadline);
+  co_return probes_ended_ >= needed && up_;
+}
+
+Async<> Catalog::catch_up() {
+  const bool caught_up = co_await await_probe(Clock::now() + kWriteTimeout);
+  if (!caught_up) throw catalog_down();
+}
+
+Async<> Catalog::try_catch_up() {
+  if (started() && !up_) co_return;
+  co_await await_probe(Clock::now() + (started() ? kReadPatience : kStartPatience));
+  if (!started()) throw catalog_down();
+}
+
+Async<> Catalog::load_pages(std::string prefix) {
+  std::vector range = {KeyRange::under(prefix)};
+  range[0].limit = kPagesPerRead;
+  while (true) {
+    const Snapshot snapshot = co_await etcd_.read(range);
+    const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
+    for (const KeyValue& page : pages) replica_.merge_page(page);
+    changed_.notify_all();
+    if (pages.size() < kPagesPerRead) co_return;
+    range[0].key = pages.back().key + '\0';
+  }
+}
+
+Async<> Catalog::load(TimestepKey timestep) {
+  while (!replica_.is_loaded(timestep)) {
+    const uint64_t resets = resets_;
+    co_await load_pages(keys::of(keys::kHomes, timestep));
+    if (resets == resets_) replica_.mark_loaded(timestep);
+  }
+}
+
+Async<> Catalog::load_in_background() {
+  while (true) {
+    while (replica_.unloaded().empty()) co_await changed_.wait();
+    const DatasetId dataset = *replica_.unloaded().begin();
+    const uint64_t resets = resets_;
+    try {
+      co_await load_pages(keys::of(keys::kHomes, dataset));
+      if (resets == resets_) replica_.mark_loaded(dataset);
+      changed_.notify_all();
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::warn("loading the catalog: {}", fault.what());
+    }
+    co_await sleep_for(kProbeInterval);
+  }
+}
+
+Async<> Catalog::load_all() {
+  const Time deadline = Clock::now() + kLoadPatience;
+  while (!started() || !replica_.unloaded().empty()) {
+    if (!up_ || Clock::now() > deadline) throw catalog_down();
+    co_await changed_.wait(Clock::now() + kProbeInterval);
+  }
+}
+
+Async<std::optional<Revision>> Catalog::commit(Txn txn) {
+  txn.puts.push_back({keys::kBeacon});
+  const std::optional<Revision> revision = co_await etcd_.commit(std::move(txn));
+  if (revision) co_await reach(*revision);
+  co_return revision;
+}
+
+Async<> Catalog::edit(std::function<void(const Directory&, Txn&)> plan) {
+  const Time deadline = Clock::now() + kWriteTimeout;
+  for (int attempt = 0;; ++attempt) {
+    co_await catch_up();
+    while (editing_) co_await edit_ended_.wait();
+    Txn txn;
+    plan(directory(), txn);
+    if (txn.puts.empty() && txn.deletes.empty()) co_return;
+    if (!up_) throw catalog_down();
+    txn.unchanged.emplace_back(keys::kEdition, directory().edition);
+    txn.puts.push_back({keys::kEdition});
+
+    // One at a time, so that this gateway's edits do not race each other.
+    editing_ = true;
+    std::exception_ptr failure;
+    std::optional<Revision> revision;
+    try {
+      revision = co_await commit(std::move(txn));
+    } catch (const Fault&) {
+      failure = std::current_exception();
+    }
+    editing_ = false;
+    edit_ended_.notify_all();
+    if (failure) std::rethrow_exception(failure);
+    if (revision) co_return;
+    co_await back_off(attempt, deadline);
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,109 @@
+#include "catalog/facts_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "catalog/keys.h"
+
+namespace dlvr {
+namespace {
+
+// Short reads end before Etcd loses patience with their member, and they decode side by side.
+constexpr uint32_t kPagesPerRead = 32;
+constexpr size_t kReadsAtOnce = 4;
+constexpr Duration kRetryPause = std::chrono::seconds(1);
+
+size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
+
+}  // namespace
+
+FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catalog& catalog, size_t limit_bytes)
+    : workers_(workers), catalog_(catalog), limit_bytes_(limit_bytes) {
+  catalog.on_edition([this] {
+    std::erase_if(entries_, [&](const auto& entry) { return !catalog_.directory().find(entry.first.dataset); });
+  });
+  spawn(loop, read_ahead());
+}
+
+Async<FactsCache::Facts> FactsCache::get(Ledger ledger) {
+  const TimestepKey key = ledger.key();
+  while (reading_.contains(key)) co_await read_ended_.wait();
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    found->second.used = Clock::now();
+    co_return found->second.facts;
+  }
+  reading_.insert(key);
+  Facts facts;
+  std::exception_ptr failure;
+  try {
+    facts = co_await read(std::move(ledger));
+  } catch (const Fault&) {
+    failure = std::current_exception();
+  }
+  reading_.erase(key);
+  read_ended_.notify_all();
+  if (failure) std::rethrow_exception(failure);
+  make_room(bytes_of(facts->geometry));
+  if (catalog_.directory().find(key.dataset)) entries_[key] = {facts, Clock::now()};
+  co_return facts;
+}
+
+Async<FactsCache::Facts> FactsCache::read(Ledger ledger) {
+  const BlockId blocks = ledger.geometry().block_count();
+  std::vector<Summary> summaries(blocks);
+  const std::function read_part = [&](size_t part) -> Async<> {
+    const uint32_t first = part * kPagesPerRead, end = std::min(first + kPagesPerRead, page_count(blocks));
+    const std::vector<KeyRange> range = {{keys::of(keys::kSummaries, keys::Page{ledger.key(), first}),
+                                          keys::of(keys::kSummaries, keys::Page{ledger.key(), end})}};
+    const Snapshot snapshot = co_await catalog_.etcd().read(range);
+    const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
+    if (pages.size() != end - first) throw Fault(FaultKind::not_found, "no_such_dataset", "dataset: it was deleted");
+    for (uint32_t number = first; number < end; ++number) {
+      const std::string& bytes = pages[number - first].value;
+      if (bytes.size() != page_size(blocks, number) * sizeof(Summary)) throw damaged_record("a page of summaries");
+      std::memcpy(static_cast<void*>(&summaries[size_t{number} * kPageBlocks]), bytes.data(), bytes.size());
+    }
+  };
+  co_await for_each_concurrently((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
+  const auto build = [&]() -> Facts {
+    return std::make_shared<TimestepFacts>(ledger.key(), ledger.geometry(), ledger.fingerprints(), std::move(summaries));
+  };
+  co_return co_await run_on(workers_, build);
+}
+
+Async<> FactsCache::read_ahead() {
+  while (true) {
+    const auto& ledgers = catalog_.replica().ledgers();
+    const size_t room = limit_bytes_ - std::min(limit_bytes_, used_bytes());
+    const auto next = std::ranges::find_if(ledgers, [&](const auto& entry) {
+      return entry.second.is_complete() && !entries_.contains(entry.first) && bytes_of(entry.second.geometry()) <= room;
+    });
+    if (next == ledgers.end()) {
+      co_await catalog_.changed().wait();
+      continue;
+    }
+    try {
+      co_await get(next->second);
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::warn("reading summaries: {}", fault.what());
+    }
+    co_await sleep_for(kRetryPause);
+  }
+}
+
+size_t FactsCache::used_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [key, entry] : entries_) bytes += bytes_of(entry.facts->geometry);
+  return bytes;
+}
+
+void FactsCache::make_room(size_t bytes) {
+  while (!entries_.empty() && used_bytes() + bytes > limit_bytes_) {
+    entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& entry) { return entry.second.used; }));
+  }
+}
+
+}  // namespace dlvr
