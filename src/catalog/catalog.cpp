@@ -138,11 +138,12 @@ Async<> Catalog::load_pages(std::string prefix) {
 }
 
 Async<> Catalog::load(TimestepKey timestep) {
-  while (!replica_.is_loaded(timestep)) {
+  const std::function read = [&]() -> Async<> {
     const uint64_t resets = resets_;
     co_await load_pages(keys::of(keys::kHomes, timestep));
     if (resets == resets_) replica_.mark_loaded(timestep);
-  }
+  };
+  while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
 }
 
 Async<> Catalog::load_in_background() {

@@ -58,6 +58,7 @@ class Catalog {
 
   Etcd& etcd_;
   Replica replica_;
+  SingleFlight<TimestepKey> loading_;
   std::vector<std::function<void()>> observers_;
   Signal changed_, probe_wanted_, probed_, edit_ended_;
   Revision announced_edition_ = -1;

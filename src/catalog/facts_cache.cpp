@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "catalog/keys.h"
+#include "net/parallel.h"
 
 namespace dlvr {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 constexpr uint32_t kPagesPerRead = 32;
 constexpr size_t kReadsAtOnce = 4;
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+
+Fault deleted() { return {FaultKind::not_found, "no_such_dataset", "dataset: it has just been deleted"}; }
 
 size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (sizeof(Summary) + sizeof(Fingerprint)); }
 
@@ -29,25 +32,16 @@ FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catal
 
 Async<FactsCache::Facts> FactsCache::get(Ledger ledger) {
   const TimestepKey key = ledger.key();
-  while (reading_.contains(key)) co_await read_ended_.wait();
-  if (const auto found = entries_.find(key); found != entries_.end()) {
-    found->second.used = Clock::now();
-    co_return found->second.facts;
-  }
-  reading_.insert(key);
-  Facts facts;
-  std::exception_ptr failure;
-  try {
-    facts = co_await read(std::move(ledger));
-  } catch (const Fault&) {
-    failure = std::current_exception();
-  }
-  reading_.erase(key);
-  read_ended_.notify_all();
-  if (failure) std::rethrow_exception(failure);
-  make_room(bytes_of(facts->geometry));
-  if (catalog_.directory().find(key.dataset)) entries_[key] = {facts, Clock::now()};
-  co_return facts;
+  const std::function fetch = [&]() -> Async<> {
+    Facts facts = co_await read(ledger);
+    if (!catalog_.directory().find(key.dataset)) throw deleted();
+    make_room(bytes_of(facts->geometry));
+    entries_[key].facts = std::move(facts);
+  };
+  while (!entries_.contains(key)) co_await reading_.run_or_join(key, fetch);
+  Entry& entry = entries_.at(key);
+  entry.used = Clock::now();
+  co_return entry.facts;
 }
 
 Async<FactsCache::Facts> FactsCache::read(Ledger ledger) {
@@ -59,14 +53,14 @@ Async<FactsCache::Facts> FactsCache::read(Ledger ledger) {
                                           keys::of(keys::kSummaries, keys::Page{ledger.key(), end})}};
     const Snapshot snapshot = co_await catalog_.etcd().read(range);
     const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
-    if (pages.size() != end - first) throw Fault(FaultKind::not_found, "no_such_dataset", "dataset: it was deleted");
+    if (pages.size() != end - first) throw deleted();
     for (uint32_t number = first; number < end; ++number) {
       const std::string& bytes = pages[number - first].value;
       if (bytes.size() != page_size(blocks, number) * sizeof(Summary)) throw damaged_record("a page of summaries");
       std::memcpy(static_cast<void*>(&summaries[size_t{number} * kPageBlocks]), bytes.data(), bytes.size());
     }
   };
-  co_await for_each_concurrently((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
+  co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
   const auto build = [&]() -> Facts {
     return std::make_shared<TimestepFacts>(ledger.key(), ledger.geometry(), ledger.fingerprints(), std::move(summaries));
   };

@@ -35,8 +35,7 @@ class FactsCache {
   Catalog& catalog_;
   size_t limit_bytes_;
   std::map<TimestepKey, Entry> entries_;
-  std::set<TimestepKey> reading_;
-  Signal read_ended_;
+  SingleFlight<TimestepKey> reading_;
 };
 
 }  // namespace dlvr

@@ -15,8 +15,9 @@ inline const std::string kBeacon = kLive + "beacon";
 
 // The small records, which a gateway reads in one go at its start.
 inline const std::string kDirectory = kLive + "directory/";
-inline const std::string kEdition = kDirectory + "edition";    // Every change to the next four compares and touches it.
+inline const std::string kEdition = kDirectory + "edition";    // Every change to the next five compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
+inline const std::string kDeleted = kDirectory + "deleted/";  // + "DATASET/": empty. Only these are dropped whole.
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
 inline const std::string kTokens = kDirectory + "token/";      // + the token's SHA-256: record::Token
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL

@@ -64,6 +64,8 @@ void Directory::apply(const KeyValue& change) {
     director_revision = revision;
   } else if (change.key == keys::kRepair) {
     repair = parsed<record::Repair>(change);
+  } else if (change.key.starts_with(keys::kDeleted)) {
+    deleted.insert(change.key);
   }
   update(datasets, keys::kDatasets, change, decode_dataset);
   update(users, keys::kTokens, change, decode_user);
@@ -76,6 +78,15 @@ DatasetPtr Directory::find(DatasetId id) const {
     if (dataset->id == id) return dataset;
   }
   return nullptr;
+}
+
+bool Directory::was_deleted(DatasetId id) const { return deleted.contains(keys::of(keys::kDeleted, id)); }
+
+std::vector<Ledger> Replica::all_ledgers() const {
+  std::vector<Ledger> all;
+  all.reserve(ledgers_.size());
+  for (const auto& [key, ledger] : ledgers_) all.push_back(ledger);
+  return all;
 }
 
 const Ledger* Replica::find(const TimestepKey& key) const {

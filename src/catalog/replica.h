@@ -27,8 +27,10 @@ using DatasetPtr = std::shared_ptr<const DatasetEntry>;
 struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
+  bool was_deleted(DatasetId id) const;
 
   std::map<std::string, DatasetPtr> datasets;
+  std::set<std::string> deleted;  // Their keys.
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, std::string> gateway_urls;
@@ -46,6 +48,7 @@ class Replica {
   const Directory& directory() const { return directory_; }
   // Only timesteps that are known to have a saved block. One may lack pages until it is loaded.
   const std::map<TimestepKey, Ledger>& ledgers() const { return ledgers_; }
+  std::vector<Ledger> all_ledgers() const;
   const Ledger* find(const TimestepKey& key) const;
   // An empty one if there is none.
   Ledger ledger(const DatasetEntry& dataset, uint32_t timestep) const;

@@ -1,10 +1,11 @@
-// Waiting for conditions, and running coroutines side by side, all on one loop.
+// Waiting for conditions, and hedged calls, all on one loop.
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -26,9 +27,35 @@ class Signal {
   std::shared_ptr<std::list<asio::steady_timer*>> waiting_ = std::make_shared<std::list<asio::steady_timer*>>();
 };
 
-// Calls `work(i)` for every i below `count`, `width` at a time. Returns when all have ended, and then throws the first
-// exception of any.
-Async<> for_each_concurrently(size_t count, size_t width, std::function<Async<>(size_t)> work);
+// Keeps callers that want the same thing from each doing the work.
+template <class Key>
+class SingleFlight {
+ public:
+  // Runs `work`, or waits for the run with this key that is under way. Throws what that run throws.
+  Async<> run_or_join(Key key, std::function<Async<>()> work) {
+    const auto [entry, first] = flights_.try_emplace(key, std::make_shared<Flight>());
+    const std::shared_ptr<Flight> flight = entry->second;
+    if (first) {
+      try {
+        co_await work();
+      } catch (const Fault&) {
+        flight->failure = std::current_exception();
+      }
+      flights_.erase(key);
+      flight->landed.notify_all();
+    } else {
+      co_await flight->landed.wait();
+    }
+    if (flight->failure) std::rethrow_exception(flight->failure);
+  }
+
+ private:
+  struct Flight {
+    Signal landed;
+    std::exception_ptr failure;
+  };
+  std::map<Key, std::shared_ptr<Flight>> flights_;
+};
 
 struct Hedging {
   size_t attempts;    // At most so many in all.

@@ -39,6 +39,7 @@ struct NodeConfig {
     std::filesystem::path tls_certificate, tls_key;
     std::filesystem::path admin_token_file;  // Holds a token with admin rights and no per-user limits.
     std::vector<std::string> urls;           // Of all the gateways that were known when this file was written.
+    int64_t summaries_mb = 2048;             // For the summaries of ready timesteps, which frames are scored by.
   } gateway;
 
   struct Catalog {
@@ -97,6 +98,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("gateway.tls_key", config.gateway.tls_key);
   visit("gateway.admin_token_file", config.gateway.admin_token_file);
   visit("gateway.urls", config.gateway.urls);
+  visit("gateway.summaries_mb", config.gateway.summaries_mb);
   visit("catalog.endpoints", config.catalog.endpoints);
   visit("catalog.peers", config.catalog.peers);
   visit("policy.cluster_edge", config.policy.cluster_edge);

@@ -1,0 +1,1 @@
+dlvr_folder(keeper USES catalog node store)

@@ -1,0 +1,68 @@
+#include "keeper/context.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "net/grant.h"
+#include "protocol/convert.h"
+
+namespace dlvr {
+
+Context::Context(Node& node, asio::thread_pool& workers)
+    : node(node),
+      workers(workers),
+      etcd(node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir), node.link(), workers),
+      catalog(node.loop(), etcd),
+      writer(node.loop(), catalog),
+      roster(node, catalog) {}
+
+Async<DatasetPtr> Context::find_dataset(std::string name) {
+  if (!catalog.directory().datasets.contains(name)) co_await catalog.try_catch_up();
+  const auto found = catalog.directory().datasets.find(name);
+  if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
+  co_return found->second;
+}
+
+Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
+  DatasetPtr dataset = co_await find_dataset(std::move(name));
+  if (timestep >= dataset->description.timesteps) {
+    throw Fault(FaultKind::not_found, "no_such_timestep",
+                fmt::format("timestep: this dataset has 0 to {}", dataset->description.timesteps - 1));
+  }
+  co_return dataset;
+}
+
+Async<Ledger> Context::ledger(DatasetPtr dataset, uint32_t timestep) {
+  const TimestepKey key{dataset->id, timestep};
+  const Ledger* known = catalog.replica().find(key);
+  if (known == nullptr || !known->is_complete()) co_await catalog.load(key);
+  co_return catalog.replica().ledger(*dataset, timestep);
+}
+
+std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right) const {
+  wire::StorageGrant payload;
+  *payload.mutable_of() = to_wire(timestep);
+  payload.set_right(right);
+  return sign_grant(node.endpoint().credentials(), payload, kGrantLifetime);
+}
+
+void require_block(const Geometry& geometry, BlockId block) {
+  if (block >= geometry.block_count()) {
+    throw Fault(FaultKind::not_found, "no_such_block",
+                fmt::format("block: this dataset has 0 to {}", geometry.block_count() - 1));
+  }
+}
+
+Duration transfer_time(uint64_t bytes) {
+  constexpr double kSlowestBytesPerSecond = 250e3;
+  return std::chrono::seconds(30) + from_seconds(static_cast<double>(bytes) / kSlowestBytesPerSecond);
+}
+
+uint64_t random_id() {
+  uint64_t id = 0;
+  DLVR_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&id), sizeof id) == 1);
+  return id;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "catalog/block_writer.h"
+#include "catalog/catalog.h"
+#include "keeper/census.h"
+#include "keeper/roster.h"
+#include "node/node.h"
+
+namespace dlvr {
+
+// What all parts of the keeper work with.
+struct Context {
+  Context(Node& node, asio::thread_pool& workers);
+
+  // Catches up with the catalog before it throws a not_found Fault.
+  Async<DatasetPtr> find_dataset(std::string name);
+  // The same, and the dataset must have this timestep.
+  Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
+  // Loads the timestep first, if need be.
+  Async<Ledger> ledger(DatasetPtr dataset, uint32_t timestep);
+
+  // Lets its bearer do this on any holder, for kGrantLifetime.
+  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right) const;
+  static constexpr Duration kGrantLifetime = std::chrono::hours(1);
+
+  Node& node;
+  asio::thread_pool& workers;
+  Etcd etcd;
+  Catalog catalog;
+  BlockWriter writer;
+  Roster roster;
+};
+
+// Throws a not_found Fault.
+void require_block(const Geometry& geometry, BlockId block);
+
+// How long to allow for moving so many bytes over the slowest link that a holder may have, shared with frames.
+Duration transfer_time(uint64_t bytes);
+
+uint64_t random_id();
+
+}  // namespace dlvr

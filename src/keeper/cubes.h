@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "volume/geometry.h"
+
+namespace dlvr {
+
+using CubeId = uint32_t;
+
+// A timestep's blocks, cut into the aligned cubes that share their homes.
+class Cubes {
+ public:
+  Cubes(const Geometry& geometry, int edge);
+
+  const IndexBox& grid() const { return grid_; }
+  CubeId count() const { return static_cast<CubeId>(grid_.count()); }
+  CubeId of(BlockId block) const;
+  std::vector<BlockId> blocks_of(CubeId cube) const;
+
+ private:
+  Geometry geometry_;
+  int edge_;
+  IndexBox grid_;
+};
+
+// 2 where that leaves enough cubes to give each holder its share, and otherwise 1.
+int automatic_cluster_edge(const Geometry& geometry, size_t holders);
+
+}  // namespace dlvr

@@ -1,0 +1,48 @@
+#include "keeper/datasets.h"
+
+#include "catalog/keys.h"
+
+namespace dlvr {
+
+Async<> create_dataset(Context& context, Dataset description) {
+  validate(description);
+  const DatasetId id = random_id();
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
+      if (found->second->description == description) return;
+      throw Fault(FaultKind::conflict, "dataset_exists", "a dataset with another description has this name");
+    }
+    const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });
+    const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
+    const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
+    txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, id, edge}.encode()});
+  };
+  co_await context.catalog.edit(plan);
+}
+
+Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
+  const Replica& replica = context.catalog.replica();
+  if (!replica.is_loaded(dataset->id)) co_await context.catalog.load_all();
+  DatasetState state{dataset->description, dataset->id};
+  for (const auto& [key, ledger] : replica.ledgers()) {
+    if (key.dataset == dataset->id && ledger.is_complete()) state.ready.push_back(key.timestep);
+  }
+  co_return state;
+}
+
+// Repair's director has the holders drop the blocks.
+Async<> delete_dataset(Context& context, std::string name) {
+  co_await context.catalog.catch_up();
+  const DatasetPtr dataset = co_await context.find_dataset(name);
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    if (!directory.find(dataset->id)) return;
+    txn.deletes.push_back({keys::kDatasets + name});
+    for (const std::string& table : {keys::kHomes, keys::kSummaries, keys::kLayouts}) {
+      txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));
+    }
+    txn.puts.push_back({keys::of(keys::kDeleted, dataset->id)});
+  };
+  co_await context.catalog.edit(plan);
+}
+
+}  // namespace dlvr

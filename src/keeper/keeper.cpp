@@ -1,0 +1,181 @@
+#include "keeper/keeper.h"
+
+#include <fmt/format.h>
+
+#include "catalog/facts_cache.h"
+#include "catalog/keys.h"
+#include "keeper/datasets.h"
+#include "keeper/direct_ingest.h"
+#include "keeper/reading.h"
+#include "keeper/saving.h"
+#include "keeper/status.h"
+#include "keeper/tokens.h"
+#include "protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+Async<> record_own_url(Context& context) {
+  const NodeConfig& config = context.node.config();
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const auto known = directory.gateway_urls.find(config.name);
+    if (known != directory.gateway_urls.end() && known->second == config.gateway.url) return;
+    txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
+  };
+  for (bool recorded = config.gateway.url.empty(); !recorded;) {
+    try {
+      co_await context.catalog.edit(plan);
+      recorded = true;
+    } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): the catalog logs its own outages.
+    }
+    if (!recorded) co_await sleep_for(std::chrono::seconds(1));
+  }
+}
+
+template <class Message>
+Message parse_body(const std::string& body) {
+  Message message;
+  require_wire(message.ParseFromString(body), "the body");
+  return message;
+}
+
+}  // namespace
+
+struct Keeper::Parts {
+  Parts(Node& node, asio::thread_pool& workers)
+      : context(node, workers),
+        facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
+        layouts(context),
+        tokens(context) {}
+
+  // For calls that can afford to ask the catalog every time.
+  Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
+    co_await context.catalog.try_catch_up();
+    co_return co_await context.find_dataset(path.dataset, path.timestep);
+  }
+
+  Context context;
+  FactsCache facts;
+  Layouts layouts;
+  Tokens tokens;
+};
+
+Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
+  Context& context = parts_->context;
+  node.add_health_check([&context] { return context.catalog.started() ? "" : "the catalog has not been read yet"; });
+  add_status_metrics(context);
+  spawn(node.loop(), record_own_url(context));
+}
+
+Keeper::~Keeper() = default;
+
+Async<ReadyTimestep> Keeper::ready_timestep(std::string name, uint32_t timestep) {
+  Context& context = parts_->context;
+  for (bool caught_up = false;; caught_up = true) {
+    const DatasetPtr dataset = co_await context.find_dataset(name, timestep);
+    const Ledger ledger = co_await context.ledger(dataset, timestep);
+    if (ledger.is_complete()) {
+      ReadyTimestep ready{.homes = ledger.shared_homes()};
+      ready.facts = co_await parts_->facts.get(ledger);
+      co_return ready;
+    }
+    if (caught_up) {
+      throw Fault(FaultKind::conflict, "not_ready",
+                  fmt::format("timestep: only {} of its {} blocks are saved", ledger.saved_count(),
+                              ledger.geometry().block_count()));
+    }
+    co_await context.catalog.try_catch_up();
+  }
+}
+
+Async<DatasetState> Keeper::create_dataset(Dataset description) {
+  co_await dlvr::create_dataset(parts_->context, description);
+  const DatasetPtr created = co_await parts_->context.find_dataset(description.name);
+  co_return co_await state_of(parts_->context, created);
+}
+
+Async<DatasetState> Keeper::dataset(std::string name) {
+  co_await parts_->context.catalog.try_catch_up();
+  const DatasetPtr found = co_await parts_->context.find_dataset(name);
+  co_return co_await state_of(parts_->context, found);
+}
+
+Async<std::vector<DatasetState>> Keeper::datasets() {
+  co_await parts_->context.catalog.try_catch_up();
+  const auto by_name = parts_->context.catalog.directory().datasets;
+  std::vector<DatasetState> states;
+  for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
+  co_return states;
+}
+
+Async<void> Keeper::delete_dataset(std::string name) { return dlvr::delete_dataset(parts_->context, std::move(name)); }
+
+Async<size_t> Keeper::upload_bytes(BlockPath path) {
+  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
+  co_return dlvr::upload_bytes(dataset->description.geometry, path.block);
+}
+
+Async<void> Keeper::save_block(BlockPath path, std::string upload) {
+  co_await parts_->context.catalog.catch_up();
+  const DatasetPtr dataset = co_await parts_->context.find_dataset(path.dataset, path.timestep);
+  co_await dlvr::save_block(parts_->context, parts_->layouts, dataset, path.timestep, path.block, std::move(upload));
+}
+
+Async<std::string> Keeper::read_block(BlockPath path) {
+  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
+  co_return co_await dlvr::read_block(parts_->context, dataset, path.timestep, path.block);
+}
+
+Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
+  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
+  co_return co_await live_holders(parts_->context, dataset, path.timestep, path.block);
+}
+
+Async<std::string> Keeper::plan_ingest(std::string body) {
+  auto request = parse_body<wire::IngestPlanRequest>(body);
+  const wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->layouts, std::move(request));
+  co_return plan.SerializeAsString();
+}
+
+Async<std::string> Keeper::commit_ingest(std::string body) {
+  auto commit = parse_body<wire::IngestCommit>(body);
+  const wire::IngestReceipt receipt = co_await dlvr::commit_ingest(parts_->context, std::move(commit));
+  co_return receipt.SerializeAsString();
+}
+
+Async<User> Keeper::authenticate(std::string token) { return parts_->tokens.authenticate(std::move(token)); }
+Async<std::string> Keeper::create_token(User user) { return parts_->tokens.create(std::move(user)); }
+Async<void> Keeper::revoke_token(std::string user) { return parts_->tokens.revoke(std::move(user)); }
+Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
+std::optional<User> Keeper::user_of(const std::string& token) const { return parts_->tokens.user_of(token); }
+
+std::vector<std::string> Keeper::gateways() const {
+  std::vector<std::string> urls = parts_->context.node.config().gateway.urls;
+  for (const auto& [name, url] : parts_->context.catalog.directory().gateway_urls) {
+    if (std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
+  }
+  return urls;
+}
+
+Async<ClusterStatus> Keeper::status() { return cluster_status(parts_->context); }
+
+Async<void> Keeper::drain(std::string holder, bool draining) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const auto found = directory.holders.find(holder);
+    if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+    if (found->second.draining() == draining) return;
+    std::set<std::string> groups_left;
+    for (const auto& [name, other] : directory.holders) {
+      if (name != holder && !other.draining()) groups_left.insert(other.group());
+    }
+    if (draining && groups_left.size() < kCopies) {
+      throw Fault(FaultKind::conflict, "too_few_groups", "that would leave fewer than three groups: add a holder first");
+    }
+    record::Holder record = found->second;
+    record.set_draining(draining);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+  };
+  co_await parts_->context.catalog.edit(plan);
+}
+
+}  // namespace dlvr

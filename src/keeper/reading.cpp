@@ -1,0 +1,97 @@
+#include "keeper/reading.h"
+
+#include <fmt/format.h>
+
+#include "net/parallel.h"
+#include "store/copy.h"
+
+namespace dlvr {
+namespace {
+
+constexpr Duration kPatience = std::chrono::milliseconds(300);
+constexpr double kPatientBytesPerSecond = 8e6;
+
+struct SavedBlock {
+  BlockKey key;
+  Homes homes;
+};
+
+Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  require_block(dataset->description.geometry, block);
+  const Ledger ledger = co_await context.ledger(dataset, timestep);
+  if (!is_saved(ledger.homes()[block])) {
+    throw Fault(FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block));
+  }
+  co_return SavedBlock{ledger.key_of(block), ledger.homes()[block]};
+}
+
+std::string without_border(const Geometry& geometry, BlockId block, const Voxels& level) {
+  const IndexBox own = geometry.voxels_of(IndexBox::of(geometry.block_at(block)));
+  std::string bytes(own.count() * sizeof(float), '\0');
+  copy_overlap(level.box, level.values, own, {reinterpret_cast<float*>(bytes.data()), bytes.size() / sizeof(float)});
+  return bytes;
+}
+
+Async<std::string> read_from(Context& context, HolderId holder, Geometry geometry, BlockKey key) {
+  wire::ReadBlocks request;
+  add_key(*request.mutable_blocks(), key);
+  const Duration timeout = transfer_time(block_bytes(geometry));
+  const auto reply = co_await context.roster.call<wire::BlockCopies>(holder, request, Lane::bulk, timeout);
+  const auto unpack = [&] {
+    return without_border(geometry, key.block, verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));
+  };
+  co_return co_await run_on(context.workers, unpack);
+}
+
+Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock saved) {
+  std::ranges::rotate(saved.homes, saved.homes.begin() + saved.key.block % kCopies);
+  std::ranges::stable_partition(saved.homes, [&](HolderId home) { return context.node.fleet().is_live(home); });
+  const uint64_t bytes = block_bytes(geometry);
+  const Hedging hedging{kCopies, kPatience + from_seconds(bytes / kPatientBytesPerSecond),
+                        Clock::now() + transfer_time(bytes)};
+  return first_success<std::string>(hedging, [&context, geometry, saved](size_t attempt) {
+    return read_from(context, saved.homes[attempt], geometry, saved.key);
+  });
+}
+
+}  // namespace
+
+Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  SavedBlock saved = co_await look_up(context, dataset, timestep, block);
+  while (true) {
+    std::string problem;
+    try {
+      co_return co_await read_from_any(context, dataset->description.geometry, saved);
+    } catch (const Fault& fault) {
+      problem = fault.what();
+    }
+    // Repair may have moved it meanwhile.
+    const Homes tried = saved.homes;
+    co_await context.catalog.try_catch_up();
+    saved = co_await look_up(context, dataset, timestep, block);
+    if (saved.homes == tried) {
+      throw Fault(FaultKind::unavailable, "no_live_copy", fmt::format("block {} has no live copy: {}", block, problem));
+    }
+  }
+}
+
+Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  const SavedBlock saved = co_await look_up(context, dataset, timestep, block);
+  wire::BlockSet blocks;
+  add_key(blocks, saved.key);
+  std::array<bool, kCopies> confirmed{};
+  const std::function ask = [&](size_t place) -> Async<> {
+    const auto lacking = co_await context.roster.lacking(saved.homes[place], dataset->description.geometry, blocks);
+    confirmed[place] = lacking.empty();
+  };
+  co_await for_each_index(kCopies, kCopies, ask);
+  std::vector<BlockHolder> holders;
+  for (int place = 0; place < kCopies; ++place) {
+    if (!confirmed[place]) continue;
+    const FleetMember& member = *context.roster.find(saved.homes[place])->link;
+    holders.push_back({member.name, member.group});
+  }
+  co_return holders;
+}
+
+}  // namespace dlvr

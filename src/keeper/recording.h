@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "keeper/context.h"
+
+namespace dlvr {
+
+struct Recorded {
+  bool done() const { return !conflict && unconfirmed.empty(); }
+
+  bool conflict = false;              // See ChangeOutcome.
+  std::vector<HolderId> unconfirmed;  // These new homes lack the block, or did not answer.
+};
+
+// The only way into the catalog for a copy: its holder confirms it, and then it is recorded unless a fence has been
+// raised in between. Sets each change's fence_round itself.
+Async<std::vector<Recorded>> confirm_and_record(Context& context, DatasetPtr dataset, uint32_t timestep,
+                                                std::vector<BlockChange> changes);
+
+}  // namespace dlvr

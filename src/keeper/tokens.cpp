@@ -1,0 +1,91 @@
+#include "keeper/tokens.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+
+#include <fstream>
+
+#include "catalog/keys.h"
+
+namespace dlvr {
+namespace {
+
+// Tokens are random and long, so a plain hash is enough, and comparing hashes leaks nothing through its timing.
+std::string hash_of(const std::string& token) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::optional<std::string> hash_for(const Directory& directory, const std::string& name) {
+  for (const auto& [hash, user] : directory.users) {
+    if (user.name == name) return hash;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Tokens::Tokens(Context& context) : catalog_(context.catalog) {
+  const std::filesystem::path& file = context.node.config().gateway.admin_token_file;
+  if (file.empty()) return;
+  std::string token;
+  if (!(std::ifstream(file) >> token)) {
+    throw Fault(FaultKind::bad_input, "bad_config", "gateway.admin_token_file: no token in " + file.string());
+  }
+  admin_hash_ = hash_of(token);
+}
+
+std::optional<User> Tokens::user_of(const std::string& token) const {
+  const std::string hash = hash_of(token);
+  if (hash == admin_hash_) return User{"", Rights::admin};
+  const auto found = catalog_.directory().users.find(hash);
+  return found == catalog_.directory().users.end() ? std::nullopt : std::optional(found->second);
+}
+
+Async<User> Tokens::authenticate(std::string token) {
+  std::optional<User> user = user_of(token);
+  if (!user && !token.empty()) {
+    co_await catalog_.try_catch_up();
+    user = user_of(token);
+  }
+  if (!user) throw Fault(FaultKind::unauthenticated, "bad_token", "the token is missing, unknown or revoked");
+  co_return *user;
+}
+
+Async<std::string> Tokens::create(User user) {
+  validate_name(user.name);
+  const std::string token = fmt::format("dlvr_{:016x}{:016x}{:016x}", random_id(), random_id(), random_id());
+  record::Token record;
+  record.set_user(user.name);
+  record.set_rights(to_string(user.rights));
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const std::optional<std::string> existing = hash_for(directory, user.name);
+    if (existing == hash_of(token)) return;
+    if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
+    txn.puts.push_back({keys::kTokens + hash_of(token), record.SerializeAsString()});
+  };
+  co_await catalog_.edit(plan);
+  co_return token;
+}
+
+Async<> Tokens::revoke(std::string user) {
+  co_await catalog_.catch_up();
+  const std::optional<std::string> hash = hash_for(catalog_.directory(), user);
+  if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    if (directory.users.contains(*hash)) txn.deletes.push_back({keys::kTokens + *hash});
+  };
+  co_await catalog_.edit(plan);
+}
+
+Async<std::vector<User>> Tokens::users() {
+  co_await catalog_.try_catch_up();
+  std::vector<User> users;
+  for (const auto& [hash, user] : catalog_.directory().users) users.push_back(user);
+  std::ranges::sort(users, {}, &User::name);
+  co_return users;
+}
+
+}  // namespace dlvr

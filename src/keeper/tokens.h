@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "keeper/context.h"
+
+namespace dlvr {
+
+// Users' tokens. The catalog has only their hashes. See Keeper for the calls.
+class Tokens {
+ public:
+  explicit Tokens(Context& context);
+
+  std::optional<User> user_of(const std::string& token) const;
+  Async<User> authenticate(std::string token);
+  Async<std::string> create(User user);
+  Async<> revoke(std::string user);
+  Async<std::vector<User>> users();
+
+ private:
+  Catalog& catalog_;
+  std::string admin_hash_;  // Empty if this gateway has no admin token.
+};
+
+}  // namespace dlvr
