@@ -110,7 +110,7 @@ Async<bool> Catalog::await_probe(Time deadline) {
   const uint64_t needed = probes_wanted_ = probes_begun_ + 1;
   probe_wanted_.notify_all();
   while (probes_ended_ < needed && Clock::now() < deadline) co_await probed_.wait(deadline);
-  co_return probes_ended_ >= needed && up_;
+  co_return probes_ended_ >= needed&& up_;
 }
 
 Async<> Catalog::catch_up() {

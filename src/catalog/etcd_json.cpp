@@ -1,9 +1,8 @@
 #include "catalog/etcd_json.h"
 
 #include <fmt/format.h>
-#include <openssl/evp.h>
-
 #include <nlohmann/json.hpp>
+#include <openssl/evp.h>
 
 #include "base/fault.h"
 

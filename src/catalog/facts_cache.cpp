@@ -62,7 +62,8 @@ Async<FactsCache::Facts> FactsCache::read(Ledger ledger) {
   };
   co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
   const auto build = [&]() -> Facts {
-    return std::make_shared<TimestepFacts>(ledger.key(), ledger.geometry(), ledger.fingerprints(), std::move(summaries));
+    return std::make_shared<TimestepFacts>(ledger.key(), ledger.geometry(), ledger.fingerprints(),
+                                           std::move(summaries));
   };
   co_return co_await run_on(workers_, build);
 }

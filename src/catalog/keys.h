@@ -17,7 +17,7 @@ inline const std::string kBeacon = kLive + "beacon";
 inline const std::string kDirectory = kLive + "directory/";
 inline const std::string kEdition = kDirectory + "edition";    // Every change to the next five compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
-inline const std::string kDeleted = kDirectory + "deleted/";  // + "DATASET/": empty. Only these are dropped whole.
+inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": empty. Only these are dropped whole.
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
 inline const std::string kTokens = kDirectory + "token/";      // + the token's SHA-256: record::Token
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL
@@ -26,7 +26,7 @@ inline const std::string kDirector = kDirectory + "director";  // A gateway's na
 inline const std::string kRepair = kDirectory + "repair";      // record::Repair
 
 // Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
-inline const std::string kHomes = kLive + "homes/";                 // record::HomesPage
+inline const std::string kHomes = kLive + "homes/";                // record::HomesPage
 inline const std::string kSummaries = "dlvr/1/stored/summaries/";  // The bytes of each block's Summary.
 inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::Layout
 

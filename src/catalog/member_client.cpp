@@ -1,12 +1,11 @@
 #include "catalog/member_client.h"
 
-#include <fmt/format.h>
-
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
+#include <fmt/format.h>
 
 #include <vector>
 
@@ -65,7 +64,8 @@ struct MemberClient::State {
   }
 
   Fault fault(std::string_view why) const {
-    return {FaultKind::unavailable, "catalog_down", fmt::format("catalog member {}: {:.200}", address.to_string(), why)};
+    return {FaultKind::unavailable, "catalog_down",
+            fmt::format("catalog member {}: {:.200}", address.to_string(), why)};
   }
 
   HostPort address;

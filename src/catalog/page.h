@@ -14,7 +14,9 @@ namespace dlvr {
 constexpr BlockId kPageBlocks = 128;
 
 constexpr uint32_t page_count(BlockId blocks) { return (blocks + kPageBlocks - 1) / kPageBlocks; }
-constexpr BlockId page_size(BlockId blocks, uint32_t page) { return std::min(kPageBlocks, blocks - page * kPageBlocks); }
+constexpr BlockId page_size(BlockId blocks, uint32_t page) {
+  return std::min(kPageBlocks, blocks - page * kPageBlocks);
+}
 
 constexpr bool is_saved(const Homes& homes) { return homes[0] != homes[1]; }
 constexpr bool is_home(const Homes& homes, HolderId holder) {

@@ -16,8 +16,12 @@ Record parsed(const KeyValue& entry) {
 DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
   const auto record = parsed<record::Dataset>(entry);
   if (record.cluster_edge() < 1) throw damaged_record("dataset " + name);
-  Dataset description{name,           from_wire(record.geometry()), record.timesteps(), record.field(),
-                      record.units(), {record.times().begin(), record.times().end()}};
+  Dataset description{name,
+                      from_wire(record.geometry()),
+                      record.timesteps(),
+                      record.field(),
+                      record.units(),
+                      {record.times().begin(), record.times().end()}};
   return std::make_shared<DatasetEntry>(
       DatasetEntry{std::move(description), record.id(), record.cluster_edge(), entry.revision});
 }

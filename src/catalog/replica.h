@@ -30,7 +30,7 @@ struct Directory {
   bool was_deleted(DatasetId id) const;
 
   std::map<std::string, DatasetPtr> datasets;
-  std::set<std::string> deleted;  // Their keys.
+  std::set<std::string> deleted;                  // Their keys.
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, std::string> gateway_urls;

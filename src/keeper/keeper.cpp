@@ -162,14 +162,16 @@ Async<ClusterStatus> Keeper::status() { return cluster_status(parts_->context); 
 Async<void> Keeper::drain(std::string holder, bool draining) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     const auto found = directory.holders.find(holder);
-    if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+    if (found == directory.holders.end())
+      throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
     if (found->second.draining() == draining) return;
     std::set<std::string> groups_left;
     for (const auto& [name, other] : directory.holders) {
       if (name != holder && !other.draining()) groups_left.insert(other.group());
     }
     if (draining && groups_left.size() < kCopies) {
-      throw Fault(FaultKind::conflict, "too_few_groups", "that would leave fewer than three groups: add a holder first");
+      throw Fault(FaultKind::conflict, "too_few_groups",
+                  "that would leave fewer than three groups: add a holder first");
     }
     record::Holder record = found->second;
     record.set_draining(draining);

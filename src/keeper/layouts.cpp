@@ -12,7 +12,8 @@ Layout decode(const std::vector<KeyValue>& found) {
   record::Layout record;
   if (!found.empty()) parse_record(found[0].value, record);
   Layout layout{std::vector<Homes>(record.homes_size() / kCopies)};
-  for (size_t i = 0; i < layout.triples.size() * kCopies; ++i) layout.triples[i / kCopies][i % kCopies] = record.homes(i);
+  for (size_t i = 0; i < layout.triples.size() * kCopies; ++i)
+    layout.triples[i / kCopies][i % kCopies] = record.homes(i);
   return layout;
 }
 

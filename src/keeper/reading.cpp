@@ -38,7 +38,8 @@ Async<std::string> read_from(Context& context, HolderId holder, Geometry geometr
   const Duration timeout = transfer_time(block_bytes(geometry));
   const auto reply = co_await context.roster.call<wire::BlockCopies>(holder, request, Lane::bulk, timeout);
   const auto unpack = [&] {
-    return without_border(geometry, key.block, verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));
+    return without_border(geometry, key.block,
+                          verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));
   };
   co_return co_await run_on(context.workers, unpack);
 }
