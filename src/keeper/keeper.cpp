@@ -6,7 +6,9 @@
 #include "catalog/keys.h"
 #include "keeper/datasets.h"
 #include "keeper/direct_ingest.h"
+#include "keeper/election.h"
 #include "keeper/reading.h"
+#include "keeper/region_director.h"
 #include "keeper/saving.h"
 #include "keeper/status.h"
 #include "keeper/tokens.h"
@@ -46,7 +48,8 @@ struct Keeper::Parts {
       : context(node, workers),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         layouts(context),
-        tokens(context) {}
+        tokens(context),
+        regions(node, context.catalog, workers) {}
 
   // For calls that can afford to ask the catalog every time.
   Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
@@ -58,6 +61,7 @@ struct Keeper::Parts {
   FactsCache facts;
   Layouts layouts;
   Tokens tokens;
+  RegionDirector regions;
 };
 
 Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
@@ -65,6 +69,7 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique
   node.add_health_check([&context] { return context.catalog.started() ? "" : "the catalog has not been read yet"; });
   add_status_metrics(context);
   spawn(node.loop(), record_own_url(context));
+  spawn(node.loop(), stand_for_director(context.catalog, node.config().name));
 }
 
 Keeper::~Keeper() = default;
@@ -133,7 +138,12 @@ Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
 
 Async<std::string> Keeper::plan_ingest(std::string body) {
   auto request = parse_body<wire::IngestPlanRequest>(body);
-  const wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->layouts, std::move(request));
+  wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->layouts, request);
+  if (const Ledger* ledger = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
+    const RegionProgress progress = parts_->regions.progress(ledger->key(), ledger->geometry());
+    plan.set_regions_built(progress.built);
+    plan.set_regions_wanted(progress.wanted);
+  }
   co_return plan.SerializeAsString();
 }
 
@@ -157,7 +167,11 @@ std::vector<std::string> Keeper::gateways() const {
   return urls;
 }
 
-Async<ClusterStatus> Keeper::status() { return cluster_status(parts_->context); }
+Async<ClusterStatus> Keeper::status() {
+  ClusterStatus status = co_await cluster_status(parts_->context);
+  status.regions = parts_->regions.status();
+  co_return status;
+}
 
 Async<void> Keeper::drain(std::string holder, bool draining) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "protocol/region_status.h"
+
 namespace dlvr {
 
 // Each includes those before it.
@@ -57,7 +59,8 @@ struct ClusterStatus {
   std::vector<std::string> gateways;
   std::vector<HolderStatus> holders;
   RepairStatus repair;
+  RegionStatus regions;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, holders, repair)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, holders, repair, regions)
 
 }  // namespace dlvr
