@@ -123,10 +123,10 @@ void DrawService::send_answers() {
   for (QueueAnswer& answer : answers) {
     const auto gateway = gateways_.find(answer.requester);
     if (gateway == gateways_.end()) continue;
-    const SendTag tag = tag_of(answer.outcome.frame, answer.outcome.task);
+    const SendTag tag = tag_of(answer.result.frame, answer.result.task);
     wire::Report report;
     *report.mutable_load() = load_now;
-    *report.mutable_outcome() = to_wire(std::move(answer.outcome));
+    *report.mutable_result() = to_wire(std::move(answer.result));
     gateway->second.connection->send(report, Lane::frame, {}, tag);
     gateway->second.last_told = Clock::now();
   }
