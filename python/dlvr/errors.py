@@ -1,0 +1,46 @@
+"""What can go wrong."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from .frame import Frame
+
+
+class DlvrError(Exception):
+    """The base of this package's errors."""
+
+
+class Refused(DlvrError):
+    """A gateway said no. `status` is the HTTP status, or None on a stream."""
+
+    def __init__(self, refusal: dict[str, Any], status: int | None = None) -> None:
+        super().__init__(refusal.get("message", "refused"))
+        self.status = status
+        self.reason: str = refusal.get("reason", "")
+        self.retry_limit_ms: int | None = refusal.get("retry_limit_ms")
+
+
+class Unreachable(DlvrError):
+    """A gateway did not answer."""
+
+
+class Late(DlvrError):
+    """No gateway gave a final frame within the limit and its 200 ms of grace."""
+
+
+class NotFullDetail(DlvrError):
+    """Full detail was asked for, and the manifest shows less. `frame` is what came."""
+
+    def __init__(self, frame: Frame) -> None:
+        super().__init__(f"not full detail: {frame.describe_levels()}")
+        self.frame = frame
+
+
+class BadVolume(DlvrError, ValueError):
+    """An array or a file cannot be uploaded as it is."""
+
+
+class MissingBlocksWarning(UserWarning):
+    """A frame has holes, which could be mistaken for physics."""

@@ -1,0 +1,122 @@
+"""The client's own timer: one request, asked of one gateway after another until time runs out."""
+
+from __future__ import annotations
+
+import queue
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from .errors import DlvrError, Late, Unreachable
+from .frame import Frame, Json
+from .gateways import Gateways, Hangup
+
+USUAL_LIMIT_MS = 2000
+SHORTEST_LIMIT_MS = 100
+LONGEST_LIMIT_MS = 600_000
+
+# Of the 200 ms of grace, a little is kept for giving up in time.
+_GRACE_S = 0.185
+
+
+def complete_request(request: str | Json | Frame, options: Json) -> Json:
+    """Applies options to a dataset's name, a request or a frame's request, and states the limit for the timer."""
+    if isinstance(request, Frame):
+        request = request.request
+    base: Json = {"dataset": request} if isinstance(request, str) else request
+    merged = base | {"limit_ms": LONGEST_LIMIT_MS} | options if options.get("full_detail") else base | options
+    merged.setdefault("limit_ms", USUAL_LIMIT_MS)
+    if not SHORTEST_LIMIT_MS <= merged["limit_ms"] <= LONGEST_LIMIT_MS:
+        raise ValueError(f"limit_ms must be from {SHORTEST_LIMIT_MS} to {LONGEST_LIMIT_MS}")
+    return merged
+
+
+class Race:
+    """A gateway that seems stalled may only be slow, so it stays in the race, and the first ending wins.
+
+    `ask(race, url, request)` runs on a thread of its own for each gateway. It, or whoever gets the answer, calls
+    deliver() or give_up_on().
+    """
+
+    def __init__(self, gateways: Gateways, request: Json, ask: Callable[[Race, str, Json], None]) -> None:
+        self._gateways, self._request, self._ask = gateways, request, ask
+        limit_s: float = request["limit_ms"] / 1000
+        self._due = time.monotonic() + limit_s
+        self._patience_s = min(max(limit_s / 5, 0.25), 3.0)
+        self._outcomes: queue.SimpleQueue[Frame | DlvrError | None] = queue.SimpleQueue()
+        self._changed = threading.Condition()
+        self._failures: dict[str, str] = {}
+        self._over = False
+        self.hangup = Hangup()
+
+    def start(self) -> Race:
+        threading.Thread(target=self._try_gateways, daemon=True).start()
+        return self
+
+    def seconds_left(self) -> float:
+        return max(self._due + _GRACE_S - time.monotonic(), 0.0)
+
+    def deliver(self, outcome: Frame | DlvrError | None) -> None:
+        """Anything but a preview ends the race. What comes after its ending, or late, is dropped."""
+        with self._changed:
+            if self._over or (self.seconds_left() == 0 and outcome is not None):
+                return
+            self._outcomes.put(outcome)
+            self._over = not isinstance(outcome, Frame) or outcome.final
+            self._changed.notify_all()
+
+    def give_up_on(self, url: str, why: object) -> None:
+        with self._changed:
+            self._failures[url] = str(why)
+            self._changed.notify_all()
+
+    def frames(self) -> Iterator[Frame]:
+        """Previews, and then the final frame. Raises Refused or Late."""
+        try:
+            while isinstance(outcome := self._outcomes.get(timeout=self.seconds_left()), Frame):
+                yield outcome
+                if outcome.final:
+                    return
+            if outcome is not None:
+                raise outcome
+        except queue.Empty:
+            raise self._late() from None
+        finally:
+            self.deliver(None)
+            self.hangup()
+
+    def _late(self) -> Late:
+        with self._changed:
+            why = "; ".join(self._failures.values()) or "no answer came"
+        return Late(f"late: no frame within {self._request['limit_ms']} ms ({why})")
+
+    def _try_gateways(self) -> None:
+        tried: list[str] = []
+        request = self._request
+        while url := next((url for url in self._gateways.urls if url not in tried), None):
+            tried.append(url)
+            threading.Thread(target=self._ask, args=(self, url, request), daemon=True).start()
+            self._watch(url)
+            if self._over:
+                return
+            self._gateways.demote(url)
+            # The gateway uses part of the grace, so a little less than the shortest limit may still do.
+            left_ms = int(1000 * (self._due - time.monotonic()))
+            if left_ms < SHORTEST_LIMIT_MS / 2:
+                break
+            request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
+        with self._changed:
+            self._changed.wait_for(lambda: self._over or self._failures.keys() >= set(tried), self.seconds_left())
+            if self._failures.keys() >= set(tried):
+                self.deliver(self._late())
+
+    def _watch(self, url: str) -> None:
+        """Returns when the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
+        while self.seconds_left() > 0:
+            try:
+                self._gateways.probe(url, self._patience_s)
+            except Unreachable:
+                return
+            with self._changed:
+                if self._changed.wait_for(lambda: self._over or url in self._failures, self._patience_s / 2):
+                    return

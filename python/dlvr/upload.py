@@ -1,0 +1,155 @@
+"""Sends blocks to the gateways, many at once, within a fixed amount of memory."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import math
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from urllib.parse import quote
+
+import numpy as np
+import numpy.typing as npt
+from tqdm.auto import tqdm
+
+from .errors import BadVolume, Refused, Unreachable
+from .frame import Json
+from .gateways import USUAL_TIMEOUT_S, Gateways
+from .volume import Box, Volume, boxes
+
+Progress = Callable[[int, int], None]
+
+_MARGIN = 8
+_USUAL_MOST_BLOCKS = 32768
+_SAMPLED_BLOCKS = 64
+
+_MEMORY_BYTES = 512 << 20
+_READ_BYTES = 32 << 20
+_MOST_CALLS = 96  # A user may have 128 connections to a gateway.
+
+# Long enough for a catalog election. A block's call may be silent while the gateway passes it on over slow links.
+_PATIENCE_S = 15.0
+_PAUSE_S = 0.25
+_SLOWEST_BYTES_PER_S = 500e3
+
+
+def _grid(shape: Sequence[int], block: int) -> list[int]:
+    return [math.ceil(n / block) for n in shape]
+
+
+def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: Json) -> Json:
+    """The dataset that these timesteps belong to. What is `stated` overrides what they say themselves."""
+    if not volumes:
+        raise BadVolume("there is no array to upload")
+
+    def facts(volume: Volume) -> Json:
+        place = {"origin": volume.origin, "spacing": volume.spacing}
+        known = {key: [float(x) for x in value] for key, value in place.items() if value is not None}
+        return {"shape": list(volume.shape[::-1]), "units": volume.units} | known | stated
+
+    first = volumes[0]
+    for number, volume in enumerate(volumes):
+        if facts(volume) != facts(first):
+            raise BadVolume(f"array {number} has {facts(volume)}, but the first has {facts(first)}")
+    block = next((b for b in (32, 64, 128) if math.prod(_grid(first.shape, b)) <= _USUAL_MOST_BLOCKS), 256)
+    dataset: Json = {"name": name, "block": block, "timesteps": first_timestep + len(volumes), "field": first.field}
+    dataset |= facts(first)
+    if first_timestep + len(volumes) > dataset["timesteps"]:
+        raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
+    times = [volume.time for volume in volumes]
+    if len(times) == dataset["timesteps"] and None not in times:
+        dataset.setdefault("times", times)
+    return dataset
+
+
+def read_blocks(volume: Volume, block: int, wanted: set[int]) -> Iterator[tuple[int, npt.NDArray[np.float32]]]:
+    """The wanted blocks with their margins. A row of blocks is read at a time, which suits files on disk."""
+
+    def with_margin(box: Box) -> Box:
+        sizes = zip(box, volume.shape, strict=True)
+        return tuple(slice(max(cut.start * block - _MARGIN, 0), min(cut.stop * block + _MARGIN, n)) for cut, n in sizes)
+
+    grid = _grid(volume.shape, block)
+    row_blocks = max(1, _READ_BYTES // (4 * block * (block + 2 * _MARGIN) ** 2))
+    for z, y, row in boxes(grid, (1, 1, row_blocks)):
+        first_id = grid[2] * (y.start + grid[1] * z.start)
+        if xs := [x for x in range(row.start, row.stop) if first_id + x in wanted]:
+            read = with_margin((z, y, slice(xs[0], xs[-1] + 1)))
+            values = volume.read(read)
+            for x in xs:
+                own = with_margin((z, y, slice(x, x + 1)))[2]
+                yield first_id + x, values[:, :, own.start - read[2].start : own.stop - read[2].start]
+
+
+class Upload:
+    """One call of Client.upload. Arrays are read on the caller's thread alone, as most file libraries require."""
+
+    def __init__(self, gateways: Gateways, dataset: Json, progress: bool | Progress) -> None:
+        self._gateways, self._dataset, self._progress = gateways, dataset, progress
+        self._path = f"/v1/datasets/{quote(dataset['name'], safe='')}"
+        self._failed_urls: set[str] = set()
+        self._turns = itertools.count()
+
+    def run(self, volumes: Mapping[int, Volume], compare_all: bool) -> None:
+        self._gateways.call("PUT", self._path, self._dataset)
+        self._gateways.probe(self._gateways.urls[0], USUAL_TIMEOUT_S)
+        every_block = set(range(math.prod(_grid(self._dataset["shape"], self._dataset["block"]))))
+        with self._counter(len(every_block) * len(volumes)) as count:
+            for timestep, volume in volumes.items():
+                saved = self._gateways.call("GET", f"{self._path}/timesteps/{timestep}")["saved"]
+                compared = set(saved if compare_all else saved[:: math.ceil(len(saved) / _SAMPLED_BLOCKS) or 1])
+                self._send(timestep, volume, compared, count)
+                count(len(saved) - len(compared))
+                self._send(timestep, volume, every_block.difference(saved), count)
+
+    @contextlib.contextmanager
+    def _counter(self, total: int) -> Iterator[Callable[[int], None]]:
+        saved = 0
+
+        def count(blocks: int) -> None:
+            nonlocal saved
+            saved += blocks
+            bar.update(blocks)
+            if callable(self._progress):
+                self._progress(saved, total)
+
+        with tqdm(total=total, desc=self._dataset["name"], unit="block", disable=self._progress is not True) as bar:
+            yield count
+
+    def _send(self, timestep: int, volume: Volume, blocks: set[int], count: Callable[[int], None]) -> None:
+        block = self._dataset["block"]
+        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // (4 * (block + 2 * _MARGIN) ** 3))
+        calls: set[Future[None]] = set()
+
+        def wait_until_fewer_than(limit: int) -> None:
+            while len(calls) >= limit:
+                for call in wait(calls, return_when=FIRST_COMPLETED).done:
+                    calls.remove(call)
+                    call.result()
+                    count(1)
+
+        with ThreadPoolExecutor(most_calls) as pool:
+            for block_id, values in read_blocks(volume, block, blocks):
+                wait_until_fewer_than(most_calls)
+                body = np.ascontiguousarray(values).data.cast("B")
+                calls.add(pool.submit(self._put, f"{self._path}/timesteps/{timestep}/blocks/{block_id}", body))
+            wait_until_fewer_than(1)
+
+    def _put(self, path: str, body: memoryview) -> None:
+        give_up = math.inf
+        while True:
+            urls = [url for url in self._gateways.urls if url not in self._failed_urls] or self._gateways.urls
+            url = urls[next(self._turns) % len(urls)]
+            try:
+                timeout_s = USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
+                self._gateways.exchange(url, "PUT", path, body, timeout_s=timeout_s)
+                return
+            except (Refused, Unreachable) as error:
+                give_up = min(give_up, time.monotonic() + _PATIENCE_S)
+                if (isinstance(error, Refused) and error.status not in (429, 503)) or time.monotonic() > give_up:
+                    raise
+                if isinstance(error, Unreachable):
+                    self._failed_urls.add(url)
+            time.sleep(_PAUSE_S)

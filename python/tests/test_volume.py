@@ -1,0 +1,98 @@
+"""Arrays of each library, read as float32 voxels."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+import xarray
+import yt
+
+from dlvr import BadVolume, Volume, from_yt
+from dlvr.upload import describe, read_blocks
+
+RAMP: Any = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3))
+NAN = float("nan")
+
+
+def whole(volume: Volume) -> Any:
+    return volume.read(tuple(slice(0, n) for n in volume.shape))
+
+
+def row(*values: float, dtype: str = "f8") -> Any:
+    return np.array(values, dtype).reshape(1, 1, -1)
+
+
+@pytest.mark.parametrize("dtype", ["<f4", ">f4", ">f8", ">i2", "<u8"])
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_byte_order_and_axis_order(dtype: str, order: Any) -> None:
+    values = whole(Volume(RAMP.astype(dtype, order=order)))
+    assert values.tobytes() == RAMP.astype("<f4").tobytes()
+    assert values[3, 1, 2] == 312
+
+
+def test_axes_by_option_by_name_and_with_extra_ones() -> None:
+    named = xarray.DataArray(RAMP, dims=("z", "y", "x"), name="rho", attrs={"units": "K"}).transpose("y", "x", "z")
+    series = np.stack([-RAMP, RAMP])
+    for volume in Volume(RAMP.T, axes="xyz"), Volume(named), Volume(RAMP[None, :, None]), Volume(series, at=1):
+        np.testing.assert_array_equal(whole(volume), RAMP)
+    assert (Volume(named).field, Volume(named).units) == ("rho", "K")
+
+
+@pytest.mark.parametrize(
+    ("array", "words"), [(RAMP[0], "no volume"), (np.stack([RAMP, RAMP]), "at=t"), (RAMP * 1j, "complex")]
+)
+def test_what_is_no_volume_is_refused(array: Any, words: str) -> None:
+    with pytest.raises(BadVolume, match=words):
+        Volume(array)
+
+
+def test_missing_and_packed_values(tmp_path: Path) -> None:
+    np.testing.assert_array_equal(whole(Volume(row(1, 1e20, dtype="f4"), fill_values=[1e20])), row(1, NAN))
+    with h5py.File(tmp_path / "packed.h5", "w") as file:
+        file["t"] = row(10, -99, 5000, dtype="i2")
+        file["t"].attrs.update(scale_factor=0.5, add_offset=100, _FillValue=-99, valid_range=[-100, 4000])
+        np.testing.assert_array_equal(whole(Volume(file["t"], scale=2)), row(210, NAN, NAN))
+
+
+@pytest.mark.parametrize(("factor", "cure"), [(1e45, "1e-45"), (1e-50, "1e50")])
+def test_what_float32_would_lose_is_refused_with_a_cure_that_works(factor: float, cure: str) -> None:
+    with pytest.raises(BadVolume, match=f"scale={cure}"):
+        Volume(row(2, 3) * factor).require_fits_float32()
+    cured = Volume(row(2, 3) * factor, scale=float(cure))
+    cured.require_fits_float32()
+    np.testing.assert_array_equal(whole(cured), row(2, 3))
+
+
+def test_small_fields_and_vanishing_tails_fit() -> None:
+    for values in row(1e-30, 0), row(1, 1e-200), row(NAN, float("inf")):
+        Volume(values).require_fits_float32()
+
+
+def test_a_block_carries_eight_voxels_of_margin_cut_off_at_the_faces() -> None:
+    array = np.random.default_rng(1).random((20, 33, 50), dtype="f4")
+    blocks = dict(read_blocks(Volume(array), 16, {0, 2, 4 * 3 * 2 - 1}))
+    assert blocks.keys() == {0, 2, 23}
+    np.testing.assert_array_equal(blocks[0], array[:24, :24, :24])
+    np.testing.assert_array_equal(blocks[2], array[:24, :24, 24:])
+    np.testing.assert_array_equal(blocks[23], array[8:, 24:, 40:])
+
+
+def test_timesteps_must_agree() -> None:
+    assert describe("d", [Volume(RAMP, time=1), Volume(RAMP, time=2)], 0, {})["times"] == [1, 2]
+    with pytest.raises(BadVolume, match="array 1"):
+        describe("d", [Volume(RAMP), Volume(RAMP.T)], 0, {})
+
+
+def test_yts_covering_grid_is_read_in_pieces() -> None:
+    bounds = np.array([[-3, 3], [0, 4], [0, 10]])
+    dataset = yt.load_uniform_grid({"density": (RAMP.T, "g/cm**3")}, (3, 4, 5), bbox=bounds, sim_time=2.5)
+    volume = from_yt(dataset, ("gas", "density"), level=1)
+    refined = RAMP.repeat(2, axis=0).repeat(2, axis=1).repeat(2, axis=2)
+    piece = slice(3, 10), slice(1, 4), slice(2, 5)
+    np.testing.assert_array_equal(volume.read(piece), refined[piece])
+    assert (volume.origin, volume.spacing) == ([-3, 0, 0], [1, 0.5, 1])
+    assert (volume.shape, volume.field, volume.units, volume.time) == ((10, 8, 6), "density", "g/cm**3", 2.5)

@@ -1,0 +1,214 @@
+"""The Python package, against real clusters."""
+
+from __future__ import annotations
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+from astropy.io import fits
+from PIL import Image
+
+import dlvr
+from harness import Cluster, StartCluster
+from read_back import noise, read_back, saved_blocks
+
+ROOT = Path(__file__).parents[2]
+UNHURRIED: dict[str, Any] = {"width": 96, "limit_ms": 20_000}
+
+pytestmark = pytest.mark.filterwarnings("error::dlvr.MissingBlocksWarning")
+
+
+def with_nova(cluster: Cluster) -> Cluster:
+    cluster.run("synth", "--dataset", "nova", "--shape", 64, "--timesteps", 2, "--units", "g/cm^3", "--times", "0,2.5")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    return with_nova(start_module_cluster(gateways=2))
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[dlvr.Client]:
+    with dlvr.Client.local(cluster.dir) as client:
+        yield client
+
+
+def test_fog_has_its_closed_form(client: dlvr.Client) -> None:
+    client.upload("fog", np.ones((32, 32, 32)), block=16)
+    camera = {"position": np.array([16, 16, 100]), "target": (16, 16, 16), "up": [0, 1, 0], "ortho_height": 16}
+    transfer = {"scale": "linear", "unit_length": 32, "points": [[1, 1, 1, 1, 1]]}
+    frame = client.render("fog", camera=camera, transfer=transfer, height=48, **UNHURRIED)
+    assert frame.image.shape == (48, 96, 3)
+    assert np.abs(frame.image.astype(int) - 161).max() <= 1
+    assert frame.levels == {0: 8}
+    assert frame._repr_png_() == frame.png
+
+
+def test_a_saved_frame_is_drawn_again_in_full_detail(client: dlvr.Client, tmp_path: Path) -> None:
+    client.render("nova", timestep=1, transfer={"colormap": "viridis"}, **UNHURRIED).save(tmp_path / "a.png")
+    saved = dlvr.Frame.load(tmp_path / "a.png")
+    again = client.render(saved, full_detail=True)
+    assert again.is_full_detail
+    assert again.image.any()
+    assert np.abs(again.image.astype(int) - saved.image).max() <= 2
+
+
+def test_refusals_name_their_cause(cluster: Cluster, client: dlvr.Client) -> None:
+    with pytest.raises(dlvr.Refused, match="widht") as refusal:
+        client.render("nova", widht=3)
+    assert refusal.value.status == 400
+    with pytest.raises(dlvr.Refused, match="widht"):
+        list(client.progressive("nova", widht=3))
+    stranger = dlvr.Client(cluster.gateways[0].url, "wrong")
+    with pytest.raises(dlvr.Refused) as refusal:
+        stranger.render("nova")
+    assert refusal.value.status == 401
+    with pytest.raises(dlvr.Refused, match="401"):
+        list(stranger.progressive("nova"))
+
+
+def test_a_token_leaves_the_machine_only_in_tls() -> None:
+    with pytest.raises(ValueError, match="TLS"):
+        dlvr.Client("http://gateway.invalid", "token")
+
+
+def test_a_stream_shows_only_the_newest_request(client: dlvr.Client) -> None:
+    with client.stream() as stream:
+        views = [stream.render("nova", timestep=step % 2, **UNHURRIED) for step in range(10)]
+        frames = list(views.pop())
+        assert [list(view) for view in views] == [[]] * 9
+    assert [frame.final for frame in frames] == [False] * (len(frames) - 1) + [True]
+    assert {(frame.manifest["seq"], frame.request["timestep"]) for frame in frames} == {(10, 1)}
+
+
+@pytest.mark.parametrize("streamed", [False, True])
+def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> None:
+    cluster = with_nova(start_cluster(gateways=3))
+    first, *others = cluster.gateways
+    client = dlvr.Client(first.url, cluster.token)
+    stream = client.stream()
+
+    def render(limit_ms: int) -> dlvr.Frame:
+        options = {"width": 96, "limit_ms": limit_ms}
+        return list(stream.render("nova", **options))[-1] if streamed else client.render("nova", **options)
+
+    assert render(20_000).final
+    for gateway in first, others[0]:
+        gateway.pause()
+    threading.Timer(0.2, first.kill).start()
+    assert render(20_000).request["limit_ms"] < 20_000
+
+    others[1].pause()
+    asked = time.monotonic()
+    with pytest.raises(dlvr.Late):
+        render(1000)
+    assert time.monotonic() - asked <= 1.2
+    for gateway in others:
+        gateway.resume()
+    assert render(20_000).final
+
+
+def test_missing_blocks_warn_and_fail_full_detail(start_cluster: StartCluster) -> None:
+    cluster = with_nova(start_cluster(holders=3))
+    for holder in cluster.holders:
+        holder.kill()
+    client = dlvr.Client.local(cluster.dir)
+    with pytest.warns(dlvr.MissingBlocksWarning, match="8 missing"):
+        frame = client.render("nova", width=96)
+    with pytest.warns(dlvr.MissingBlocksWarning):
+        list(client.progressive("nova", width=96))
+    with pytest.raises(dlvr.NotFullDetail):
+        client.render("nova", width=96, full_detail=True, limit_ms=2000)
+    notes = [text.get_text() for text in dlvr.figure(frame, client.dataset("nova")).axes[0].texts]
+    assert "8 blocks are missing from this picture" in notes
+
+
+def test_an_upload_resumes_and_notices_another_array(cluster: Cluster, client: dlvr.Client, tmp_path: Path) -> None:
+    values = noise(100, 90, 81)
+
+    def interrupt(saved: int, total: int) -> None:
+        if saved >= 20:
+            raise KeyboardInterrupt
+
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        array = file.create_dataset("rho", data=values, dtype=">f8", compression="gzip")
+        with pytest.raises(KeyboardInterrupt):
+            client.upload("resumed", array, block=16, progress=interrupt)
+        before = saved_blocks(cluster, "resumed")
+        assert 20 <= len(before) < 7 * 6 * 6
+        with pytest.raises(dlvr.Refused) as refusal:
+            client.upload("resumed", values + 1, block=16, field="rho")
+        assert refusal.value.status == 409
+        assert saved_blocks(cluster, "resumed") == before
+
+        counts: list[tuple[int, int]] = []
+        client.upload("resumed", array, block=16, progress=lambda *count: counts.append(count))
+    assert counts[-1] == (7 * 6 * 6, 7 * 6 * 6)
+    np.testing.assert_array_equal(read_back(cluster, "resumed"), values)
+
+
+def test_a_figure_has_units_time_and_the_frames_own_colours(client: dlvr.Client) -> None:
+    transfer = {"scale": "log", "range": [0.01, 10], "colormap": "grey"}
+    picture, bar = client.figure("nova", timestep=1, transfer=transfer, **UNHURRIED).axes
+    assert [text.get_text() for text in picture.texts] == ["t = 2.5"]
+    assert (bar.get_ylabel(), bar.get_yscale()) == ("density (g/cm^3)", "log")
+    assert bar.get_ylim() == pytest.approx((0.01, 10))
+    greys = bar.images[0].get_array()[:, 0, 0]
+    np.testing.assert_allclose(greys, np.linspace(0, 1, len(greys)), atol=0.02)
+
+
+def test_movies_keep_one_look(client: dlvr.Client, tmp_path: Path) -> None:
+    sweep = list(dlvr.time_sweep(client, "nova", **UNHURRIED))
+    assert [frame.request["timestep"] for frame in sweep] == [0, 1]
+    assert sweep[0].request["transfer"] == sweep[1].request["transfer"]
+    dlvr.save_movie(sweep, tmp_path / "frames")
+    assert dlvr.Frame.load(tmp_path / "frames/00001.png").png == sweep[1].png
+
+    dlvr.save_movie(dlvr.orbit(client, "nova", frames=3, **UNHURRIED), tmp_path / "orbit.gif")
+    assert Image.open(tmp_path / "orbit.gif").n_frames == 3
+
+
+@pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
+def test_an_mp4_of_odd_size(client: dlvr.Client, tmp_path: Path) -> None:
+    dlvr.save_movie(dlvr.orbit(client, "nova", frames=3, height=51, **UNHURRIED), tmp_path / "a.mp4")
+    decode = ["ffmpeg", "-i", str(tmp_path / "a.mp4"), "-f", "rawvideo", "-pix_fmt", "gray", "-"]
+    assert len(subprocess.run(decode, capture_output=True, check=True).stdout) == 3 * 96 * 52
+
+
+def test_the_example_notebook_runs(cluster: Cluster, tmp_path: Path) -> None:
+    cells = json.loads((ROOT / "python/example.ipynb").read_text())["cells"]
+    script = "\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code")
+    access = {"DLVR_URL": cluster.gateways[0].url, "DLVR_TOKEN": cluster.token, "PYTHONPATH": str(ROOT / "python")}
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | access, check=True)
+    assert (tmp_path / "orbit.gif").exists()
+
+
+def test_the_installed_wheel_loads_a_file(cluster: Cluster, tmp_path: Path) -> None:
+    source = tmp_path / "source"
+    for folder in "python", "docs":
+        shutil.copytree(ROOT / folder, source / folder)
+    shutil.copy(ROOT / "pyproject.toml", source)
+    pip = [sys.executable, "-m", "pip", "--quiet"]
+    subprocess.run([*pip, "wheel", "--no-index", "--no-deps", "--no-build-isolation", source], cwd=tmp_path, check=True)
+    (wheel,) = tmp_path.glob("dlvr-*.whl")
+    subprocess.run([*pip, "install", "--no-index", "--no-deps", "--target", "site", wheel], cwd=tmp_path, check=True)
+    assert (tmp_path / "site/dlvr/py.typed").exists()
+
+    values = noise(2, 9, 17, 33)
+    fits.writeto(tmp_path / "cube.fits", values)
+    ingest = [sys.executable, "-m", "dlvr", "ingest", "--dir", str(cluster.dir), "--dataset", "cube", "../cube.fits"]
+    assert subprocess.run(ingest, cwd=tmp_path / "site", check=False).returncode == 2
+    subprocess.run([*ingest, "--first-axis-is-time"], cwd=tmp_path / "site", check=True)
+    np.testing.assert_array_equal(read_back(cluster, "cube", 1), values[1])
