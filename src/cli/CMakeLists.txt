@@ -1,5 +1,6 @@
 dlvr_folder(cli
   USES
+    api
     client
     gateway
     holder

@@ -1,0 +1,27 @@
+#include <thread>
+
+#include "api/server.h"
+#include "cli/command.h"
+#include "gateway/frame_service.h"
+
+namespace dlvr {
+namespace {
+
+[[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
+  Node node(NodeConfig::load(config_file));
+  asio::thread_pool workers(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
+  FrameService frames(node);
+  Keeper keeper(node, workers);
+  const ApiServer api(node, workers, keeper, frames);
+  node.run();
+}
+
+const Command kGateway([](CLI::App& program) {
+  const auto config_file = std::make_shared<std::filesystem::path>();
+  CLI::App* command = program.add_subcommand("gateway", "Run a gateway, which serves users and plans their frames");
+  command->add_option("--config", *config_file, "The node's TOML file")->required();
+  command->callback([=] { run_gateway(*config_file); });
+});
+
+}  // namespace
+}  // namespace dlvr
