@@ -5,36 +5,91 @@
 namespace dlvr {
 namespace {
 
-constexpr float kRippleWeight = 1;
+// Fitted to true errors: see journal/score.md.
+constexpr float kDimmingByMean = 0.3f, kDimmingByClump = 0.5f;  // For each unit of optical depth.
+constexpr float kLeastRippleWeight = 0.2f, kRippleWeight = 1.2f;
+constexpr float kMissedClumpVariance = 1e-7f;  // Of a ray's length in a clump that no probe met.
+constexpr float kMissedClumpLength = 0.03f;
+constexpr float kCoverGain = 1.3f;
 
-// The second moments of the deviation in a ray's light. The correlation of two bands is taken to be the product of
-// those between them.
-LevelError deviation_of_light(const Deviation& deviation, const std::array<BandOptics, kBands>& bands) {
-  Float4 below{}, carried{}, squares{}, hiding{};
-  for (int band = 0; band < kBands; ++band) {
-    const Float4 term = from_log_byte(deviation.rms[band]) * (bands[band].light - below);
-    carried *= deviation.correlation[band] * (1.0f / 127);
-    squares += term * (term + 2 * carried);
-    hiding += term * (term[3] + carried[3]) + carried * term[3];
-    carried += term;
-    below = bands[band].light;
+using ByBand = std::array<float, kBands>;
+
+// A Deviation as floats, with a band of nothing on top.
+struct Unpacked {
+  explicit Unpacked(const Deviation& deviation) {
+    for (int band = 0; band < kBands; ++band) rms[band] = from_log_byte(deviation.rms[band]);
+    for (int band = 0; band < kBands; ++band) correlation[band] = deviation.correlation[band] * (1.0f / 127);
   }
-  return {squares[0] + squares[1] + squares[2], hiding};
+  std::array<float, kBands + 1> rms{}, correlation{};
+};
+
+// How optical depth varies from ray to ray.
+struct Clumps {
+  float variance = 0;
+  ByBand excess_depth;  // Over the mean, of the rays that reach each band.
+};
+
+// Here and below, the correlation of two bands is taken to be the product of those between them.
+Clumps find_clumps(const Summary& summary, const BandOptics& optics) {
+  const Unpacked unevenness(summary.unevenness);
+  ByBand share_above;
+  float sum = 1e-6f;
+  for (int band = kBands - 1; band >= 0; --band) share_above[band] = sum += from_log_byte(summary.share[band]);
+
+  Clumps clumps;
+  float below = 0, carried = 0;
+  for (int band = 0; band < kBands; ++band) {
+    const float term = unevenness.rms[band] * (optics.light[band][3] - below);
+    carried *= unevenness.correlation[band];
+    clumps.variance += term * (term + 2 * carried);
+    carried += term;
+    clumps.excess_depth[band] = std::max(carried * unevenness.rms[band] / share_above[band], 0.0f);
+    below = optics.light[band][3];
+  }
+  return clumps;
 }
 
-// Adds the error from layers that are thinner than a band.
-void add_ripple(const Deviation& deviation, const std::array<BandOptics, kBands>& bands, LevelError& error) {
+// The transfer function as errors feel it: dimmed by what else the rays that reach a band meet in the block.
+struct Contrast {
+  std::array<Float4, kBands> steps;    // In the light, at each band's lower edge.
+  std::array<Float4, kBands> ripples;  // The colour, and 1, times the opacity's standard deviation within the band.
+};
+
+Contrast find_contrast(const BandOptics& optics, const Clumps& clumps, float mean_depth) {
+  Contrast contrast;
+  Float4 below{};
   for (int band = 0; band < kBands; ++band) {
-    if (!(bands[band].ripple > 0 && bands[band].light[3] > 1e-12f)) continue;
-    const float low = from_log_byte(deviation.rms[band]);
-    const float high = band + 1 < kBands ? from_log_byte(deviation.rms[band + 1]) : 0;
-    const float correlation = band + 1 < kBands ? deviation.correlation[band + 1] * (1.0f / 127) : 0;
-    const float variance =
-        kRippleWeight * bands[band].ripple * (low * low + high * high - 2 * correlation * low * high);
-    const Float4 colour = bands[band].light / bands[band].light[3], squares = colour * colour;
-    error.light += variance * (squares[0] + squares[1] + squares[2]);
-    error.hiding += variance * colour;
+    const Float4 light = optics.light[band];
+    const float dimming = 1 / (1 + kDimmingByMean * mean_depth + kDimmingByClump * clumps.excess_depth[band]);
+    contrast.steps[band] = dimming * (light - below);
+    contrast.ripples[band] = dimming * optics.ripple[band] * light;
+    below = light;
   }
+  return contrast;
+}
+
+LevelError error_of(const Deviation& packed, const Contrast& contrast) {
+  const Unpacked deviation(packed);
+  // A layer thinner than a band errs as the band's whole length does, and more where its two edges err apart.
+  ByBand ripple_weight;
+  for (int band = 0; band < kBands; ++band) {
+    const float low = deviation.rms[band], high = deviation.rms[band + 1],
+                correlation = deviation.correlation[band + 1];
+    const float apart = 1 - std::max(correlation, 0.f);
+    ripple_weight[band] =
+        (kLeastRippleWeight + kRippleWeight * apart * apart) * (low * low + high * high - 2 * correlation * low * high);
+  }
+
+  Float4 carried{}, squares{}, hiding{};
+  for (int band = 0; band < kBands; ++band) {
+    const Float4 term = deviation.rms[band] * contrast.steps[band];
+    const Float4 ripple = contrast.ripples[band], weighted_ripple = ripple_weight[band] * ripple;
+    const Float4 before = carried * deviation.correlation[band];
+    carried = before + term;
+    squares += term * (before + carried) + weighted_ripple * ripple;
+    hiding += term * carried[3] + before * term[3] + weighted_ripple * ripple[3];
+  }
+  return {squares[0] + squares[1] + squares[2], hiding};
 }
 
 }  // namespace
@@ -46,31 +101,27 @@ float LevelError::in_front_of(Float4 colour) const {
 
 Look look_of(const Summary& summary, const Palette& palette) {
   if (!summary.has_data() || palette.is_clear(summary.min, summary.max)) return {};
-  const auto bands = palette.over_bands(summary);
-  Look look{.shows = true};
+  const BandOptics optics = palette.over_bands(summary);
   Float4 light{};
-  for (int band = 0; band < kBands; ++band) {
-    const float share = from_log_byte(summary.share[band]);
-    light += share * bands[band].light;
-    look.shaded += share * bands[band].shaded;
-  }
-  look.shaded = std::min(look.shaded, 1.0f);
-
-  // Rays' optical depths are taken to follow a gamma distribution.
+  for (int band = 0; band < kBands; ++band) light += from_log_byte(summary.share[band]) * optics.light[band];
   const float mean = std::max(light[3], 1e-12f);
-  const float clumping = std::max(deviation_of_light(summary.unevenness, bands).hiding[3] / mean, 1e-6f);
-  look.colour = clamp_to_unit(light / mean);
-  look.depth = mean * std::log1p(clumping) / clumping;
-  look.depth_of_square = mean * std::log1p(2 * clumping) / clumping;
-  look.covered = std::min(1.0f, 2 * mean / (mean + clumping));
-  const float unhidden = 1 / (1 + clumping + mean);
 
-  for (int n = 0; n < kCoarsest; ++n) {
-    look.errors[n] = deviation_of_light(summary.coarsening[n], bands);
-    add_ripple(summary.coarsening[n], bands, look.errors[n]);
-    look.errors[n].light *= unhidden;
-    look.errors[n].hiding *= unhidden;
-  }
+  // Rays' optical depths are taken to follow a gamma distribution, of this scale.
+  const Clumps clumps = find_clumps(summary, optics);
+  const float scale = std::max(clumps.variance / mean, 1e-6f);
+  Look look{.shows = true, .colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
+  look.depth = mean * std::log1p(scale) / scale;
+  look.depth_of_square = mean * std::log1p(2 * scale) / scale;
+  look.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
+
+  const Contrast contrast = find_contrast(optics, clumps, mean);
+  look.errors = {error_of(summary.coarsening[0], contrast), error_of(summary.coarsening[1], contrast)};
+  look.growth_to_level_3 = kMostGrowth * from_log_byte(summary.growth_to_level_3);
+  // Probes can miss a small clump, so the block's densest value alone counts for a little.
+  float peak = 0;
+  for (const Float4& band : optics.light) peak = std::max(peak, band[3]);
+  for (LevelError& error : look.errors)
+    error.light += kMissedClumpVariance * peak * peak / (1 + kMissedClumpLength * peak);
   return look;
 }
 

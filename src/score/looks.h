@@ -1,7 +1,7 @@
 // How a block looks under a transfer function, from any side.
 #pragma once
 
-#include "score/palette.h"
+#include "score/workload.h"
 
 namespace dlvr {
 
@@ -15,13 +15,14 @@ struct LevelError {
 };
 
 struct Look {
-  bool shows = false;  // Whether it can add anything at level 0. If not, the rest is zero.
+  bool shows = false;  // Whether it can add anything at level 0. If not, the rest means nothing.
   Float4 colour{};
   // For each block edge of ray: the optical depth that gives the mean of the transmittance, and of its square.
   float depth = 0, depth_of_square = 0;
-  float covered = 0;                           // The share of rays that it tints.
-  float shaded = 0;                            // The share of its volume that has opacity.
-  std::array<LevelError, kCoarsest> errors{};  // Of levels 1 to 3.
+  float covered = 0;  // The share of rays that it tints.
+  Fullness fullness;
+  std::array<LevelError, 2> errors{};  // Of levels 1 and 2.
+  float growth_to_level_3 = 0;
 };
 
 Look look_of(const Summary& summary, const Palette& palette);

@@ -8,7 +8,9 @@ namespace dlvr {
 namespace {
 
 constexpr int kInnerBins = 1024;
-constexpr double kMostDepthPerBlock = 1e6;  // Far past opaque, and small enough to be squared in a float.
+constexpr size_t kMostGaps = 8;
+constexpr float kMostSquaredRipple = 1e4;
+constexpr float kMostDepthPerBlock = 1e6;  // Far past opaque, and small enough to be squared in a float.
 
 TransferPoint point_at(const Transfer& transfer, double value) {
   const auto next = std::ranges::upper_bound(transfer.points, value, {}, &TransferPoint::value);
@@ -22,16 +24,16 @@ TransferPoint point_at(const Transfer& transfer, double value) {
   return point;
 }
 
-std::array<double, 6> moments_at(const Transfer& transfer, double value, double block_length) {
+std::array<double, 5> moments_at(const Transfer& transfer, double value, double block_length) {
   const auto [_, colour, opacity] = point_at(transfer, value);
-  const double depth = std::min(opacity * block_length / transfer.unit_length, kMostDepthPerBlock);
-  return {depth * colour[0], depth * colour[1], depth * colour[2], depth, depth * depth, opacity > 0 ? 1. : 0.};
+  const double depth = std::min<double>(opacity * block_length / transfer.unit_length, kMostDepthPerBlock);
+  return {depth * colour[0], depth * colour[1], depth * colour[2], depth, depth * depth};
 }
 
 // By the midpoint rule, cut at the transfer function's points so that the thinnest layer counts.
-std::array<double, 6> mean_moments(const Transfer& transfer, double low, double high, double block_length) {
+std::array<double, 5> mean_moments(const Transfer& transfer, double low, double high, double block_length) {
   if (high <= low) return moments_at(transfer, low, block_length);
-  std::array<double, 6> mean{};
+  std::array<double, 5> mean{};
   auto next = std::ranges::upper_bound(transfer.points, low, {}, &TransferPoint::value);
   for (double from = low; from < high;) {
     const double to = next == transfer.points.end() ? high : std::min(high, next++->value);
@@ -42,14 +44,29 @@ std::array<double, 6> mean_moments(const Transfer& transfer, double low, double 
   return mean;
 }
 
-std::vector<std::pair<double, double>> shaded_intervals(const std::vector<TransferPoint>& points) {
-  std::vector<std::pair<double, double>> intervals;
+std::vector<Interval> shaded_intervals(const std::vector<TransferPoint>& points) {
+  std::vector<Interval> intervals;
   for (size_t n = 0; n < points.size(); ++n) {
     if (points[n].opacity == 0) continue;
     intervals.emplace_back(n > 0 ? points[n - 1].value : -HUGE_VAL,
                            n + 1 < points.size() ? points[n + 1].value : HUGE_VAL);
   }
   return intervals;
+}
+
+std::vector<Interval> widest_gaps(const std::vector<Interval>& shaded, Scale scale) {
+  std::vector<Interval> gaps;
+  double low = -HUGE_VAL;
+  for (const Interval& interval : shaded) {
+    if (interval.low > low) gaps.push_back({low, interval.low});
+    low = interval.high;
+  }
+  if (low < HUGE_VAL) gaps.push_back({low, HUGE_VAL});
+  std::ranges::stable_sort(gaps, std::greater(), [&](const Interval& gap) {
+    return scale == Scale::log && gap.low > 0 ? gap.high / gap.low : gap.high - gap.low;
+  });
+  gaps.resize(std::min(gaps.size(), kMostGaps));
+  return gaps;
 }
 
 double within_floats(double value) { return std::clamp<double>(value, -FLT_MAX, FLT_MAX); }
@@ -62,7 +79,8 @@ Palette::Palette(const Transfer& transfer, double block_length)
       last_(within_floats(transfer.points.back().value)),
       first_place_(place_of(first_)),
       bins_per_place_(kInnerBins / std::max(place_of(last_) - first_place_, 1e-100)),
-      shaded_(shaded_intervals(transfer.points)) {
+      shaded_(shaded_intervals(transfer.points)),
+      gaps_(widest_gaps(shaded_, scale_)) {
   bins_.reserve(kInnerBins + 2);
   bins_.push_back({first_, moments_at(transfer, first_, block_length), {}});
   Moments integral{};
@@ -91,31 +109,30 @@ const Palette::Bin& Palette::bin_of(double value) const {
 }
 
 bool Palette::is_clear(double low, double high) const {
-  const auto next = std::ranges::upper_bound(shaded_, low, {}, &std::pair<double, double>::second);
-  return next == shaded_.end() || next->first >= high;
+  const auto next = std::ranges::upper_bound(shaded_, low, {}, &Interval::high);
+  return next == shaded_.end() || next->low >= high;
 }
 
-std::array<BandOptics, kBands> Palette::over_bands(const Summary& summary) const {
+BandOptics Palette::over_bands(const Summary& summary) const {
   const auto edges = band_edges(summary);
-  std::array<BandOptics, kBands> bands;
+  BandOptics optics;
   const Bin* low = &bin_of(edges[0]);
   for (int band = 0; band < kBands; ++band) {
     const Bin* high = &bin_of(edges[band + 1]);
-    Moments mean = low->mean;
-    if (high != low) {
-      const double per_value = 1 / (edges[band + 1] - edges[band]);
-      const double into_low = edges[band] - low->start, into_high = edges[band + 1] - high->start;
-      for (size_t n = 0; n < mean.size(); ++n) {
-        const double integral = high->integral[n] - low->integral[n] + high->mean[n] * into_high - mean[n] * into_low;
-        mean[n] = std::clamp(integral * per_value, 0., kMostDepthPerBlock * kMostDepthPerBlock);
-      }
-    }
-    for (int n = 0; n < 4; ++n) bands[band].light[n] = mean[n];
-    bands[band].ripple = std::max(mean[4] - mean[3] * mean[3], 0.);
-    bands[band].shaded = mean[5];
+    const double per_value = 1 / (edges[band + 1] - edges[band]);
+    const double into_low = edges[band] - low->start, into_high = edges[band + 1] - high->start;
+    const auto mean = [&](int n) -> float {
+      const double integral =
+          high->integral[n] - low->integral[n] + high->mean[n] * into_high - low->mean[n] * into_low;
+      return high == low ? low->mean[n] : integral * per_value;
+    };
+    const Float4 light =
+        smaller(larger(Float4{mean(0), mean(1), mean(2), mean(3)}, Float4{}), Float4{} + kMostDepthPerBlock);
+    optics.light[band] = light;
+    optics.ripple[band] = std::sqrt(std::clamp(mean(4) / (light[3] * light[3] + 1e-20f) - 1, 0.0f, kMostSquaredRipple));
     low = high;
   }
-  return bands;
+  return optics;
 }
 
 }  // namespace dlvr

@@ -8,11 +8,14 @@
 
 namespace dlvr {
 
-// A transfer function's means over one band of values.
+struct Interval {
+  double low, high;
+};
+
+// A transfer function's means over each band of a block's values.
 struct BandOptics {
-  Float4 light;  // Red, green and blue, each times the opacity; then the opacity. All per block edge.
-  float ripple;  // The opacity's variance within the band.
-  float shaded;  // The share of the band whose opacity is not zero.
+  std::array<Float4, kBands> light;  // Red, green and blue, each times the opacity; then the opacity. Per block edge.
+  std::array<float, kBands> ripple;  // The opacity's standard deviation within the band, over its mean.
 };
 
 // A transfer function, ready to be averaged over bands.
@@ -24,11 +27,14 @@ class Palette {
   // Whether the opacity is zero from `low` to `high`. Exact.
   bool is_clear(double low, double high) const;
 
-  std::array<BandOptics, kBands> over_bands(const Summary& summary) const;
+  // The widest few ranges of values that have no opacity.
+  const std::vector<Interval>& gaps() const { return gaps_; }
+
+  BandOptics over_bands(const Summary& summary) const;
 
  private:
-  // The four of BandOptics::light, the squared opacity, and 1 where there is opacity.
-  using Moments = std::array<double, 6>;
+  // The four of BandOptics::light, and the squared opacity.
+  using Moments = std::array<double, 5>;
   struct Bin {
     double start;
     Moments mean, integral;  // The integral runs up to `start`.
@@ -40,8 +46,9 @@ class Palette {
 
   Scale scale_;
   double first_, last_, first_place_, bins_per_place_;
-  std::vector<Bin> bins_;                          // The first and the last reach on for ever.
-  std::vector<std::pair<double, double>> shaded_;  // The open intervals that have opacity, rising.
+  std::vector<Bin> bins_;         // The first and the last reach on for ever.
+  std::vector<Interval> shaded_;  // The open intervals that have opacity, rising.
+  std::vector<Interval> gaps_;
 };
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cfloat>
 #include <numbers>
+#include <numeric>
 
 #include "score/lanes.h"
 
@@ -60,9 +61,7 @@ class Sampler {
 
   // Not finite where there is no data.
   float at(float distance) const {
-    Float4 place = start_ + distance * direction_;
-    place = place > 0 ? place : 0;
-    place = place < last_ ? place : last_;
+    const Float4 place = smaller(larger(start_ + distance * direction_, Float4{}), last_);
     using Int4 = int __attribute__((vector_size(16)));
     const Int4 cell = __builtin_convertvector(place, Int4);
     const Float4 part = place - __builtin_convertvector(cell, Float4);
@@ -104,6 +103,8 @@ ByBand lengths_above(const Voxels& voxels, const Probe& probe, const Thresholds&
     if (std::isfinite(after - before)) {
       const float high = std::max(before, after), per_value = 1 / (std::abs(after - before) + 1e-20f);
       const float weight = (to - from) * per_edge;
+
+#pragma GCC unroll 4
       for (size_t n = 0; n < sums.size(); ++n)
         sums[n] += weight * clamp_to_unit((high - thresholds.values[n]) * per_value);
     }
@@ -125,6 +126,8 @@ class DeviationSums {
       below = deviation;
     }
   }
+
+  float total() const { return std::accumulate(squares_.begin(), squares_.end(), 1e-20f); }
 
   Deviation finish(int probes) const {
     Deviation result;
@@ -168,7 +171,8 @@ void cast_probes(const BlockLevels& levels, const IndexBox& own, int block_edge,
   for (int band = 0; band < kBands; ++band)
     summary.share[band] = to_log_byte(share_above[band] - share_above[band + 1]);
   summary.unevenness = unevenness.finish(count);
-  for (int n = 0; n < kCoarsest; ++n) summary.coarsening[n] = coarsening[n].finish(count);
+  summary.coarsening = {coarsening[0].finish(count), coarsening[1].finish(count)};
+  summary.growth_to_level_3 = to_log_byte(coarsening[2].total() / coarsening[1].total() / kMostGrowth);
 }
 
 }  // namespace dlvr

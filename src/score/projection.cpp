@@ -155,6 +155,7 @@ std::optional<Footprint> Projection::footprint(const Index3& block) const {
       {std::max(0.0, std::ceil(rect.left - kPixelSlack)), std::min(last_column_, std::floor(rect.right + kPixelSlack)),
        std::max(0.0, std::ceil(rect.top - kPixelSlack)), std::min(last_row_, std::floor(rect.bottom + kPixelSlack))}};
   if (footprint.rect.left > footprint.rect.right || footprint.rect.top > footprint.rect.bottom) return std::nullopt;
+  footprint.pixel_size = (perspective_ ? std::max(dot(centre, axes_.forward), 0.5) : 1) / zoom_;
   if (in_front) {
     const ScreenRect shown{std::max(rect.left, -0.5), std::min(rect.right, last_column_ + 0.5),
                            std::max(rect.top, -0.5), std::min(rect.bottom, last_row_ + 0.5)};

@@ -25,6 +25,7 @@ struct Footprint {
   // How many rays meet it, and their summed length in it. Good for blocks that look small, and 0 for those that reach
   // the camera's plane.
   float rays = 0, path = 0;
+  float pixel_size = 0;  // The distance between neighbouring rays there.
 };
 
 struct Ray {

@@ -4,17 +4,22 @@
 #include <bit>
 #include <list>
 #include <mutex>
+#include <ranges>
 
 #include "base/check.h"
 #include "picture/stripe.h"
 #include "score/survey.h"
-#include "volume/effort.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kKeptTransfers = 4;
 constexpr float kRaysForTrust = 48;  // With this many, the survey measures a block better than its centre does.
+
+// From a sum over three channels in 0..1 to a mean in 8-bit levels. The model runs 1 dB high.
+constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
+constexpr float kWeightOfLevel2 = 0.1f;  // The one order also decides which blocks get level 1.
+constexpr float kLeastSaving = 0.05f;    // Of a block's effort, by level 1. Smaller savings cannot be predicted.
 
 using Looks = std::vector<Look>;
 
@@ -42,29 +47,30 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
 }
 
 RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey, float steps_per_edge) {
-  const Sighting& sighting = survey.sightings[listed.id];
-  const bool surveyed = sighting.rays >= kRaysForTrust || listed.footprint.rays == 0;
-  const float rays = surveyed ? sighting.rays * survey.pixels_per_ray : listed.footprint.rays;
-  const float path = surveyed ? sighting.path * survey.pixels_per_ray : listed.footprint.path;
-  const bool met = sighting.seen_path > 0;
-  const float seen = met ? sighting.seen_path / sighting.path : 0.5f;
-  const Float4 behind = met ? sighting.behind / sighting.seen_path : Float4{};
-  const float to_picture = 255 * 255 / 3.0f * path * seen / std::max(survey.foreground_pixels, 1.0f);
-
-  RankedBlock block{.id = listed.id};
-  const float shaded = std::min(1.0f, 2 * look.shaded);
-  for (Level level = 0; level < kLevels; ++level) {
-    const float steps = path * steps_per_edge / (1 << level) + rays;
-    block.effort[level] = bounded(rays * kEffortPerRay + steps * (shaded + (1 - shaded) * kEffortPerClearStep), 1);
-    if (level > 0)
-      block.error[level] = bounded(to_picture * look.errors[level - 1].in_front_of(behind), block.error[level - 1]);
+  const Glimpse& glimpse = survey.glimpses[listed.id];
+  Footprint footprint = listed.footprint;
+  if (glimpse.rays >= kRaysForTrust || footprint.rays == 0) {
+    footprint.rays = glimpse.rays * survey.pixels_per_ray;
+    footprint.path = glimpse.path * survey.pixels_per_ray;
   }
-  block.pixels = bounded(rays * look.covered);
-  block.first_stripe = static_cast<int>(listed.footprint.rect.top) / kStripeRows;
-  block.end_stripe = static_cast<int>(listed.footprint.rect.bottom) / kStripeRows + 1;
-  // Blocks that lose nothing by coarsening go by the light that they add, and then by their size.
-  const float tie_break = 1e-9f * (to_picture * look.depth + 1e-9f * std::log1p(path));
-  block.score = bounded((block.error[1] + tie_break) / std::max(block.effort[0] - block.effort[1], 1.0f));
+  const bool met = glimpse.seen_path > 0;
+  const float seen = met ? glimpse.seen_path / glimpse.path : 0.5f;
+  const Float4 behind = met ? glimpse.behind / glimpse.seen_path : Float4{};
+  const float to_picture = kErrorScale * footprint.path * seen / std::max(survey.foreground_pixels, 1.0f);
+
+  RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};
+  block.error[1] = bounded(to_picture * look.errors[0].in_front_of(behind));
+  block.error[2] = bounded(to_picture * look.errors[1].in_front_of(behind), block.error[1]);
+  block.error[3] = bounded(block.error[2] * look.growth_to_level_3, block.error[2]);
+  float coarser = 1;
+  for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
+  block.pixels = bounded(footprint.rays * look.covered);
+  block.first_stripe = static_cast<int>(footprint.rect.top) / kStripeRows;
+  block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
+
+  // Blocks that lose nothing by coarsening go by their size.
+  const float gain = block.error[1] + kWeightOfLevel2 * block.error[2] + 1e-18f * std::sqrt(footprint.path);
+  block.score = bounded(gain / (block.effort[0] - block.effort[1] + kLeastSaving * block.effort[0]));
   return block;
 }
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cfloat>
 
+#include "score/cells.h"
 #include "score/probes.h"
 
 namespace dlvr {
@@ -11,12 +12,6 @@ namespace {
 
 constexpr double kLogByteStepsPerOctave = 12;
 constexpr int kLogByteOfOne = 231;
-
-const std::array<float, 256> kLogByteValues = [] {
-  std::array<float, 256> values{};
-  for (int byte = 1; byte < 256; ++byte) values[byte] = std::exp2((byte - kLogByteOfOne) / kLogByteStepsPerOctave);
-  return values;
-}();
 
 // Like asinh(value / knee), with a double's bits standing in for its logarithm.
 double warp(double value, double knee) {
@@ -27,6 +22,8 @@ double unwarp(double warped, double knee) {
   const int64_t bits = std::bit_cast<int64_t>(knee) + static_cast<int64_t>(std::abs(warped));
   return std::copysign(std::bit_cast<double>(bits) - knee, warped);
 }
+
+double knee_of(const Summary& summary) { return summary.knee > 0 && summary.knee <= FLT_MAX ? summary.knee : 1; }
 
 void find_range(const Voxels& voxels, Summary& summary) {
   constexpr size_t kLanes = 16;  // Separate running extremes, which the compiler keeps in vectors.
@@ -85,10 +82,14 @@ LogByte to_log_byte(double value) {
       std::clamp(std::round(std::log2(value) * kLogByteStepsPerOctave) + kLogByteOfOne, 0., 255.));
 }
 
-float from_log_byte(LogByte byte) { return kLogByteValues[static_cast<uint8_t>(byte)]; }
+const std::array<float, 256> kLogByteValues = [] {
+  std::array<float, 256> values{};
+  for (int byte = 1; byte < 256; ++byte) values[byte] = std::exp2((byte - kLogByteOfOne) / kLogByteStepsPerOctave);
+  return values;
+}();
 
 std::array<double, kBands + 1> band_edges(const Summary& summary) {
-  const double knee = summary.knee > 0 && summary.knee <= FLT_MAX ? summary.knee : 1;
+  const double knee = knee_of(summary);
   const double low = warp(summary.min, knee), width = (warp(summary.max, knee) - low) / kBands;
   std::array<double, kBands + 1> edges{summary.min};
   for (int band = 1; band < kBands; ++band) {
@@ -96,6 +97,11 @@ std::array<double, kBands + 1> band_edges(const Summary& summary) {
   }
   edges[kBands] = summary.max;
   return edges;
+}
+
+float band_position(const Summary& summary, double value) {
+  const double knee = knee_of(summary), low = warp(summary.min, knee);
+  return kBands * (warp(value, knee) - low) / std::max(warp(summary.max, knee) - low, 1.0);
 }
 
 Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& levels) {
@@ -106,6 +112,9 @@ Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& le
   if (!summary.has_data()) return summary;
   summary.knee = choose_knee(levels[0], summary);
   cast_probes(levels, own, geometry.block, summary);
+  const auto edges = band_edges(summary);
+  summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[1], edges),
+                        straddling_cells(levels[3], edges)};
   return summary;
 }
 

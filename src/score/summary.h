@@ -14,10 +14,16 @@ namespace dlvr {
 
 constexpr int kBands = 16;
 
+// The ray caster skips clear space in cells of this size.
+constexpr int kVoxelsPerCell = 4;
+
+constexpr float kMostGrowth = 16;
+
 // A number from 0 to 4 in one byte, to within 3%.
 enum class LogByte : uint8_t {};
 LogByte to_log_byte(double value);
-float from_log_byte(LogByte byte);
+extern const std::array<float, 256> kLogByteValues;
+inline float from_log_byte(LogByte byte) { return kLogByteValues[static_cast<uint8_t>(byte)]; }
 
 // How the probes' lengths above each band's lower edge deviate from some baseline. Lengths are in block edges.
 struct Deviation {
@@ -33,18 +39,25 @@ struct Summary {
   float least_positive = 0;  // 0 if there is none.
   float knee = 0;            // Bands are even in the value below this magnitude, and in its logarithm above it.
   uint32_t no_data = 0;      // How many of the block's own level-0 voxels are not finite.
-  std::array<LogByte, kBands> share{};          // Of the block's volume.
-  Deviation unevenness;                         // Level 0 against the block's mean.
-  std::array<Deviation, kCoarsest> coarsening;  // Levels 1 to 3 against level 0.
-  std::array<uint8_t, 28> spare{};
+  std::array<LogByte, kBands> share{};  // Of the block's volume.
+  Deviation unevenness;                 // Level 0 against the block's mean.
+  std::array<Deviation, 2> coarsening;  // Levels 1 and 2 against level 0.
+  // At levels 0, 1 and 3: the share of the cells that hold values on both sides of each band's lower edge.
+  std::array<std::array<LogByte, kBands>, 3> straddling{};
+  LogByte growth_to_level_3{};  // Its squared deviations over those of level 2, as a share of kMostGrowth.
+  std::array<uint8_t, 11> spare{};
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;
 };
+
 static_assert(sizeof(Summary) == 192);
 
 // From min to max, never falling. The summary must have data.
 std::array<double, kBands + 1> band_edges(const Summary& summary);
+
+// Where a value of the range lies among the bands, from 0 to kBands.
+float band_position(const Summary& summary, double value);
 
 Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& levels);
 

@@ -60,7 +60,7 @@ TEST(Summary, FineDetailAndCoarseLevelsDeviateMore) {
   };
   const Summary smooth = waves(0.15), rough = waves(1.2);
   EXPECT_GT(largest_rms(rough.coarsening[0]), 3 * largest_rms(smooth.coarsening[0]));
-  EXPECT_GT(largest_rms(smooth.coarsening[2]), 3 * largest_rms(smooth.coarsening[0]));
+  EXPECT_GT(largest_rms(smooth.coarsening[1]), 1.5 * largest_rms(smooth.coarsening[0]));
 }
 
 TEST(Summary, MagnitudeDoesNotMatter) {

@@ -62,7 +62,7 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
                    std::span<const Look> looks, const Rgb& background) {
   const double width = rect.right - rect.left + 1, height = rect.bottom - rect.top + 1;
   const int columns = std::min(width, kRaysAcross), rows = std::min(height, kRaysAcross);
-  Survey survey{std::vector<Sighting>(looks.size()), static_cast<float>(width * height / (columns * rows))};
+  Survey survey{std::vector<Glimpse>(looks.size()), static_cast<float>(width * height / (columns * rows))};
   std::vector<Crossing> crossings;
   for (int n = 0; n < columns * rows; ++n) {
     // Rays are shifted within their cells, so that they do not line up with the blocks.
@@ -76,8 +76,8 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
       const Look& look = looks[block];
       if (!look.shows) return;
       crossings.push_back({block, seen * length, look.depth * length});
-      survey.sightings[block].rays += 1;
-      survey.sightings[block].path += length;
+      survey.glimpses[block].rays += 1;
+      survey.glimpses[block].path += length;
       seen = std::max(seen * transmittance(look.depth_of_square * length), 1e-12f);
       untinted *= transmittance(look.covered * length) + 1e-6f;
       untinted = std::max(untinted, 1e-6f);
@@ -91,9 +91,9 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
       const Float4 own = looks[crossing->block].colour;
       const float half = transmittance(crossing->depth / 2);
       behind = own + half * (behind - own);
-      Sighting& sighting = survey.sightings[crossing->block];
-      sighting.seen_path += crossing->seen_path;
-      sighting.behind += crossing->seen_path * behind;
+      Glimpse& glimpse = survey.glimpses[crossing->block];
+      glimpse.seen_path += crossing->seen_path;
+      glimpse.behind += crossing->seen_path * behind;
       behind = own + half * (behind - own);
     }
   }

@@ -9,14 +9,14 @@
 namespace dlvr {
 
 // Sums over the survey's rays that meet one block. Lengths are in block edges.
-struct Sighting {
+struct Glimpse {
   float rays = 0, path = 0;
   float seen_path = 0;  // Weighted by the squared transmittance in front, as squared errors are.
   Float4 behind{};      // The colour behind the block's middle, weighted as seen_path is.
 };
 
 struct Survey {
-  std::vector<Sighting> sightings;  // By block id.
+  std::vector<Glimpse> glimpses;  // By block id.
   float pixels_per_ray = 0;
   float foreground_pixels = 0;
 };

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "score/ranking.h"
+
+namespace dlvr {
+
+// Where levels 0, 1 and 2 end in a ranking.
+using Cuts = std::array<size_t, kCoarsest>;
+
+Level level_at(const Cuts& cuts, size_t place);
+
+// The cuts with the least summed error that go at most this share of the way from the effort of level 3 to
+// that of level 0.
+Cuts best_cuts(const Ranking& ranking, double share_of_effort);
+
+double summed_error(const Ranking& ranking, const Cuts& cuts);
+
+// Sorted by the error that level 0 removes for each unit of effort, against whichever level gives the best plan.
+Ranking order_by_error(const Ranking& ranking, double share_of_effort);
+
+}  // namespace dlvr

@@ -1,0 +1,175 @@
+#include "truth.h"
+
+#include <algorithm>
+#include <chrono>
+#include <mutex>
+
+#include "base/parallel.h"
+#include "score/lanes.h"
+
+namespace dlvr {
+namespace {
+
+const std::atomic<bool> kNeverCancelled = false;
+
+// A stripe's pixels, tile by tile: premultiplied red, green and blue, and alpha.
+struct Span {
+  int first = 0;
+  std::vector<Float4> pixels;
+
+  explicit Span(const Stripe& stripe) : first(stripe.first_column * kTilesPerColumn * kTilePixels) {
+    for (const Tile& tile : stripe.tiles) {
+      for (int n = 0; n < kTilePixels; ++n)
+        pixels.push_back(Float4{tile.red[n], tile.green[n], tile.blue[n], tile.alpha[n]});
+    }
+  }
+  int end() const { return first + std::ssize(pixels); }
+  Float4 at(int pixel) const { return pixel >= first && pixel < end() ? pixels[pixel - first] : Float4{}; }
+};
+
+// Pictures are a whole number of tiles wide and of stripes high.
+int pixels_in_stripe(const View& view) { return view.width * kStripeRows; }
+
+// Nearer blocks have lower ranks.
+int depth_rank(const Geometry& geometry, const Camera& camera, BlockId id) {
+  const Index3 at = geometry.block_at(id);
+  int rank = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int along = camera.target[axis] > camera.position[axis] ? at[axis] : -at[axis];
+    const int from_camera = at[axis] - static_cast<int>(std::floor(camera.position[axis] / geometry.block));
+    rank += camera.lens == Lens::perspective ? std::abs(from_camera) : along;
+  }
+  return rank;
+}
+
+// One block's part of one stripe.
+struct Piece {
+  RankedBlock* block;
+  std::vector<Span> levels;
+  int first = 1 << 30, end = 0;
+  std::vector<float> transmittance;  // In front of it, from `first` on.
+  RankedBlock sums;
+};
+
+Piece draw_piece(RankedBlock& block, const std::vector<std::unique_ptr<Caster>>& casters, int stripe_index) {
+  Piece piece{&block};
+  Stripe stripe;
+  for (Level level = 0; level < kLevels; ++level) {
+    piece.sums.effort[level] = casters[level]->draw(stripe_index, kNeverCancelled, stripe);
+    const Span& span = piece.levels.emplace_back(stripe);
+    if (span.pixels.empty()) continue;
+    piece.first = std::min(piece.first, span.first);
+    piece.end = std::max(piece.end, span.end());
+  }
+  return piece;
+}
+
+// Fills in the sums of pieces that run front to back, and returns the number of foreground pixels.
+int weigh_pieces(std::vector<Piece>& pieces, int pixel_count) {
+  std::vector<float> transmittance(pixel_count, 1);
+  for (Piece& piece : pieces) {
+    for (int pixel = piece.first; pixel < piece.end; ++pixel) {
+      piece.transmittance.push_back(transmittance[pixel]);
+      transmittance[pixel] *= 1 - piece.levels[0].at(pixel)[3];
+    }
+  }
+  std::vector<Float4> behind(pixel_count);
+  for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) {
+    for (int pixel = piece->first; pixel < piece->end; ++pixel) {
+      const auto over = [&](Float4 own) { return own + (1 - own[3]) * behind[pixel]; };
+      const Float4 finest = over(piece->levels[0].at(pixel));
+      for (Level level = 1; level < kLevels; ++level) {
+        const Float4 change =
+            255 * piece->transmittance[pixel - piece->first] * (over(piece->levels[level].at(pixel)) - finest);
+        piece->sums.error[level] += (change[0] * change[0] + change[1] * change[1] + change[2] * change[2]) / 3;
+      }
+      piece->sums.pixels += piece->levels[0].at(pixel)[3] > 0;
+      behind[pixel] = finest;
+    }
+  }
+  return std::ranges::count_if(behind, [](Float4 c) { return 255 * std::max({c[0], c[1], c[2]}) >= 0.5f; });
+}
+
+}  // namespace
+
+LoadedVolume::LoadedVolume(const VolumeSource& source, int block, int threads)
+    : geometry{source.shape(), block}, threads(threads), summaries(geometry.block_count()), bricks(summaries.size()) {
+  std::atomic<double> total_ms = 0;
+  for_each_in_parallel(summaries.size(), threads, [&](int id) {
+    BlockLevels levels = read_levels(source, geometry, id);
+    const auto start = std::chrono::steady_clock::now();
+    summaries[id] = summarize(geometry, id, levels);
+    total_ms += std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
+    for (Level level = 0; level < kLevels; ++level) bricks[id][level] = make_brick(geometry, std::move(levels[level]));
+  });
+  summarize_ms = total_ms / summaries.size();
+}
+
+Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ranking) {
+  const auto optics = make_optics(view.transfer);
+  std::vector<std::pair<RankedBlock*, std::vector<std::unique_ptr<Caster>>>> nearest_first;
+  for (RankedBlock& block : ranking) {
+    block = {.id = block.id, .first_stripe = block.first_stripe, .end_stripe = block.end_stripe};
+    auto& casters = nearest_first.emplace_back(&block, 0).second;
+    for (const auto& brick : volume.bricks[block.id]) {
+      const Scene scene{IndexBox::of(volume.geometry.block_at(block.id)), {brick}};
+      casters.push_back(std::make_unique<Caster>(volume.geometry, view, optics, scene));
+    }
+  }
+  std::ranges::sort(nearest_first, {},
+                    [&](const auto& entry) { return depth_rank(volume.geometry, view.camera, entry.first->id); });
+
+  std::mutex mutex;
+  int foreground = 0;
+  for_each_in_parallel(stripe_count(view.height), volume.threads, [&](int stripe) {
+    std::vector<Piece> pieces;
+    for (const auto& [block, casters] : nearest_first) {
+      if (stripe >= block->first_stripe && stripe < block->end_stripe)
+        pieces.push_back(draw_piece(*block, casters, stripe));
+    }
+    const int count = weigh_pieces(pieces, pixels_in_stripe(view));
+    const std::scoped_lock lock(mutex);
+    foreground += count;
+    for (const Piece& piece : pieces) {
+      piece.block->pixels += piece.sums.pixels;
+      for (Level level = 0; level < kLevels; ++level) {
+        piece.block->error[level] += piece.sums.error[level];
+        piece.block->effort[level] += piece.sums.effort[level];
+      }
+    }
+  });
+  for (RankedBlock& block : ranking) {
+    for (float& error : block.error) error /= std::max(foreground, 1);
+  }
+  return ranking;
+}
+
+Picture draw_picture(const LoadedVolume& volume, const View& view, const std::vector<Level>& levels) {
+  Scene scene{volume.geometry.grid(), {}};
+  for (size_t id = 0; id < levels.size(); ++id)
+    scene.bricks.push_back(levels[id] == kMissing ? nullptr : volume.bricks[id][levels[id]]);
+  const Caster caster(volume.geometry, view, make_optics(view.transfer), std::move(scene));
+  Picture picture(static_cast<size_t>(view.width) * view.height);
+  for_each_in_parallel(stripe_count(view.height), volume.threads, [&](int index) {
+    Stripe stripe;
+    caster.draw(index, kNeverCancelled, stripe);
+    const Span span(stripe);
+    for (int pixel = span.first; pixel < span.end(); ++pixel) {
+      for (int n = 0; n < 3; ++n)
+        picture[index * pixels_in_stripe(view) + pixel][n] = std::round(255 * span.at(pixel)[n]);
+    }
+  });
+  return picture;
+}
+
+double mean_squared_error(const Picture& picture, const Picture& finest) {
+  double squares = 0, count = 0;
+  for (size_t pixel = 0; pixel < picture.size(); ++pixel) {
+    if (std::ranges::max(finest[pixel]) == 0 && std::ranges::max(picture[pixel]) <= 1) continue;
+    for (int n = 0; n < 3; ++n) squares += std::pow(picture[pixel][n] - finest[pixel][n], 2);
+    count += 3;
+  }
+  return squares / std::max(count, 1.0);
+}
+
+}  // namespace dlvr
