@@ -1,1 +1,4 @@
 dlvr_folder(composite USES picture LINKS hwy::hwy PkgConfig::deflate ZLIB::ZLIB TEST_USES render verify)
+
+# Its loops over pixels are left to the compiler's vectoriser.
+set_source_files_properties(compose.cpp PROPERTIES COMPILE_OPTIONS -O3)

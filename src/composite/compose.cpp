@@ -49,20 +49,34 @@ void blend_stripe(std::span<const Shelf> shelves, int index, std::span<Tile> can
   }
 }
 
-uint8_t to_byte(float value) { return static_cast<uint8_t>(std::min(255.F, std::max(0.F, 255 * value + 0.5F))); }
+using TileBytes = std::array<uint8_t, kTilePixels>;
+
+TileBytes over_background(const float* light, const float* alpha, float background) {
+  TileBytes bytes;
+  for (int n = 0; n < kTilePixels; ++n) {
+    const auto level = static_cast<int>(255 * (light[n] + (1 - alpha[n]) * background) + 0.5F);
+    bytes[n] = std::clamp(level, 0, 255);
+  }
+  return bytes;
+}
 
 // Fills the rows that `rgb` has room for.
 void put_over_background(std::span<const Tile> canvas, const View& view, std::span<uint8_t> rgb) {
-  const float red = view.background[0], green = view.background[1], blue = view.background[2];
-  uint8_t* out = rgb.data();
-  for (size_t y = 0; y < rgb.size() / (3 * view.width); ++y) {
-    for (int x = 0; x < view.width; ++x) {
-      const Tile& tile = canvas[x / kTileSide * kTilesPerColumn + y / kTileSide];
-      const size_t pixel = y % kTileSide * kTileSide + x % kTileSide;
-      const float transmittance = 1 - tile.alpha[pixel];
-      *out++ = to_byte(tile.red[pixel] + transmittance * red);
-      *out++ = to_byte(tile.green[pixel] + transmittance * green);
-      *out++ = to_byte(tile.blue[pixel] + transmittance * blue);
+  const int rows = static_cast<int>(rgb.size() / 3 / view.width);
+  for (int n = 0; n < std::ssize(canvas); ++n) {
+    const Tile& tile = canvas[n];
+    const TileBytes red = over_background(tile.red, tile.alpha, view.background[0]);
+    const TileBytes green = over_background(tile.green, tile.alpha, view.background[1]);
+    const TileBytes blue = over_background(tile.blue, tile.alpha, view.background[2]);
+    const int left = n / kTilesPerColumn * kTileSide, top = n % kTilesPerColumn * kTileSide;
+    const int width = std::min(kTileSide, view.width - left), height = std::min(kTileSide, rows - top);
+    for (int y = 0; y < height; ++y) {
+      uint8_t* out = &rgb[3 * ((top + y) * view.width + left)];
+      for (int pixel = y * kTileSide; pixel < y * kTileSide + width; ++pixel) {
+        *out++ = red[pixel];
+        *out++ = green[pixel];
+        *out++ = blue[pixel];
+      }
     }
   }
 }

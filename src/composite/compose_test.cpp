@@ -135,7 +135,8 @@ TEST(Png, KeepsEveryByteOfFlatSmoothAndNoisyBands) {
     std::vector<uint8_t> rgb(3 * width * rows);
     // Steps that are ever rarer as they grow give the longest Huffman codes.
     std::geometric_distribution<int> step(round % 4 == 0 ? 0.01 : 0.5);
-    for (size_t n = 3; n < rgb.size(); ++n) rgb[n] = rgb[n - 3] + (random() % (1 << round % 13) == 0 ? step(random) : 0);
+    std::ranges::generate(rgb, [&] { return random(); });
+ for (size_t n = 3; round % 5 > 0 && n < rgb.size(); ++n) rgb[n] = rgb[n - 3] + (random() % (1 << round % 13) == 0 ? step(random) : 0);
     const std::vector<PngBand> bands(2, encode_band(rgb, width));
     const Image image = decode_png(assemble_png(width, 2 * rows, "", bands));
     for (size_t n = 0; n < 2 * rgb.size(); ++n) ASSERT_EQ(image.pixels[n / 3][n % 3], rgb[n % rgb.size()]) << round;

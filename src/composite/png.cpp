@@ -3,11 +3,12 @@
 #include <libdeflate.h>
 #include <zlib.h>
 
-#include <cstdlib>
+#include <cstring>
 #include <memory>
 #include <vector>
 
 #include "base/check.h"
+#include "composite/deflate.h"
 
 namespace dlvr {
 namespace {
@@ -34,15 +35,42 @@ void subtract_left(const uint8_t* row, size_t bytes, uint8_t* out) {
   for (size_t n = 0; n < bytes; ++n) out[n] = row[n] - (n < kPixelBytes ? 0 : row[n - kPixelBytes]);
 }
 
-void subtract_paeth(const uint8_t* row, const uint8_t* above, size_t bytes, uint8_t* __restrict out) {
-  for (size_t n = 0; n < kPixelBytes; ++n) out[n] = row[n] - above[n];
-  for (size_t n = kPixelBytes; n < bytes; ++n) {
-    const int16_t left = row[n - kPixelBytes], up = above[n], corner = above[n - kPixelBytes];
-    const int16_t off_left = std::abs(up - corner), off_up = std::abs(left - corner);
-    const int16_t off_corner = std::abs(left + up - 2 * corner);
-    const int16_t not_left = off_up <= off_corner ? up : corner;
-    out[n] = row[n] - (off_left <= std::min(off_up, off_corner) ? left : not_left);
+using Bytes = uint8_t __attribute__((vector_size(16)));
+
+template <class T>
+T distance(T a, T b) {
+  return (a < b ? b : a) - (a < b ? a : b);
+}
+
+// Of the three neighbours, the nearest to left + up - corner. For one byte or a vector of them.
+template <class T>
+T paeth(T left, T up, T corner) {
+  const T off_left = distance(up, corner), off_up = distance(left, corner);
+  // A corner that does not lie between the other two is never the nearest.
+  const T off_corner = (up < corner) == (left < corner) ? off_left | off_up : distance(off_left, off_up);
+  const T side = off_left <= off_up ? left : up, off_side = off_left <= off_up ? off_left : off_up;
+  return off_side <= off_corner ? side : corner;
+}
+
+// Filters from byte `n` on while a whole T fits, and returns where it stopped.
+template <class T>
+size_t subtract_paeth_from(size_t n, const uint8_t* row, const uint8_t* above, size_t bytes, uint8_t* out) {
+  const auto load = [](const uint8_t* from) {
+    T value;
+    std::memcpy(&value, from, sizeof value);
+    return value;
+  };
+  for (; n + sizeof(T) <= bytes; n += sizeof(T)) {
+    const T residual = load(row + n) - paeth(load(row + n - kPixelBytes), load(above + n), load(above + n - kPixelBytes));
+    std::memcpy(out + n, &residual, sizeof residual);
   }
+  return n;
+}
+
+void subtract_paeth(const uint8_t* row, const uint8_t* above, size_t bytes, uint8_t* out) {
+  for (size_t n = 0; n < kPixelBytes; ++n) out[n] = row[n] - above[n];
+  const size_t rest = subtract_paeth_from<Bytes>(kPixelBytes, row, above, bytes, out);
+  subtract_paeth_from<uint8_t>(rest, row, above, bytes, out);
 }
 
 // The first row does not look at the one above it, which belongs to another band.
@@ -58,24 +86,10 @@ std::vector<uint8_t> filter(std::span<const uint8_t> rgb, size_t row_bytes) {
   return filtered;
 }
 
-std::string deflate_piece(std::span<uint8_t> bytes) {
-  z_stream stream{};
-  DLVR_CHECK(deflateInit2(&stream, 1, Z_DEFLATED, -15, 8, Z_RLE) == Z_OK);
-  std::string out(deflateBound(&stream, bytes.size()) + 16, 0);
-  stream.next_in = bytes.data();
-  stream.avail_in = bytes.size();
-  stream.next_out = reinterpret_cast<uint8_t*>(out.data());
-  stream.avail_out = out.size();
-  deflate(&stream, Z_SYNC_FLUSH);
-  out.resize(stream.total_out);
-  deflateEnd(&stream);
-  return out;
-}
-
 }  // namespace
 
 PngBand encode_band(std::span<const uint8_t> rgb, int width) {
-  std::vector<uint8_t> filtered = filter(rgb, kPixelBytes * width);
+  const std::vector<uint8_t> filtered = filter(rgb, kPixelBytes * width);
   return {chunk("IDAT", deflate_piece(filtered)), libdeflate_adler32(1, filtered.data(), filtered.size()),
           filtered.size()};
 }
