@@ -1,0 +1,1 @@
+dlvr_folder(sim USES keeper load queue schedule)

@@ -1,0 +1,45 @@
+#include "sim/sim_client.h"
+
+#include <cstring>
+
+namespace dlvr {
+
+void SimClient::ask(const FrameRequest& request, bool settled) {
+  const int64_t seq = std::ssize(exchanges_);
+  const Time now = world_.timeline.now();
+  exchanges_.push_back({settled, world_.timeline.now_ms()});
+  record_.requests.push_back({seq, world_.timeline.now_ms(), request.limit_ms});
+  gateway_.scheduler().request(stream_, request, world_.timestep(request.timestep), seq, now, now);
+}
+
+void SimClient::frame(std::optional<int64_t> seq, bool final, std::string png) {
+  SimFrame frame;
+  std::memcpy(static_cast<void*>(&frame), png.data(), sizeof(frame));
+  receive(*seq, final ? AnswerKind::final_frame : AnswerKind::preview, png.size(), frame);
+}
+
+void SimClient::refused(std::optional<int64_t> seq, int) { receive(*seq, AnswerKind::refused, 0); }
+
+void SimClient::superseded(int64_t seq) { receive(seq, AnswerKind::superseded, 0); }
+
+Duration SimClient::time_to_send(size_t bytes) const {
+  return SimPipe(gateway_.link_out()).carry(bytes, world_.timeline.now()) - world_.timeline.now();
+}
+
+// A notice waits for its own stream's frames, but the link is fair enough that it does not wait for others'.
+void SimClient::receive(int64_t seq, AnswerKind kind, size_t bytes, const SimFrame& frame) {
+  if (bytes) last_arrival_ = gateway_.link_out().carry(bytes, world_.timeline.now());
+  world_.timeline.at(last_arrival_, [this, seq, kind, frame] {
+    record_.answers.push_back({seq, world_.timeline.now_ms(), kind});
+    Exchange& exchange = exchanges_[seq];
+    const double took_ms = world_.timeline.now_ms() - exchange.sent_ms;
+    if (is_frame(kind) && !exchange.first_ms) exchange.first_ms = took_ms;
+    if (kind == AnswerKind::final_frame) {
+      exchange.final_ms = took_ms;
+      exchange.frame = frame;
+    }
+    if (kind != AnswerKind::preview) on_ending();
+  });
+}
+
+}  // namespace dlvr
