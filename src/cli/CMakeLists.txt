@@ -9,6 +9,7 @@ dlvr_folder(cli
     launch
     load
     protocol
+    sim
     quorum
   LINKS CLI11::CLI11 spdlog::spdlog)
 

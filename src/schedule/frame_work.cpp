@@ -192,7 +192,7 @@ void FrameWork::fall_back(size_t place, Time now) {
 }
 
 void FrameWork::tick(Time now) {
-  if (policy_.hedging != Hedging::none) hedge_stragglers(now);
+  if (policy_.hedging != HedgeRule::none) hedge_stragglers(now);
   if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
 }
 
@@ -207,7 +207,7 @@ void FrameWork::hedge_stragglers(Time now) {
     const bool is_overdue =
         now > attempt.expected + (attempt.expected - attempt.sent) / 3 + std::chrono::milliseconds(40);
     const bool is_pressing = attempt.priority == Priority::urgent && (totals_.hedge_budget > 0 || rescued_);
-    if (!is_silent && !(is_overdue && (is_pressing || policy_.hedging == Hedging::all))) continue;
+    if (!is_silent && !(is_overdue && (is_pressing || policy_.hedging == HedgeRule::all))) continue;
     hedge(task, attempt.priority, attempt.priority == Priority::urgent ? times_.finish : times_.rescue, now);
   }
 }
@@ -240,7 +240,7 @@ void FrameWork::rescue(Time now) {
     const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
     if (places_[place].open && last.priority != Priority::urgent && !last.is_complete()) fall_back(place, now);
   }
-  for (TaskId task = 0; task < attempts_before && policy_.hedging != Hedging::none; ++task) {
+  for (TaskId task = 0; task < attempts_before && policy_.hedging != HedgeRule::none; ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
     if (!attempt.owed || attempt.priority == Priority::urgent) continue;
     if (totals_.hedge_budget > 0 || dispatcher_.drawing(attempt.drawing).sketch.finest == kCoarsest) {

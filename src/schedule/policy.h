@@ -7,14 +7,14 @@
 
 namespace dlvr {
 
-enum class Hedging {
+enum class HedgeRule {
   budgeted,  // Stragglers' most pressing work, within a small share of all work.
   none,      // A baseline.
   all,       // A baseline: every task that is later than expected.
 };
 
 struct SchedulePolicy {
-  Hedging hedging = Hedging::budgeted;
+  HedgeRule hedging = HedgeRule::budgeted;
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
   double price_steepness = 25;     // See Market.
 };
