@@ -33,9 +33,9 @@ class BlockPainter {
     depth_per_step_ = std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18);
     const ValueRange values{block.brick->range.low - centre_, block.brick->range.high - centre_};
     const auto first =
-        std::ranges::partition_point(optics.pieces, [&](const Piece& piece) { return piece.end <= values.low; });
-    pieces_ = {first,
-               std::find_if(first, optics.pieces.end(), [&](const Piece& piece) { return piece.start > values.high; })};
+        std::ranges::partition_point(optics.pieces, [&](const OpticsPiece& piece) { return piece.end <= values.low; });
+    pieces_ = {first, std::find_if(first, optics.pieces.end(),
+                                   [&](const OpticsPiece& piece) { return piece.start > values.high; })};
   }
 
   void paint(const Packet* packets, const std::atomic<bool>& cancelled, Stripe& stripe) {
@@ -91,7 +91,7 @@ class BlockPainter {
 
   Site site_;
   Grid grid_;
-  std::span<const Piece> pieces_;
+  std::span<const OpticsPiece> pieces_;
   float centre_, depth_per_step_;
   bool clipped_;
   Batch& batch_;
@@ -107,7 +107,7 @@ void clamp_light(Stripe& stripe) {
 }
 
 HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
-                  const std::atomic<bool>& cancelled, Stripe& stripe) {
+                              const std::atomic<bool>& cancelled, Stripe& stripe) {
   thread_local const auto scratch = std::make_unique<Scratch>();
   const int columns = stripe.tiles.size() / kTilesPerColumn, packet_count = columns * kPacketsPerColumn;
   if (std::ssize(scratch->packets) < packet_count) scratch->packets.resize(packet_count);

@@ -88,13 +88,13 @@ class Curve {
     return cuts;
   }
 
-  Piece piece(float start, float end) const {
+  OpticsPiece piece(float start, float end) const {
     const size_t next = next_point(start);
     if (next_up(start) == end && next < points_.size() && points_[next].value < end) return sliver(start, end);
     TransferPoint near = on_slope(next, start), far = on_slope(next, end);
     const bool inner = next > 0 && next < points_.size();
     if (far.opacity < near.opacity || next == 0) std::swap(near, far);
-    Piece piece{.start = start, .end = end, .anchor = static_cast<float>(near.value)};
+    OpticsPiece piece{.start = start, .end = end, .anchor = static_cast<float>(near.value)};
     piece.logarithmic = logarithmic_ && inner && near.value + centre_ > 0 && far.value + centre_ > 0;
     double far_x = 1;
     if (piece.logarithmic) {
@@ -137,7 +137,7 @@ class Curve {
 
   // The gap between two neighbouring floats, with points in it. A step either rests at its start (x = 0) or crosses
   // all of it (x = 1/2 on average), so one slope can be right for both.
-  Piece sliver(float start, float end) const {
+  OpticsPiece sliver(float start, float end) const {
     double opacity = 0;
     Rgb light{};
     for (double from = start, to = 0; from < end; from = to) {
@@ -150,7 +150,7 @@ class Curve {
         for (int c = 0; c < 3; ++c) light[c] += share * point.colour[c];
       }
     }
-    Piece piece{.start = start, .end = end, .anchor = start, .scale = to_float(1.0 / (end - start))};
+    OpticsPiece piece{.start = start, .end = end, .anchor = start, .scale = to_float(1.0 / (end - start))};
     piece.opacity = on_slope(next_point(start), start).opacity;
     piece.opacity_slope = 2 * (opacity - piece.opacity);
     for (int c = 0; c < 3 && opacity > 0; ++c) piece.colour[c] = light[c] / opacity;
@@ -170,7 +170,7 @@ Optics::Optics(const Transfer& transfer) : centre(choose_centre(transfer.points)
   const Curve curve(transfer, centre, opacity_unit);
   const std::vector<float> cuts = curve.cuts();
   for (size_t n = 1; n < cuts.size(); ++n) {
-    Piece piece = curve.piece(cuts[n - 1], cuts[n]);
+    OpticsPiece piece = curve.piece(cuts[n - 1], cuts[n]);
     if (piece.opacity == 0 && piece.opacity_slope == 0) continue;
     // Empty space often holds exactly the value at which opacity starts to rise.
     const bool starts_clear = piece.anchor == piece.start && piece.opacity == 0;

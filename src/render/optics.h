@@ -20,7 +20,7 @@ constexpr double kMaxPieceRatio = 5.1;
 
 // The values from `start` up to `end`, over which opacity and colour are linear in a coordinate x. It is zero at
 // `anchor`, the fainter end, so that a faint opacity is never the difference of two strong ones.
-struct Piece {
+struct OpticsPiece {
   float start, end, anchor;
   ValueRange tinted;  // Without a clear `start`, and without `end`.
   bool logarithmic;
@@ -41,8 +41,8 @@ class Optics {
   float centre = 0;
   // The optical depth of one unit of length at an opacity of 1.
   double depth_per_length = 1;
-  std::vector<Piece> pieces;       // Rising, and without the clear ones.
-  std::vector<ValueRange> tinted;  // The pieces, with neighbours joined.
+  std::vector<OpticsPiece> pieces;  // Rising, and without the clear ones.
+  std::vector<ValueRange> tinted;   // The pieces, with neighbours joined.
 };
 
 }  // namespace dlvr

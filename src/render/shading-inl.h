@@ -29,7 +29,7 @@ struct Moments {
 
 // `middle` is measured from the anchor. The series are fitted, to within 1e-4, up to kMaxPieceRatio.
 template <bool kLogarithmic>
-HWY_INLINE Moments moments(const Piece& piece, Floats middle, Floats width) {
+HWY_INLINE Moments moments(const OpticsPiece& piece, Floats middle, Floats width) {
   const Floats scale = splat(piece.scale);
   if constexpr (!kLogarithmic) {
     const Floats x_width = width * scale;
@@ -47,14 +47,14 @@ struct Opacity {
   Floats plain, times_x;
 };
 
-HWY_INLINE Opacity opacity_of(const Piece& piece, const Moments& x) {
+HWY_INLINE Opacity opacity_of(const OpticsPiece& piece, const Moments& x) {
   const Floats slope = splat(piece.opacity_slope), plain = hn::MulAdd(slope, x.mean, splat(piece.opacity));
   return {plain, hn::MulAdd(plain, x.mean, slope * x.variance)};
 }
 
 // For steps whose values lie within the piece in every lane.
 template <bool kLogarithmic>
-HWY_INLINE void set_means(const Piece& piece, uint64_t steps, Batch& batch) {
+HWY_INLINE void set_means(const OpticsPiece& piece, uint64_t steps, Batch& batch) {
   for_each_bit(steps, [&](int step) {
     const Floats front = load(batch.values[step - 1]), width = load(batch.values[step]) - front;
     const Floats middle = hn::MulAdd(width, splat(0.5f), front - splat(piece.anchor));
@@ -69,7 +69,7 @@ HWY_INLINE void set_means(const Piece& piece, uint64_t steps, Batch& batch) {
 
 // Adds the share of each step's values that lies within the piece. A NaN at either end makes the share NaN.
 template <bool kLogarithmic>
-HWY_INLINE void add_means(const Piece& piece, uint64_t steps, Batch& batch) {
+HWY_INLINE void add_means(const OpticsPiece& piece, uint64_t steps, Batch& batch) {
   const Floats start = splat(piece.start), end = splat(piece.end);
   for_each_bit(steps, [&](int step) {
     const Floats front = load(batch.values[step - 1]), back = load(batch.values[step]);
@@ -89,7 +89,7 @@ HWY_INLINE void add_means(const Piece& piece, uint64_t steps, Batch& batch) {
 }
 
 template <bool kLogarithmic>
-HWY_NOINLINE HWY_FLATTEN void shade_piece(const Piece piece, uint64_t within, uint64_t partly, Batch& batch) {
+HWY_NOINLINE HWY_FLATTEN void shade_piece(const OpticsPiece piece, uint64_t within, uint64_t partly, Batch& batch) {
   set_means<kLogarithmic>(piece, within, batch);
   add_means<kLogarithmic>(piece, partly, batch);
 }
@@ -105,7 +105,7 @@ HWY_INLINE void measure_stations(Batch& batch) {
 }
 
 // Fills in the means, and returns the steps that have any.
-HWY_INLINE uint64_t shade_steps(std::span<const Piece> pieces, Batch& batch, Work& work) {
+HWY_INLINE uint64_t shade_steps(std::span<const OpticsPiece> pieces, Batch& batch, Work& work) {
   measure_stations(batch);
   const uint64_t steps = batch.all() & ~uint64_t{1} & stations_where([&](int n) {
                            const auto same_crossing = load(batch.crossing.at + n) == load(batch.crossing.at + n - 1);
@@ -118,7 +118,7 @@ HWY_INLINE uint64_t shade_steps(std::span<const Piece> pieces, Batch& batch, Wor
     highs[n] = hn::Max(load(batch.greatest.at + n * kLanes), load(batch.greatest.at + n * kLanes - 1));
   });
   uint64_t shaded = 0;
-  for (const Piece& piece : pieces) {
+  for (const OpticsPiece& piece : pieces) {
     const uint64_t reached =
         steps & stations_where([&](int n) {
           return hn::And(lows[n / kLanes] <= splat(piece.tinted.high), highs[n / kLanes] >= splat(piece.tinted.low));
