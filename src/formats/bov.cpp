@@ -31,7 +31,8 @@ class Header {
     for (int number = 1; std::getline(file, line); ++number) {
       if (number == 1 && line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
       if (line.find('\0') != std::string::npos) throw bad_file(path, "it is not plain text. Save it as UTF-8.");
-      add(line, number);
+      std::vector<std::string> parts;
+      for (const std::string& part : boost::split(parts, line, boost::is_any_of("\r"))) add(part, number);
     }
   }
 
