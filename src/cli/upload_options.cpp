@@ -113,10 +113,19 @@ void UploadOptions::upload(Dataset found, size_t count,
     saved += done.saved;
     saved_earlier += done.found;
   }
+  const CoarseCopies coarse =
+      wait_for_coarse_copies(gateway, first_timestep_, first_timestep_ + count, Clock::now() + from_seconds(wait_s_),
+                             [&](const CoarseCopies& copies) { line.show(copies); });
+  if (coarse.wanted > 0) {
+    line.say(fmt::format("coarse copies: {} of {} made{}", coarse.built, coarse.wanted,
+                         coarse.built < coarse.wanted ? "; the rest follow in the background" : ""));
+  }
   if (!json_) return;
   fmt::print("{}\n", dump({{"dataset", to_json(gateway.dataset())},
                            {"blocks_saved", saved},
                            {"blocks_saved_earlier", saved_earlier},
+                           {"coarse_copies_built", coarse.built},
+                           {"coarse_copies_wanted", coarse.wanted},
                            {"seconds", to_seconds(Clock::now() - started)}}));
 }
 

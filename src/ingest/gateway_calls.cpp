@@ -46,7 +46,7 @@ std::string GatewayCalls::call_patiently(const HttpCall& call) {
 
 void GatewayCalls::create_dataset() {
   const std::string body = dump(to_json(dataset_));
-  call_patiently({"PUT", "/v1/datasets/" + percent_encode(dataset_.name), body});
+  call_patiently({"PUT", dataset_path(), body});
 }
 
 wire::IngestPlan GatewayCalls::plan(uint32_t timestep, std::span<const BlockId> blocks,
@@ -75,6 +75,8 @@ wire::IngestReceipt GatewayCalls::commit(DatasetId id, uint32_t timestep, std::s
   return parse_answer<wire::IngestReceipt>(call_patiently({"POST", "/v1/ingest/commit", body, kProtobuf}));
 }
 
-Json GatewayCalls::get(const std::string& path) { return parse_json(call_patiently({"GET", path}), path); }
+std::vector<uint32_t> GatewayCalls::ready_timesteps() {
+  return parse_json(call_patiently({"GET", dataset_path()}), "the dataset's description").at("ready");
+}
 
 }  // namespace dlvr

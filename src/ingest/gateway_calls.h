@@ -23,11 +23,15 @@ class GatewayCalls {
   // `blocks` is not empty. Holders in `avoid` are used again only if there are too few others.
   wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
 
+  // A plan for what it says of the whole timestep: a fresh grant, the placement cubes, the coarse regions.
+  wire::IngestPlan terms(uint32_t timestep) { return plan(timestep, std::array<BlockId, 1>{}); }
+
   wire::IngestReceipt commit(DatasetId id, uint32_t timestep, std::span<const wire::StoredBlock> blocks);
 
-  Json get(const std::string& path);
+  std::vector<uint32_t> ready_timesteps();
 
  private:
+  std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }
   std::string call_patiently(const HttpCall& call);
 
   Access access_;

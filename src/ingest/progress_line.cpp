@@ -25,15 +25,21 @@ ProgressLine::ProgressLine(const Geometry& geometry)
       shown_(started_) {}
 
 void ProgressLine::show(const UploadProgress& progress) {
-  const Time now = Clock::now();
   const size_t done = progress.found + progress.saved;
-  const bool due = done > 0 && now - shown_ >= (terminal_ ? kTerminalInterval : kLogInterval);
-  if (!due || done == progress.total) return;
-  shown_ = now;
-  const double blocks_per_s = static_cast<double>(done) / to_seconds(now - started_);
-  fmt::print(stderr, "{}{}, {:.0f} MB/s, {:.0f} s left{}", terminal_ ? kEraseLine : "", counts(progress),
-             blocks_per_s * block_bytes_ / 1e6, static_cast<double>(progress.total - done) / blocks_per_s,
-             terminal_ ? "" : "\n");
+  if (done == 0 || done == progress.total) return;
+  const double blocks_per_s = static_cast<double>(done) / to_seconds(Clock::now() - started_);
+  show_if_due(fmt::format("{}, {:.0f} MB/s, {:.0f} s left", counts(progress), blocks_per_s * block_bytes_ / 1e6,
+                          static_cast<double>(progress.total - done) / blocks_per_s));
+}
+
+void ProgressLine::show(const CoarseCopies& copies) {
+  show_if_due(fmt::format("coarse copies: {} of {} made", copies.built, copies.wanted));
+}
+
+void ProgressLine::show_if_due(const std::string& text) {
+  if (Clock::now() - shown_ < (terminal_ ? kTerminalInterval : kLogInterval)) return;
+  shown_ = Clock::now();
+  fmt::print(stderr, "{}{}{}", terminal_ ? kEraseLine : "", text, terminal_ ? "" : "\n");
 }
 
 void ProgressLine::finish(const UploadProgress& progress) {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "ingest/coarse_copies.h"
 #include "ingest/uploader.h"
 
 namespace dlvr {
@@ -13,12 +14,15 @@ class ProgressLine {
   explicit ProgressLine(const Geometry& geometry);
 
   void show(const UploadProgress& progress);
+  void show(const CoarseCopies& copies);
   // Ends a timestep.
   void finish(const UploadProgress& progress);
   // A line that stays.
   void say(const std::string& text) const;
 
  private:
+  void show_if_due(const std::string& text);
+
   double block_bytes_;  // The mean.
   bool terminal_;
   Time started_, shown_;

@@ -27,8 +27,7 @@ unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits
 }  // namespace
 
 UploadProgress Uploader::upload(uint32_t timestep, const VolumeSource& source) {
-  const std::array<BlockId, 1> any_block{};
-  const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.plan(timestep, any_block).cluster_edge()));
+  const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(timestep).cluster_edge()));
   const std::vector<BlockId> blocks = blocks_of_share(geometry(), cube_edge, share_);
   progress_ = {.timestep = timestep, .total = blocks.size()};
   unsaved_ = {blocks.begin(), blocks.end()};
@@ -87,9 +86,8 @@ void Uploader::send_unsaved(const wire::IngestPlan& plan, const VolumeSource& so
     }
     observer_.on_progress(progress_);
     if (Clock::now() > granted + grant_half_life) {
-      const std::array<BlockId, 1> any_block{};
       granted = Clock::now();
-      sender.renew_grant(gateway_.plan(progress_.timestep, any_block).grant());
+      sender.renew_grant(gateway_.terms(progress_.timestep).grant());
     }
   }
   for (const auto& [holder, failure] : sender.failures()) {
