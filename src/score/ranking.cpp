@@ -18,8 +18,8 @@ constexpr float kRaysForTrust = 48;  // With this many, the survey measures a bl
 
 // From a sum over three channels in 0..1 to a mean in 8-bit levels. The model runs 1 dB high.
 constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
-constexpr float kWeightOfLevel2 = 0.1f;  // The one order also decides which blocks get level 1.
-constexpr float kLeastSaving = 0.05f;    // Of a block's effort, by level 1. Smaller savings cannot be predicted.
+
+constexpr float kLeastSaving = 0.05f;    // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
 using Looks = std::vector<Look>;
 
@@ -68,9 +68,10 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   block.first_stripe = static_cast<int>(footprint.rect.top) / kStripeRows;
   block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
 
-  // Blocks that lose nothing by coarsening go by their size.
-  const float gain = block.error[1] + kWeightOfLevel2 * block.error[2] + 1e-18f * std::sqrt(footprint.path);
-  block.score = bounded(gain / (block.effort[0] - block.effort[1] + kLeastSaving * block.effort[0]));
+  // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
+ // coarsening go by their size.
+  const float gain = block.error[2] + 1e-18f * std::sqrt(footprint.path);
+  block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
   return block;
 }
 
