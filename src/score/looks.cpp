@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tune.h"
-
 namespace dlvr {
 namespace {
 
@@ -116,34 +114,6 @@ Look look_of(const Summary& summary, const Palette& palette) {
   look.depth_of_square = mean * std::log1p(2 * scale) / scale;
   look.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
 
-  {
-    int G = TUNE(G, 4);
-    float nk[16] = {};
-    float F = TUNE(TOPW, 1);
-    auto in = [&](int n, int k) {
-      return k > summary.tops[n]                      ? 0
-             : TUNE(BOT, 0) && k < summary.bottoms[n] ? 0
-                                                      : 1 + TUNE(SL, 0) * std::min<int>(summary.tops[n] - k, 4);
-    };
-    for (int n = 0; n < 64; n++)
-      for (int k = 0; k < 16; k++) nk[k] += in(n, k);
-    float d[64] = {};
-    for (int n = 0; n < 64; n++) {
-      for (int k = 0; k < 16; k++)
-        if (nk[k] > 0) d[n] += in(n, k) * from_log_byte(summary.share[k]) * optics.light[k][3] * 64 / nk[k];
-    }
-    if (G == 2) {
-      float o[8] = {};
-      auto O = [](int n) { return n % 4 / 2 + n / 4 % 4 / 2 * 2 + n / 32 * 4; };
-      for (int n = 0; n < 64; n++) o[O(n)] += d[n] / 8;
-      for (int n = 0; n < 64; n++) d[n] = o[O(n)];
-    }
-    for (int n = 0; n < 64; n++) {
-      float k = TUNE(KA, .3) * d[n] + 1e-6f;
-      look.dens[n] = 2 * d[n] * std::log1p(k) / k * TUNE(DS, 1);
-      look.wt[n] = std::pow(d[n] / mean, TUNE(WP, .7)) + TUNE(W1, .1);
-    }
-  }
   const Contrast contrast = find_contrast(optics, clumps, mean);
   look.errors = {error_of(summary.coarsening[0], contrast), error_of(summary.coarsening[1], contrast)};
   look.growth_to_level_3 = kMostGrowth * from_log_byte(summary.growth_to_level_3);

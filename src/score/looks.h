@@ -21,7 +21,6 @@ struct Look {
   float depth = 0, depth_of_square = 0;
   float covered = 0;  // The share of rays that it tints.
   Fullness fullness;
-  std::array<float, 64> dens{}, wt{};
   std::array<LevelError, 2> errors{};  // Of levels 1 and 2.
   float growth_to_level_3 = 0;
 };

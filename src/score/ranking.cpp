@@ -19,7 +19,7 @@ constexpr float kRaysForTrust = 48;  // With this many, the survey measures a bl
 // From a sum over three channels in 0..1 to a mean in 8-bit levels. The model runs 1 dB high.
 constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
 
-constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
+constexpr float kLeastSaving = 0.05f;    // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
 using Looks = std::vector<Look>;
 
@@ -54,7 +54,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
     footprint.path = glimpse.path * survey.pixels_per_ray;
   }
   const bool met = glimpse.seen_path > 0;
-  const float seen = met ? glimpse.seen_path / glimpse.weight : 0.5f;
+  const float seen = met ? glimpse.seen_path / glimpse.path : 0.5f;
   const Float4 behind = met ? glimpse.behind / glimpse.seen_path : Float4{};
   const float to_picture = kErrorScale * footprint.path * seen / std::max(survey.foreground_pixels, 1.0f);
 
@@ -69,7 +69,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
 
   // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
-  // coarsening go by their size.
+ // coarsening go by their size.
   const float gain = block.error[2] + 1e-18f * std::sqrt(footprint.path);
   block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
   return block;

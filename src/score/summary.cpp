@@ -113,22 +113,6 @@ Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& le
   summary.knee = choose_knee(levels[0], summary);
   cast_probes(levels, own, geometry.block, summary);
   const auto edges = band_edges(summary);
-  {
-    int e = geometry.block / 4;
-    for (int n = 0; n < 64; n++) {
-      float hi = summary.min, lo = summary.max;
-      Index3 c{own.low[0] + n % 4 * e, own.low[1] + n / 4 % 4 * e, own.low[2] + n / 16 * e};
-      for (int z = 0; z < e; z++)
-        for (int y = 0; y < e; y++)
-          for (int x = 0; x < e; x++) {
-            float v = levels[0].at({c[0] + x, c[1] + y, c[2] + z});
-            hi = std::max(hi, v);
-            lo = std::min(lo, v);
-          }
-      summary.tops[n] = std::min<int>(band_position(summary, hi), 15);
-      summary.bottoms[n] = std::min<int>(band_position(summary, lo), 15);
-    }
-  }
   summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[1], edges),
                         straddling_cells(levels[3], edges)};
   return summary;

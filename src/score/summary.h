@@ -46,11 +46,12 @@ struct Summary {
   std::array<std::array<LogByte, kBands>, 3> straddling{};
   LogByte growth_to_level_3{};  // Its squared deviations over those of level 2, as a share of kMostGrowth.
   std::array<uint8_t, 11> spare{};
-  std::array<uint8_t, 64> tops{}, bottoms{};
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;
 };
+
+static_assert(sizeof(Summary) == 192);
 
 // From min to max, never falling. The summary must have data.
 std::array<double, kBands + 1> band_edges(const Summary& summary);

@@ -5,8 +5,7 @@
 namespace dlvr {
 namespace {
 
-#include "tune.h"
-#define kRaysAcross double(TUNE(RA, 64))
+constexpr double kRaysAcross = 64;
 constexpr float kFaintestDepth = 0.004f;  // What moves a pixel by one 8-bit level.
 
 // Close to exp(-depth) while that is large.
@@ -43,11 +42,7 @@ void walk(const IndexBox& grid, const Projection& projection, const Ray& ray, Vi
   for (int64_t id = grid.offset(block);;) {
     int axis = next[1] < next[0];
     axis = next[2] < next[axis] ? 2 : axis;
-    if (next[axis] > at) {
-      Vec3 p;
-      for (int a = 0; a < 3; a++) p[a] = ray.start[a] + at * ray.direction[a] - (*face[a] - (step[a] > 0));
-      visit(id, static_cast<float>(next[axis] - at), p);
-    }
+    if (next[axis] > at) visit(id, static_cast<float>(next[axis] - at));
     if (left[axis]-- == 0) return;
     at = next[axis];
     id += step[axis] * stride[axis];
@@ -77,25 +72,13 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows));
     float seen = 1, untinted = 1, total_depth = 0;
     crossings.clear();
-    walk(grid, projection, ray, [&](int64_t block, float length, Vec3 p) {
+    walk(grid, projection, ray, [&](int64_t block, float length) {
       const Look& look = looks[block];
       if (!look.shows) return;
-      int m = length * TUNE(NS, 4) + 1;
-      float h = length / m, w = 0, sw = 0, s2 = seen, s3 = seen;
-      for (int i = 0; i < m; i++) {
-        Vec3 q = p + ((i + .5) * h) * ray.direction;
-        int c = 0;
-        for (int a = 2; a >= 0; a--) c = c * 4 + std::clamp<int>(q[a] * 4, 0, 3);
-        w += h * look.wt[c];
-        sw += h * look.wt[c] * s3;
-        s2 *= transmittance(look.dens[c] * h);
-        s3 *= transmittance(look.dens[c] * h * TUNE(SELF, 0));
-      }
-      crossings.push_back({block, sw, look.depth * length});
-      survey.glimpses[block].weight += w;
+      crossings.push_back({block, seen * length, look.depth * length});
       survey.glimpses[block].rays += 1;
       survey.glimpses[block].path += length;
-      seen = std::max(s2, 1e-12f);
+      seen = std::max(seen * transmittance(look.depth_of_square * length), 1e-12f);
       untinted *= transmittance(look.covered * length) + 1e-6f;
       untinted = std::max(untinted, 1e-6f);
       total_depth += look.depth * length;
