@@ -102,6 +102,19 @@ paths:
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}:
+    get:
+      summary: The blocks that are saved so far
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/timestep"
+      responses:
+        "200":
+          description: Their ids, rising.
+          content:
+            application/json:
+              schema: {type: object, properties: {saved: {type: array, items: {type: integer}}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/histogram:
     get:
       summary: A ready timestep's distribution of values

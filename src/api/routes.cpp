@@ -71,6 +71,11 @@ Async<Answer> get_block(Call& call) {
   co_return binary_answer(co_await call.api.keeper.read_block(path));
 }
 
+Async<Answer> get_timestep(Call& call) {
+  const std::vector<BlockId> saved = co_await call.api.keeper.saved_blocks(call.names[0], call.number(1, "timestep"));
+  co_return json_answer({{"saved", saved}});
+}
+
 Async<Answer> get_block_holders(Call& call) {
   const BlockPath path = block_path(call);
   co_return json_answer(co_await call.api.keeper.block_holders(path));
@@ -121,6 +126,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
     {"PUT", "/v1/datasets/*", Rights::write, Body::other, put_dataset},
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, delete_dataset},
+    {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, get_block},
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},

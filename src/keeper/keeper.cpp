@@ -115,6 +115,17 @@ Async<std::vector<DatasetState>> Keeper::datasets() {
 
 Async<void> Keeper::delete_dataset(std::string name) { return dlvr::delete_dataset(parts_->context, std::move(name)); }
 
+Async<std::vector<BlockId>> Keeper::saved_blocks(std::string dataset, uint32_t timestep) {
+  const BlockPath path{std::move(dataset), timestep};
+  const DatasetPtr found = co_await parts_->fresh_dataset(path);
+  const Ledger ledger = co_await parts_->context.ledger(found, timestep);
+  std::vector<BlockId> saved;
+  for (BlockId block = 0; block < ledger.geometry().block_count(); ++block) {
+    if (is_saved(ledger.homes()[block])) saved.push_back(block);
+  }
+  co_return saved;
+}
+
 Async<size_t> Keeper::upload_bytes(BlockPath path) {
   const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
   co_return dlvr::upload_bytes(dataset->description.geometry, path.block);

@@ -43,6 +43,8 @@ class Keeper {
   Async<std::vector<DatasetState>> datasets();
   Async<void> delete_dataset(std::string name);
 
+  Async<std::vector<BlockId>> saved_blocks(std::string dataset, uint32_t timestep);
+
   // How long the body of this block's upload must be.
   Async<size_t> upload_bytes(BlockPath path);
   Async<void> save_block(BlockPath path, std::string upload);
