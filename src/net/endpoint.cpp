@@ -88,12 +88,16 @@ struct Endpoint::State {
     tune_socket(socket, shared.link.settings());
     const auto stream = wrap(std::move(socket));
     co_await shake_hands(stream, limits.handshakes);
-    Identity peer = verified_peer(*stream);
-    if (!allowed.contains(peer.role)) co_return;
-    if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous) co_return;
-    const auto connection = adopt(stream, std::move(peer), false);
-    connection->start_reading();
-    for (const auto& observer : accept_observers) observer(connection);
+    try {
+      Identity peer = verified_peer(*stream);
+      if (!allowed.contains(peer.role)) co_return;
+      if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous) co_return;
+      const auto connection = adopt(stream, std::move(peer), false);
+      connection->start_reading();
+      for (const auto& observer : accept_observers) observer(connection);
+    } catch (const Fault& refusal) {
+      spdlog::debug("refused a connection: {}", refusal.what());  // A stranger must not be able to fill the log.
+    }
   }
 
   // At the limit the oldest handshake gives way, so that idle sockets cannot keep real peers out.

@@ -91,7 +91,7 @@ void validate(const NodeConfig& config) {
 
 }  // namespace
 
-NodeConfig NodeConfig::load(const fs::path& file) {
+NodeConfig NodeConfig::load_partial(const fs::path& file) {
   NodeConfig config;
   try {
     assign_all(config, "", toml::parse(read_text(file)), fs::absolute(file).parent_path());
@@ -99,6 +99,11 @@ NodeConfig NodeConfig::load(const fs::path& file) {
     throw Fault(FaultKind::bad_input, "bad_config",
                 fmt::format("{}, line {}: {}", file.string(), error.source().begin.line, error.description()));
   }
+  return config;
+}
+
+NodeConfig NodeConfig::load(const fs::path& file) {
+  NodeConfig config = load_partial(file);
   if (config.advertise.empty()) config.advertise = config.listen;
   validate(config);
   return config;
@@ -112,7 +117,7 @@ void NodeConfig::save(const fs::path& file) const {
   toml::table root;
   size_t index = 0;
   for_each_key(*this, [&]<class T>(std::string_view key, const T& member) {
-    if (member == *static_cast<const T*>(default_members[index++]) && key != "role") return;
+    if (member == *static_cast<const T*>(default_members[index++])) return;
     const size_t dot = key.find('.');
     toml::table& table =
         dot == std::string_view::npos ? root : *root.emplace<toml::table>(key.substr(0, dot)).first->second.as_table();

@@ -13,7 +13,7 @@ namespace dlvr {
 struct NodeConfig {
   // These three must match the node's certificate.
   std::string name;
-  Role role = Role::holder;
+  Role role = Role::anonymous;
   std::string group;
 
   // Relative paths start at the config file's folder.
@@ -69,6 +69,8 @@ struct NodeConfig {
 
   // Throws a Fault that names the key, for an unknown key or a bad value.
   static NodeConfig load(const std::filesystem::path& file);
+  // The same, for settings that are not one whole node's.
+  static NodeConfig load_partial(const std::filesystem::path& file);
   // Writes the keys that differ from their defaults.
   void save(const std::filesystem::path& file) const;
   // Sets one key from "KEY=VALUE". A key without a table is looked up under `policy` too.

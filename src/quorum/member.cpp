@@ -10,6 +10,7 @@
 #include "quorum/etcd.h"
 #include "quorum/rejoin.h"
 #include "quorum/survey.h"
+#include "quorum/wal.h"
 
 namespace dlvr {
 namespace {
@@ -34,8 +35,13 @@ void make_disk_fit_to_vote(const NodeConfig& config) {
 void run_catalog_member(const NodeConfig& config, bool founding) {
   become_node(config);
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
-  founding = founding && !std::filesystem::exists(etcd_dir(config));
-  if (!founding) make_disk_fit_to_vote(config);
+  // The first leader is elected in term 2, so an earlier log is what a founding that was cut short has left.
+  if (founding && last_log_position(etcd_dir(config)).term < 2) {
+    std::filesystem::remove_all(etcd_dir(config));
+  } else {
+    founding = false;
+    make_disk_fit_to_vote(config);
+  }
   spdlog::info("starting etcd");
   replace_process(
       etcd_command(config, configured_members(config), founding ? ClusterState::founding : ClusterState::existing));

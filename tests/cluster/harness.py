@@ -147,6 +147,16 @@ class Node:
         return {line.rpartition(" ")[0]: float(line.rpartition(" ")[2]) for line in lines if not line.startswith("#")}
 
 
+def etcdctl(member: Node, *arguments: str, keys: list[Path] | None = None) -> subprocess.CompletedProcess[str]:
+    """Calls one catalog member, with its own keys unless `keys` gives another certificate and key."""
+    config = member.config
+    own = Path(config["keys_dir"])
+    certificate, key = keys or [own / "catalog.pem", own / "catalog.key"]
+    access = f"--cacert={own / 'catalog-ca.pem'}", f"--cert={certificate}", f"--key={key}"
+    command = "etcdctl", f"--endpoints=https://{config['listen']}", *access, "--command-timeout=2s", *arguments
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
 class Cluster:
     def __init__(self, folder: Path) -> None:
         self.dir = folder

@@ -1,0 +1,15 @@
+# `cmake --install build` installs the program and its systemd unit. `scripts/build package` makes a .deb of them.
+install(FILES deploy/dlvr@.service DESTINATION lib/systemd/system)
+install(FILES deploy/holder.toml DESTINATION share/doc/dlvr/examples)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The dlvr developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Deadline-bound distributed volume renderer")
+set(CPACK_PACKAGE_DESCRIPTION "The best picture of a huge remote volume that a time limit allows.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/postinst)
+include(CPack)

@@ -1,0 +1,107 @@
+"""dlvr up, down and fault, and what every node process has."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from harness import Cluster, Node, StartCluster, http_call, wait_for
+
+
+def processes_of(cluster: Cluster) -> list[str]:
+    found = []
+    for file in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if f"{cluster.dir}/" in (command := file.read_text(errors="replace")):
+                found.append(command)
+    return found
+
+
+def holders_in(gateway: Node, state: str) -> float:
+    return gateway.metrics()[f'dlvr_holders{{state="{state}"}}']
+
+
+def test_the_description_follows_the_options(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--slowdown", "1:3", "--seed", 7, holders=5, gateways=2, groups=4)
+    assert [node.group for node in cluster.holders] == ["g0", "g1", "g2", "g3", "g0"]
+    assert [node.group for node in cluster.gateways] == ["g0", "g1"]
+    assert [Path(f"/proc/{node.pid}/comm").read_text() for node in cluster.catalog] == ["etcd\n"] * 5
+    assert len({node.slowdown for node in cluster.holders if node.slowdown and 1 <= node.slowdown <= 3}) == 5
+    for node in cluster.holders + cluster.gateways:
+        assert http_call(node.status_url, "GET", "/healthz").status == 200
+        assert node.metrics()["dlvr_node_connections"] >= 2
+    logs = [node.log.read_text() for node in cluster.nodes]
+    assert not any(cluster.token in text for text in processes_of(cluster) + logs)
+
+
+def test_down_leaves_nothing_and_up_brings_the_same_cluster_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--slowdown", "1:3", holders=3)
+    assert cluster.call("PUT", "/v1/datasets/kept", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}).status < 300
+    before = cluster.token, [(node.id, node.url, node.slowdown) for node in cluster.nodes]
+    cluster.holders[0].restart()
+    wait_for(lambda: cluster.holders[0].metrics(), "the holder to start")
+    cluster.holders[1].pause()
+    cluster.down()
+    assert processes_of(cluster) == []
+
+    assert cluster.run("up", "--holders", 4, check=False).returncode == 2
+    cluster.up()
+    assert (cluster.token, [(node.id, node.url, node.slowdown) for node in cluster.nodes]) == before
+    assert cluster.call("GET", "/v1/datasets/kept").status == 200
+
+
+def test_up_starts_only_what_is_not_running(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    before = [node.pid for node in cluster.nodes]
+    cluster.nodes[-1].kill()
+    cluster.up()
+    assert [node.pid for node in cluster.nodes[:-1]] == before[:-1]
+    assert cluster.nodes[-1].running
+
+
+def test_a_failed_start_says_why_and_leaves_nothing(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    done = cluster.run("up", "--set", "log_level=loud", check=False)
+    assert done.returncode != 0
+    assert "log_level" in done.stderr
+    assert processes_of(cluster) == []
+
+
+def test_clusters_can_start_side_by_side(start_cluster: StartCluster) -> None:
+    with ThreadPoolExecutor() as pool:
+        clusters = list(pool.map(lambda _: start_cluster(holders=3), range(3)))
+    assert [cluster.call("GET", "/v1/datasets").status for cluster in clusters] == [200] * 3
+
+
+def test_faults_are_off_by_default(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path)
+    try:
+        cluster.up("--holders", 3)
+        assert cluster.run("fault", "cut", "h0", check=False).returncode == 1
+        assert http_call(cluster.holders[0].status_url, "POST", "/fault", b"cut").status == 403
+    finally:
+        cluster.down()
+
+
+def test_a_cut_holds_traffic_until_it_heals(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway, holder = cluster.gateways[0], cluster.holders[0]
+    cluster.fault("cut", holder)
+    wait_for(lambda: holders_in(gateway, "failed") == 1, "the gateway to miss the holder")
+    cluster.fault("slow", holder, 1)
+    cluster.fault("heal", holder)
+    wait_for(lambda: holders_in(gateway, "live") == 3, "the holder to return")
+
+    cluster.fault("cut", gateway)
+    with contextlib.closing(http.client.HTTPConnection(gateway.url.removeprefix("http://"))) as client:
+        client.request("GET", "/v1/datasets", headers={"Authorization": f"Bearer {cluster.token}"})
+        client.sock.settimeout(3)
+        with pytest.raises(TimeoutError):
+            client.sock.recv(1)
+        assert holders_in(gateway, "failed") == 0
+        cluster.fault("heal", gateway)
+        client.sock.settimeout(60)
+        assert client.getresponse().status == 200

@@ -1,0 +1,17 @@
+# NAME_fuzz.cpp defines LLVMFuzzerTestOneInput. Sample inputs, if it has any, are in seeds/NAME/. scripts/fuzz runs
+# them all, in the `fuzz` preset. Other presets only compile them.
+
+# The further arguments are the folders of src/ that it uses.
+function(dlvr_fuzzer name)
+  if(DLVR_FUZZ)
+    add_executable(${name}_fuzz ${name}_fuzz.cpp)
+    set_target_properties(${name}_fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzzers)
+    target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name}_fuzz OBJECT ${name}_fuzz.cpp)
+  endif()
+  list(TRANSFORM ARGN PREPEND dlvr_)
+  target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
+endfunction()
+
+dlvr_fuzzer(framing net)
