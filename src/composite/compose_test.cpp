@@ -95,6 +95,25 @@ TEST(Frames, OfFogAreEvenFromEverySideAtAnyMixOfLevels) {
   }
 }
 
+TEST(Frames, OfAwkwardSizesFollowTheTrueThicknessAtEveryLevel) {
+  for (const Index3& shape : {Index3{33, 17, 9}, Index3{1, 1, 1}}) {
+    const WholeVolume fog({shape, 16}, one);
+    for (int n = 0; n < 3 * kLevels; ++n) {
+      const Image image = draw(fog, face_on(fog.geometry(), n % 3, 1, white(16)), static_cast<Level>(n / 3));
+      EXPECT_NEAR(image.at(32, 32)[0], -255 * std::expm1(-shape[n % 3] / 16.0), 1.15);
+    }
+  }
+}
+
+TEST(Frames, OfACentredCubeAreSymmetricAtEveryLevel) {
+  const WholeVolume cube(kFog, centred_cube);
+  for (Level level = 0; level < kLevels; ++level) {
+    const Image image = draw(cube, face_on(kFog, 2, 1, {Scale::linear, 16, {{0, {1, 1, 1}, 0}, {1, {1, 1, 1}, 1}}}), level);
+    EXPECT_GT(image.at(32, 32)[0], 50);
+    for (size_t n = 0; n < image.pixels.size(); ++n) ASSERT_NEAR(image.pixels[n][0], image.pixels.rbegin()[n][0], 1);
+  }
+}
+
 TEST(Frames, OfFaintFogInManyLayersMatchOverABrightBackground) {
   const WholeVolume fog({{16 * 190, 16, 16}, 16}, one);
   for (const double depth : {0.003, 0.05, 1.0, 5.0}) {

@@ -77,9 +77,7 @@ TEST(Reference, TheNearerColourDominates) {
 }
 
 TEST(Reference, CoarseLevelsKeepTheCentroid) {
-  const WholeVolume cube(kFog, [](const Index3& at) {
-    return static_cast<float>(std::ranges::all_of(at, [](int index) { return index >= 10 && index < 22; }));
-  });
+  const WholeVolume cube(kFog, centred_cube);
   const Reference reference(cube, face_on(kFog, 2, 1, {Scale::linear, 16, {{0, {1, 1, 1}, 0}, {1, {1, 1, 1}, 1}}}));
   for (Level level = 0; level < kLevels; ++level) {
     Vec3 moments{};

@@ -1,0 +1,76 @@
+"""`dlvr verify` and `dlvr bench` pass a sound cluster, and catch wrong answers."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, Json, StartCluster, dlvr, wait_for
+
+TRAFFIC = ("--dataset", "nova", "--users", 8, "--rate", 2, "--seconds", 8, "--size", 128, "--drags", 0.2, "--json")
+
+
+def load(cluster: Cluster) -> Cluster:
+    cluster.run("synth", "--dataset", "nova", "--shape", 96, "--block", 16, "--timesteps", 2)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    return load(start_module_cluster(holders=9))
+
+
+def result_of(done: subprocess.CompletedProcess[str]) -> Json:
+    assert done.stdout, done.stderr
+    result: Json = json.loads(done.stdout)
+    assert done.returncode == bool(result["violations"])
+    return result
+
+
+def kinds_in(result: Json) -> set[str]:
+    return {violation["kind"] for violation in result["violations"]}
+
+
+def test_verify_passes_a_frame_against_the_true_voxels_alone(cluster: Cluster, tmp_path: Path) -> None:
+    frame = tmp_path / "frame.png"
+    cluster.run("render", "--dataset", "nova", "--timestep", 1, "--width", 96, "--limit-ms", 10_000, "-o", frame)
+    formula = ("verify", frame, "--json", "--synth", "nova", "--shape", 96, "--block", 16)
+
+    result = result_of(cluster.run("verify", frame, "--json"))
+    assert (result["pixels"], result["quality_db"], result["violations"]) == (96 * 96, 48, [])
+    assert result_of(dlvr(*formula, "--pixels", 50)) == {**result, "pixels": 50}
+    assert "picture.pixels" in kinds_in(result_of(dlvr(*formula, "--synth-seed", 2, check=False)))
+    assert dlvr("verify", frame, check=False).returncode == 2
+
+
+def test_bench_passes_with_stragglers_churn_and_a_flood(cluster: Cluster) -> None:
+    result = result_of(cluster.run("bench", *TRAFFIC, "--stragglers", 2, "--churn", "--flood", 4, check=False))
+    assert result["violations"] == []
+    assert result["settled"] == 16
+    assert result["headline_db"] > 15
+    assert result["flood"]["frames_checked"] > 0
+    assert "bench-flood" not in cluster.call("GET", "/v1/tokens").body.decode()
+
+
+def test_bench_catches_pictures_of_other_voxels(cluster: Cluster, tmp_path: Path) -> None:
+    done = cluster.run("bench", *TRAFFIC, "--synth", "nova", "--synth-seed", 2, "--evidence", tmp_path, check=False)
+    assert "picture.pixels" in kinds_in(result_of(done))
+    assert list(tmp_path.glob("*.png"))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_bench_users_leave_a_failed_gateway(start_cluster: StartCluster, fault: str) -> None:
+    cluster = load(start_cluster(gateways=2))
+    victim = cluster.gateways[0]
+    with ThreadPoolExecutor() as pool:
+        bench = pool.submit(cluster.run, "bench", *TRAFFIC, "--synth", "nova", "--gateways-may-fail", check=False)
+        wait_for(lambda: victim.metrics()["dlvr_effort_ordered"] > 0, "a frame")
+        getattr(victim, fault)()
+        result = result_of(bench.result())
+    assert result["violations"] == []
+    assert result["settled"] >= 12, "each of the gateway's four users loses one settled request at most"
+    assert result["refused_share"] == 0
