@@ -27,6 +27,7 @@ function showSignIn(problem) {
   byId("sign-in").hidden = false;
   byId("sign-in").inert = false;
   byId("sign-in-problem").textContent = problem;
+  input("token").value = "";
   input("token").focus();
 }
 

@@ -1,0 +1,91 @@
+"""`dlvr render` and `dlvr manifest`, on a real cluster."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
+
+SMALL = ("--dataset", "nova", "--width", 64)
+PATIENT = (*SMALL, "--limit-ms", 30_000)
+
+
+@pytest.fixture
+def cluster(start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+    monkeypatch.chdir(tmp_path)
+    cluster = start_cluster("--set", "repair_grace_s=600", "--set", "cluster_edge=1", gateways=2)
+    cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16, "--wait", 0)
+    return cluster
+
+
+def test_options_files_and_saved_frames_all_make_requests(cluster: Cluster) -> None:
+    options = (*PATIENT, "--colormap", "viridis_r", "--layers", 3, "--azimuth", -20, "--range", "0.1,20")
+    Path("view.json").write_bytes(b"\xef\xbb\xbf" + cluster.run("render", *options, "--resolve").stdout.encode())
+    cluster.run("render", *options, "-o", "options.png")
+    cluster.run("render", "view.json", "-o", "file.png")
+    report = json.loads(cluster.run("render", "file.png", "--full-detail", "--json", "-o", "paper.png").stdout)
+
+    request = manifest_of(Path("options.png").read_bytes())["request"]
+    assert json.loads(dlvr("manifest", "file.png", "--request").stdout) == request
+    paper = json.loads(dlvr("manifest", "paper.png", "--json").stdout)
+    assert paper["request"] == {**request, "full_detail": True, "limit_ms": 600_000}
+    assert set(paper["blocks"]["level"]) == {0}
+    assert report["at_level"] == [len(paper["blocks"]["id"]), 0, 0, 0]
+
+    for arguments, code, named in (
+        ((*SMALL, "--colormap", "jet"), 2, "transfer.colormap"),
+        (("absent.json",), 2, "absent.json"),
+        (("--dataset", "absent"), 1, "absent"),
+    ):
+        done = cluster.run("render", *arguments, check=False)
+        assert done.returncode == code
+        assert named in done.stderr
+
+
+def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:
+    for holder in cluster.holders:
+        holder.kill()
+    assert "missing" in cluster.run("render", *SMALL, "--limit-ms", 3000).stderr
+    assert "missing" in dlvr("manifest", "frame.png").stderr
+    assert cluster.run("render", *SMALL, "--full-detail", "--limit-ms", 3000, "-o", "paper.png", check=False).returncode == 4
+    assert not Path("paper.png").exists()
+
+
+def test_it_moves_on_from_a_stalled_or_dead_gateway_and_is_late_without_any(cluster: Cluster) -> None:
+    cluster.gateways[0].pause()
+    assert drawn_request(cluster)["limit_ms"] < 10_000
+    cluster.gateways[0].kill()
+    drawn_request(cluster)
+    cluster.gateways[1].pause()
+    done = cluster.run("render", *SMALL, "--limit-ms", 300, "--json", check=False)
+    assert (done.returncode, json.loads(done.stdout)["status"]) == (3, "late")
+
+
+def drawn_request(cluster: Cluster) -> dict[str, int]:
+    cluster.run("render", *SMALL, "--limit-ms", 10_000)
+    return dict(manifest_of(Path("frame.png").read_bytes())["request"])
+
+
+def test_https_needs_the_right_certificate(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in "right", "wrong":
+        command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+        subprocess.run([*command.split(), "-keyout", f"{name}.key", "-out", f"{name}.pem"], check=True)
+    gateway = cluster.gateways[0]
+    keys = f'[gateway]\ntls_certificate = "{Path("right.pem").absolute()}"\ntls_key = "{Path("right.key").absolute()}"'
+    gateway.config_file.write_text(gateway.config_file.read_text().replace("[gateway]", keys))
+    gateway.restart()
+    cluster.wait_until_serving()
+    cluster.gateways[1].kill()
+
+    monkeypatch.setenv("DLVR_TOKEN", cluster.token + "\n")
+    url = gateway.url.replace("http", "https")
+
+    def render(at: str, authority: str) -> subprocess.CompletedProcess[str]:
+        return dlvr("render", "--url", at, "--ca-file", authority, *PATIENT, check=False)
+
+    wait_for(lambda: render(url, "right.pem").returncode == 0, "a frame over HTTPS")
+    assert "certificate" in render(url, "wrong.pem").stderr
+    assert "certificate" in render(url.replace("127.0.0.1", "localhost"), "right.pem").stderr

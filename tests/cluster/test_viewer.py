@@ -1,0 +1,182 @@
+"""The viewer, in real Chromium against a real cluster. Each test leaves a screenshot in its temporary folder."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from browser import Browser
+from harness import Cluster, StartCluster, manifest_of, wait_for
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
+
+HTML = '<img src=x id=injected onerror="document.title=1">'
+
+
+def with_nova(cluster: Cluster) -> Cluster:
+    shape = ("--shape", 64, "--block", 16, "--timesteps", 3, "--wait", 0)
+    cluster.run("synth", "--dataset", "nova", *shape, "--field", "density", "--units", "g/cm³", "--times", "0,0.5,1")
+    return cluster
+
+
+def link(cluster: Cluster, dataset: str = "nova", limit_ms: int = 30_000) -> str:
+    return f"{cluster.gateways[0].url}/#dataset={dataset}&limit_ms={limit_ms}"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    return with_nova(start_module_cluster(gateways=2))
+
+
+@pytest.fixture
+def browser(tmp_path: Path) -> Iterator[Browser]:
+    browser = Browser(tmp_path)
+    yield browser
+    assert browser.close() == []
+
+
+@pytest.fixture
+def page(browser: Browser, cluster: Cluster) -> Browser:
+    browser.sign_in(link(cluster), cluster.token)
+    browser.wait_for_frame()
+    return browser
+
+
+def test_a_wrong_token_is_turned_away_and_the_right_one_shows_a_picture(browser: Browser, cluster: Cluster) -> None:
+    browser.sign_in(cluster.gateways[0].url, "wrong")
+    wait_for(lambda: "does not know" in browser["sign-in-problem"].text, "the refusal")
+    browser.sign_in(link(cluster), cluster.token)
+    browser.wait_for_frame()
+    wait_for(lambda: browser["colour-bar-title"].text == "density (g/cm³)", "the colour bar")
+    assert "%" in browser["levels"].text
+    fetched = browser.run("return performance.getEntriesByType('resource').map((entry) => entry.name)")
+    assert all(url.startswith(cluster.gateways[0].url) for url in fetched)
+
+
+def test_a_drag_over_the_pole_asks_for_small_pictures_and_then_a_whole_one(page: Browser) -> None:
+    before, pixels = page.wait_for_frame(), page.pixels
+    drag = ActionChains(page.driver, duration=30).click_and_hold(page["overlay"])
+    for _ in range(12):
+        drag.move_by_offset(5, 28)
+    drag.release().perform()
+    after = page.wait_for_frame(before["seq"])
+    assert any(request["width"] < before["width"] for request in page.sent if request["seq"] > before["seq"])
+    assert after["width"] == before["width"]
+    assert after["camera"]["elevation_deg"] > 90
+    assert page.pixels != pixels
+
+
+def test_an_old_frame_that_comes_last_is_not_shown(page: Browser) -> None:
+    first = page.wait_for_frame()
+    page.run("tap.keeping = true")
+    page.set("time", 1)
+    wait_for(lambda: page.run("return tap.kept.length"), "a frame to keep back")
+    assert page["state"].get_attribute("data-state") == "waiting"
+    page.run("tap.keeping = false")
+    page.set("time", 2)
+    newest, pixels = page.wait_for_frame(first["seq"] + 1), page.pixels
+
+    # The page takes messages in order, so once it shows the next request's refusal it has dealt with the old frames.
+    page.run("tap.kept.forEach((handOn) => handOn())")
+    page.run("tap.changes = {width: 0}")
+    page["from-x"].click()
+    page.wait_for_state("refused")
+    assert page["picture"].get_attribute("data-seq") == str(newest["seq"])
+    assert page.pixels == pixels
+    assert "timestep 2, t = 1" in page["caption"].text
+
+
+def test_a_late_frame_is_reported_and_never_shown(page: Browser) -> None:
+    shown = page.wait_for_frame()
+    page.run("tap.keeping = true")
+    page.set("limit", 3)
+    page.wait_for_state("late")
+    assert "No finished picture came within 3 s" in page["problem"].text
+    assert page.run("tap.kept.forEach((handOn) => handOn()); return tap.kept.length") > 0
+    page.driver.execute_async_script("setTimeout(arguments[0], 500)")
+    assert page["picture"].get_attribute("data-seq") == str(shown["seq"])
+    assert "outdated" in page["stage"].get_attribute("class")
+
+
+def test_a_refusal_is_told_in_plain_words_and_offers_a_limit(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = with_nova(start_cluster("--slowdown", "30:30", holders=3))
+    browser.sign_in(link(cluster, limit_ms=100), cluster.token)
+    browser.wait_for_state("refused")
+    assert "too busy to draw even a coarse picture in 0.1 s" in browser["problem"].text
+    browser.driver.save_screenshot(str(browser.folder / "refused.png"))
+    browser["retry"].click()
+    wait_for(lambda: browser.sent[-1]["limit_ms"] > 100, "a request with the longer limit")
+
+
+def test_missing_blocks_cannot_be_missed(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = with_nova(start_cluster("--set", "repair_grace_s=600", "--set", "region_copies=0,0,0", holders=9))
+    browser.sign_in(link(cluster, limit_ms=5000), cluster.token)
+    whole = browser.wait_for_frame()
+    assert not browser["missing"].is_displayed()
+    for home in cluster.call("GET", "/v1/datasets/nova/timesteps/0/blocks/21/holders").json():
+        cluster.node(home["holder"]).kill()
+    browser["from-x"].click()
+    browser.wait_for_frame(whole["seq"])
+    assert "not physical" in browser["missing"].text
+    assert "missing" in browser["levels"].text
+    browser.driver.save_screenshot(str(browser.folder / "missing.png"))
+
+    browser["show-cluster"].click()
+    wait_for(lambda: len(browser.driver.find_elements(By.CSS_SELECTOR, "#holders .down")) == 3, "three holders down")
+    assert "6 of 9" in browser["cluster-cards"].text
+
+
+@pytest.mark.parametrize("killed", [True, False], ids=["killed", "stalled"])
+def test_a_frame_outlives_its_gateway(browser: Browser, start_cluster: StartCluster, killed: bool) -> None:
+    cluster = with_nova(start_cluster(gateways=2))
+    browser.sign_in(link(cluster), cluster.token)
+    before = browser.wait_for_frame()
+    cluster.gateways[0].pause()
+    browser["from-z"].click()
+    wait_for(lambda: browser.sent[-1]["seq"] > before["seq"], "the request")
+    if killed:
+        cluster.gateways[0].kill()
+    after = browser.wait_for_frame(before["seq"])
+    assert cluster.gateways[1].url.removeprefix("http") in after["url"]
+    assert after["limit_ms"] < 30_000
+    assert after["camera"]["elevation_deg"] == 90
+
+
+def test_a_shared_url_gives_the_same_view_without_the_token(page: Browser, cluster: Cluster) -> None:
+    first = page.wait_for_frame()
+    page.set("colormap", "viridis")
+    page.set("time", 2)
+    page.set("clip-x-to", 32)
+    ActionChains(page.driver).move_to_element_with_offset(page["editor"], -40, -30).click().perform()
+    page["show-levels"].click()
+    mine, url = page.wait_for_frame(first["seq"]), page.driver.current_url
+    assert len(mine["transfer"]["curve"]) == len(first["transfer"]["curve"]) + 1
+    assert mine["clip"]["max"] == [32, 64, 64]
+    assert cluster.token not in url
+
+    page.sign_in(url.replace(cluster.gateways[0].url, cluster.gateways[1].url), cluster.token)
+    theirs = page.wait_for_frame()
+    assert {**theirs, "seq": 0, "url": ""} == {**mine, "seq": 0, "url": ""}
+
+    page.driver.get(url[:-9])
+    wait_for(lambda: "link is damaged" in page["problem"].text, "word of the damaged link")
+
+
+def test_a_field_name_in_html_stays_text(browser: Browser, cluster: Cluster) -> None:
+    cluster.run("synth", "--dataset", "odd", "--kind", "jet", "--shape", 32, "--field", HTML, "--units", "<b>", "--wait", 0)
+    browser.sign_in(link(cluster, "odd"), cluster.token)
+    browser.wait_for_frame()
+    wait_for(lambda: browser["colour-bar-title"].text == f"{HTML} (<b>)", "the colour bar")
+    assert HTML in browser["dataset"].text
+    assert browser.driver.find_elements(By.CSS_SELECTOR, "#injected, b") == []
+
+
+def test_play_shows_each_timestep_and_a_saved_frame_keeps_its_manifest(page: Browser) -> None:
+    page["play"].click()
+    wait_for(lambda: [request["timestep"] for request in page.sent][-3:] == [1, 2, 0], "a round of timesteps")
+    page["play"].click()
+    shown = page.wait_for_frame()
+    page["save"].click()
+    saved = wait_for(lambda: next(page.folder.glob("nova-t*.png"), None), "the download")
+    assert manifest_of(saved.read_bytes())["seq"] == shown["seq"]
