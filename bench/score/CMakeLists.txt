@@ -1,2 +1,12 @@
-add_executable(score_bench main.cpp plans.cpp truth.cpp views.cpp)
-target_link_libraries(score_bench PRIVATE dlvr_score dlvr_render dlvr_source Boost::headers CLI11::CLI11 Threads::Threads)
+add_library(score_truth STATIC plans.cpp truth.cpp views.cpp)
+target_link_libraries(score_truth PUBLIC dlvr_score dlvr_render dlvr_source Threads::Threads)
+
+add_executable(score_bench main.cpp)
+target_link_libraries(score_bench PRIVATE score_truth CLI11::CLI11)
+
+if(BUILD_TESTING)
+  add_executable(score_accuracy_test accuracy_test.cpp)
+  set_target_properties(score_accuracy_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+  target_link_libraries(score_accuracy_test PRIVATE score_truth GTest::gmock_main)
+  add_test(NAME score_accuracy COMMAND score_accuracy_test)
+endif()

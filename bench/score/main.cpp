@@ -17,14 +17,6 @@ namespace {
 double decibels(double ratio) { return 10 * std::log10(ratio); }
 double psnr(double squared_error) { return std::min(48.0, decibels(255 * 255 / squared_error)); }
 
-template <class Part>
-double ratio_of_sums(const Ranking& predicted, const Ranking& measured, Part part) {
-  double above = 0, below = 0;
-  for (const RankedBlock& block : predicted) above += part(block);
-  for (const RankedBlock& block : measured) below += part(block);
-  return above / below;
-}
-
 double rank_ms(const Ranker& ranker, const View& view) {
   const auto start = std::chrono::steady_clock::now();
   ranker.rank(view);
@@ -35,7 +27,8 @@ double rank_ms(const Ranker& ranker, const View& view) {
 double judge(const LoadedVolume& volume, const NamedView& named, double share_of_effort) {
   const View& view = named.view;
   const Ranker ranker(volume.geometry, volume.summaries);
-  const double cold_ms = rank_ms(ranker, view), warm_ms = rank_ms(ranker, view);
+  const double cold_ms = rank_ms(ranker, view);
+  const double warm_ms = std::min({rank_ms(ranker, view), rank_ms(ranker, view), rank_ms(ranker, view)});
   const Ranking predicted = ranker.rank(view), measured = measure_blocks(volume, view, predicted);
   const Ranking ideal = order_by_error(measured, share_of_effort);
 
@@ -65,10 +58,10 @@ double judge(const LoadedVolume& volume, const NamedView& named, double share_of
   return psnr(best) - psnr(scored);
 }
 
-std::unique_ptr<VolumeSource> make_source(const std::string& kind, const Index3& shape) {
-  if (kind == "web") return std::make_unique<Web>(shape);
-  if (kind == "jet") return std::make_unique<Jet>(shape);
-  return std::make_unique<Nova>(shape);
+std::unique_ptr<VolumeSource> make_source(const std::string& kind, const Index3& shape, uint32_t seed) {
+  if (kind == "web") return std::make_unique<Web>(shape, 0, seed);
+  if (kind == "jet") return std::make_unique<Jet>(shape, 0, seed);
+  return std::make_unique<Nova>(shape, 0, seed);
 }
 
 }  // namespace
@@ -76,12 +69,14 @@ std::unique_ptr<VolumeSource> make_source(const std::string& kind, const Index3&
 
 int main(int argc, char** argv) {
   std::string kind = "nova";
-  int side = 1024, block = 32, image = 512, threads = 8;
+  int side = 1024, block = 32, image = 1024, threads = 8;
+  uint32_t seed = 1;
   double share_of_effort = 0.5;
   CLI::App app("Compares the score's order with the order by true error, at equal effort");
   app.option_defaults()->always_capture_default();
   app.add_option("--volume", kind)->check(CLI::IsMember({"nova", "web", "jet"}));
   app.add_option("--side", side, "Of the volume")->check(CLI::Range(16, 2048));
+  app.add_option("--seed", seed, "Of the volume");
   app.add_option("--block", block)->check(CLI::IsMember({16, 32, 64, 128, 256}));
   app.add_option("--image", image, "Its side")->check(CLI::IsMember({64, 128, 256, 512, 1024}));
   app.add_option("--effort", share_of_effort, "From that of level 3 (0) to that of level 0 (1)")
@@ -89,7 +84,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
-  const dlvr::LoadedVolume volume(*dlvr::make_source(kind, {side, side, side}), block, threads);
+  const dlvr::LoadedVolume volume(*dlvr::make_source(kind, {side, side, side}, seed), block, threads);
   fmt::print("{} {}, blocks of {}: {:.2f} ms to summarize one\n", kind, side, block, volume.summarize_ms);
   fmt::print(
       "| view            | blocks | level 1 | score | truth | bias 1 |   bias | work 0 | work 3 | pixels |  cold |  "

@@ -18,4 +18,12 @@ double summed_error(const Ranking& ranking, const Cuts& cuts);
 // Sorted by the error that level 0 removes for each unit of effort, against whichever level gives the best plan.
 Ranking order_by_error(const Ranking& ranking, double share_of_effort);
 
+template <class Part>
+double ratio_of_sums(const Ranking& predicted, const Ranking& measured, Part part) {
+  double above = 0, below = 0;
+  for (const RankedBlock& block : predicted) above += part(block);
+  for (const RankedBlock& block : measured) below += part(block);
+  return above / below;
+}
+
 }  // namespace dlvr

@@ -1,6 +1,7 @@
 #include "score/looks.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace dlvr {
 namespace {
@@ -68,7 +69,8 @@ Contrast find_contrast(const BandOptics& optics, const Clumps& clumps, float mea
   return contrast;
 }
 
-LevelError error_of(const Deviation& packed, const Contrast& contrast) {
+// Returns one level's `hiding` and `light` (see LevelErrors).
+std::pair<Float4, float> error_of(const Deviation& packed, const Contrast& contrast) {
   const Unpacked deviation(packed);
   // A layer thinner than a band errs as the band's whole length does, and more where its two edges err apart.
   ByBand ripple_weight;
@@ -89,18 +91,10 @@ LevelError error_of(const Deviation& packed, const Contrast& contrast) {
     squares += term * (before + carried) + weighted_ripple * ripple;
     hiding += term * carried[3] + before * term[3] + weighted_ripple * ripple[3];
   }
-  return {squares[0] + squares[1] + squares[2], hiding};
-}
-
-}  // namespace
-
-float LevelError::in_front_of(Float4 colour) const {
-  const Float4 change = colour * (colour * hiding[3] - 2 * hiding);
-  return std::max(light + change[0] + change[1] + change[2], 0.0f);
+  return {hiding, squares[0] + squares[1] + squares[2]};
 }
 
 Look look_of(const Summary& summary, const Palette& palette) {
-  if (!summary.has_data() || palette.is_clear(summary.min, summary.max)) return {};
   const BandOptics optics = palette.over_bands(summary);
   Float4 light{};
   for (int band = 0; band < kBands; ++band) light += from_log_byte(summary.share[band]) * optics.light[band];
@@ -109,20 +103,42 @@ Look look_of(const Summary& summary, const Palette& palette) {
   // Rays' optical depths are taken to follow a gamma distribution, of this scale.
   const Clumps clumps = find_clumps(summary, optics);
   const float scale = std::max(clumps.variance / mean, 1e-6f);
-  Look look{.shows = true, .colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
+  Look look{.colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
   look.depth = mean * std::log1p(scale) / scale;
   look.depth_of_square = mean * std::log1p(2 * scale) / scale;
   look.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
 
   const Contrast contrast = find_contrast(optics, clumps, mean);
-  look.errors = {error_of(summary.coarsening[0], contrast), error_of(summary.coarsening[1], contrast)};
-  look.growth_to_level_3 = kMostGrowth * from_log_byte(summary.growth_to_level_3);
   // Probes can miss a small clump, so the block's densest value alone counts for a little.
-  float peak = 0;
-  for (const Float4& band : optics.light) peak = std::max(peak, band[3]);
-  for (LevelError& error : look.errors)
-    error.light += kMissedClumpVariance * peak * peak / (1 + kMissedClumpLength * peak);
+  const float peak = std::ranges::max(optics.light, {}, [](Float4 band) { return band[3]; })[3];
+  const float missed = kMissedClumpVariance * peak * peak / (1 + kMissedClumpLength * peak);
+  for (size_t n = 0; n < summary.coarsening.size(); ++n) {
+    std::tie(look.errors.hiding[n], look.errors.light[n]) = error_of(summary.coarsening[n], contrast);
+    look.errors.light[n] += missed;
+  }
+  look.errors.growth_to_level_3 = kMostGrowth * from_log_byte(summary.growth_to_level_3);
   return look;
+}
+
+}  // namespace
+
+std::array<float, kLevels> LevelErrors::in_front_of(Float4 colour) const {
+  const auto error = [&](int n) {
+    const Float4 change = colour * (colour * hiding[n][3] - 2 * hiding[n]);
+    return light[n] + change[0] + change[1] + change[2];
+  };
+  return {0, error(0), error(1), error(1) * growth_to_level_3};
+}
+
+Looks::Looks(std::span<const Summary> summaries, const Palette& palette) {
+  int32_t count = 0;
+  for (const Summary& summary : summaries) {
+    index_of_block.push_back(summary.has_data() && !palette.is_clear(summary.min, summary.max) ? count++ : kClear);
+  }
+  shown.reserve(count);
+  for (size_t block = 0; block < summaries.size(); ++block) {
+    if (index_of_block[block] != kClear) shown.push_back(look_of(summaries[block], palette));
+  }
 }
 
 }  // namespace dlvr

@@ -1,30 +1,40 @@
 // How a block looks under a transfer function, from any side.
 #pragma once
 
+#include <span>
+
 #include "score/workload.h"
 
 namespace dlvr {
 
-// The squared colour error that one level causes, for each block edge of ray. More opacity both adds light and hides
-// what lies behind, so it depends on the colour there.
-struct LevelError {
-  float light = 0;  // In front of black, summed over the channels.
-  Float4 hiding{};  // The mean products of the errors in red, green, blue and opacity with the error in opacity.
+// The squared colour error that levels 1 and 2 cause, for each block edge of ray. More opacity both adds light and
+// hides what lies behind, so the error depends on the colour there.
+struct LevelErrors {
+  // The mean products of the errors in red, green, blue and opacity with the error in opacity.
+  std::array<Float4, 2> hiding{};
+  std::array<float, 2> light{};  // In front of black, summed over the channels.
+  float growth_to_level_3 = 0;
 
-  float in_front_of(Float4 colour) const;
+  // By level.
+  std::array<float, kLevels> in_front_of(Float4 colour) const;
 };
 
 struct Look {
-  bool shows = false;  // Whether it can add anything at level 0. If not, the rest means nothing.
   Float4 colour{};
   // For each block edge of ray: the optical depth that gives the mean of the transmittance, and of its square.
   float depth = 0, depth_of_square = 0;
   float covered = 0;  // The share of rays that it tints.
   Fullness fullness;
-  std::array<LevelError, 2> errors{};  // Of levels 1 and 2.
-  float growth_to_level_3 = 0;
+  LevelErrors errors;
 };
 
-Look look_of(const Summary& summary, const Palette& palette);
+// The looks of the blocks that can add anything at level 0.
+struct Looks {
+  Looks(std::span<const Summary> summaries, const Palette& palette);
+
+  static constexpr int32_t kClear = -1;
+  std::vector<int32_t> index_of_block;  // Into `shown`, or kClear.
+  std::vector<Look> shown;
+};
 
 }  // namespace dlvr

@@ -21,13 +21,6 @@ double block_length(const Geometry& geometry) {
          std::cbrt(geometry.spacing[2]);
 }
 
-void ScreenRect::include(const ScreenRect& other) {
-  left = std::min(left, other.left);
-  right = std::max(right, other.right);
-  top = std::min(top, other.top);
-  bottom = std::max(bottom, other.bottom);
-}
-
 Projection::Projection(const Geometry& geometry, const View& view)
     : axes_(view.camera),
       perspective_(view.camera.lens == Lens::perspective),

@@ -1,6 +1,7 @@
 // Where blocks fall in the picture.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -16,7 +17,13 @@ double block_length(const Geometry& geometry);
 struct ScreenRect {
   double left = HUGE_VAL, right = -HUGE_VAL, top = HUGE_VAL, bottom = -HUGE_VAL;
 
-  void include(const ScreenRect& other);
+  void include(const ScreenRect& other) {
+    left = std::min(left, other.left);
+    right = std::max(right, other.right);
+    top = std::min(top, other.top);
+    bottom = std::max(bottom, other.bottom);
+  }
+
   double area() const { return (right - left) * (bottom - top); }
 };
 

@@ -1,5 +1,7 @@
 #include "score/ranking.h"
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
+
 #include <algorithm>
 #include <bit>
 #include <list>
@@ -19,27 +21,31 @@ constexpr float kRaysForTrust = 48;  // With this many, the survey measures a bl
 // From a sum over three channels in 0..1 to a mean in 8-bit levels. The model runs 1 dB high.
 constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
 
-constexpr float kLeastSaving = 0.05f;    // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
+constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
-using Looks = std::vector<Look>;
+// Too slight to matter, but it keeps the scores of a uniform slab, seen without perspective, from all being equal.
+constexpr double kTiltPerPixel = 1e-6;
 
 // Absurd views overflow, and must still give numbers that can be sorted and summed.
 float bounded(float value, float least = 0) { return value > least ? std::min(value, 1e20f) : least; }
 
 struct Listed {
   BlockId id;
+  int32_t look;
   Footprint footprint;
 };
 
 std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projection, const Looks& looks) {
   std::vector<Listed> listed;
+  listed.reserve(looks.shown.size());
   const IndexBox& box = projection.blocks();
   for (Index3 at = box.low; at[2] < box.high[2]; ++at[2]) {
     for (at[1] = box.low[1]; at[1] < box.high[1]; ++at[1]) {
       for (at[0] = box.low[0]; at[0] < box.high[0]; ++at[0]) {
         const BlockId id = grid.offset(at);
-        if (!looks[id].shows) continue;
-        if (const auto footprint = projection.footprint(at)) listed.push_back({id, *footprint});
+        const int32_t look = looks.index_of_block[id];
+        if (look == Looks::kClear) continue;
+        if (const auto footprint = projection.footprint(at)) listed.push_back({id, look, *footprint});
       }
     }
   }
@@ -47,9 +53,9 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
 }
 
 RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey, float steps_per_edge) {
-  const Glimpse& glimpse = survey.glimpses[listed.id];
+  const Glimpse& glimpse = survey.glimpses[listed.look];
   Footprint footprint = listed.footprint;
-  if (glimpse.rays >= kRaysForTrust || footprint.rays == 0) {
+  if (std::max(glimpse.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
     footprint.rays = glimpse.rays * survey.pixels_per_ray;
     footprint.path = glimpse.path * survey.pixels_per_ray;
   }
@@ -59,9 +65,10 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   const float to_picture = kErrorScale * footprint.path * seen / std::max(survey.foreground_pixels, 1.0f);
 
   RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};
-  block.error[1] = bounded(to_picture * look.errors[0].in_front_of(behind));
-  block.error[2] = bounded(to_picture * look.errors[1].in_front_of(behind), block.error[1]);
-  block.error[3] = bounded(block.error[2] * look.growth_to_level_3, block.error[2]);
+  const auto errors = look.errors.in_front_of(behind);
+  for (Level level = 1; level < kLevels; ++level) {
+    block.error[level] = bounded(to_picture * errors[level], block.error[level - 1]);
+  }
   float coarser = 1;
   for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
   block.pixels = bounded(footprint.rays * look.covered);
@@ -69,9 +76,10 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
 
   // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
- // coarsening go by their size.
+  // coarsening go by their size.
   const float gain = block.error[2] + 1e-18f * std::sqrt(footprint.path);
-  block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
+  const float cost = block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0];
+  block.score = bounded(gain / cost * (1 - kTiltPerPixel * (footprint.rect.top + footprint.rect.left)));
   return block;
 }
 
@@ -79,7 +87,7 @@ Ranking sorted_by_score(const Ranking& blocks) {
   // Scores are not negative, so their bits sort as they do. `blocks` runs by id.
   std::vector<uint64_t> keys(blocks.size());
   for (size_t n = 0; n < keys.size(); ++n) keys[n] = uint64_t{~std::bit_cast<uint32_t>(blocks[n].score)} << 32 | n;
-  std::ranges::sort(keys);
+  boost::sort::spreadsort::integer_sort(keys.begin(), keys.end());
   Ranking sorted;
   sorted.reserve(keys.size());
   for (const uint64_t key : keys) sorted.push_back(blocks[static_cast<uint32_t>(key)]);
@@ -107,10 +115,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const Transfer& transfer
       return found->second;
     }
   }
-  const Palette palette(transfer, block_length(geometry));
-  auto looks = std::make_shared<Looks>();
-  looks->reserve(summaries.size());
-  for (const Summary& summary : summaries) looks->push_back(look_of(summary, palette));
+  auto looks = std::make_shared<const Looks>(summaries, Palette(transfer, block_length(geometry)));
 
   const std::scoped_lock lock(mutex);
   recent.emplace_front(transfer, looks);
@@ -137,7 +142,7 @@ Ranking Ranker::rank(const View& view) const {
   const float steps_per_edge = block_length(geometry) / std::ranges::min(geometry.spacing);
   Ranking blocks;
   blocks.reserve(listed.size());
-  for (const Listed& block : listed) blocks.push_back(assess(block, (*looks)[block.id], survey, steps_per_edge));
+  for (const Listed& block : listed) blocks.push_back(assess(block, looks->shown[block.look], survey, steps_per_edge));
   return sorted_by_score(blocks);
 }
 

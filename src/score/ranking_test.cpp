@@ -184,6 +184,18 @@ TEST(Ranking, ScoresDifferEvenForAConstant) {
   EXPECT_GT(ranking.front().score, ranking.back().score);
 }
 
+TEST(Ranking, ScoresDifferEvenForAConstantSlabWithoutPerspective) {
+  const Geometry geometry{{64, 16, 64}, 16};
+  const auto summaries = summarize_field(geometry, [](int, int, int) { return 1.0f; });
+  View view = view_from({{32, -10, 32}}, {{32, 0, 32}});
+  view.camera.lens = Lens::orthographic;
+  view.camera.opening = 64;
+  view.width = view.height = 48;
+  const Ranking ranking = Ranker(geometry, summaries).rank(view);
+  ASSERT_EQ(ranking.size(), 16);
+  EXPECT_GT(ranking.front().score, ranking.back().score);
+}
+
 TEST(Ranking, DoesNotDependOnEarlierCallsOrOtherThreads) {
   const auto summaries = summarize_field(kRow, ripples);
   const auto scores = [](const Ranker& ranker, int number) {

@@ -32,7 +32,8 @@ struct Deviation {
   bool operator==(const Deviation&) const = default;
 };
 
-// Stored as its bytes, so it has no padding. Any bytes are safe to rank.
+// Stored as its bytes, so it has no padding, and a change of layout is a change of the catalog's format. Any bytes are
+// safe to rank.
 struct Summary {
   // Of the finite level-0 voxels, the border included. min > max if there are none.
   float min = 0, max = 0;
@@ -44,8 +45,8 @@ struct Summary {
   std::array<Deviation, 2> coarsening;  // Levels 1 and 2 against level 0.
   // At levels 0, 1 and 3: the share of the cells that hold values on both sides of each band's lower edge.
   std::array<std::array<LogByte, kBands>, 3> straddling{};
-  LogByte growth_to_level_3{};  // Its squared deviations over those of level 2, as a share of kMostGrowth.
-  std::array<uint8_t, 11> spare{};
+  LogByte growth_to_level_3{};      // Its squared deviations over those of level 2, as a share of kMostGrowth.
+  std::array<uint8_t, 11> spare{};  // Zero.
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;

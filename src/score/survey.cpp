@@ -1,101 +1,137 @@
 #include "score/survey.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace dlvr {
 namespace {
 
-constexpr double kRaysAcross = 64;
+constexpr double kRaysAcross = 48;
 constexpr float kFaintestDepth = 0.004f;  // What moves a pixel by one 8-bit level.
 
 // Close to exp(-depth) while that is large.
 float transmittance(float depth) { return 1 / (1 + depth * (1 + depth * (0.5f + depth * 0.25f))); }
 
-// Calls visit(block id, length) for each block on the ray, front to back.
-template <class Visit>
-void walk(const IndexBox& grid, const Projection& projection, const Ray& ray, Visit visit) {
-  Vec3 per_length;
-  double at = 0, leave = HUGE_VAL;
-  for (int axis = 0; axis < 3; ++axis) {
-    per_length[axis] = 1 / (std::abs(ray.direction[axis]) > 1e-30 ? ray.direction[axis] : 1e-30);
-    const double a = (projection.faces(axis).front() - ray.start[axis]) * per_length[axis];
-    const double b = (projection.faces(axis).back() - ray.start[axis]) * per_length[axis];
-    at = std::max(at, std::min(a, b));
-    leave = std::min(leave, std::max(a, b));
-  }
-  if (!(at < leave)) return;
+// A ray's way through one block.
+struct Crossing {
+  int32_t look;  // Into Looks::shown.
+  float length, seen_path;
+};
 
-  Index3 block, step, left, stride{1, grid.size(0), grid.size(0) * grid.size(1)};
-  std::array<const double*, 3> face;
-  Vec3 next;
-  for (int axis = 0; axis < 3; ++axis) {
-    const std::vector<double>& faces = projection.faces(axis);
-    const double entry = ray.start[axis] + at * ray.direction[axis];
-    const int index = std::upper_bound(faces.begin() + 1, faces.end() - 1, entry) - faces.begin() - 1;
-    const bool rising = per_length[axis] > 0;
-    block[axis] = projection.blocks().low[axis] + index;
-    step[axis] = rising ? 1 : -1;
-    left[axis] = rising ? projection.blocks().size(axis) - 1 - index : index;
-    face[axis] = &faces[index + rising];
-    next[axis] = (*face[axis] - ray.start[axis]) * per_length[axis];
+// Follows rays through the blocks.
+class Walker {
+ public:
+  Walker(const IndexBox& grid, const Projection& projection, const Looks& looks)
+      : grid_(grid),
+        projection_(projection),
+        look_of_block_(looks.index_of_block),
+        crossings_(grid.size(0) + grid.size(1) + grid.size(2)) {
+    for (int axis = 0; axis < 3; ++axis) times_[axis].resize(grid.size(axis) + 1);
   }
-  for (int64_t id = grid.offset(block);;) {
-    int axis = next[1] < next[0];
-    axis = next[2] < next[axis] ? 2 : axis;
-    if (next[axis] > at) visit(id, static_cast<float>(next[axis] - at));
-    if (left[axis]-- == 0) return;
-    at = next[axis];
-    id += step[axis] * stride[axis];
-    face[axis] += step[axis];
-    next[axis] = (*face[axis] - ray.start[axis]) * per_length[axis];
+
+  // The blocks on the ray that show, front to back. Valid until the next call.
+  std::span<Crossing> walk(const Ray& ray) {
+    Vec3 per_length;
+    double enter = 0, leave = HUGE_VAL;
+    for (int axis = 0; axis < 3; ++axis) {
+      per_length[axis] = 1 / (std::abs(ray.direction[axis]) > 1e-30 ? ray.direction[axis] : 1e-30);
+      const double a = (projection_.faces(axis).front() - ray.start[axis]) * per_length[axis];
+      const double b = (projection_.faces(axis).back() - ray.start[axis]) * per_length[axis];
+      enter = std::max(enter, std::min(a, b));
+      leave = std::min(leave, std::max(a, b));
+    }
+    if (!(enter < leave)) return {};
+
+    Index3 block, strides{1, grid_.size(0), grid_.size(0) * grid_.size(1)};
+    int count = 1;
+    for (int axis = 0; axis < 3; ++axis) {
+      const std::vector<double>& faces = projection_.faces(axis);
+      const auto index_at = [&](double time) {
+        return std::upper_bound(faces.begin() + 1, faces.end() - 1, ray.start[axis] + time * ray.direction[axis]) -
+               faces.begin() - 1;
+      };
+      const int first = index_at(enter), last = index_at(leave), step = last > first ? 1 : -1;
+      float* time = times_[axis].data();
+      for (int n = first; n != last; n += step)
+        *time++ = (faces[n + (step > 0)] - ray.start[axis]) * per_length[axis] - enter;
+      *time = INFINITY;
+      block[axis] = projection_.blocks().low[axis] + first;
+      strides[axis] *= step;
+      count += std::abs(last - first);
+    }
+    return merge_axes(grid_.offset(block), strides, count, leave - enter);
+  }
+
+ private:
+  // Without branches, which could not be predicted.
+  std::span<Crossing> merge_axes(BlockId block, const Index3& strides, int count, float end) {
+    const float *x = times_[0].data(), *y = times_[1].data(), *z = times_[2].data();
+    size_t kept = 0;
+    for (float at = 0; count > 0 && block < look_of_block_.size(); --count) {
+      const float next = std::min(std::min(*x, *y), std::min(*z, end));
+      crossings_[kept] = {look_of_block_[block], next - at};
+      kept += (look_of_block_[block] != Looks::kClear) & (next > at);
+      const bool by_x = (*x <= *y) & (*x <= *z), by_y = !by_x & (*y <= *z), by_z = !by_x & !by_y;
+      block += by_x * strides[0] + by_y * strides[1] + by_z * strides[2];
+      x += by_x, y += by_y, z += by_z;
+      at = next;
+    }
+    return {crossings_.data(), kept};
+  }
+
+  const IndexBox& grid_;
+  const Projection& projection_;
+  std::span<const int32_t> look_of_block_;
+  std::vector<Crossing> crossings_;
+  std::array<std::vector<float>, 3> times_;  // Of the faces that the ray crosses, from its entry, and then infinity.
+};
+
+// Returns the chance that the ray's pixel is in the foreground.
+float look_forward(std::span<Crossing> crossings, std::span<const Look> looks) {
+  float seen = 1, cover = 0, depth = 0;
+  for (Crossing& crossing : crossings) {
+    const Look& look = looks[crossing.look];
+    crossing.seen_path = seen * crossing.length;
+    seen = std::max(seen * transmittance(look.depth_of_square * crossing.length), 1e-12f);
+    cover += look.covered * crossing.length;
+    depth += look.depth * crossing.length;
+  }
+  return (1 - transmittance(cover)) * std::min(depth / kFaintestDepth, 1.0f);
+}
+
+void look_back(std::span<const Crossing> crossings, std::span<const Look> looks, Float4 behind,
+               std::span<Glimpse> glimpses) {
+  for (const Crossing& crossing : std::views::reverse(crossings)) {
+    const Look& look = looks[crossing.look];
+    const float half = transmittance(look.depth * crossing.length / 2);
+    const Float4 contrast = behind - look.colour;
+    Glimpse& glimpse = glimpses[crossing.look];
+    glimpse.rays += 1;
+    glimpse.path += crossing.length;
+    glimpse.seen_path += crossing.seen_path;
+    glimpse.behind += crossing.seen_path * (look.colour + half * contrast);
+    behind = look.colour + half * half * contrast;
   }
 }
 
-struct Crossing {
-  int64_t block;
-  float seen_path, depth;
-};
-
 }  // namespace
 
-Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect,
-                   std::span<const Look> looks, const Rgb& background) {
+Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect, const Looks& looks,
+                   const Rgb& background) {
   const double width = rect.right - rect.left + 1, height = rect.bottom - rect.top + 1;
   const int columns = std::min(width, kRaysAcross), rows = std::min(height, kRaysAcross);
-  Survey survey{std::vector<Glimpse>(looks.size()), static_cast<float>(width * height / (columns * rows))};
-  std::vector<Crossing> crossings;
+  Survey survey{std::vector<Glimpse>(looks.shown.size()), static_cast<float>(width * height / (columns * rows))};
+  Walker walker(grid, projection, looks);
+  const Float4 behind{static_cast<float>(background[0]), static_cast<float>(background[1]),
+                      static_cast<float>(background[2])};
   for (int n = 0; n < columns * rows; ++n) {
     // Rays are shifted within their cells, so that they do not line up with the blocks.
     const int row = n / columns;
-    const double x = n % columns + std::fmod(n * 0.7548776662, 1), y = row + std::fmod(n * 0.5698402910, 1);
-    const Ray ray =
-        projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows));
-    float seen = 1, untinted = 1, total_depth = 0;
-    crossings.clear();
-    walk(grid, projection, ray, [&](int64_t block, float length) {
-      const Look& look = looks[block];
-      if (!look.shows) return;
-      crossings.push_back({block, seen * length, look.depth * length});
-      survey.glimpses[block].rays += 1;
-      survey.glimpses[block].path += length;
-      seen = std::max(seen * transmittance(look.depth_of_square * length), 1e-12f);
-      untinted *= transmittance(look.covered * length) + 1e-6f;
-      untinted = std::max(untinted, 1e-6f);
-      total_depth += look.depth * length;
-    });
-    survey.foreground_pixels += survey.pixels_per_ray * (1 - untinted) * std::min(total_depth / kFaintestDepth, 1.0f);
-
-    Float4 behind{static_cast<float>(background[0]), static_cast<float>(background[1]),
-                  static_cast<float>(background[2])};
-    for (auto crossing = crossings.rbegin(); crossing != crossings.rend(); ++crossing) {
-      const Float4 own = looks[crossing->block].colour;
-      const float half = transmittance(crossing->depth / 2);
-      behind = own + half * (behind - own);
-      Glimpse& glimpse = survey.glimpses[crossing->block];
-      glimpse.seen_path += crossing->seen_path;
-      glimpse.behind += crossing->seen_path * behind;
-      behind = own + half * (behind - own);
-    }
+    const double x = n % columns + (n * 773 % 1024) / 1024.0, y = row + (n * 583 % 1024) / 1024.0;
+    const auto crossings = walker.walk(
+        projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
+    survey.foreground_pixels += survey.pixels_per_ray * look_forward(crossings, looks.shown);
+    look_back(crossings, looks.shown, behind, survey.glimpses);
   }
   return survey;
 }

@@ -1,8 +1,6 @@
 // A very coarse picture, with each block as an even cloud, to learn what lies in front of and behind each block.
 #pragma once
 
-#include <span>
-
 #include "score/looks.h"
 #include "score/projection.h"
 
@@ -16,13 +14,13 @@ struct Glimpse {
 };
 
 struct Survey {
-  std::vector<Glimpse> glimpses;  // By block id.
+  std::vector<Glimpse> glimpses;  // As Looks::shown runs.
   float pixels_per_ray = 0;
   float foreground_pixels = 0;
 };
 
-// Spreads its rays over `rect`. `looks` runs by block id.
-Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect,
-                   std::span<const Look> looks, const Rgb& background);
+// Spreads its rays over `rect`.
+Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect, const Looks& looks,
+                   const Rgb& background);
 
 }  // namespace dlvr
