@@ -23,8 +23,9 @@ constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
 
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
-// Too slight to matter, but it keeps the scores of a uniform slab, seen without perspective, from all being equal.
-constexpr double kTiltPerPixel = 1e-6;
+// Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
+// three digits, so that the blocks of a uniform slab, seen without perspective, do not all score the same.
+constexpr float kTilt = 0.03f;
 
 // Absurd views overflow, and must still give numbers that can be sorted and summed.
 float bounded(float value, float least = 0) { return value > least ? std::min(value, 1e20f) : least; }
@@ -78,8 +79,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
   // coarsening go by their size.
   const float gain = block.error[2] + 1e-18f * std::sqrt(footprint.path);
-  const float cost = block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0];
-  block.score = bounded(gain / cost * (1 - kTiltPerPixel * (footprint.rect.top + footprint.rect.left)));
+  block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
   return block;
 }
 
@@ -142,7 +142,10 @@ Ranking Ranker::rank(const View& view) const {
   const float steps_per_edge = block_length(geometry) / std::ranges::min(geometry.spacing);
   Ranking blocks;
   blocks.reserve(listed.size());
-  for (const Listed& block : listed) blocks.push_back(assess(block, looks->shown[block.look], survey, steps_per_edge));
+  for (const Listed& block : listed) {
+    blocks.push_back(assess(block, looks->shown[block.look], survey, steps_per_edge));
+    blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
+  }
   return sorted_by_score(blocks);
 }
 

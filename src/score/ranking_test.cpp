@@ -193,7 +193,7 @@ TEST(Ranking, ScoresDifferEvenForAConstantSlabWithoutPerspective) {
   view.width = view.height = 48;
   const Ranking ranking = Ranker(geometry, summaries).rank(view);
   ASSERT_EQ(ranking.size(), 16);
-  EXPECT_GT(ranking.front().score, ranking.back().score);
+  EXPECT_GT(ranking.front().score, 1.02 * ranking.back().score);
 }
 
 TEST(Ranking, DoesNotDependOnEarlierCallsOrOtherThreads) {
