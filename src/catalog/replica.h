@@ -41,6 +41,7 @@ struct Directory {
   std::string director;
   Revision director_revision = 0;
   record::Repair repair;
+  Revision repair_revision = 0;
 };
 
 class Replica {

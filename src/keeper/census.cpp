@@ -1,5 +1,7 @@
 #include "keeper/census.h"
 
+#include <set>
+
 #include "store/copy.h"
 
 namespace dlvr {
@@ -21,6 +23,35 @@ std::map<HolderId, Holding> count_holdings(std::span<const Ledger> ledgers) {
     if (by_id[id].copies > 0) holdings[id] = by_id[id];
   }
   return holdings;
+}
+
+std::map<HolderId, uint64_t> recorded_digests(const Ledger& ledger, std::span<const HolderId> holders) {
+  std::vector<uint64_t> by_id(UINT16_MAX + 1);
+  for (BlockId block = 0; block < ledger.homes().size(); ++block) {
+    const Homes& homes = ledger.homes()[block];
+    if (!is_saved(homes)) continue;
+    for (const HolderId home : homes) by_id[home] += digest_term(block, ledger.fingerprints()[block]);
+  }
+  std::map<HolderId, uint64_t> digests;
+  for (const HolderId holder : holders) digests[holder] = by_id[holder];
+  return digests;
+}
+
+std::vector<BlockId> blocks_lacking(const Ledger& ledger, HolderId holder, std::span<const BlockKey> listed) {
+  const std::set<BlockKey> present(listed.begin(), listed.end());
+  std::vector<BlockId> lacking;
+  for (BlockId block = 0; block < ledger.homes().size(); ++block) {
+    if (is_home(ledger.homes()[block], holder) && !present.contains(ledger.key_of(block))) lacking.push_back(block);
+  }
+  return lacking;
+}
+
+Standing standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key) {
+  if (ledger == nullptr || key.block >= ledger->homes().size() || !is_saved(ledger->homes()[key.block])) {
+    return Standing::unsaved;
+  }
+  if (ledger->fingerprints()[key.block] != key.fingerprint) return Standing::other_content;
+  return is_home(ledger->homes()[key.block], holder) ? Standing::recorded : Standing::spare;
 }
 
 uint64_t block_bytes(const Geometry& geometry) {

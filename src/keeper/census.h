@@ -15,6 +15,18 @@ struct Holding {
 
 std::map<HolderId, Holding> count_holdings(std::span<const Ledger> ledgers);
 
+// The digest that each of these holders would report for the timestep if its disk matched the record.
+std::map<HolderId, uint64_t> recorded_digests(const Ledger& ledger, std::span<const HolderId> holders);
+
+// The blocks that are on record for the holder, but not among `listed`.
+std::vector<BlockId> blocks_lacking(const Ledger& ledger, HolderId holder, std::span<const BlockKey> listed);
+
+// What the record makes of a copy that a holder has.
+enum class Standing { recorded, spare, other_content, unsaved };
+
+// `ledger` is null if nothing of the timestep is saved.
+Standing standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key);
+
 // The stored size of the largest block.
 uint64_t block_bytes(const Geometry& geometry);
 

@@ -9,6 +9,8 @@
 
 namespace dlvr {
 
+constexpr Duration kGrantReuse = std::chrono::minutes(1);
+
 Context::Context(Node& node, asio::thread_pool& workers)
     : node(node),
       workers(workers),
@@ -40,11 +42,17 @@ Async<Ledger> Context::ledger(DatasetPtr dataset, uint32_t timestep) {
   co_return catalog.replica().ledger(*dataset, timestep);
 }
 
-std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right) const {
+std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right) {
+  if (Clock::now() >= grants_expire_) {
+    grants_.clear();
+    grants_expire_ = Clock::now() + kGrantReuse;
+  }
+  std::string& grant = grants_[{timestep, right}];
+  if (!grant.empty()) return grant;
   wire::StorageGrant payload;
   *payload.mutable_of() = to_wire(timestep);
   payload.set_right(right);
-  return sign_grant(node.endpoint().credentials(), payload, kGrantLifetime);
+  return grant = sign_grant(node.endpoint().credentials(), payload, kGrantLifetime + kGrantReuse);
 }
 
 void require_block(const Geometry& geometry, BlockId block) {

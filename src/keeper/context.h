@@ -21,8 +21,11 @@ struct Context {
   // Loads the timestep first, if need be.
   Async<Ledger> ledger(DatasetPtr dataset, uint32_t timestep);
 
-  // Lets its bearer do this on any holder, for kGrantLifetime.
-  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right) const;
+  // Whether this gateway directs repair, as far as it knows.
+  bool directs() const { return catalog.is_up() && catalog.directory().director == node.config().name; }
+
+  // Lets its bearer do this on any holder, for at least kGrantLifetime.
+  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right);
   static constexpr Duration kGrantLifetime = std::chrono::hours(1);
 
   Node& node;
@@ -31,6 +34,11 @@ struct Context {
   Catalog catalog;
   BlockWriter writer;
   Roster roster;
+
+ private:
+  // Signing takes a millisecond of the loop, so grants are used again for a while.
+  std::map<std::pair<TimestepKey, int>, std::string> grants_;
+  Time grants_expire_;
 };
 
 // Throws a not_found Fault.

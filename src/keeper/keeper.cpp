@@ -6,7 +6,7 @@
 #include "catalog/keys.h"
 #include "keeper/datasets.h"
 #include "keeper/direct_ingest.h"
-#include "keeper/election.h"
+#include "keeper/director.h"
 #include "keeper/reading.h"
 #include "keeper/region_director.h"
 #include "keeper/saving.h"
@@ -48,7 +48,7 @@ struct Keeper::Parts {
       : context(node, workers),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         layouts(context),
-        tokens(context),
+        tokens(context), director(context),
         regions(node, context.catalog, workers) {}
 
   // For calls that can afford to ask the catalog every time.
@@ -61,6 +61,7 @@ struct Keeper::Parts {
   FactsCache facts;
   Layouts layouts;
   Tokens tokens;
+  Director director;
   RegionDirector regions;
 };
 
@@ -69,7 +70,6 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique
   node.add_health_check([&context] { return context.catalog.started() ? "" : "the catalog has not been read yet"; });
   add_status_metrics(context);
   spawn(node.loop(), record_own_url(context));
-  spawn(node.loop(), stand_for_director(context.catalog, node.config().name));
 }
 
 Keeper::~Keeper() = default;

@@ -36,6 +36,12 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
     changed_.notify_all();
     for (auto [at, end] = callers_.equal_range(member.id); at != end; ++at) at->second->notify_all();
   };
+  node.fleet().on_liveness([this](const FleetMember& link) {
+    const auto found = members_.find(link.id);
+    if (found == members_.end()) return;
+    Member& member = found->second;
+    if (std::exchange(member.had_failed, member.has_failed()) != member.has_failed()) member.failure_changed = link.since;
+  });
   node.fleet().on_liveness(wake);
   node.fleet().on_connect(wake);
   node.fleet().on_connect([this](const FleetMember& member) { spawn(node_.loop(), ask_room(member.id)); });

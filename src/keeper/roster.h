@@ -23,6 +23,8 @@ class Roster {
     double joining_speed = 0;
     std::optional<uint64_t> room_bytes;  // Unknown until it has told.
     uint64_t used_bytes = 0;
+    bool had_failed = false;
+    Time failure_changed = Clock::now();  // When has_failed() last did.
 
     HolderId id() const { return link->id; }
     bool is_live() const { return link->liveness == Liveness::live; }

@@ -1,0 +1,51 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/command.h"
+#include "client/client.h"
+#include "protocol/admin.h"
+#include "protocol/dataset.h"
+
+namespace dlvr {
+namespace {
+
+struct DrainOptions {
+  AccessOptions access;
+  std::string holder;
+  bool cancel = false, no_wait = false;
+};
+
+uint64_t copies_left(Client& client, const std::string& name) {
+  const ClusterStatus status = nlohmann::json(client.call_json("GET", "/v1/status"));
+  const auto holder = std::ranges::find(status.holders, name, &HolderStatus::name);
+  if (holder == status.holders.end() || !holder->draining) throw std::runtime_error(name + " is no longer draining");
+  return holder->copies;
+}
+
+void drain(const DrainOptions& options) {
+  validate_name(options.holder);
+  Client client(options.access.access());
+  client.call_json(options.cancel ? "DELETE" : "PUT", "/v1/holders/" + options.holder + "/drain");
+  if (options.cancel || options.no_wait) return;
+  for (uint64_t shown = 0; const uint64_t left = copies_left(client, options.holder); shown = left) {
+    if (left != shown) fmt::print(stderr, "{}: {} copies left to move\n", options.holder, left);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+  fmt::print("{} holds nothing that is needed, and can be switched off\n", options.holder);
+}
+
+const Command kDrain([](CLI::App& program) {
+  const auto options = std::make_shared<DrainOptions>();
+  CLI::App& command = *program.add_subcommand("drain", "Move every copy off a holder, so that it can be retired");
+  options->access.add_to(command);
+  command.add_option("holder", options->holder, "Its name")->required();
+  command.add_flag("--no-wait", options->no_wait, "Return at once; `dlvr status` shows the progress");
+  command.add_flag("--cancel", options->cancel, "Take the holder back into use");
+  command.footer("Example:\n  dlvr drain --dir demo h17");
+  command.callback([options] { drain(*options); });
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,72 @@
+#include <fmt/core.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "cli/command.h"
+#include "client/client.h"
+#include "protocol/admin.h"
+
+namespace dlvr {
+namespace {
+
+struct StatusOptions {
+  AccessOptions access;
+  bool all = false, json = false;
+};
+
+constexpr double kGigabyte = 1e9;
+constexpr size_t kMaxHoldersShownUnasked = 24;
+
+void print_repair(const ClusterStatus& status) {
+  const RepairStatus& repair = status.repair;
+  fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n", status.blocks,
+             status.datasets, repair.blocks_short, repair.blocks_unreadable);
+  const std::string work =
+      repair.copies_to_make > 0
+          ? fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left)
+      : repair.blocks_short > 0 ? "waiting for holders to come back or to join"
+                                : "nothing to do";
+  fmt::print("repair    {} ({})\n", work, repair.director.empty() ? "no director" : "directed by " + repair.director);
+  fmt::print("regions   {} of {} copies, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
+             status.regions.wanted, 100 * status.regions.share_of_block_bytes);
+}
+
+void print_holders(std::vector<HolderStatus> holders, bool all) {
+  if (!all && holders.size() > kMaxHoldersShownUnasked) {
+    std::erase_if(holders, [](const HolderStatus& holder) { return holder.state == "up" && !holder.draining; });
+  }
+  if (holders.empty()) return;
+  fmt::print("\n{:<12} {:<8} {:<14} {:>10} {:>10} {:>8} {:>9} {:>9}\n", "holder", "group", "state", "speed M/s",
+             "usual M/s", "copies", "used GB", "free GB");
+  for (const HolderStatus& holder : holders) {
+    fmt::print("{:<12} {:<8} {:<14} {:>10.1f} {:>10.1f} {:>8} {:>9.2f} {:>9.1f}\n", holder.name, holder.group,
+               holder.state + (holder.draining ? ", draining" : ""), holder.speed / 1e6, holder.usual_speed / 1e6,
+               holder.copies, holder.used_bytes / kGigabyte, holder.free_bytes / kGigabyte);
+  }
+}
+
+void show_status(const StatusOptions& options) {
+  const Json answer = Client(options.access.access()).call_json("GET", "/v1/status");
+  if (options.json) return fmt::print("{}\n", dump(answer, 2));
+  const ClusterStatus status = nlohmann::json(answer);
+  const auto count = [&](const char* state) { return std::ranges::count(status.holders, state, &HolderStatus::state); };
+  fmt::print("catalog   {}\n", status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait");
+  fmt::print("gateways  {}\n", fmt::join(status.gateways, " "));
+  fmt::print("holders   {} up, {} slow, {} down\n", count("up"), count("slow"), count("down"));
+  print_repair(status);
+  print_holders(status.holders, options.all);
+}
+
+const Command kStatus([](CLI::App& program) {
+  const auto options = std::make_shared<StatusOptions>();
+  CLI::App& command = *program.add_subcommand("status", "Show slow and lost holders, and how repair is getting on");
+  options->access.add_to(command);
+  command.add_flag("--all", options->all, "List healthy holders too, however many");
+  command.add_flag("--json", options->json, "Print everything as JSON");
+  command.footer("Example:\n  dlvr status --dir demo");
+  command.callback([options] { show_status(*options); });
+});
+
+}  // namespace
+}  // namespace dlvr

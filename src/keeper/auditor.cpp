@@ -1,0 +1,104 @@
+#include "keeper/auditor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTurn = 250ms;
+constexpr Duration kRetryPause = 2s;
+constexpr Duration kKeepMovedCopies = 15s;
+constexpr double kLongestIntervalSeconds = 600;
+
+}  // namespace
+
+Auditor::Auditor(Context& context) : context_(context) {
+  context.node.fleet().on_connect([this](const FleetMember& member) { due_.erase(member.id); });
+  context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
+    if (const FleetMember* member = context_.node.fleet().find(*report.from)) due_.erase(member->id);
+  });
+  context.catalog.on_edition([this] {
+    const size_t deleted = context_.catalog.directory().deleted.size();
+    if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
+  });
+  spawn(context.node.loop(), run());
+}
+
+void Auditor::check_by(HolderId holder, Time time) {
+  if (const auto due = due_.find(holder); due != due_.end()) due->second = std::min(due->second, time);
+}
+
+void Auditor::check_soon(HolderId holder) { check_by(holder, Clock::now() + kRetryPause); }
+
+void Auditor::note_copied(const CopyJob& job, std::span<const BlockId> blocks) {
+  const HolderId old_home = job.homes[job.place];
+  for (const BlockId block : blocks) {
+    const bool was_lost = findings_.lost.erase({job.of, block, old_home}) > 0;
+    findings_.lost.erase({job.of, block, job.target});
+    findings_.spare.erase({job.of, block, job.target});
+    if (was_lost || old_home == job.target) continue;
+    keep_until_[old_home] = Clock::now() + kKeepMovedCopies;
+    check_by(old_home, keep_until_[old_home]);
+  }
+}
+
+Async<> Auditor::run() {
+  while (true) {
+    co_await sleep_for(kTurn);
+    if (!context_.directs()) {
+      due_.clear();
+      findings_ = {};
+      continue;
+    }
+    const Time now = Clock::now();
+    const double interval_s = std::min(kLongestIntervalSeconds, context_.node.config().policy.orphan_age_s / 2);
+    std::vector<HolderId> holders;
+    for (const auto& [id, member] : context_.roster.members()) {
+      if (!member.is_live() || due_[id] > now || !checking_.insert(id).second) continue;
+      due_[id] = now + from_seconds(interval_s);
+      holders.push_back(id);
+    }
+    // Side by side, so that a holder that is slow to answer does not hold up those that come later.
+    if (!holders.empty()) spawn(context_.node.loop(), check(std::move(holders)));
+  }
+}
+
+Async<> Auditor::check(std::vector<HolderId> holders) {
+  std::map<HolderId, Audit> audits;
+  try {
+    audits = co_await audit_holders(context_, holders);
+    replace_findings(audits);
+    std::erase_if(audits, [&](const auto& entry) { return keep_until_[entry.first] > Clock::now(); });
+    co_await drop_surplus(context_, audits);
+  } catch (const Fault& fault) {
+    spdlog::warn("checking holders' disks: {}", fault.what());
+  }
+  std::erase_if(findings_.spare, [&](const Copy& copy) { return audits.contains(copy.holder); });
+  for (const auto& [holder, audit] : audits) findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+  for (const HolderId holder : holders) {
+    checking_.erase(holder);
+    const auto audit = audits.find(holder);
+    if (audit == audits.end() || !audit->second.swept) {
+      check_by(holder, std::max(keep_until_[holder], Clock::now() + kRetryPause));
+    } else if (!audit->second.spare.empty()) {
+      check_by(holder, Clock::now() + kKeepMovedCopies);
+    }
+  }
+}
+
+void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
+  const auto is_replaced = [&](const Copy& copy) { return audits.contains(copy.holder); };
+  std::erase_if(findings_.lost, is_replaced);
+  std::erase_if(findings_.spare, is_replaced);
+  for (const auto& [holder, audit] : audits) {
+    findings_.lost.insert(audit.lost.begin(), audit.lost.end());
+    findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    if (audit.lost.empty()) continue;
+    spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
+  }
+  changed_.notify_all();
+}
+
+}  // namespace dlvr
