@@ -69,6 +69,8 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique
   Context& context = parts_->context;
   node.add_health_check([&context] { return context.catalog.started() ? "" : "the catalog has not been read yet"; });
   add_status_metrics(context);
+  node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
+                       [this] { return parts_->facts.size(); });
   spawn(node.loop(), record_own_url(context));
 }
 
