@@ -68,7 +68,7 @@ void compare(const Ledger& ledger, HolderId holder, Audit& audit) {
     audit.lost.push_back({ledger.key(), block, holder});
   }
   for (const BlockKey& key : listed->second) {
-    if (standing_of(&ledger, holder, key) == Standing::spare) audit.spare.push_back({key.of, key.block, holder});
+    if (standing_of(&ledger, holder, key) == CopyStanding::spare) audit.spare.push_back({key.of, key.block, holder});
   }
 }
 
@@ -106,15 +106,15 @@ Async<> drop_from(Context& context, HolderId holder, Audit& audit) {
     const Replica& replica = context.catalog.replica();
     if (!replica.is_loaded(timestep.dataset) || !replica.directory().find(timestep.dataset)) co_return;
     const Ledger* ledger = replica.find(timestep);
-    std::map<Standing, std::vector<BlockKey>> sorted;
+    std::map<CopyStanding, std::vector<BlockKey>> sorted;
     for (const BlockKey& key : listed) sorted[standing_of(ledger, holder, key)].push_back(key);
-    if (sorted.contains(Standing::spare)) {
-      const std::vector<BlockKey> needed = co_await take_unconfirmed(context, *ledger, sorted[Standing::spare]);
+    if (sorted.contains(CopyStanding::spare)) {
+      const std::vector<BlockKey> needed = co_await take_unconfirmed(context, *ledger, sorted[CopyStanding::spare]);
       for (const BlockKey& key : needed) kept.push_back({key.of, key.block, holder});
     }
-    add_blocks(at_once, sorted[Standing::spare]);
-    add_blocks(at_once, sorted[Standing::other_content]);
-    add_blocks(once_old, sorted[Standing::unsaved]);
+    add_blocks(at_once, sorted[CopyStanding::spare]);
+    add_blocks(at_once, sorted[CopyStanding::other_content]);
+    add_blocks(once_old, sorted[CopyStanding::unsaved]);
   }
   for (wire::DropData* drop : std::array{&at_once, &once_old}) {
     if (drop->blocks().empty() && drop->datasets().empty()) continue;

@@ -46,12 +46,12 @@ std::vector<BlockId> blocks_lacking(const Ledger& ledger, HolderId holder, std::
   return lacking;
 }
 
-Standing standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key) {
+CopyStanding standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key) {
   if (ledger == nullptr || key.block >= ledger->homes().size() || !is_saved(ledger->homes()[key.block])) {
-    return Standing::unsaved;
+    return CopyStanding::unsaved;
   }
-  if (ledger->fingerprints()[key.block] != key.fingerprint) return Standing::other_content;
-  return is_home(ledger->homes()[key.block], holder) ? Standing::recorded : Standing::spare;
+  if (ledger->fingerprints()[key.block] != key.fingerprint) return CopyStanding::other_content;
+  return is_home(ledger->homes()[key.block], holder) ? CopyStanding::recorded : CopyStanding::spare;
 }
 
 uint64_t block_bytes(const Geometry& geometry) {

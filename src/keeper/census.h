@@ -22,10 +22,10 @@ std::map<HolderId, uint64_t> recorded_digests(const Ledger& ledger, std::span<co
 std::vector<BlockId> blocks_lacking(const Ledger& ledger, HolderId holder, std::span<const BlockKey> listed);
 
 // What the record makes of a copy that a holder has.
-enum class Standing { recorded, spare, other_content, unsaved };
+enum class CopyStanding { recorded, spare, other_content, unsaved };
 
 // `ledger` is null if nothing of the timestep is saved.
-Standing standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key);
+CopyStanding standing_of(const Ledger* ledger, HolderId holder, const BlockKey& key);
 
 // The stored size of the largest block.
 uint64_t block_bytes(const Geometry& geometry);
