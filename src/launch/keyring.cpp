@@ -37,10 +37,12 @@ Keyring Keyring::open(const fs::path& dir) {
 }
 
 void Keyring::issue(const Identity& identity, const std::vector<std::string>& hosts, const fs::path& keys_dir) const {
-  if (identity.role == Role::holder || identity.role == Role::gateway) {
+  // Without hosts, a holder cannot pose as an HTTPS server to users who trust the authority.
+  if (identity.role == Role::holder) return CredentialFiles::of_cluster(keys_dir).save(cluster_.issue(identity));
+  if (identity.role == Role::gateway) {
     CredentialFiles::of_cluster(keys_dir).save(cluster_.issue(identity, hosts));
   }
-  if (identity.role != Role::holder) CredentialFiles::of_catalog(keys_dir).save(catalog_.issue(identity, hosts));
+  CredentialFiles::of_catalog(keys_dir).save(catalog_.issue(identity, hosts));
 }
 
 }  // namespace dlvr
