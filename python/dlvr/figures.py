@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 _PICTURE_INCHES = 5.12
-_BAR_INCHES = 1.2
+_BAR_INCHES = 1.4
 _BAR_COLOURS = 512
 
 
@@ -40,7 +40,7 @@ def figure(frame: Frame, dataset: Json, *, linear_width: float | None = None) ->
     picture.set_axis_off()
     _annotate(picture, frame, dataset)
 
-    bar = result.add_axes((picture_share + 0.12 * (1 - picture_share), 0.06, 0.16 * (1 - picture_share), 0.88))
+    bar = result.add_axes((picture_share + 0.1 * (1 - picture_share), 0.06, 0.14 * (1 - picture_share), 0.88))
     _draw_colour_bar(bar, frame.request["transfer"], linear_width)
     units = dataset.get("units")
     bar.set_ylabel((dataset.get("field") or dataset["name"]) + (f" ({units})" if units else ""), parse_math=False)
@@ -63,6 +63,8 @@ def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> No
     if low == high:
         low, high = sorted((low / 2, low * 2)) if low else (-1, 1)
     along: Callable[[Any], Any] = np.log if transfer["scale"] == "log" else np.asarray
+    picture = bar.imshow([[0]], origin="lower", aspect="auto", extent=(0, 1, 0, 1), transform=bar.transAxes)
+    bar.set(xticks=[], ylim=(low, high))
     if linear_width:
         bar.set_yscale("asinh", linear_width=linear_width)
     else:
@@ -71,9 +73,6 @@ def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> No
     bottom, top = axis.transform(np.array([low, high]))
     steps = axis.inverted().transform(np.linspace(bottom, top, 2 * _BAR_COLOURS + 1))
     colours = [np.interp(along(steps[1::2]), along(points[:, 0]), points[:, channel]) for channel in (1, 2, 3)]
-    bar.imshow(
-        np.stack(colours, axis=-1)[:, None], origin="lower", aspect="auto", extent=(0, 1, 0, 1), transform=bar.transAxes
-    )
-    bar.set(xticks=[], ylim=(low, high))
+    picture.set_data(np.stack(colours, axis=-1)[:, None])
     bar.yaxis.tick_right()
     bar.yaxis.set_label_position("right")

@@ -123,17 +123,8 @@ FAULTS: dict[str, Callable[[Cluster], None]] = {
 def test_an_upload_outlasts_a_fault(start_cluster: StartCluster, tmp_path: Path, fault: str) -> None:
     cluster = start_cluster("--link-mbit", 40, gateways=2)
     values = noise(192, 192, 256)
-    command = [
-        DLVR,
-        "ingest",
-        "--dir",
-        cluster.dir,
-        "--dataset",
-        "d",
-        "--memory-mb",
-        8,
-        npy(tmp_path / "a.npy", values),
-    ]
+    options = "--dataset", "d", "--memory-mb", 8, "--wait", 0
+    command = [DLVR, "ingest", "--dir", cluster.dir, *options, npy(tmp_path / "a.npy", values)]
     with subprocess.Popen(list(map(str, command))) as writer:
         assert len(wait_for(lambda: saved_blocks(cluster, "d"), "the first blocks")) < 6 * 6 * 8
         FAULTS[fault](cluster)
