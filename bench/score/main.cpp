@@ -14,8 +14,7 @@
 namespace dlvr {
 namespace {
 
-double decibels(double ratio) { return 10 * std::log10(ratio); }
-double psnr(double squared_error) { return std::min(48.0, decibels(255 * 255 / squared_error)); }
+double psnr(double squared_error) { return std::min(48.0, 10 * std::log10(255 * 255 / squared_error)); }
 
 double rank_ms(const Ranker& ranker, const View& view) {
   const auto start = std::chrono::steady_clock::now();
@@ -44,13 +43,15 @@ double judge(const LoadedVolume& volume, const NamedView& named, double share_of
   };
   const Cuts cuts = best_cuts(measured, share_of_effort), all_level_1{0, count, count};
   const double scored = error_of(measured, cuts), best = error_of(ideal, best_cuts(ideal, share_of_effort));
-  const double level_1 = error_of(measured, all_level_1);
+  const double level_1 = error_of(measured, all_level_1), level_3 = error_of(measured, {});
 
   fmt::print(
-      "| {:15} | {:6} | {:7.1f} | {:5.1f} | {:5.1f} | {:+6.1f} | {:+6.1f} | {:6.2f} | {:6.2f} | {:6.2f} | {:5.1f} | "
+      "| {:15} | {:6} | {:7.1f} | {:5.1f} | {:5.1f} | {:+6.1f} | {:+6.1f} | {:+6.1f} | {:6.2f} | {:6.2f} | {:6.2f} | "
+      "{:5.1f} | "
       "{:5.1f} |\n",
       named.name, count, psnr(level_1), psnr(scored), psnr(best),
-      decibels(summed_error(predicted, all_level_1) / level_1), decibels(summed_error(predicted, cuts) / scored),
+      psnr(level_1) - psnr(summed_error(predicted, all_level_1)), psnr(level_3) - psnr(summed_error(predicted, {})),
+      psnr(scored) - psnr(summed_error(predicted, cuts)),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[0]; }),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[kCoarsest]; }),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.pixels; }), cold_ms, warm_ms);
@@ -87,7 +88,8 @@ int main(int argc, char** argv) {
   const dlvr::LoadedVolume volume(*dlvr::make_source(kind, {side, side, side}, seed), block, threads);
   fmt::print("{} {}, blocks of {}: {:.2f} ms to summarize one\n", kind, side, block, volume.summarize_ms);
   fmt::print(
-      "| view            | blocks | level 1 | score | truth | bias 1 |   bias | work 0 | work 3 | pixels |  cold |  "
+      "| view            | blocks | level 1 | score | truth | bias 1 | bias 3 |   bias | work 0 | work 3 | pixels |  "
+      "cold |  "
       "warm |\n");
   const auto views = dlvr::make_views(kind, side, image);
   double shortfall = 0;

@@ -11,7 +11,8 @@ constexpr float kDimmingByMean = 0.3f, kDimmingByClump = 0.5f;  // For each unit
 constexpr float kLeastRippleWeight = 0.2f, kRippleWeight = 1.2f;
 constexpr float kMissedClumpVariance = 1e-7f;  // Of a ray's length in a clump that no probe met.
 constexpr float kMissedClumpLength = 0.03f;
-constexpr float kCoverGain = 1.3f;
+constexpr float kGapAlignment = 1.3f;  // Gaps run on through neighbouring blocks, as if clumps were larger.
+constexpr float kCoverGain = 1.5f;
 
 using ByBand = std::array<float, kBands>;
 
@@ -102,7 +103,7 @@ Look look_of(const Summary& summary, const Palette& palette) {
 
   // Rays' optical depths are taken to follow a gamma distribution, of this scale.
   const Clumps clumps = find_clumps(summary, optics);
-  const float scale = std::max(clumps.variance / mean, 1e-6f);
+  const float scale = std::max(kGapAlignment * clumps.variance / mean, 1e-6f);
   Look look{.colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
   look.depth = mean * std::log1p(scale) / scale;
   look.depth_of_square = mean * std::log1p(2 * scale) / scale;

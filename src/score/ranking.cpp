@@ -18,8 +18,12 @@ namespace {
 constexpr size_t kKeptTransfers = 4;
 constexpr float kRaysForTrust = 48;  // With this many, the survey measures a block better than its centre does.
 
-// From a sum over three channels in 0..1 to a mean in 8-bit levels. The model runs 1 dB high.
+// From a sum over three channels in 0..1 to a mean in 8-bit levels.  The factor is fitted.
 constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
+
+// Some blocks that seem hidden show through a gap. Allowing for that makes their summed errors right, but their order
+// worse.
+constexpr float kDoubtExponent = 0.2f;
 
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
@@ -63,7 +67,8 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   const bool met = glimpse.seen_path > 0;
   const float seen = met ? glimpse.seen_path / glimpse.path : 0.5f;
   const Float4 behind = met ? glimpse.behind / glimpse.seen_path : Float4{};
-  const float to_picture = kErrorScale * footprint.path * seen / std::max(survey.foreground_pixels, 1.0f);
+  const float doubt = std::pow(seen, -kDoubtExponent);
+  const float to_picture = kErrorScale * footprint.path * seen * doubt / std::max(survey.foreground_pixels, 1.0f);
 
   RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};
   const auto errors = look.errors.in_front_of(behind);
@@ -78,7 +83,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
 
   // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
   // coarsening go by their size.
-  const float gain = block.error[2] + 1e-18f * std::sqrt(footprint.path);
+  const float gain = block.error[2] / doubt + 1e-18f * std::sqrt(footprint.path);
   block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
   return block;
 }
