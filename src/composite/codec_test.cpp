@@ -135,7 +135,7 @@ TEST_P(CodecTest, TheWidestNoisiestStripeFitsAtTheFinestPrecision) {
   ASSERT_TRUE(is_well_formed(packed, 4096, 8));
   std::vector<Tile> canvas(noise.tiles.size());
   unpack(packed, canvas);
-  for (size_t n = 0; n < canvas.size(); ++n) ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 3e-4);
+  for (size_t n = 0; n < canvas.size(); ++n) ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 6e-4);
 }
 
 TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {

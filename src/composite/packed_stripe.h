@@ -11,7 +11,7 @@ namespace dlvr {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int kStripeFormatVersion = 2;
+constexpr int kStripeFormatVersion = 3;
 constexpr int kDithers = 512;
 
 // Fields run from the least significant bit up.

@@ -9,7 +9,7 @@
 
 #include <hwy/highway.h>
 
-#include <algorithm>
+#include <cstring>
 
 #include "composite/bit_stream.h"
 #include "composite/patch.h"
@@ -23,12 +23,27 @@ namespace hn = hwy::HWY_NAMESPACE;
 using PixelSet = uint64_t;
 
 constexpr int kPlanes = 16;
-constexpr int kMostPlainPlanes = 7;
 constexpr int kQuads = kPatchPixels / 4;
 constexpr PixelSet kQuadStarts = 0x1111'1111'1111'1111;
 
-// No input makes the writer or the reader go further than this.
-constexpr int kMostBits = 5 + kQuads + (2 * kPlanes + 1) * kPatchPixels;
+// For one channel, no input makes the writer or the reader go further than this.
+constexpr size_t kMostBitBytes = (5 + kQuads + (2 * kPlanes + 1) * kPatchPixels) / 8 + 1;
+constexpr size_t kMostWordBytes = kPlanes * sizeof(PixelSet);
+
+// A channel's head is its number of plain planes, or one of these two. A sparse channel has no plain planes.
+// Residuals must fold to under 2^14, so that no other head looks like them.
+constexpr unsigned kHeadBits = 4, kSparse = 14, kAllZero = 15;
+
+// Plain planes are whole words, and are kept apart from the other bits so that they can be copied as they are.
+struct Output {
+  char* words;
+  BitWriter bits;
+};
+
+struct Input {
+  const char* words;
+  BitReader bits;
+};
 
 HWY_INLINE unsigned size_of(PixelSet set) { return __builtin_popcountll(set); }
 
@@ -50,14 +65,6 @@ HWY_INLINE PixelSet deposit(uint64_t bits, PixelSet among) {
 }
 #endif
 
-HWY_INLINE void put(PixelSet bits, PixelSet among, BitWriter& out) { out.put(extract(bits, among), size_of(among)); }
-
-HWY_INLINE PixelSet take(PixelSet among, BitReader& in) {
-  const PixelSet bits = deposit(in.peek(), among);
-  in.skip(size_of(among));
-  return bits;
-}
-
 // Eight planes from one byte a pixel.
 HWY_INLINE void split_bytes(const uint8_t* bytes, PixelSet* planes) {
   const hn::CappedTag<uint8_t, kPatchPixels> tag;
@@ -75,7 +82,8 @@ HWY_INLINE void split_bytes(const uint8_t* bytes, PixelSet* planes) {
   }
 }
 
-HWY_INLINE void join_bytes(const PixelSet* planes, uint8_t* bytes) {
+// Takes only the first `count` planes, if that is under eight.
+HWY_INLINE void join_bytes(const PixelSet* planes, int count, uint8_t* bytes) {
   const hn::CappedTag<uint8_t, kPatchPixels> tag;
 #pragma GCC unroll 4
   for (size_t n = 0; n < kPatchPixels; n += hn::Lanes(tag)) {
@@ -86,7 +94,7 @@ HWY_INLINE void join_bytes(const PixelSet* planes, uint8_t* bytes) {
       const auto is_set = hn::LoadMaskBits(tag, reinterpret_cast<const uint8_t*>(&part));
       joined = hn::IfThenElse(is_set, hn::Add(joined, hn::Set(tag, 1 << bit)), joined);
     }
-    hn::Store(joined, tag, bytes + n);
+    hn::Store(hn::And(joined, hn::Set(tag, static_cast<uint8_t>((1 << count) - 1))), tag, bytes + n);
   }
 }
 
@@ -121,8 +129,8 @@ HWY_INLINE void from_planes(const PixelSet* planes, int count, Residuals& residu
   const hn::RebindToSigned<decltype(words)> signed_words;
   const hn::Rebind<uint8_t, decltype(words)> bytes;
   alignas(64) uint8_t low[kPatchPixels], high[kPatchPixels]{};
-  join_bytes(planes, low);
-  if (count > 8) join_bytes(planes + 8, high);
+  join_bytes(planes, count, low);
+  if (count > 8) join_bytes(planes + 8, count - 8, high);
 #pragma GCC unroll 4
   for (size_t n = 0; n < kPatchPixels; n += hn::Lanes(words)) {
     const auto folded = hn::Or(hn::PromoteTo(words, hn::Load(bytes, low + n)),
@@ -137,74 +145,73 @@ struct Code {
   PixelSet planes[kPlanes];
   PixelSet reaching[kPlanes + 1];  // The pixels of 2^b or more, up to the first empty set.
   PixelSet coded;                  // The other pixels are zero.
-  int plain;                       // So many low planes are written as they are.
-  uint32_t head, head_bits;
+  unsigned plain, head, head_bits;
 };
 
-HWY_INLINE PixelSet split_from(const uint8_t* bytes, int first, PixelSet beyond, Code& code) {
+// Fills in eight planes from `first` on, and returns how many of them had better be plain.
+// One more plain plane costs a bit for each pixel below it, and saves one for each that is two planes above.
+HWY_INLINE unsigned split_from(const uint8_t* bytes, int first, PixelSet& beyond, Code& code) {
   PixelSet planes[8];
   split_bytes(bytes, planes);
   code.reaching[first + 8] = beyond;
+  unsigned plain = 0;
 #pragma GCC unroll 8
   for (int b = 7; b >= 0; --b) {
+    plain += size_of(beyond) + size_of(beyond | planes[b]) > kPatchPixels;
     code.planes[first + b] = planes[b];
     code.reaching[first + b] = beyond |= planes[b];
   }
-  return beyond;
+  return plain;
 }
 
 HWY_INLINE void prepare(const Folded& folded, Code& code) {
-  const PixelSet large = is_zero(folded.high) ? 0 : split_from(folded.high, 8, 0, code);
-  const PixelSet nonzero = split_from(folded.low, 0, large, code);
+  PixelSet nonzero = 0;
+  unsigned plain = is_zero(folded.high) ? 0 : split_from(folded.high, 8, nonzero, code);
+  plain += split_from(folded.low, 0, nonzero, code);
+  code.plain = plain;
 
   // Naming the quads that are not all zero pays where it spares a quarter of them.
   const PixelSet pairs = nonzero | nonzero >> 1, quad_starts = (pairs | pairs >> 2) & kQuadStarts;
-  const unsigned sparse = size_of(quad_starts) <= kQuads * 3 / 4;
+  const unsigned sparse = (size_of(quad_starts) <= kQuads * 3 / 4) & (plain == 0), all_zero = nonzero == 0;
   code.coded = (quad_starts | (kQuadStarts & (sparse - PixelSet{1}))) * 15;
-
-  // One more plain plane costs a bit for each pixel below it, and saves one for each that is two planes above.
-  int plain = 0;
-#pragma GCC unroll 8
-  for (int b = 0; b < kMostPlainPlanes; ++b) {
-    plain += size_of(code.reaching[b]) + size_of(code.reaching[b + 1]) > size_of(code.coded);
-  }
-  code.plain = plain;
-  const unsigned any = nonzero != 0;
-  code.head = any * (1 | plain << 1 | sparse << 4 | (extract(quad_starts, kQuadStarts) * sparse) << 5);
-  code.head_bits = 1 + any * (4 + kQuads * sparse);
+  code.head = plain + sparse * (kSparse | extract(quad_starts, kQuadStarts) << kHeadBits) + all_zero * (kAllZero - kSparse);
+  code.head_bits = kHeadBits + kQuads * (sparse - all_zero);
 }
 
-HWY_INLINE void write(const Code& code, BitWriter& out) {
-  out.put(code.head, code.head_bits);
-  for (int b = 0; b < code.plain; ++b) put(code.planes[b], code.coded, out);
-  put(code.reaching[code.plain], code.coded, out);
-  for (int b = code.plain; code.reaching[b] != 0; ++b) {
-    put(code.reaching[b + 1], code.reaching[b], out);
-    put(code.planes[b], code.reaching[b + 1], out);
+// Above the plain planes, a plane's two parts come to at most 64 bits: that is how their number was chosen.
+HWY_INLINE void write(const Code& code, Output& out) {
+  std::memcpy(out.words, code.planes, kMostWordBytes);
+  out.words += code.plain * sizeof(PixelSet);
+  out.bits.put(code.head, code.head_bits);
+  out.bits.put(extract(code.reaching[code.plain], code.coded), size_of(code.coded));
+  for (unsigned b = code.plain; code.reaching[b] != 0; ++b) {
+    const PixelSet reaching = code.reaching[b], beyond = code.reaching[b + 1];
+    out.bits.put(extract(beyond, reaching) | extract(code.planes[b], beyond) << size_of(reaching) % 64, size_of(reaching) + size_of(beyond));
   }
 }
 
 // Returns false, and leaves `residuals` alone, if they are all zero.
-HWY_INLINE bool read(BitReader& in, Residuals& residuals) {
-  const uint64_t head = in.peek();
-  in.skip(1);
-  if ((head & 1) == 0) return false;
-  const int plain = static_cast<int>(head >> 1 & kMostPlainPlanes);
-  const uint64_t sparse = head >> 4 & 1;
-  in.skip(4 + kQuads * sparse);
-  const PixelSet coded = deposit(head >> 5 | (sparse - 1), kQuadStarts) * 15;
+HWY_INLINE bool read(Input& in, Residuals& residuals) {
+  const unsigned head = in.bits.take(kHeadBits);
+  if (head == kAllZero) return false;
+  const uint64_t sparse = head == kSparse;
+  const PixelSet coded = deposit(in.bits.peek() | (sparse - 1), kQuadStarts) * 15;
+  in.bits.skip(kQuads * sparse);
+  PixelSet reaching = deposit(in.bits.peek(), coded);
+  in.bits.skip(size_of(coded));
 
   PixelSet planes[kPlanes];
-#pragma GCC unroll 16
-  for (PixelSet& plane : planes) plane = 0;
-  int b = 0;
-  for (; b < plain; ++b) planes[b] = take(coded, in);
-  for (PixelSet reaching = take(coded, in); reaching != 0 && b < kPlanes; ++b) {
-    const PixelSet beyond = take(reaching, in);
-    planes[b] = (reaching & ~beyond) | take(beyond, in);
+  int count = static_cast<int>(head & (sparse - 1));
+  std::memcpy(planes, in.words, kMostWordBytes);
+  in.words += count * sizeof(PixelSet);
+  for (; reaching != 0 && count < kPlanes; ++count) {
+    const uint64_t bits = in.bits.peek();
+    const PixelSet beyond = deposit(bits, reaching);
+    planes[count] = (reaching & ~beyond) | deposit(bits >> size_of(reaching) % 64, beyond);
+    in.bits.skip(size_of(reaching) + size_of(beyond));
     reaching = beyond;
   }
-  from_planes(planes, b, residuals);
+  from_planes(planes, count, residuals);
   return true;
 }
 

@@ -24,9 +24,11 @@ constexpr float kRootKnee = 0.6F;
 inline int precision_for(int layers) {
   // Alpha under one step is lost rather than dithered, and that does add up, by the square of the step.
   constexpr double kLayersAtUsualPrecision = 200;
+  // Any finer, and residuals would outgrow their code. It loses under 0.3 of a level in 20,000 layers.
+  constexpr double kFinest = 9;
   if (layers <= 2) return std::max(layers - 1, 0);
   const double finer = std::ceil(2 * std::log2(layers / kLayersAtUsualPrecision));
-  return static_cast<int>(std::clamp(2 + finer, 2.0, 15.0));
+  return static_cast<int>(std::clamp(2 + finer, 2.0, kFinest));
 }
 
 struct Steps {

@@ -8,6 +8,7 @@
 
 #include <hwy/highway.h>
 
+#include <cstring>
 #include <span>
 
 #include "composite/patch.h"
@@ -35,7 +36,6 @@ struct Patch {
 
 HWY_INLINE Floats all(float value) { return hn::Set(FloatTag(), value); }
 HWY_INLINE Floats load(const float* from) { return hn::Load(FloatTag(), from); }
-HWY_INLINE float sum_of(Floats lanes) { return hn::GetLane(hn::SumOfLanes(FloatTag(), lanes)); }
 
 HWY_INLINE Floats load(const int16_t* from) {
   return hn::ConvertTo(FloatTag(), hn::PromoteTo(IntTag(), hn::Load(SampleTag(), from)));
@@ -50,19 +50,33 @@ HWY_INLINE Floats store_rounded(Floats values, int16_t* to) {
   return hn::Sub(shifted, shift);
 }
 
-HWY_INLINE float total(const Tile* tiles, int count, decltype(&Tile::alpha) channel) {
-  Floats sum = all(0);
+// Red, green, blue and alpha.
+using Totals = float __attribute__((vector_size(16)));
+
+HWY_INLINE Totals quarter_totals(const Tile* tiles, int count, decltype(&Tile::alpha) channel) {
+  alignas(64) float sums[kTilePixels];
+  for (size_t n = 0; n < kTilePixels; n += hn::Lanes(FloatTag())) {
+    Floats sum = load(tiles[0].*channel + n);
 #pragma GCC unroll 4
-  for (int t = 0; t < count; ++t) {
-    for (size_t n = 0; n < kTilePixels; n += hn::Lanes(FloatTag())) sum = hn::Add(sum, load(tiles[t].*channel + n));
+    for (int t = 1; t < count; ++t) sum = hn::Add(sum, load(tiles[t].*channel + n));
+    hn::Store(sum, FloatTag(), sums + n);
   }
-  return sum_of(sum);
+  Totals rows[kTileSide];
+  std::memcpy(rows, sums, sizeof rows);
+  return (rows[0] + rows[1]) + (rows[2] + rows[3]);
 }
 
-// Whether the tiles hold far less alpha between them than the first step stands for.
-HWY_INLINE bool is_clear(const Tile* tiles, int count, const Steps& steps) {
-  return total(tiles, count, &Tile::alpha) * (16 * steps.per_root * steps.per_root) < 1;
+HWY_INLINE Totals add_pairs(Totals a, Totals b) {
+  return __builtin_shufflevector(a, b, 0, 2, 4, 6) + __builtin_shufflevector(a, b, 1, 3, 5, 7);
 }
+
+HWY_INLINE Totals totals_of(const Tile* tiles, int count) {
+  return add_pairs(add_pairs(quarter_totals(tiles, count, &Tile::red), quarter_totals(tiles, count, &Tile::green)),
+                   add_pairs(quarter_totals(tiles, count, &Tile::blue), quarter_totals(tiles, count, &Tile::alpha)));
+}
+
+// Whether the pixels hold far less alpha between them than the first step stands for.
+HWY_INLINE bool is_clear(Totals totals, const Steps& steps) { return totals[3] < steps.root * steps.root / 16; }
 
 // The root of alpha that a sample stands for. Zero stays zero.
 HWY_INLINE Floats root_of(Floats sample, const Steps& steps) {
@@ -76,14 +90,11 @@ HWY_INLINE std::array<float, 3> base_colour(const Patch& patch) {
   return {patch.base[0] * kUnit, patch.base[1] * kUnit, patch.base[2] * kUnit};
 }
 
-// The mean colour, weighted by alpha. The tiles are not clear.
-HWY_INLINE void choose_base(const Tile* tiles, Patch& patch) {
-  const float per_alpha = kBaseWhite / total(tiles, kPatchTiles, &Tile::alpha);
-#pragma GCC unroll 3
-  for (int c = 0; c < 3; ++c) {
-    const Floats mean = all(total(tiles, kPatchTiles, kColours[c]) * per_alpha);
-    patch.base[c] = std::clamp(hn::GetLane(hn::NearestInt(mean)), 0, kBaseWhite);
-  }
+// The mean colour, weighted by alpha. The pixels are not clear.
+HWY_INLINE std::array<int, 3> base_of(Totals totals) {
+  const Totals mean = totals * (kBaseWhite / totals[3]) + 0.5F;
+  const Totals white = Totals{} + kBaseWhite, positive = mean > 0 ? mean : 0, bounded = positive < white ? positive : white;
+  return {static_cast<int>(bounded[0]), static_cast<int>(bounded[1]), static_cast<int>(bounded[2])};
 }
 
 // Here and below, `steps` is a copy so that the compiler knows that no store changes it.

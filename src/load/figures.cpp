@@ -1,6 +1,6 @@
 #include "load/figures.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
@@ -75,11 +75,12 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
 }
 
 std::string listing(const Json& numbers, int decimals, double scale = 1) {
-  std::string text;
+  std::vector<std::string> parts;
   for (const auto& [name, number] : numbers.items()) {
-    text += fmt::format("{}{}: {}", text.empty() ? "" : ", ", name, number.is_null() ? "-" : fmt::format("{:.{}f}", scale * number.get<double>(), decimals));
+    parts.push_back(number.is_null() ? name + ": -" : fmt::format("{}: {:.{}f}", name, scale * number.get<double>(), decimals));
   }
-  return text;
+  if (numbers.contains("max")) std::ranges::rotate(parts, parts.begin() + 1);  // It sorts before the percentiles.
+  return fmt::to_string(fmt::join(parts, ", "));
 }
 
 }  // namespace

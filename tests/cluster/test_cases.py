@@ -107,7 +107,7 @@ def test_block_faces_leave_no_seams(cluster: Cluster, shape: str) -> None:
     values = x + 2 * y + 3 * z if shape == "ramp" else np.sqrt((x - 40) ** 2 + (y - 40) ** 2 + (z - 40) ** 2)
     glow = [[0, 0, 0.3, 1, 0], [480, 1, 0.8, 0, 0.04]]
     shell = [[29.9, 1, 0.5, 0, 0], [30, 1, 0.5, 0, 3], [30.1, 1, 0.5, 0, 0]]
-    view = {
+    view: Json = {
         "camera": {"position": [190, 130, 110], "target": [40, 40, 40], "up": [0, 0, 1], "fov_deg": 30},
         "transfer": {"scale": "linear", "unit_length": 1, "points": glow if shape == "ramp" else shell},
     }

@@ -15,3 +15,4 @@ function(dlvr_fuzzer name)
 endfunction()
 
 dlvr_fuzzer(framing net)
+dlvr_fuzzer(stripes composite)
