@@ -49,7 +49,7 @@ struct Keeper::Parts {
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         layouts(context),
         tokens(context), director(context),
-        regions(node, context.catalog, workers) {}
+        regions(context) {}
 
   // For calls that can afford to ask the catalog every time.
   Async<DatasetPtr> fresh_dataset(const BlockPath& path) {

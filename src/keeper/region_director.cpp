@@ -32,12 +32,11 @@ std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span
 
 }  // namespace
 
-RegionDirector::RegionDirector(Node& node, Catalog& catalog, asio::thread_pool& workers)
-    : node_(node),
-      catalog_(catalog),
-      workers_(workers),
-      copies_(parse_region_copies(node.config().policy.region_copies)),
-      orders_(node, catalog, std::bind_front(&RegionDirector::note_failure, this)) {
+RegionDirector::RegionDirector(Context& context)
+    : context_(context),
+      copies_(parse_region_copies(context.node.config().policy.region_copies)),
+      orders_(context, std::bind_front(&RegionDirector::note_failure, this)) {
+  Node& node = context.node;
   node.fleet().on_connect([this](const FleetMember& member) { map_.expect_everything(member.id); });
   node.fleet().on_regions([this](const FleetMember& member, const wire::Regions& change) {
     map_.announce(member.id, keys_from_wire(change.added()), keys_from_wire(change.removed()));
@@ -64,7 +63,7 @@ RegionStatus RegionDirector::status() {
   const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
   double block_bytes = 0;
   RegionStatus status;
-  for (const auto& [of, ledger] : catalog_.replica().ledgers()) {
+  for (const auto& [of, ledger] : context_.catalog.replica().ledgers()) {
     if (!ledger.is_complete()) continue;
     block_bytes += kCopies * timestep_bytes(ledger.geometry());
     for (const RegionTier& tier : tiers_of(of.dataset, ledger.geometry())) {
@@ -82,7 +81,7 @@ RegionStatus RegionDirector::status() {
 Async<> RegionDirector::run() {
   while (true) {
     co_await sleep_for(kTick);
-    if (catalog_.directory().director == node_.config().name) {
+    if (context_.catalog.directory().director == context_.node.config().name) {
       co_await review_due_tiers();
     } else {
       orders_.queue().cancel_waiting();
@@ -120,7 +119,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   }
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const auto place = [&] { place_regions(placements, tier.copies, hosts, salt); };
-  co_await run_on(workers_, place);
+  co_await run_on(context_.workers, place);
 
   std::map<HolderId, std::vector<RegionKey>> surplus;
   size_t missing = 0;
@@ -129,7 +128,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
     const RegionKey region{key.of, key.finest, tier.corners[n]};
     for (const HolderId holder : drop) surplus[holder].push_back(region);
     missing += add.size();
-    std::erase_if(have, [&](HolderId id) { return !node_.fleet().is_live(id); });
+    std::erase_if(have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
     orders_.queue().add(region, std::move(have), std::move(add));
   }
   for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions);
@@ -168,8 +167,8 @@ const std::vector<RegionTier>& RegionDirector::tiers_of(DatasetId dataset, const
 
 // Those that should exist, and those that do. New ones come first, the coarsest before the others.
 std::vector<TierKey> RegionDirector::due_tiers(Time now) {
-  const Replica& replica = catalog_.replica();
-  std::erase_if(tiers_, [&](const auto& entry) { return !catalog_.directory().find(entry.first); });
+  const Replica& replica = context_.catalog.replica();
+  std::erase_if(tiers_, [&](const auto& entry) { return !context_.catalog.directory().find(entry.first); });
   std::map<TierKey, Review> reviews;
   for (const auto& [of, ledger] : replica.ledgers()) {
     if (!ledger.is_complete()) continue;
@@ -191,7 +190,7 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
 }
 
 const RegionTier* RegionDirector::wanted(const TierKey& key) {
-  const Ledger* ledger = catalog_.replica().find(key.of);
+  const Ledger* ledger = context_.catalog.replica().find(key.of);
   if (!ledger || !ledger->is_complete()) return nullptr;
   const std::vector<RegionTier>& tiers = tiers_of(key.of.dataset, ledger->geometry());
   const auto tier = std::ranges::find(tiers, key.finest, &RegionTier::finest);
@@ -201,20 +200,13 @@ const RegionTier* RegionDirector::wanted(const TierKey& key) {
 // In order of id: those whose copies count, which an absent holder's do for the grace period.
 std::vector<RegionHost> RegionDirector::hosts() const {
   const Time now = Clock::now();
-  const Duration grace = from_seconds(node_.config().policy.repair_grace_s);
-  std::map<std::string, int> groups;
+  const Duration grace = from_seconds(context_.node.config().policy.repair_grace_s);
   std::vector<RegionHost> hosts;
-  for (const FleetMember* member : node_.fleet().members()) {
-    const auto record = catalog_.directory().holders.find(member->name);
-    if (record == catalog_.directory().holders.end() || record->second.draining()) continue;
-    if (member->liveness == Liveness::failed && now - member->since > grace) continue;
-    const auto avoided = avoided_until_.find(member->id);
-    const bool measured = std::isnormal(member->load.usual_speed()) && member->load.usual_speed() > 0;
-    hosts.push_back({.id = member->id,
-                     .group = groups.emplace(member->group, groups.size()).first->second,
-                     .speed = measured ? member->load.usual_speed() : 1,
-                     .can_take = measured && member->liveness == Liveness::live &&
-                                 (avoided == avoided_until_.end() || avoided->second < now)});
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (member.draining || (member.has_failed() && now - member.link->since > grace)) continue;
+    const auto avoided = avoided_until_.find(id);
+    const bool can_take = member.is_live() && (avoided == avoided_until_.end() || avoided->second < now);
+    hosts.push_back({id, member.group, member.speed(), can_take});
   }
   return hosts;
 }

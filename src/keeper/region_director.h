@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-
 #include "keeper/region_map.h"
 #include "keeper/region_orders.h"
 #include "keeper/region_plan.h"
@@ -19,7 +17,7 @@ struct RegionProgress {
 class RegionDirector {
  public:
   // Throws a Fault if policy.region_copies is malformed.
-  RegionDirector(Node& node, Catalog& catalog, asio::thread_pool& workers);
+  explicit RegionDirector(Context& context);
 
   RegionProgress progress(const TimestepKey& of, const Geometry& geometry);
   RegionStatus status();
@@ -41,9 +39,7 @@ class RegionDirector {
   const RegionTier* wanted(const TierKey& key);
   std::vector<RegionHost> hosts() const;
 
-  Node& node_;
-  Catalog& catalog_;
-  asio::thread_pool& workers_;
+  Context& context_;
   const RegionCopies copies_;
   RegionMap map_;
   RegionOrders orders_;

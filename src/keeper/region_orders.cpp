@@ -1,48 +1,36 @@
 #include "keeper/region_orders.h"
 
-#include "net/grant.h"
 #include "protocol/convert.h"
 #include "store/copy.h"
 
 namespace dlvr {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kGrantLifetime = 2h;
-
-// Long, because holders put frames first. A holder that dies fails the call at once.
-Duration patience_for(uint64_t bytes) { return from_seconds(60 + bytes / 200e3); }
-
-// Lists the live ones, the asker first and then the fastest.
-void add_sources(const Fleet& fleet, std::span<const HolderId> ids, HolderId asker,
+// Lists those that are up, the asker first and then the fastest.
+void add_sources(const Roster& roster, std::span<const HolderId> ids, HolderId asker,
                  google::protobuf::RepeatedPtrField<wire::Source>& sources) {
-  std::vector<const FleetMember*> members;
+  std::vector<const Roster::Member*> members;
   for (const HolderId id : ids) {
-    const FleetMember* member = fleet.find(id);
-    if (member && member->liveness != Liveness::failed) members.push_back(member);
+    const Roster::Member* member = roster.find(id);
+    if (member && !member->has_failed()) members.push_back(member);
   }
   if (members.empty()) throw Fault(FaultKind::unavailable, "no_source", "no holder of its data is up");
-  std::ranges::sort(members, std::greater(), [&](const FleetMember* member) {
-    return std::tuple(member->id == asker, member->liveness == Liveness::live, member->load.speed());
+  std::ranges::sort(members, std::greater(), [&](const Roster::Member* member) {
+    return std::tuple(member->id() == asker, member->is_live(), member->speed());
   });
-  for (const FleetMember* member : members) {
-    wire::Source& source = *sources.Add();
-    source.set_name(member->name);
-    source.set_address(member->address);
-  }
+  for (const Roster::Member* member : members) *sources.Add() = roster.source(member->id());
 }
 
 }  // namespace
 
 void RegionOrders::dispatch() {
-  for (const RegionOrder& order : queue_.start()) spawn(node_.loop(), run(order));
+  for (const RegionOrder& order : queue_.start()) spawn(context_.node.loop(), run(order));
 }
 
 void RegionOrders::drop(HolderId holder, const std::vector<RegionKey>& regions) {
   wire::DropData request;
   for (const RegionKey& region : regions) *request.add_regions() = to_wire(region);
-  if (node_.fleet().is_live(holder)) spawn(node_.loop(), send_drop(holder, std::move(request)));
+  if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
 }
 
 Async<> RegionOrders::run(RegionOrder order) {
@@ -58,31 +46,30 @@ Async<> RegionOrders::run(RegionOrder order) {
 }
 
 Async<> RegionOrders::carry_out(RegionOrder order) {
-  const Ledger* ledger = catalog_.replica().find(order.region.of);
+  const Ledger* ledger = context_.catalog.replica().find(order.region.of);
   if (!ledger || !ledger->is_complete()) throw Fault(FaultKind::not_found, "no_source", "its dataset is gone");
-  const ConnectionPtr target = node_.fleet().connection(order.target);
   const Geometry& geometry = ledger->geometry();
-  const Duration patience =
-      patience_for(stored_bytes(geometry, blocks_of(geometry, order.region), order.region.finest));
+  // Twice, so that the target has time to give up on one source and try another.
+  const Duration timeout =
+      2 * transfer_time(stored_bytes(geometry, blocks_of(geometry, order.region), order.region.finest));
   if (order.source) {
-    const wire::CopyRegion request = copy_request(order, *ledger);
-    co_await target->call<wire::Stored>(request, Lane::bulk, patience);
+    wire::CopyRegion request = copy_request(order, *ledger);
+    co_await context_.roster.call<wire::Stored>(order.target, std::move(request), Lane::bulk, timeout);
   } else {
-    const wire::BuildRegion request = build_request(order, *ledger);
-    co_await target->call<wire::Stored>(request, Lane::bulk, patience);
+    wire::BuildRegion request = build_request(order, *ledger);
+    co_await context_.roster.call<wire::Stored>(order.target, std::move(request), Lane::bulk, timeout);
   }
 }
 
 Async<> RegionOrders::send_drop(HolderId holder, wire::DropData request) {
-  const ConnectionPtr connection = node_.fleet().connection(holder);
-  co_await connection->call<wire::Stored>(request, Lane::bulk, patience_for(0));
+  co_await context_.roster.call<wire::Stored>(holder, std::move(request), Lane::bulk, transfer_time(0));
 }
 
 wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const Ledger& ledger) {
   wire::BuildRegion request;
   *request.mutable_region() = to_wire(order.region);
   *request.mutable_geometry() = to_wire(ledger.geometry());
-  request.set_grant(grant(order.region.of));
+  request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
   const IndexBox blocks = blocks_of(ledger.geometry(), order.region);
   std::map<Homes, wire::SourcedBlocks*> parts;
   for (int64_t n = 0; n < blocks.count(); ++n) {
@@ -91,7 +78,7 @@ wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const Le
     wire::SourcedBlocks*& part = parts[homes];
     if (!part) {
       part = request.add_parts();
-      add_sources(node_.fleet(), homes, order.target, *part->mutable_sources());
+      add_sources(context_.roster, homes, order.target, *part->mutable_sources());
     }
     add_key(*part->mutable_blocks(), ledger.key_of(block));
   }
@@ -102,21 +89,9 @@ wire::CopyRegion RegionOrders::copy_request(const RegionOrder& order, const Ledg
   wire::CopyRegion request;
   *request.mutable_region() = to_wire(order.region);
   *request.mutable_geometry() = to_wire(ledger.geometry());
-  request.set_grant(grant(order.region.of));
-  add_sources(node_.fleet(), {&*order.source, 1}, order.target, *request.mutable_sources());
+  request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
+  add_sources(context_.roster, {&*order.source, 1}, order.target, *request.mutable_sources());
   return request;
-}
-
-const std::string& RegionOrders::grant(const TimestepKey& of) {
-  const Time now = Clock::now();
-  std::erase_if(grants_, [&](const auto& entry) { return entry.second.renew_at < now; });
-  if (!grants_.contains(of)) {
-    wire::StorageGrant payload;
-    *payload.mutable_of() = to_wire(of);
-    payload.set_right(wire::StorageGrant::READ);
-    grants_[of] = {sign_grant(node_.endpoint().credentials(), payload, kGrantLifetime), now + kGrantLifetime / 2};
-  }
-  return grants_[of].bytes;
 }
 
 }  // namespace dlvr

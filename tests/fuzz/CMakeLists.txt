@@ -16,3 +16,4 @@ endfunction()
 
 dlvr_fuzzer(framing net)
 dlvr_fuzzer(stripes composite)
+dlvr_fuzzer(pack store)
