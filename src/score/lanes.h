@@ -5,6 +5,11 @@ namespace dlvr {
 // Four floats with arithmetic lane by lane, which every processor that we run on does in one instruction.
 using Float4 = float __attribute__((vector_size(16)));
 
+using Int4 = int __attribute__((vector_size(16)));
+
+// The lanes must fit an int.
+inline Int4 whole_parts(Float4 x) { return __builtin_convertvector(x, Int4); }
+
 // Both give `b` for a NaN.
 inline Float4 larger(Float4 a, Float4 b) { return a > b ? a : b; }
 inline Float4 smaller(Float4 a, Float4 b) { return a < b ? a : b; }

@@ -11,8 +11,11 @@ constexpr float kDimmingByMean = 0.3f, kDimmingByClump = 0.5f;  // For each unit
 constexpr float kLeastRippleWeight = 0.2f, kRippleWeight = 1.2f;
 constexpr float kMissedClumpVariance = 1e-7f;  // Of a ray's length in a clump that no probe met.
 constexpr float kMissedClumpLength = 0.03f;
-constexpr float kGapAlignment = 1.3f;  // Gaps run on through neighbouring blocks, as if clumps were larger.
-constexpr float kCoverGain = 1.5f;
+constexpr float kCoverGain = 1.35f;
+constexpr float kPatchMarginBands = 1.5f;  // A patch holds little of the values at the ends of its range.
+constexpr float kClumpingInPatch = 0.35f;
+constexpr float kLeastErrorWeight = 0.1f;
+constexpr float kLeastPatchyDepth = 0.03f;  // Fainter or smoother blocks hide others as an even cloud would.
 
 using ByBand = std::array<float, kBands>;
 
@@ -76,8 +79,8 @@ std::pair<Float4, float> error_of(const Deviation& packed, const Contrast& contr
   // A layer thinner than a band errs as the band's whole length does, and more where its two edges err apart.
   ByBand ripple_weight;
   for (int band = 0; band < kBands; ++band) {
-    const float low = deviation.rms[band], high = deviation.rms[band + 1],
-                correlation = deviation.correlation[band + 1];
+    const float low = deviation.rms[band], high = deviation.rms[band + 1];
+    const float correlation = deviation.correlation[band + 1];
     const float apart = 1 - std::max(correlation, 0.f);
     ripple_weight[band] =
         (kLeastRippleWeight + kRippleWeight * apart * apart) * (low * low + high * high - 2 * correlation * low * high);
@@ -95,6 +98,29 @@ std::pair<Float4, float> error_of(const Deviation& packed, const Contrast& contr
   return {hiding, squares[0] + squares[1] + squares[2]};
 }
 
+// Shares each band's volume out among the kinds of patch whose range holds it, or nearly does.
+Patchiness find_patchiness(const Summary& summary, const BandOptics& optics, float mean_depth) {
+  const PatchMap& map = summary.patches;
+  std::array<int, kPatchKinds> counts{};
+  for (int patch = 0; patch < kPatches; ++patch) ++counts[map.kind(patch)];
+  Float4 shares{}, lows{}, highs{};
+  for (int kind = 0; kind < kPatchKinds; ++kind) {
+    shares[kind] = static_cast<float>(counts[kind]) / kPatches;
+    lows[kind] = map.lows[kind] / PatchMap::kStepsPerBand;
+    highs[kind] = map.highs[kind] / PatchMap::kStepsPerBand;
+  }
+  Float4 depths{};
+  for (int band = 0; band < kBands; ++band) {
+    const Float4 outside = larger(larger(band + 0.5f - highs, lows - (band + 0.5f)) + kPatchMarginBands, Float4{});
+    Float4 weights = 1 / (1 + 2 * outside * outside);
+    weights *= weights;
+    const Float4 volumes = weights * shares;
+    depths += weights * (from_log_byte(summary.share[band]) * optics.light[band][3] /
+                         (volumes[0] + volumes[1] + volumes[2] + volumes[3]));
+  }
+  return {2 * depths / (1 + kClumpingInPatch * depths), depths / mean_depth + kLeastErrorWeight, map};
+}
+
 Look look_of(const Summary& summary, const Palette& palette) {
   const BandOptics optics = palette.over_bands(summary);
   Float4 light{};
@@ -103,11 +129,14 @@ Look look_of(const Summary& summary, const Palette& palette) {
 
   // Rays' optical depths are taken to follow a gamma distribution, of this scale.
   const Clumps clumps = find_clumps(summary, optics);
-  const float scale = std::max(kGapAlignment * clumps.variance / mean, 1e-6f);
+  const float scale = std::max(clumps.variance / mean, 1e-6f);
   Look look{.colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
   look.depth = mean * std::log1p(scale) / scale;
   look.depth_of_square = mean * std::log1p(2 * scale) / scale;
   look.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
+
+  look.is_patchy = mean > kLeastPatchyDepth && scale > kLeastPatchyDepth;
+  if (look.is_patchy) look.patchiness = find_patchiness(summary, optics, mean);
 
   const Contrast contrast = find_contrast(optics, clumps, mean);
   // Probes can miss a small clump, so the block's densest value alone counts for a little.

@@ -19,13 +19,22 @@ struct LevelErrors {
   std::array<float, kLevels> in_front_of(Float4 colour) const;
 };
 
+// Where in a block its opacity lies. Lanes run by the kind of patch.
+struct Patchiness {
+  Float4 depth_of_square{};  // As in Look.
+  Float4 error_weight{};
+  PatchMap map;
+};
+
 struct Look {
   Float4 colour{};
   // For each block edge of ray: the optical depth that gives the mean of the transmittance, and of its square.
   float depth = 0, depth_of_square = 0;
-  float covered = 0;  // The share of rays that it tints.
+  float covered = 0;       // The share of rays that it tints.
+  bool is_patchy = false;  // If not, `patchiness` is unset.
   Fullness fullness;
   LevelErrors errors;
+  Patchiness patchiness;
 };
 
 // The looks of the blocks that can add anything at level 0.

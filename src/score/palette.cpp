@@ -115,22 +115,30 @@ bool Palette::is_clear(double low, double high) const {
 
 BandOptics Palette::over_bands(const Summary& summary) const {
   const auto edges = band_edges(summary);
+  std::array<const Bin*, kBands + 1> bins;
+  std::ranges::transform(edges, bins.begin(), [&](double edge) { return &bin_of(edge); });
+
   BandOptics optics;
-  const Bin* low = &bin_of(edges[0]);
+  std::array<float, kBands> squares;
   for (int band = 0; band < kBands; ++band) {
-    const Bin* high = &bin_of(edges[band + 1]);
-    const double per_value = 1 / (edges[band + 1] - edges[band]);
-    const double into_low = edges[band] - low->start, into_high = edges[band + 1] - high->start;
-    const auto mean = [&](int n) -> float {
-      const double integral =
-          high->integral[n] - low->integral[n] + high->mean[n] * into_high - low->mean[n] * into_low;
-      return high == low ? low->mean[n] : integral * per_value;
-    };
-    const Float4 light =
-        smaller(larger(Float4{mean(0), mean(1), mean(2), mean(3)}, Float4{}), Float4{} + kMostDepthPerBlock);
-    optics.light[band] = light;
-    optics.ripple[band] = std::sqrt(std::clamp(mean(4) / (light[3] * light[3] + 1e-20f) - 1, 0.0f, kMostSquaredRipple));
-    low = high;
+    const Bin &low = *bins[band], &high = *bins[band + 1];
+    Moments mean = low.mean;
+    if (&high != &low) {
+      const double per_value = 1 / (edges[band + 1] - edges[band]);
+      const double into_low = edges[band] - low.start, into_high = edges[band + 1] - high.start;
+      for (size_t n = 0; n < mean.size(); ++n) {
+        mean[n] = (high.integral[n] - low.integral[n] + high.mean[n] * into_high - low.mean[n] * into_low) * per_value;
+      }
+    }
+    const Float4 light{static_cast<float>(mean[0]), static_cast<float>(mean[1]), static_cast<float>(mean[2]),
+                       static_cast<float>(mean[3])};
+    optics.light[band] = smaller(larger(light, Float4{}), Float4{} + kMostDepthPerBlock);
+    squares[band] = mean[4];
+  }
+  for (int band = 0; band < kBands; ++band) {
+    const float opacity = optics.light[band][3];
+    optics.ripple[band] =
+        std::sqrt(std::clamp(squares[band] / (opacity * opacity + 1e-20f) - 1, 0.0f, kMostSquaredRipple));
   }
   return optics;
 }

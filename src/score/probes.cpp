@@ -62,8 +62,7 @@ class Sampler {
   // Not finite where there is no data.
   float at(float distance) const {
     const Float4 place = smaller(larger(start_ + distance * direction_, Float4{}), last_);
-    using Int4 = int __attribute__((vector_size(16)));
-    const Int4 cell = __builtin_convertvector(place, Int4);
+    const Int4 cell = whole_parts(place);
     const Float4 part = place - __builtin_convertvector(cell, Float4);
     const auto [x, y, z] = stride_;
     const float* v = values_ + cell[0] * x + cell[1] * y + cell[2] * z;

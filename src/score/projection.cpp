@@ -54,6 +54,8 @@ void Projection::place_faces(const Geometry& geometry, const View& view, int axi
   for (int index = first; index <= end; ++index) {
     faces_[axis].push_back((std::min(std::max(face(index), low), high) - camera) / length);
   }
+  corner_[axis] = (face(0) - camera) / length;
+  block_size_[axis] = geometry.spacing[axis] * geometry.block / length;
   const double reach = std::max({std::abs(face(0)), std::abs(face(count)), std::abs(camera)}) / length;
   slack_[axis] = kLeastSlack + kRelativeSlack * reach;
 }
@@ -61,6 +63,15 @@ void Projection::place_faces(const Geometry& geometry, const View& view, int axi
 Ray Projection::ray(double column, double row) const {
   const Vec3 offset = (column - last_column_ / 2) / zoom_ * axes_.right - (row - last_row_ / 2) / zoom_ * axes_.up;
   return perspective_ ? Ray{{}, unit(axes_.forward + offset)} : Ray{offset, axes_.forward};
+}
+
+Ray Projection::in_grid(const Ray& ray) const {
+  Ray scaled;
+  for (int axis = 0; axis < 3; ++axis) {
+    scaled.start[axis] = (ray.start[axis] - corner_[axis]) / block_size_[axis];
+    scaled.direction[axis] = ray.direction[axis] / block_size_[axis];
+  }
+  return scaled;
 }
 
 bool Projection::is_outside(const Vec3& centre, const Vec3& half) const {

@@ -55,6 +55,9 @@ class Projection {
 
   Ray ray(double column, double row) const;
 
+  // The same ray, in blocks from the grid's corner.
+  Ray in_grid(const Ray& ray) const;
+
  private:
   // A point that falls x/w pixels right of the picture's centre and y/w below it, at depth z.
   struct Point {
@@ -77,6 +80,7 @@ class Projection {
   std::array<std::pair<Vec3, double>, 5> bounds_;  // Rays stay where dot(first, position) + second >= 0.
   IndexBox blocks_;
   std::array<std::vector<double>, 3> faces_;
+  Vec3 corner_, block_size_;
   Vec3 slack_;  // More than rounding can move a face.
 };
 

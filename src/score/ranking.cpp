@@ -23,7 +23,7 @@ constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
 
 // Some blocks that seem hidden show through a gap. Allowing for that makes their summed errors right, but their order
 // worse.
-constexpr float kDoubtExponent = 0.2f;
+float doubt_of(float seen) { return 1 / std::sqrt(std::sqrt(seen)); }
 
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
@@ -64,10 +64,10 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
     footprint.rays = glimpse.rays * survey.pixels_per_ray;
     footprint.path = glimpse.path * survey.pixels_per_ray;
   }
-  const bool met = glimpse.seen_path > 0;
-  const float seen = met ? glimpse.seen_path / glimpse.path : 0.5f;
-  const Float4 behind = met ? glimpse.behind / glimpse.seen_path : Float4{};
-  const float doubt = std::pow(seen, -kDoubtExponent);
+  const bool met = glimpse.seen_weight > 0;
+  const float seen = met ? glimpse.seen_weight / glimpse.weight : 0.5f;
+  const Float4 behind = met ? glimpse.behind / glimpse.seen_weight : Float4{};
+  const float doubt = doubt_of(seen);
   const float to_picture = kErrorScale * footprint.path * seen * doubt / std::max(survey.foreground_pixels, 1.0f);
 
   RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};

@@ -176,6 +176,21 @@ TEST(Ranking, ListsHiddenBlocksLast) {
   EXPECT_EQ(ids_of(ranker.rank(view_from({{164, 8, 8}}, kMiddleOfRow, dense))), (std::vector<BlockId>{3, 2, 1, 0}));
 }
 
+TEST(Ranking, KnowsWhichPartOfABlockHidesWhat) {
+  // The nearer block is dense in its lower half, and the farther one has detail in one of its halves.
+  const auto error_of_far_block = [](bool detail_is_low) {
+    const Geometry geometry{{64, 32, 32}, 32};
+    const auto summaries = summarize_field(geometry, [&](int x, int y, int z) {
+      if (x < 32) return x < 28 && z < 16 ? 10.0f : 0;
+      return x > 36 && (z < 16) == detail_is_low ? 1 + std::sin(1.0f * x) * std::sin(1.0f * y) : 0;
+    });
+    const Transfer transfer{Scale::linear, 32, {{0, {1, 0, 0}, 0}, {2, {1, 1, 0}, 1}, {10, {1, 1, 1}, 20}}};
+    const Ranking ranking = Ranker(geometry, summaries).rank(view_from({{-100, 16, 16}}, {{0, 16, 16}}, transfer));
+    return std::ranges::find(ranking, 1, &RankedBlock::id)->error[1];
+  };
+  EXPECT_GT(error_of_far_block(false), 3 * error_of_far_block(true));
+}
+
 TEST(Ranking, ScoresDifferEvenForAConstant) {
   const Geometry geometry{{64, 64, 64}, 16};
   const auto summaries = summarize_field(geometry, [](int, int, int) { return 1.0f; });

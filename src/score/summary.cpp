@@ -5,6 +5,7 @@
 #include <cfloat>
 
 #include "score/cells.h"
+#include "score/patches.h"
 #include "score/probes.h"
 
 namespace dlvr {
@@ -113,8 +114,8 @@ Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& le
   summary.knee = choose_knee(levels[0], summary);
   cast_probes(levels, own, geometry.block, summary);
   const auto edges = band_edges(summary);
-  summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[1], edges),
-                        straddling_cells(levels[3], edges)};
+  summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[3], edges)};
+  summary.patches = map_patches(levels[0], own, geometry.block, summary);
   return summary;
 }
 

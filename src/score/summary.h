@@ -32,6 +32,20 @@ struct Deviation {
   bool operator==(const Deviation&) const = default;
 };
 
+constexpr int kPatchesPerEdge = 4, kPatchKinds = 4;
+constexpr int kPatches = kPatchesPerEdge * kPatchesPerEdge * kPatchesPerEdge;
+
+// Where in a block its values lie. It is cut into patches, and each patch is of one of a few kinds.
+struct PatchMap {
+  static constexpr float kStepsPerBand = 15;
+
+  std::array<uint8_t, kPatches / 4> packed_kinds{};  // Two bits a patch, x fastest.
+  std::array<uint8_t, kPatchKinds> lows{}, highs{};  // A kind's typical range, in steps among the bands.
+
+  int kind(int patch) const { return packed_kinds[patch / 4] >> (patch % 4 * 2) & 3; }
+  bool operator==(const PatchMap&) const = default;
+};
+
 // Stored as its bytes, so it has no padding, and a change of layout is a change of the catalog's format. Any bytes are
 // safe to rank.
 struct Summary {
@@ -43,10 +57,11 @@ struct Summary {
   std::array<LogByte, kBands> share{};  // Of the block's volume.
   Deviation unevenness;                 // Level 0 against the block's mean.
   std::array<Deviation, 2> coarsening;  // Levels 1 and 2 against level 0.
-  // At levels 0, 1 and 3: the share of the cells that hold values on both sides of each band's lower edge.
-  std::array<std::array<LogByte, kBands>, 3> straddling{};
-  LogByte growth_to_level_3{};      // Its squared deviations over those of level 2, as a share of kMostGrowth.
-  std::array<uint8_t, 11> spare{};  // Zero.
+  // At levels 0 and 3: the share of the cells that hold values on both sides of each band's lower edge.
+  std::array<std::array<LogByte, kBands>, 2> straddling{};
+  PatchMap patches;
+  LogByte growth_to_level_3{};     // Its squared deviations over those of level 2, as a share of kMostGrowth.
+  std::array<uint8_t, 3> spare{};  // Zero.
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;

@@ -7,6 +7,7 @@ namespace dlvr {
 namespace {
 
 constexpr double kRaysAcross = 48;
+constexpr int kSamplesInPatchyBlock = 3;
 constexpr float kFaintestDepth = 0.004f;  // What moves a pixel by one 8-bit level.
 
 // Close to exp(-depth) while that is large.
@@ -14,8 +15,15 @@ float transmittance(float depth) { return 1 / (1 + depth * (1 + depth * (0.5f + 
 
 // A ray's way through one block.
 struct Crossing {
-  int32_t look;  // Into Looks::shown.
-  float length, seen_path;
+  int32_t look;               // Into Looks::shown.
+  float start, length;        // From the ray's entry into the grid.
+  float weight, seen_weight;  // As in Glimpse.
+};
+
+// The blocks on a ray that show, front to back.
+struct Trail {
+  std::span<Crossing> crossings;
+  Float4 entry{}, direction{};  // In patches from the grid's corner.
 };
 
 // Follows rays through the blocks.
@@ -29,8 +37,8 @@ class Walker {
     for (int axis = 0; axis < 3; ++axis) times_[axis].resize(grid.size(axis) + 1);
   }
 
-  // The blocks on the ray that show, front to back. Valid until the next call.
-  std::span<Crossing> walk(const Ray& ray) {
+  // The result is valid until the next call.
+  Trail walk(const Ray& ray) {
     Vec3 per_length;
     double enter = 0, leave = HUGE_VAL;
     for (int axis = 0; axis < 3; ++axis) {
@@ -59,7 +67,13 @@ class Walker {
       strides[axis] *= step;
       count += std::abs(last - first);
     }
-    return merge_axes(grid_.offset(block), strides, count, leave - enter);
+    Trail trail{merge_axes(grid_.offset(block), strides, count, leave - enter)};
+    const Ray in_grid = projection_.in_grid({ray.start + enter * ray.direction, ray.direction});
+    for (int axis = 0; axis < 3; ++axis) {
+      trail.entry[axis] = kPatchesPerEdge * in_grid.start[axis];
+      trail.direction[axis] = kPatchesPerEdge * in_grid.direction[axis];
+    }
+    return trail;
   }
 
  private:
@@ -69,7 +83,7 @@ class Walker {
     size_t kept = 0;
     for (float at = 0; count > 0 && block < look_of_block_.size(); --count) {
       const float next = std::min(std::min(*x, *y), std::min(*z, end));
-      crossings_[kept] = {look_of_block_[block], next - at};
+      crossings_[kept] = {look_of_block_[block], at, next - at};
       kept += (look_of_block_[block] != Looks::kClear) & (next > at);
       const bool by_x = (*x <= *y) & (*x <= *z), by_y = !by_x & (*y <= *z), by_z = !by_x & !by_y;
       block += by_x * strides[0] + by_y * strides[1] + by_z * strides[2];
@@ -86,13 +100,31 @@ class Walker {
   std::array<std::vector<float>, 3> times_;  // Of the faces that the ray crosses, from its entry, and then infinity.
 };
 
+// Sets the crossing's weight, and returns the optical depth that gives its squared transmittance.
+float cross_patches(const Trail& trail, const Patchiness& patchiness, Crossing& crossing) {
+  const float step = crossing.length / kSamplesInPatchyBlock;
+  float depth = 0;
+  crossing.weight = 0;
+  for (int n = 0; n < kSamplesInPatchyBlock; ++n) {
+    const Float4 place = trail.entry + (crossing.start + (n + 0.5f) * step) * trail.direction;
+    const Int4 patch = whole_parts(smaller(larger(place, Float4{}), Float4{} + 1e9f)) % kPatchesPerEdge;
+    const int kind = patchiness.map.kind(patch[0] + kPatchesPerEdge * (patch[1] + kPatchesPerEdge * patch[2]));
+    depth += step * patchiness.depth_of_square[kind];
+    crossing.weight += step * patchiness.error_weight[kind];
+  }
+  return depth;
+}
+
 // Returns the chance that the ray's pixel is in the foreground.
-float look_forward(std::span<Crossing> crossings, std::span<const Look> looks) {
+float look_forward(const Trail& trail, std::span<const Look> looks) {
   float seen = 1, cover = 0, depth = 0;
-  for (Crossing& crossing : crossings) {
+  for (Crossing& crossing : trail.crossings) {
     const Look& look = looks[crossing.look];
-    crossing.seen_path = seen * crossing.length;
-    seen = std::max(seen * transmittance(look.depth_of_square * crossing.length), 1e-12f);
+    crossing.weight = crossing.length;
+    const float hiding =
+        look.is_patchy ? cross_patches(trail, look.patchiness, crossing) : look.depth_of_square * crossing.length;
+    crossing.seen_weight = seen * crossing.weight;
+    seen = std::max(seen * transmittance(hiding), 1e-12f);
     cover += look.covered * crossing.length;
     depth += look.depth * crossing.length;
   }
@@ -108,8 +140,9 @@ void look_back(std::span<const Crossing> crossings, std::span<const Look> looks,
     Glimpse& glimpse = glimpses[crossing.look];
     glimpse.rays += 1;
     glimpse.path += crossing.length;
-    glimpse.seen_path += crossing.seen_path;
-    glimpse.behind += crossing.seen_path * (look.colour + half * contrast);
+    glimpse.weight += crossing.weight;
+    glimpse.seen_weight += crossing.seen_weight;
+    glimpse.behind += crossing.seen_weight * (look.colour + half * contrast);
     behind = look.colour + half * half * contrast;
   }
 }
@@ -128,10 +161,10 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
     // Rays are shifted within their cells, so that they do not line up with the blocks.
     const int row = n / columns;
     const double x = n % columns + (n * 773 % 1024) / 1024.0, y = row + (n * 583 % 1024) / 1024.0;
-    const auto crossings = walker.walk(
+    const Trail trail = walker.walk(
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
-    survey.foreground_pixels += survey.pixels_per_ray * look_forward(crossings, looks.shown);
-    look_back(crossings, looks.shown, behind, survey.glimpses);
+    survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks.shown);
+    look_back(trail.crossings, looks.shown, behind, survey.glimpses);
   }
   return survey;
 }

@@ -9,8 +9,9 @@ namespace dlvr {
 // Sums over the survey's rays that meet one block. Lengths are in block edges.
 struct Glimpse {
   float rays = 0, path = 0;
-  float seen_path = 0;  // Weighted by the squared transmittance in front, as squared errors are.
-  Float4 behind{};      // The colour behind the block's middle, weighted as seen_path is.
+  float weight = 0;       // The path, weighted by where the block's error lies.
+  float seen_weight = 0;  // That times the squared transmittance in front, as squared errors are.
+  Float4 behind{};        // The colour behind the block's middle, weighted as seen_weight is.
 };
 
 struct Survey {

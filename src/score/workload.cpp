@@ -15,6 +15,8 @@ constexpr float kEndSamples = 2.2f;          // For each ray, beyond one a step.
 constexpr float kCellOddsGain = 1.25f;       // A step at a tinted cell's edge is sampled too.
 constexpr float kLeastReachVoxels = 0.2f;    // From a tinted value to a step that is blended with it.
 
+constexpr Float4 kWayToCoarsest{0, 0.22f, 0.53f, 1};  // For the share of straddling cells, by level.
+
 // How a block's volume and cells lie about one value. Lanes run by level.
 struct Split {
   float share_below = 0;
@@ -32,8 +34,8 @@ Split split_at(const Summary& summary, double value) {
   const auto straddling = [&](const std::array<LogByte, kBands>& shares) {
     return std::lerp(from_log_byte(shares[band]), band + 1 < kBands ? from_log_byte(shares[band + 1]) : 0.0f, part);
   };
-  const float level_1 = straddling(summary.straddling[1]), level_3 = straddling(summary.straddling[2]);
-  split.straddling = Float4{straddling(summary.straddling[0]), level_1, 0.6f * level_1 + 0.4f * level_3, level_3};
+  const float finest = straddling(summary.straddling[0]), coarsest = straddling(summary.straddling[1]);
+  split.straddling = finest + kWayToCoarsest * (coarsest - finest);
   return split;
 }
 
