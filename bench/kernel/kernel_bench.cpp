@@ -1,10 +1,11 @@
 // Times one core on the scenes that holders get: scene by scene, each from cold memory.
+#include <CLI/CLI.hpp>
 #include <fmt/core.h>
 #include <malloc.h>
 
-#include <CLI/CLI.hpp>
 #include <ctime>
 #include <mutex>
+#include <numeric>
 #include <thread>
 
 #include "render/caster.h"
@@ -69,28 +70,36 @@ Sample load(const VolumeSource& source, const Geometry& geometry, Level level, i
 }
 
 struct Result {
-  double ms = std::numeric_limits<double>::infinity();
+  double ms;
   Work work;
 };
 
-Result draw_all(const Geometry& geometry, const View& view, const Sample& sample) {
+// Each scene counts with its fastest run, which leaves out most of what a busy machine adds.
+Result draw_all(const Geometry& geometry, const View& view, const Sample& sample, int runs) {
   const auto optics = make_optics(view.transfer);
   const std::atomic<bool> cancelled = false;
-  Result result;
+  std::vector<double> fastest_ms(sample.scenes.size(), std::numeric_limits<double>::infinity());
+  Work work;
   Stripe stripe;
-  const double start = thread_ms();
-  for (const Scene& scene : sample.scenes) {
-    const Caster caster(geometry, view, optics, scene);
-    for (int n = 0; n < stripe_count(view.height); ++n) result.work += caster.draw_and_count(n, cancelled, stripe);
+  for (int run = 0; run < runs; ++run) {
+    work = {};
+    for (size_t n = 0; n < sample.scenes.size(); ++n) {
+      const double start = thread_ms();
+      const Caster caster(geometry, view, optics, sample.scenes[n]);
+      for (int index = 0; index < stripe_count(view.height); ++index)
+        work += caster.draw_and_count(index, cancelled, stripe);
+      fastest_ms[n] = std::min(fastest_ms[n], thread_ms() - start);
+    }
   }
-  result.ms = thread_ms() - start;
-  return result;
+  return {std::reduce(fastest_ms.begin(), fastest_ms.end()), work};
 }
 
 void report(Level level, const std::string& view, const std::string& transfer, const Result& result, double share) {
   const Work& work = result.work;
-  fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share, 1e6 * result.ms / work.effort());
-  for (const int64_t count : {work.rays, work.crossings, work.planned, work.near_samples, work.far_samples, work.pieces, work.blended}) {
+  fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share,
+             1e6 * result.ms / work.effort());
+  for (const int64_t count :
+       {work.rays, work.crossings, work.planned, work.near_samples, work.far_samples, work.pieces, work.blended}) {
     fmt::print("{:9.2f}", count / share / 1e6);
   }
   fmt::print("\n");
@@ -118,17 +127,14 @@ int main(int argc, char** argv) {
   const auto source = bench.open();
   const Geometry geometry{source->shape(), block};
   validate(geometry);
-  fmt::print("level view     transfer      ms ns/effort    rays  crossed  planned     near      far   pieces  blended\n");
+  fmt::print(
+      "level view     transfer      ms ns/effort    rays  crossed  planned     near      far   pieces  blended\n");
   for (const int level : levels) {
     const Sample sample = load(*source, geometry, level, every);
     double total_ms = 0;
     for (const std::string& view : bench.views) {
       for (const std::string& transfer : bench.transfers) {
-        Result best;
-        for (int run = 0; run < runs; ++run) {
-          const Result result = draw_all(geometry, bench.view(view, transfer, geometry.shape[0]), sample);
-          if (result.ms < best.ms) best = result;
-        }
+        const Result best = draw_all(geometry, bench.view(view, transfer, geometry.shape[0]), sample, runs);
         report(level, view, transfer, best, sample.share);
         total_ms += best.ms / sample.share;
       }

@@ -1,9 +1,9 @@
 // Draws one volume with the ray caster and with OSPRay in turn: the same view, step and number of threads.
+#include <CLI/CLI.hpp>
 #include <fmt/core.h>
 #include <ospray/ospray.h>
 #include <ospray/ospray_util.h>
 
-#include <CLI/CLI.hpp>
 #include <chrono>
 #include <thread>
 
@@ -44,7 +44,8 @@ class Peer {
     for (float& value : logarithms_) value = std::log(std::max(value, 1e-30f));
     const IndexBox& box = voxels.box;
     volume_ = ospNewVolume("structuredRegular");
-    ospSetObject(volume_, "data", ospNewSharedData3D(logarithms_.data(), OSP_FLOAT, box.size(0), box.size(1), box.size(2)));
+    ospSetObject(volume_, "data",
+                 ospNewSharedData3D(logarithms_.data(), OSP_FLOAT, box.size(0), box.size(1), box.size(2)));
     ospSetBool(volume_, "cellCentered", true);
     ospCommit(volume_);
   }
@@ -59,9 +60,11 @@ class Peer {
     ospSetFloat(camera_, "fovy", from.opening);
     ospCommit(camera_);
 
-    // At a rate of 1, OSPRay steps one voxel along the ray's main axis. This makes the middle ray's step one voxel long.
+    // At a rate of 1, OSPRay steps one voxel along the ray's main axis. This makes the middle ray's step one voxel
+    // long.
     renderer_ = ospNewRenderer("scivis");
-    ospSetFloat(renderer_, "volumeSamplingRate", 1 / std::max({std::abs(forward[0]), std::abs(forward[1]), std::abs(forward[2])}));
+    ospSetFloat(renderer_, "volumeSamplingRate",
+                1 / std::max({std::abs(forward[0]), std::abs(forward[1]), std::abs(forward[2])}));
     ospCommit(renderer_);
 
     OSPVolumetricModel model = ospNewVolumetricModel(volume_);
@@ -81,7 +84,8 @@ class Peer {
   Picture picture() const {
     const auto* pixels = static_cast<const float*>(ospMapFrameBuffer(frame_, OSP_FB_COLOR));
     Picture picture;
-    for (int row = side_; row > 0; --row) picture.insert(picture.end(), pixels + 4 * side_ * (row - 1), pixels + 4 * side_ * row);
+    for (int row = side_; row > 0; --row)
+      picture.insert(picture.end(), pixels + 4 * side_ * (row - 1), pixels + 4 * side_ * row);
     ospUnmapFrameBuffer(pixels, frame_);
     return picture;
   }
@@ -94,7 +98,8 @@ class Peer {
     std::vector<float> colours, opacities;
     for (int n = 0; n < kEntries; ++n) {
       const double value = std::exp(std::lerp(low, high, n / (kEntries - 1.0)));
-      const auto b = std::ranges::upper_bound(points.begin() + 1, points.end() - 1, value, {}, &TransferPoint::value), a = b - 1;
+      const auto b = std::ranges::upper_bound(points.begin() + 1, points.end() - 1, value, {}, &TransferPoint::value),
+                 a = b - 1;
       const double t = std::log(value / a->value) / std::log(b->value / a->value);
       for (int c = 0; c < 3; ++c) colours.push_back(std::lerp(a->colour[c], b->colour[c], t));
       opacities.push_back(std::lerp(a->opacity, b->opacity, t));
@@ -144,7 +149,8 @@ double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
       if (x >= side || y >= side) continue;
       const Tile& ours = stripe.tiles[tile];
       float* pixel = &peer[4 * (y * side + x)];
-      pixel[0] -= ours.red[lane], pixel[1] -= ours.green[lane], pixel[2] -= ours.blue[lane], pixel[3] -= ours.alpha[lane];
+      pixel[0] -= ours.red[lane], pixel[1] -= ours.green[lane], pixel[2] -= ours.blue[lane],
+          pixel[3] -= ours.alpha[lane];
     }
   }
   double squares = 0;
@@ -202,8 +208,9 @@ int main(int argc, char** argv) {
         worst = std::min(worst, theirs.back() / ours.back());
       }
       std::ranges::sort(theirs), std::ranges::sort(ours);
-      fmt::print("{:7} {:9}{:9}{:9.1f}{:9.1f}{:7.1f}{:7.1f}{:9.1f}\n", threads, view_name, transfer, theirs[runs / 2], ours[runs / 2],
-                 theirs[runs / 2] / ours[runs / 2], worst, psnr_db(stripes, peer.picture(), view.width));
+      fmt::print("{:7} {:9}{:9}{:9.1f}{:9.1f}{:7.1f}{:7.1f}{:9.1f}\n", threads, view_name, transfer, theirs[runs / 2],
+                 ours[runs / 2], theirs[runs / 2] / ours[runs / 2], worst,
+                 psnr_db(stripes, peer.picture(), view.width));
     }
   }
 }

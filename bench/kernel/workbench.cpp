@@ -1,15 +1,15 @@
 #include "workbench.h"
 
+#include <CLI/CLI.hpp>
 #include <hwy/targets.h>
 
-#include <CLI/CLI.hpp>
 #include <atomic>
 #include <map>
 #include <thread>
 
-#include "source/web.h"
 #include "source/nova.h"
 #include "source/npy.h"
+#include "source/web.h"
 
 namespace dlvr {
 namespace {
@@ -35,8 +35,20 @@ std::vector<TransferPoint> colour_map() {
 
 const std::map<std::string, std::vector<TransferPoint>>& transfer_points() {
   static const std::map<std::string, std::vector<TransferPoint>> points{
-      {"fog", {{0.001, {0.05, 0.05, 0.3}, 0.01}, {0.02, {0.1, 0.4, 0.9}, 0.08}, {0.3, {0.9, 0.3, 0.6}, 0.3}, {5, {1, 0.8, 0.2}, 0.8}, {300, {1, 1, 1}, 4}}},
-      {"layers", {{0.02, {0.1, 0.2, 0.9}, 0}, {0.08, {0.2, 0.5, 1}, 0.9}, {0.2, {0.2, 0.9, 0.8}, 0.05}, {1, {0.9, 0.3, 0.1}, 0.15}, {4, {1, 0.6, 0.1}, 1.8}, {20, {1, 0.95, 0.6}, 5}, {300, {1, 1, 1}, 12}}},
+      {"fog",
+       {{0.001, {0.05, 0.05, 0.3}, 0.01},
+        {0.02, {0.1, 0.4, 0.9}, 0.08},
+        {0.3, {0.9, 0.3, 0.6}, 0.3},
+        {5, {1, 0.8, 0.2}, 0.8},
+        {300, {1, 1, 1}, 4}}},
+      {"layers",
+       {{0.02, {0.1, 0.2, 0.9}, 0},
+        {0.08, {0.2, 0.5, 1}, 0.9},
+        {0.2, {0.2, 0.9, 0.8}, 0.05},
+        {1, {0.9, 0.3, 0.1}, 0.15},
+        {4, {1, 0.6, 0.1}, 1.8},
+        {20, {1, 0.95, 0.6}, 5},
+        {300, {1, 1, 1}, 12}}},
       {"shells", shells()},
       {"opaque", {{1, {0.5, 0.05, 0.1}, 0}, {2, {0.8, 0.2, 0.1}, 8}, {6, {1, 0.7, 0.2}, 25}, {30, {1, 1, 0.9}, 40}}},
       {"map", colour_map()}};
@@ -50,8 +62,9 @@ const std::map<std::string, View>& unit_views() {
       {"overview", {.camera = {{{1.8, 1.5, 1.2}}, kMiddle, kUp}}},
       {"zoom", {.camera = {{{0.1, 0.64, 0.78}}, kSpot, kUp}}},
       {"inside", {.camera = {{{0.6, 0.31, 0.57}}, kSpot, kUp, Lens::perspective, 60}}},
-      {"clip", {.camera = {{{1.3, -1.1, 1.2}}, kSpot, kUp, Lens::orthographic, 0.44},
-                .clip = Box{{{0.42, 0.28, 0.46}}, {{0.7, 0.56, 0.74}}}}}};
+      {"clip",
+       {.camera = {{{1.3, -1.1, 1.2}}, kSpot, kUp, Lens::orthographic, 0.44},
+        .clip = Box{{{0.42, 0.28, 0.46}}, {{0.7, 0.56, 0.74}}}}}};
   return views;
 }
 

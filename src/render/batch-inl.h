@@ -1,5 +1,5 @@
-// The kernel works on batches. Each pass over one is a long, flat loop, so the processor overlaps its turns and seldom
-// guesses a branch wrong, however short each ray's way through a block is.
+// What the kernel's passes hand each other. Each pass is a long, flat loop over many packets, so its lanes are full and
+// its branches are seldom guessed wrong, however short each ray's way through a block is.
 #if defined(DLVR_RENDER_BATCH_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_BATCH_INL_H
 #undef DLVR_RENDER_BATCH_INL_H
@@ -13,54 +13,76 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// A packet's way through one block. Times count steps of the block's level, and positions are in the brick, where the
-// voxels' centres are at whole numbers.
+// A packet's way through one block. Times count steps of the block's level. Positions are in the brick, where the
+// voxels' centres are at whole numbers, and their axes are in the Grid's order.
 struct alignas(64) Crossing {
-  float start[3][kLanes];
-  float enter[kLanes], leave[kLanes];  // Both kNever in a lane that misses the block.
-  // Over the lanes that meet the block: the first entry and exit, and then minus the last entry and exit.
-  float times[16];
-  const Packet* packet;
-  Pixels pixels;
+  float start[3][kLanes], direction[3][kLanes];
+  float enter[kLanes], leave[kLanes];  // Both kMissed in a lane that misses the block.
 };
 
-constexpr float kNever = 1e30f;
+constexpr float kMissed = -1e30f;
+
+// An array that may be indexed from -kBefore.
+template <class T, int kBefore, int kSize>
+struct alignas(64) Padded {
+  T all[kBefore + kSize]{};
+
+  T& operator[](int64_t n) { return all[kBefore + n]; }
+  const T& operator[](int64_t n) const { return all[kBefore + n]; }
+};
 
 // A station is a crossing at one whole time. There each lane samples at that time, or at its entry or exit if that is
 // less than a step away. A step runs from one station to the next.
-struct alignas(64) Batch {
-  static constexpr int kCapacity = 64;  // A set of stations is one word.
-  static constexpr int kPadded = kCapacity + 16;
-  static constexpr int32_t kNoWindow = -1;
+//
+// A route lists the stations that one leg of some crossings needs, crossing by crossing.
+struct Route {
+  static constexpr int kMaxCrossings = 32;
+  static constexpr int kLegStations = 64;
+  static constexpr int kRoom = kMaxCrossings * kLegStations + 128;
 
-  // The lanes' values at the stations, minus Optics::centre. NaN where there is no sample or no data.
-  float values[kCapacity][kLanes];
-  float sample_times[kCapacity][kLanes];
+  // An id is the crossing's index, shifted by this, plus the station's place in the leg.
+  static constexpr int kCrossingShift = 9;
+  // Flags of a window: its samples need a fourth plane of voxels, or are too far apart for any window.
+  static constexpr int32_t kDeep = 1 << 30, kScattered = std::numeric_limits<int32_t>::min();
+
+  Padded<int32_t, 16, kRoom> id;
+  float time[kRoom]{};
+  int32_t window[kRoom]{};     // The offset of its first voxel, and flags.
+  float window_bias[kRoom]{};  // Added to a cell's x + 4y + 16z, it leaves the place in the window in the lowest bits.
+  int count = 0;
+
+  Route() { id[-1] = -2; }  // So that no step ends at the first station.
+};
+
+// Up to 64 stations of a route on their way to being light, so that a set of them is one word.
+struct alignas(64) Batch {
+  static constexpr int kCapacity = 64;
+
+  // Index -1 is the last station of the batch before.
+  Padded<float[kLanes], 1, kCapacity> values;  // Minus Optics::centre. NaN where there is no sample or no data.
+  Padded<float[kLanes], 1, kCapacity> sample_times;
+  Padded<float, 16, kCapacity> least, greatest;  // Of the values.
   // The means over the step that ends at each station: colour times opacity, and opacity. All zero between batches.
   float means[kCapacity][4][kLanes];
+};
 
-  // Of each station. Index -1 is valid, and belongs to no crossing.
-  template <class T>
-  struct alignas(64) Column {
-    T before[16], at[kPadded];
-  };
-  Column<float> time, least, greatest;
-  Column<int32_t> crossing;
-  // The offset of the window's first voxel, its x + 4y, and its z.
-  int32_t window[kPadded], window_xy[kPadded], window_z[kPadded];
-  int count;
+// Where a batch's stations are listed.
+struct Stations {
+  const Route& route;
+  const Crossing* crossings;
+  int64_t first;
+  uint64_t all;
 
-  static constexpr int kMaxCrossings = 32;
-  Crossing crossings[kMaxCrossings];
-
-  uint64_t all() const { return count == kCapacity ? ~uint64_t{0} : (uint64_t{1} << count) - 1; }
+  int64_t crossing_index(int64_t station) const {
+    return static_cast<uint32_t>(route.id[first + station]) >> Route::kCrossingShift;
+  }
 };
 
 // The stations from whose index `test` makes a set lane.
 template <class Test>
 HWY_INLINE uint64_t stations_where(Test test) {
   uint64_t bits = 0;
-  unrolled<Batch::kCapacity / kLanes>([&](int n) { bits |= bits_of(kFloats, test(n * kLanes)) << (n * kLanes); });
+  unrolled<Batch::kCapacity / kLanes>([&](int n) { bits |= bits_of(test(n * kLanes)) << (n * kLanes); });
   return bits;
 }
 

@@ -16,51 +16,76 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// For each x, the range over the rows that one row of cells spans.
-template <class Tag>
-void measure_columns(Tag tag, const Voxels& voxels, int cell_y, int cell_z, float* lows, float* highs) {
-  const IndexBox& box = voxels.box;
-  const int width = box.size(0), lanes = hn::Lanes(tag), y = cell_y * kCellSide, z = cell_z * kCellSide;
-  const int rows = std::min(kCellSide + 1, box.size(1) - y), planes = std::min(kCellSide + 1, box.size(2) - z);
-  const int64_t plane_size = int64_t{width} * box.size(1);
-  for (int next = 0; next < width; next += lanes) {
-    const int x = std::min(next, width - lanes);
-    auto low = hn::Set(tag, kInfinity), high = hn::Set(tag, -kInfinity);
-    for (int plane = 0; plane < planes; ++plane) {
-      const float* first = &voxels.values[(z + plane) * plane_size + y * width + x];
-      auto plane_low = hn::Set(tag, kInfinity), plane_high = hn::Set(tag, -kInfinity);
-      for (int row = 0; row < rows; ++row) {
-        const auto values = hn::LoadU(tag, first + row * width);
-        plane_low = min_skipping_nan(values, plane_low), plane_high = max_skipping_nan(values, plane_high);
-      }
-      low = hn::Min(low, plane_low), high = hn::Max(high, plane_high);
-    }
-    hn::StoreU(low, tag, lows + x);
-    hn::StoreU(high, tag, highs + x);
+struct Ranges {
+  float *lows, *highs;
+};
+
+// out[n] covers in[n], in[n + stride] and so on, kMost in all, or `count` if that is fewer. `length` is at least a
+// vector.
+template <int kMost>
+HWY_INLINE void merge(const float* lows, const float* highs, int64_t stride, int count, int64_t length, Ranges out) {
+  int64_t offsets[kMost];
+  unrolled<kMost>([&](int k) { offsets[k] = std::min(k, count - 1) * stride; });
+  for (int64_t next = 0; next < length; next += kLanes) {
+    const int64_t n = std::min(next, length - kLanes);
+    auto low = splat(kInfinity), high = splat(-kInfinity);
+    unrolled<kMost>([&](int k) {
+      low = min_skipping_nan(load(lows + n + offsets[k]), low);
+      high = max_skipping_nan(load(highs + n + offsets[k]), high);
+    });
+    store(low, out.lows + n);
+    store(high, out.highs + n);
   }
 }
 
-void measure_cells(Brick& brick) {
-  const int width = brick.voxels.box.size(0);
-  std::vector<float> lows(width + kCellSide, kInfinity), highs(width + kCellSide, -kInfinity);
-  float *cell_low = brick.cell_lows.data(), *cell_high = brick.cell_highs.data();
-  for (int z = 0; z < brick.cells.size(2); ++z) {
-    for (int y = 0; y < brick.cells.size(1); ++y) {
-      if (width >= kLanes) {
-        measure_columns(kFloats, brick.voxels, y, z, lows.data(), highs.data());
-      } else {
-        measure_columns(hn::CappedTag<float, kWindowSide>(), brick.voxels, y, z, lows.data(), highs.data());
-      }
-      for (int x = 0; x < width - 1; x += kCellSide) {
-        *cell_low++ =
-            std::min(std::min(std::min(lows[x], lows[x + 1]), std::min(lows[x + 2], lows[x + 3])), lows[x + 4]);
-        *cell_high++ =
-            std::max(std::max(std::max(highs[x], highs[x + 1]), std::max(highs[x + 2], highs[x + 3])), highs[x + 4]);
+// Lane n covers from[n * kSide] to from[n * kSide + kSide].
+template <int kSide, class Pick>
+HWY_INLINE Floats merge_along_row(const float* from, Pick pick) {
+  const auto row = [&](int n) { return pick(load(from + n * kLanes), load(from + n * kLanes + 1)); };
+  if constexpr (kLanes > 1) return reduce_each<kSide>(row, pick);
+  Floats all = row(0);
+  for (int n = 1; n < kSide; ++n) all = pick(all, row(n));
+  return all;
+}
+
+// Merges planes, then rows, then neighbours in a row, so that the passes over the most values are the simplest.
+template <int kSide>
+void measure_cells_of(Brick& brick) {
+  const IndexBox &box = brick.voxels.box, &cells = brick.cells;
+  const int64_t width = box.size(0), area = width * box.size(1), row_room = (cells.size(0) + kLanes) * kSide + 1;
+  std::vector<float> planes(2 * (area + row_room)), rows(2 * row_room * cells.size(1));
+  const Ranges slab{planes.data(), planes.data() + area + row_room};
+  const auto row_of = [&](int y) { return Ranges{&rows[2 * y * row_room], &rows[(2 * y + 1) * row_room]}; };
+  for (int z = 0; z < cells.size(2); ++z) {
+    const float* first = &brick.voxels.values[z * kSide * area];
+    merge<kSide + 1>(first, first, area, box.size(2) - z * kSide, area, slab);
+    for (int y = 0; y < cells.size(1); ++y) {
+      const int64_t at = y * kSide * width;
+      merge<kSide + 1>(slab.lows + at, slab.highs + at, width, box.size(1) - y * kSide,
+                       std::max<int64_t>(width, kLanes), row_of(y));
+      std::fill_n(row_of(y).lows + width, kSide - 1, kInfinity);
+      std::fill_n(row_of(y).highs + width, kSide - 1, -kInfinity);
+    }
+    // Whole vectors spill into the next row of cells, which is written later, or into the padding.
+    for (int y = 0; y < cells.size(1); ++y) {
+      for (int x = 0; x < cells.size(0); x += kLanes) {
+        const int64_t cell = cells.offset({x, y, z});
+        store(merge_along_row<kSide>(row_of(y).lows + x * kSide, Least()), &brick.cell_lows[cell]);
+        store(merge_along_row<kSide>(row_of(y).highs + x * kSide, Greatest()), &brick.cell_highs[cell]);
       }
     }
   }
+}
+
+HWY_FLATTEN void measure_cells(Brick& brick) {
+  const int64_t count = brick.cells.count();
+  brick.cell_lows.resize(count + kCellPadding);
+  brick.cell_highs.resize(count + kCellPadding);
+  brick.cell_shift == 1 ? measure_cells_of<2>(brick) : measure_cells_of<4>(brick);
+  std::fill_n(&brick.cell_lows[count], kCellPadding, kInfinity);
+  std::fill_n(&brick.cell_highs[count], kCellPadding, -kInfinity);
   Floats low = splat(kInfinity), high = splat(-kInfinity);
-  for (int64_t n = 0; n < brick.cells.count(); n += kLanes) {
+  for (int64_t n = 0; n < count; n += kLanes) {
     low = hn::Min(low, load(&brick.cell_lows[n])), high = hn::Max(high, load(&brick.cell_highs[n]));
   }
   brick.range = {hn::GetLane(hn::MinOfLanes(kFloats, low)), hn::GetLane(hn::MaxOfLanes(kFloats, high))};
@@ -109,10 +134,15 @@ Brick::Brick(const Geometry& geometry, Voxels source) {
   DLVR_CHECK(source.box.count() > 0 && std::ssize(source.values) == source.box.count());
   const IndexBox box = with_borders(geometry, source);
   voxels = box == source.box ? std::move(source) : repeat_faces(source, box);
-  for (int axis = 0; axis < 3; ++axis) cells.high[axis] = (box.size(axis) - 2) / kCellSide + 1;
-  cell_lows.assign(cells.count() + kCellPadding, std::numeric_limits<float>::infinity());
-  cell_highs.assign(cells.count() + kCellPadding, -std::numeric_limits<float>::infinity());
+  // Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which
+  // are drawn often, and in which a cell is many pixels wide.
+  cell_shift = voxels.level > 0 && box.count() < 400'000 ? 1 : 2;
+  for (int axis = 0; axis < 3; ++axis) cells.high[axis] = ((box.size(axis) - 2) >> cell_shift) + 1;
   HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
+  if (range.low < -std::numeric_limits<float>::max() || range.high > std::numeric_limits<float>::max()) {
+    std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
+    HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
+  }
 }
 
 std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels) {

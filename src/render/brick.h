@@ -8,10 +8,6 @@
 
 namespace dlvr {
 
-// Cell c of an axis spans the voxels from 4c to 4c + 4, so it holds all that a sample between them reads.
-constexpr int kCellShift = 2;
-constexpr int kCellSide = 1 << kCellShift;
-
 // The side of the cube of voxels that a tight packet of rays loads at once. No brick is smaller.
 constexpr int kWindowSide = 4;
 
@@ -22,8 +18,12 @@ class Brick {
  public:
   Brick(const Geometry& geometry, Voxels source);
 
-  // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp.
+  // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
+  // for infinities too.
   Voxels voxels;
+  // With a side of s = 1 << cell_shift, cell c of an axis spans the voxels from sc to sc + s, so it holds all that a
+  // sample between them reads.
+  int cell_shift;
   IndexBox cells;
   std::vector<float> cell_lows, cell_highs;
   ValueRange range{};

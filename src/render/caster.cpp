@@ -6,19 +6,19 @@
 #include "base/check.h"
 #include "render/march.h"
 
-
 namespace dlvr {
 namespace {
 
 // The cells of `brick` that samples inside `block` fall in.
 IndexBox cells_of(const Geometry& geometry, const Index3& block, const Brick& brick) {
   const IndexBox own = geometry.voxels_of(IndexBox::of(block), brick.voxels.level);
+  const int side = 1 << brick.cell_shift;
   IndexBox cells;
   for (int axis = 0; axis < 3; ++axis) {
     const IndexBox& box = brick.voxels.box;
     DLVR_CHECK(box.low[axis] < own.low[axis] && own.high[axis] < box.high[axis]);
-    cells.low[axis] = (own.low[axis] - kBorder - box.low[axis]) / kCellSide;
-    cells.high[axis] = (own.high[axis] - kBorder - box.low[axis]) / kCellSide + 1;
+    cells.low[axis] = (own.low[axis] - kBorder - box.low[axis]) / side;
+    cells.high[axis] = (own.high[axis] - kBorder - box.low[axis]) / side + 1;
   }
   return cells;
 }
@@ -60,7 +60,10 @@ struct Caster::State {
     BlockToDraw block{&brick, occupancy.has_clear_cells ? &occupancy : nullptr, sighting.first_column,
                       sighting.end_column};
     const Box bounds = stage.bounds_of(IndexBox::of(sighting.block));
+    const Vec3 pitch = 1.0 / (1 << brick.voxels.level) * stage.row_pitch(bounds);
+    const Vec3 ahead = (kStripeRows + kWindowSide / 2.0 / length(pitch)) * pitch;
     for (int axis = 0; axis < 3; ++axis) {
+      block.to_next_stripe[axis] = std::abs(ahead[axis]) < 100 ? std::lrint(ahead[axis]) : 0;
       block.low[axis] = bounds.min[axis];
       block.high[axis] = bounds.max[axis];
       block.brick_corner[axis] = brick.voxels.box.low[axis] * (1 << brick.voxels.level) - corner[axis];

@@ -8,6 +8,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "render/blending-inl.h"
 #include "render/planning-inl.h"
 #include "render/shading-inl.h"
 
@@ -16,85 +17,90 @@ namespace dlvr::HWY_NAMESPACE {
 
 // A thread's working memory, kept from stripe to stripe.
 struct Scratch {
-  Batch batch{};
-  std::vector<Packet> packets;
+  Rays rays;
+  Crossing crossings[Route::kMaxCrossings];
+  Candidates candidates;
+  Route route;
+  Batch batch;
 };
 
 // Draws one block into every packet of a stripe that meets it.
 class BlockPainter {
  public:
-  BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Batch& batch, Work& work)
-      : site_(block),
-        grid_(block.brick->voxels),
+  BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Scratch& scratch, Stripe& stripe,
+               Work& work)
+      : site_(block, stage),
         centre_(optics.centre),
-        clipped_(stage.clip),
-        batch_(batch),
-        work_(work) {
-    depth_per_step_ = std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18);
-    const ValueRange values{block.brick->range.low - centre_, block.brick->range.high - centre_};
-    const auto first =
-        std::ranges::partition_point(optics.pieces, [&](const OpticsPiece& piece) { return piece.end <= values.low; });
-    pieces_ = {first, std::find_if(first, optics.pieces.end(),
-                                   [&](const OpticsPiece& piece) { return piece.start > values.high; })};
-  }
+        palette_(optics.palette(block.brick->range)),
+        depth_per_step_(std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18)),
+        first_packet_((block.first_column - stripe.first_column) * kPacketsPerColumn),
+        end_packet_((block.end_column - stripe.first_column) * kPacketsPerColumn),
+        scratch_(scratch),
+        tiles_(stripe.tiles.data()),
+        work_(work) {}
 
-  void paint(const Packet* packets, const std::atomic<bool>& cancelled, Stripe& stripe) {
-    int next = (site_.block.first_column - stripe.first_column) * kPacketsPerColumn;
-    const int end = (site_.block.end_column - stripe.first_column) * kPacketsPerColumn;
-    while (next < end) {
-      int count = 0;
-      for (; next < end && count < Batch::kMaxCrossings; ++next) {
-        count += cross(site_, packets[next], clipped_, Pixels(stripe.tiles.data(), next), batch_.crossings[count]);
-      }
-      work_.crossings += count * kLanes;
-      for (int n = 0; n < count; ++n) follow(n, cancelled);
-      flush();
-    }
+  void paint(const std::atomic<bool>& cancelled) {
+    for (int first = first_packet_; first < end_packet_; first += Route::kMaxCrossings) paint_from(first, cancelled);
   }
 
  private:
-  // Adds a crossing's stations to the batch. Each leg starts at the last station of the one before.
-  HWY_INLINE void follow(int index, const std::atomic<bool>& cancelled) {
-    const Crossing& crossing = batch_.crossings[index];
-    float time = std::floor(crossing.times[0]);
-    bool joined = false;  // Whether the batch ends with the station at `time`.
-    for (int steps = std::min(std::ceil(-crossing.times[3]) - time, 1e9f); steps > 0; steps -= Leg::kStations - 1) {
-      const Leg leg = plan_leg(site_, grid_, crossing, time);
-      const int leg_steps = std::min(steps, Leg::kStations - 1);
-      // Two neighbouring samples share a voxel, so a step between two clear cells is clear all along.
-      const uint64_t step_starts = (leg.tinted | leg.tinted >> 1) & ((1 << leg_steps) - 1);
-      const uint64_t stations = step_starts | step_starts << 1;
-      work_.planned += Leg::kStations * kLanes;
-      if (batch_.count + std::popcount(stations) > Batch::kCapacity) {
-        flush();
-        if (cancelled.load(std::memory_order_relaxed) || hn::AllFalse(kFloats, still_open(crossing.pixels))) return;
-        joined = false;
+  static constexpr int kMaxBundles = Route::kMaxCrossings / kLanes;
+
+  // Takes as many packets as a route holds through the block, leg by leg.
+  void paint_from(int first, const std::atomic<bool>& cancelled) {
+    const int bundle_count = std::min((end_packet_ - first + kLanes - 1) / kLanes, kMaxBundles);
+    Bundle bundles[kMaxBundles];
+    uint64_t open = 0;
+    for (int n = 0; n < bundle_count; ++n) {
+      cross_bundle(site_, scratch_.rays, tiles_, first + n * kLanes, end_packet_, scratch_.crossings + n * kLanes,
+                   bundles[n]);
+      open |= bits_of(bundles[n].last_exit > hn::Zero(kFloats)) << (n * kLanes);
+    }
+    work_.crossings += std::popcount(open) * kLanes;
+    for (int leg = 0; open && !cancelled.load(std::memory_order_relaxed); ++leg) {
+      scratch_.route.count = 0;
+      uint64_t going_on = 0;
+      for (int n = 0; n < bundle_count; ++n) {
+        const Mask more = plan_leg(site_, bundles[n], mask_of(open >> (n * kLanes)), leg, n * kLanes,
+                                   scratch_.candidates, scratch_.route, work_);
+        going_on |= bits_of(more) << (n * kLanes);
       }
-      append_stations(leg, stations & ~uint64_t{joined}, index, batch_);
-      joined = stations >> (Leg::kStations - 1);
-      time += Leg::kStations - 1;
+      for (int station = 0; station < scratch_.route.count; station += Batch::kCapacity) paint_batch(first, station);
+      open = 0;
+      for_each_bit(going_on, [&](int n) {
+        open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(tiles_, first + n)))} << n;
+      });
     }
   }
 
-  HWY_NOINLINE HWY_FLATTEN void flush() {
-    if (batch_.count == 0) return;
+  void paint_batch(int first_packet, int first_station) {
+    Batch& batch = scratch_.batch;
+    const int count = std::min(scratch_.route.count - first_station, Batch::kCapacity);
+    const Stations stations{scratch_.route, scratch_.crossings, first_station,
+                            ~uint64_t{0} >> (Batch::kCapacity - count)};
     if (centre_ == 0) {
-      sample_stations<false>(grid_, centre_, batch_, work_);
+      sample_stations<false>(site_.grid, centre_, stations, batch, work_);
     } else {
-      sample_stations<true>(grid_, centre_, batch_, work_);
+      sample_stations<true>(site_.grid, centre_, stations, batch, work_);
     }
-    const uint64_t steps = shade_steps(pieces_, batch_, work_);
-    blend_steps(steps, depth_per_step_, batch_);
+    const uint64_t steps = shade_steps(palette_, stations, batch, work_);
+    const bool faint = palette_.most_opacity * depth_per_step_ <= kFaintDepth;
+    (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, tiles_, first_packet, batch);
     work_.blended += std::popcount(steps) * kLanes;
-    batch_.count = 0;
+
+    constexpr int kLast = Batch::kCapacity - 1;
+    store(load(batch.values[kLast]), batch.values[-1]);
+    store(load(batch.sample_times[kLast]), batch.sample_times[-1]);
+    batch.least[-1] = batch.least[kLast], batch.greatest[-1] = batch.greatest[kLast];
   }
 
   Site site_;
-  Grid grid_;
-  std::span<const OpticsPiece> pieces_;
-  float centre_, depth_per_step_;
-  bool clipped_;
-  Batch& batch_;
+  float centre_;
+  Palette palette_;
+  float depth_per_step_;
+  int first_packet_, end_packet_;
+  Scratch& scratch_;
+  Tile* tiles_;
   Work& work_;
 };
 
@@ -109,17 +115,11 @@ void clamp_light(Stripe& stripe) {
 HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
                               const std::atomic<bool>& cancelled, Stripe& stripe) {
   thread_local const auto scratch = std::make_unique<Scratch>();
-  const int columns = stripe.tiles.size() / kTilesPerColumn, packet_count = columns * kPacketsPerColumn;
-  if (std::ssize(scratch->packets) < packet_count) scratch->packets.resize(packet_count);
-  Packet* packets = scratch->packets.data();
-  for (int n = 0; n < columns; ++n)
-    aim_column(stage, stripe.index, stripe.first_column + n, packets + n * kPacketsPerColumn);
-  for (int n = 0; n < packet_count; ++n) finish_packet(packets[n]);
-
-  Work work{.rays = packet_count * kLanes};
+  aim_rays(stage, stripe, scratch->rays);
+  Work work{.rays = std::ssize(stripe.tiles) * kTilePixels};
   for (const BlockToDraw& block : blocks) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    BlockPainter(stage, optics, block, scratch->batch, work).paint(packets, cancelled, stripe);
+    BlockPainter(stage, optics, block, *scratch, stripe, work).paint(cancelled);
   }
   clamp_light(stripe);
   return work;

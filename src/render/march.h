@@ -17,6 +17,7 @@ struct BlockToDraw {
   int first_column, end_column;
   // The block's faces, and the corner of the brick's first voxel, on the stage.
   std::array<float, 3> low, high, brick_corner;
+  Index3 to_next_stripe;  // Roughly, in the brick's voxels.
 };
 
 // Blends `blocks`, which are in order from the front, behind the light in `stripe`, which spans all their columns.

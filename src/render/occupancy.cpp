@@ -52,6 +52,7 @@ HWY_EXPORT(mark_cells);
 Occupancy::Occupancy(const Brick& brick, const Optics& optics)
     : words(brick.cells.count() + 2 * brick.cells.size(0) * brick.cells.size(1) + kCellPadding),
       box(brick.cells),
+      cell_shift(brick.cell_shift),
       has_clear_cells(HWY_DYNAMIC_DISPATCH(mark_cells)(brick, optics, words.data()) < box.count()) {}
 
 bool Occupancy::tints(const IndexBox& cells) const {

@@ -20,6 +20,7 @@ class Occupancy {
   // A word for each cell. Bit x + 3y + 9z tells whether anything is tinted from that cell to the one (x, y, z) further.
   std::vector<int32_t> words;
   IndexBox box;
+  int cell_shift;
   bool has_clear_cells;
 };
 

@@ -104,6 +104,7 @@ class Curve {
       piece.scale = to_float(1 / (far.value - near.value));
     }
     piece.opacity = near.opacity;
+    piece.most_opacity = std::max(near.opacity, far.opacity);
     piece.opacity_slope = to_float((far.opacity - near.opacity) / far_x);
     for (int c = 0; c < 3; ++c) {
       piece.colour[c] = near.colour[c];
@@ -153,6 +154,7 @@ class Curve {
     OpticsPiece piece{.start = start, .end = end, .anchor = start, .scale = to_float(1.0 / (end - start))};
     piece.opacity = on_slope(next_point(start), start).opacity;
     piece.opacity_slope = 2 * (opacity - piece.opacity);
+    piece.most_opacity = std::max<float>(opacity, piece.opacity);
     for (int c = 0; c < 3 && opacity > 0; ++c) piece.colour[c] = light[c] / opacity;
     return piece;
   }
@@ -161,6 +163,58 @@ class Curve {
   bool logarithmic_;
   double centre_;
 };
+
+// Up to this ratio between a flank's ends, a cubic follows the logarithm to within 0.03%.
+constexpr double kMaxFlankRatio = 1.45;
+
+std::optional<Shell::Flank> as_flank(const OpticsPiece& piece) {
+  if (piece.colour_slope != std::array<float, 3>{}) return {};
+  Shell::Flank flank{piece.anchor, {piece.opacity}};
+  if (!piece.logarithmic) {
+    flank.terms[1] = piece.opacity_slope * piece.scale;
+    return flank;
+  }
+  const double unit = 1.0 / piece.scale;
+  const double growth = ((piece.anchor == piece.start ? piece.end : piece.start) - double{piece.anchor}) * unit;
+  if (std::abs(std::log1p(growth)) > std::log(kMaxFlankRatio)) return {};
+  // Newton's parabola through ln(1 + g) / g at Chebyshev's nodes.
+  const std::array<double, 3> g{0.067 * growth, 0.5 * growth, 0.933 * growth};
+  const auto at = [&](int n) { return std::log1p(g[n]) / g[n]; };
+  const double slope = (at(1) - at(0)) / (g[1] - g[0]),
+               bend = ((at(2) - at(1)) / (g[2] - g[1]) - slope) / (g[2] - g[0]);
+  flank.terms[1] = piece.opacity_slope * unit * (at(0) - slope * g[0] + bend * g[0] * g[1]);
+  flank.terms[2] = piece.opacity_slope * unit * unit * (slope - bend * (g[0] + g[1]));
+  flank.terms[3] = piece.opacity_slope * unit * unit * unit * bend;
+  return flank;
+}
+
+std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& second) {
+  if (first.end != second.start || first.colour != second.colour) return {};
+  if (first.anchor != first.start || second.anchor != second.end) return {};
+  // The cubes of other widths might not fit a float.
+  const auto fits = [](const OpticsPiece& piece) {
+    return piece.end - piece.start > 1e-6f && piece.end - piece.start < 1e6f;
+  };
+  if (!fits(first) || !fits(second)) return {};
+  const auto rising = as_flank(first), falling = as_flank(second);
+  if (!rising || !falling) return {};
+  return Shell{{first.tinted.low, second.tinted.high},
+               first.end,
+               std::max(first.most_opacity, second.most_opacity),
+               *rising,
+               *falling,
+               first.colour};
+}
+
+template <class Part>
+std::span<const Part> parts_within(const std::vector<Part>& parts, const ValueRange& values, float& most_opacity) {
+  const auto first =
+      std::ranges::partition_point(parts, [&](const Part& part) { return part.tinted.high < values.low; });
+  auto end = first;
+  for (; end != parts.end() && end->tinted.low <= values.high; ++end)
+    most_opacity = std::max(most_opacity, end->most_opacity);
+  return {first, end};
+}
 
 }  // namespace
 
@@ -176,13 +230,30 @@ Optics::Optics(const Transfer& transfer) : centre(choose_centre(transfer.points)
     const bool starts_clear = piece.anchor == piece.start && piece.opacity == 0;
     if (piece.end == kLargest) piece.end = kInfinity;
     piece.tinted = {starts_clear ? next_up(piece.start) : piece.start, next_down(piece.end)};
-    if (!pieces.empty() && pieces.back().end == piece.start) {
-      tinted.back().high = piece.tinted.high;
-    } else {
-      tinted.push_back(piece.tinted);
-    }
-    pieces.push_back(piece);
+    add(piece);
   }
+}
+
+void Optics::add(const OpticsPiece& piece) {
+  if (!tinted.empty() && next_up(tinted.back().high) == piece.start) {
+    tinted.back().high = piece.tinted.high;
+  } else {
+    tinted.push_back(piece.tinted);
+  }
+  if (const auto shell = pieces_.empty() ? std::nullopt : as_shell(pieces_.back(), piece)) {
+    pieces_.pop_back();
+    shells_.push_back(*shell);
+  } else {
+    pieces_.push_back(piece);
+  }
+}
+
+Palette Optics::palette(const ValueRange& voxels) const {
+  const ValueRange values{voxels.low - centre, voxels.high - centre};
+  Palette palette;
+  palette.pieces = parts_within(pieces_, values, palette.most_opacity);
+  palette.shells = parts_within(shells_, values, palette.most_opacity);
+  return palette;
 }
 
 bool Optics::tints(const ValueRange& voxels) const {

@@ -16,28 +16,41 @@ namespace dlvr::HWY_NAMESPACE {
 constexpr int kPacketsPerTile = kTilePixels / kLanes;
 constexpr int kPacketsPerColumn = kPacketsPerTile * kTilesPerColumn;
 
-// At time t a ray is at start + start_error + t * direction, on the stage.
+// At time t a ray is at start + start_error + t * direction, on the stage. The thin axis comes last.
 struct alignas(64) Packet {
   float start[3][kLanes], direction[3][kLanes];
   // A ray that grazes a face magnifies any error in its start, and two scenes must agree on where it crosses.
   float start_error[3][kLanes];
-  float slowness[3][kLanes];  // 1 / direction
-  // Over all lanes: the least start and direction, and then minus the greatest.
-  float bounds[16];
+  float slowness[3][kLanes];                     // 1 / direction
   float clip_enter[kLanes], clip_leave[kLanes];  // Only set if the stage has a clip box.
+};
 
-  float least_start(int axis) const { return bounds[axis]; }
-  float least_direction(int axis) const { return bounds[3 + axis]; }
-  float greatest_start(int axis) const { return -bounds[6 + axis]; }
-  float greatest_direction(int axis) const { return -bounds[9 + axis]; }
+// A stripe's packets, in the order of its tiles. The arrays are padded to be read a vector at a time.
+struct Rays {
+  // Over each packet's lanes.
+  struct Extremes {
+    std::vector<float> start[3], direction[3];
+  };
+
+  std::vector<Packet> packets;
+  Extremes least, greatest;
+  bool clipped = false;
+
+  void make_room(size_t count) {
+    count += kLanes;
+    if (count <= packets.size()) return;
+    packets.resize(count);
+    for (Extremes* extremes : {&least, &greatest}) {
+      for (int axis = 0; axis < 3; ++axis) extremes->start[axis].resize(count), extremes->direction[axis].resize(count);
+    }
+  }
 };
 
 // A packet's share of a tile.
 struct Pixels {
   float* red;
 
-  Pixels() = default;
-  Pixels(Tile* tiles, int packet) : red(tiles[packet / kPacketsPerTile].red + packet % kPacketsPerTile * kLanes) {}
+  Pixels(Tile* tiles, size_t packet) : red(tiles[packet / kPacketsPerTile].red + packet % kPacketsPerTile * kLanes) {}
   float* colour(int channel) const { return red + channel * kTilePixels; }
   float* alpha() const { return colour(3); }
 };
@@ -57,24 +70,26 @@ HWY_INLINE Doubles store_rounded(Doubles values, float* to) {
 }
 
 // Aims the lanes from `lane` on at the image points (x, y).
+template <bool kOrthographic>
 HWY_INLINE void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Packet& packet) {
   // A ray this close to a face's plane is taken to lie in it, and creeps along too slowly ever to leave it.
   const Doubles flat = splat_double(1e-13), creep = splat_double(1e-30), one = splat_double(1);
-  const Doubles shrink = stage.orthographic ? one : one / hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, one)));
+  const Doubles shrink = kOrthographic ? one : one / hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, one)));
   Doubles enter = hn::Zero(kDoubles), leave = splat_double(1e30);
-  unrolled<3>([&](int axis) {
+  unrolled<3>([&](int n) {
+    const int axis = stage.axis_order()[n];
     const Doubles scale = splat_double(stage.voxels_per_step[axis]);
     const Doubles aside = hn::MulAdd(x, splat_double(stage.axes.right[axis]), y * splat_double(stage.axes.up[axis]));
     Doubles direction = splat_double(stage.axes.forward[axis]), start = splat_double(stage.eye[axis]);
-    if (stage.orthographic) {
+    if (kOrthographic) {
       start = hn::MulAdd(aside, scale, start);
     } else {
       direction = (direction + aside) * shrink;
     }
     direction = hn::IfThenElse(hn::Abs(direction) < flat, creep, direction * scale);
     start = hn::MulAdd(direction, splat_double(stage.skipped_steps), start);
-    store_rounded(direction, &packet.direction[axis][lane]);
-    store_rounded(store_rounded(start, &packet.start[axis][lane]), &packet.start_error[axis][lane]);
+    store_rounded(direction, &packet.direction[n][lane]);
+    store_rounded(store_rounded(start, &packet.start[n][lane]), &packet.start_error[n][lane]);
     if (!stage.clip) return;
     const Doubles slowness = one / direction;
     const Doubles low = (splat_double(stage.clip->min[axis]) - start) * slowness;
@@ -87,7 +102,8 @@ HWY_INLINE void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Pa
 }
 
 // Sets up the kPacketsPerColumn packets of one column of a stripe.
-HWY_INLINE void aim_column(const Stage& stage, int stripe_index, int column, Packet* packets) {
+template <bool kOrthographic>
+HWY_INLINE void aim_column(const Stage& stage, int stripe_index, int column, Packet* HWY_RESTRICT packets) {
   static constexpr double kPixelX[kTilePixels] = {0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3};
   static constexpr double kPixelY[kTilePixels] = {0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3};
   for (int pixel = 0; pixel < kTilesPerColumn * kTilePixels; pixel += kDoubleLanes) {
@@ -95,17 +111,40 @@ HWY_INLINE void aim_column(const Stage& stage, int stripe_index, int column, Pac
     const Doubles x = hn::LoadU(kDoubles, kPixelX + in_tile) + splat_double(column * kTileSide - stage.centre_column);
     const Doubles y = splat_double(stage.centre_row - top) - hn::LoadU(kDoubles, kPixelY + in_tile);
     const Doubles size = splat_double(stage.pixel_size);
-    aim_lanes(stage, x * size, y * size, pixel % kLanes, packets[pixel / kLanes]);
+    aim_lanes<kOrthographic>(stage, x * size, y * size, pixel % kLanes, packets[pixel / kLanes]);
   }
 }
 
-HWY_INLINE void finish_packet(Packet& packet) {
-  unrolled<3>([&](int axis) { store(splat(1) / load(packet.direction[axis]), packet.slowness[axis]); });
-  const auto row = [&](int n) {
-    const Floats values = load(n % 6 < 3 ? packet.start[n % 3] : packet.direction[n % 3]);
-    return n % 12 < 6 ? values : hn::Neg(values);
-  };
-  reduce_each<16>(row, Least(), packet.bounds);
+template <class Pick>
+HWY_INLINE void find_extremes(const Packet* packets, int first, Pick pick, Rays::Extremes& extremes) {
+  for (int axis = 0; axis < 3; ++axis) {
+    store(reduce_each([&](int n) { return load(packets[n].start[axis]); }, pick, first), &extremes.start[axis][first]);
+    store(reduce_each([&](int n) { return load(packets[n].direction[axis]); }, pick, first),
+          &extremes.direction[axis][first]);
+  }
+}
+
+DLVR_PASS void aim_rays(const Stage& stage, const Stripe& stripe, Rays& rays) {
+  const int count = stripe.tiles.size() * kPacketsPerTile;
+  rays.make_room(count);
+  rays.clipped = stage.clip.has_value();
+  Packet* packets = rays.packets.data();
+  for (int first = 0, aimed = 0; first < count; first += kLanes) {
+    const int end = std::min(first + kLanes, count);
+    for (; aimed < end; aimed += kPacketsPerColumn) {
+      const int column = stripe.first_column + aimed / kPacketsPerColumn;
+      if (stage.orthographic) {
+        aim_column<true>(stage, stripe.index, column, packets + aimed);
+      } else {
+        aim_column<false>(stage, stripe.index, column, packets + aimed);
+      }
+    }
+    for (int n = first; n < end; ++n) {
+      unrolled<3>([&](int axis) { store(splat(1) / load(packets[n].direction[axis]), packets[n].slowness[axis]); });
+    }
+    find_extremes(packets, first, Least(), rays.least);
+    find_extremes(packets, first, Greatest(), rays.greatest);
+  }
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

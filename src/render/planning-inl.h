@@ -1,4 +1,4 @@
-// Which stations a block needs, and where their voxels lie.
+// Which stations some crossings need, and where their voxels lie. Here each lane is a station.
 #if defined(DLVR_RENDER_PLANNING_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_PLANNING_INL_H
 #undef DLVR_RENDER_PLANNING_INL_H
@@ -6,146 +6,162 @@
 #define DLVR_RENDER_PLANNING_INL_H
 #endif
 
-#include "render/sampling-inl.h"
+#include "render/crossing-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// What is left behind this much alpha changes a pixel by a tenth of an 8-bit level at most.
-constexpr float kOpaque = 1 - 4e-4f;
+// Every station of one leg of a bundle's crossings, needed or not.
+struct Candidates {
+  static constexpr int kRoom = (kLanes + 1) * Route::kLegStations;
 
-HWY_INLINE Mask still_open(Pixels pixels) { return load(pixels.alpha()) < splat(kOpaque); }
+  alignas(64) int32_t id[kRoom];
+  float time[kRoom];
+  int32_t window[kRoom];
+  float window_bias[kRoom];
+  // For each vector of them, the lanes at which a step ends that may have an opacity.
+  uint32_t step_ends[kRoom / kLanes + 1];
+  int count;
+};
 
-// A block, in the terms of its brick.
-struct Site {
-  const BlockToDraw& block;
-  float scale;            // Voxels of its level for each of level 0.
-  float offset[3];        // A position on the stage, times scale, plus this, is one in the brick.
-  float low[3], high[3];  // The block's faces in the brick.
-  int32_t last_window[3];
+constexpr int32_t kPlaceInLeg = (1 << Route::kCrossingShift) - 1;
 
-  explicit Site(const BlockToDraw& drawn) : block(drawn), scale(1.0f / (1 << block.brick->voxels.level)) {
-    for (int axis = 0; axis < 3; ++axis) {
-      offset[axis] = -block.brick_corner[axis] * scale - 0.5f;
-      low[axis] = block.low[axis] * scale + offset[axis];
-      high[axis] = block.high[axis] * scale + offset[axis];
-      last_window[axis] = block.brick->voxels.box.size(axis) - kWindowSide;
-    }
+HWY_INLINE void list_candidates(Ints station_counts, int first_crossing, Candidates& candidates) {
+  alignas(64) int32_t counts[kLanes];
+  store(station_counts, counts);
+  const int most = hn::GetLane(hn::MaxOfLanes(kInts, station_counts));
+  Ints first_ids = hn::Iota(kInts, first_crossing << Route::kCrossingShift);
+  int32_t* next = candidates.id;
+  for (const int count : counts) {
+    // The same number of turns for each crossing is cheaper than a wrong guess. The next one overwrites the excess.
+    Ints ids = first_ids;
+    for (int n = 0; n < most; n += kLanes, ids += splat_int(kLanes)) store(ids, next + n);
+    next += count;
+    first_ids += splat_int(1 << Route::kCrossingShift);
   }
-};
-
-// Returns whether any ray that is still open meets the block.
-HWY_INLINE bool cross(const Site& site, const Packet& packet, bool clipped, Pixels pixels, Crossing& crossing) {
-  Floats enter = clipped ? load(packet.clip_enter) : hn::Zero(kFloats);
-  Floats leave = clipped ? load(packet.clip_leave) : splat(kNever);
-  const Floats scale = splat(site.scale), never = splat(kNever);
-  unrolled<3>([&](int axis) {
-    const Floats start = load(packet.start[axis]), error = load(packet.start_error[axis]);
-    const Floats low = (splat(site.block.low[axis]) - start - error) * load(packet.slowness[axis]);
-    const Floats high = (splat(site.block.high[axis]) - start - error) * load(packet.slowness[axis]);
-    enter = hn::Max(enter, hn::Min(low, high)), leave = hn::Min(leave, hn::Max(low, high));
-    store(hn::MulAdd(start, scale, splat(site.offset[axis])), crossing.start[axis]);
-  });
-  const Mask meets = hn::And(enter < leave, still_open(pixels));
-  enter = enter * scale, leave = leave * scale;
-  const Floats times[] = {hn::IfThenElse(meets, enter, never), hn::IfThenElse(meets, leave, never),
-                          hn::IfThenElse(meets, hn::Neg(enter), never), hn::IfThenElse(meets, hn::Neg(leave), never)};
-  store(times[0], crossing.enter);
-  store(times[1], crossing.leave);
-  reduce_each<4>([&](int n) { return times[n]; }, Least(), crossing.times);
-  crossing.packet = &packet;
-  crossing.pixels = pixels;
-  return !hn::AllFalse(kFloats, meets);
+  store(hn::Zero(kInts), next);
+  candidates.count = next - candidates.id;
 }
-
-// Some consecutive stations of one crossing. Here the lanes run along time.
-struct Leg {
-  static constexpr int kStations = 16;
-  static constexpr int kVectors = kStations / kLanes;
-
-  Floats time[kVectors];
-  Ints window[kVectors], window_xy[kVectors], window_z[kVectors];
-  uint64_t tinted = 0;  // The stations at which some lane may have an opacity.
-};
 
 // The cells, as in Spot, that a station's samples lie in.
 struct Extent {
   Ints first[3], last[3];
 };
 
-HWY_INLINE Extent extent_at(const Site& site, const Crossing& crossing, Floats time) {
-  const Floats first_entry = splat(crossing.times[0]), first_exit = splat(crossing.times[1]);
-  const Floats last_entry = splat(-crossing.times[2]), last_exit = splat(-crossing.times[3]);
-  const Floats earliest = hn::Max(hn::Min(time, hn::Max(time - splat(1), first_exit)), first_entry);
-  const Floats latest = hn::Min(hn::Max(time, hn::Min(time + splat(1), last_entry)), last_exit);
-  const Packet& packet = *crossing.packet;
+// pick(vector of the bundle) gives each lane its crossing's value.
+template <class Pick>
+HWY_INLINE Extent extent_at(const Site& site, const Bundle& bundle, Pick pick, Floats time) {
+  const Floats earliest = hn::Max(clamp(pick(bundle.first_exit), time - splat(1), time), pick(bundle.first_entry));
+  const Floats latest = hn::Min(clamp(pick(bundle.last_entry), time, time + splat(1)), pick(bundle.last_exit));
   Extent extent;
-  // Each bound is rounded exactly as a lane's own position is, so it holds without slack.
   unrolled<3>([&](int axis) {
-    const auto bound = [&](float start, float direction, auto pick) {
-      const Floats from = hn::MulAdd(splat(start), splat(site.scale), splat(site.offset[axis]));
-      const Floats position =
-          pick(hn::MulAdd(earliest, splat(direction), from), hn::MulAdd(latest, splat(direction), from));
-      return whole_part(clamp(position, splat(site.low[axis] - 0.01f), splat(site.high[axis] + 0.01f)));
+    const auto bound = [&](Floats start, Floats direction, auto extreme) {
+      const Floats position = extreme(hn::MulAdd(earliest, direction, start), hn::MulAdd(latest, direction, start));
+      return whole_part(
+          clamp(position, site.in_brick(splat(site.low[axis]), axis), site.in_brick(splat(site.high[axis]), axis)));
     };
-    extent.first[axis] = bound(packet.least_start(axis), packet.least_direction(axis), Least());
-    extent.last[axis] = bound(packet.greatest_start(axis), packet.greatest_direction(axis), Greatest());
+    extent.first[axis] = bound(pick(bundle.least_start[axis]), pick(bundle.least_direction[axis]), Least());
+    extent.last[axis] = bound(pick(bundle.greatest_start[axis]), pick(bundle.greatest_direction[axis]), Greatest());
   });
   return extent;
 }
 
-HWY_INLINE uint64_t tinted_stations(const Occupancy& occupancy, const Extent& extent) {
-  Ints cell[3], reach[3];
+// An Occupancy, with axes in the Grid's order.
+struct CellMap {
+  const int32_t* words;
+  int shift;
+  int32_t strides[3], bit_strides[3];
+
+  CellMap(const Occupancy& occupancy, const Grid& grid) : words(occupancy.words.data()), shift(occupancy.cell_shift) {
+    const int32_t by_axis[] = {1, occupancy.box.size(0), occupancy.box.size(0) * occupancy.box.size(1)};
+    const int32_t bits_by_axis[] = {1, kOccupancyReach, kOccupancyReach * kOccupancyReach};
+    for (int n = 0; n < 3; ++n) strides[n] = by_axis[grid.axes[n]], bit_strides[n] = bits_by_axis[grid.axes[n]];
+  }
+
+  HWY_INLINE uint64_t tints(const Extent& extent) const {
+    Ints cell[3], reach[3];
+    unrolled<3>([&](int axis) {
+      cell[axis] = hn::ShiftRightSame(extent.first[axis], shift);
+      reach[axis] = hn::ShiftRightSame(extent.last[axis], shift) - cell[axis];
+    });
+    const Ints word =
+        hn::GatherIndex(kInts, words, cell[0] + cell[1] * splat_int(strides[1]) + cell[2] * splat_int(strides[2]));
+    const Ints bit =
+        (reach[0] + reach[1] * splat_int(bit_strides[1]) + reach[2] * splat_int(bit_strides[2])) & splat_int(31);
+    const auto too_wide = hn::Max(hn::Max(reach[0], reach[1]), reach[2]) > splat_int(kOccupancyReach - 1);
+    return bits_of(hn::Or(too_wide, hn::TestBit(word >> bit, splat_int(1))));
+  }
+};
+
+HWY_INLINE void place_windows(const Site& site, const Extent& extent, int32_t* window, float* bias) {
+  Ints corner[3], reach[3];
   unrolled<3>([&](int axis) {
-    cell[axis] = hn::ShiftRight<kCellShift>(extent.first[axis]);
-    reach[axis] = hn::ShiftRight<kCellShift>(extent.last[axis]) - cell[axis];
+    corner[axis] = hn::Min(extent.first[axis], splat_int(site.size[axis] - kWindowSide + (axis == 2)));
+    reach[axis] = extent.last[axis] - corner[axis];
   });
-  const Ints index =
-      cell[0] + splat_int(occupancy.box.size(0)) * (cell[1] + splat_int(occupancy.box.size(1)) * cell[2]);
-  const Ints bit = (reach[0] + splat_int(3) * reach[1] + splat_int(9) * reach[2]) & splat_int(31);
-  const auto too_wide = hn::Max(hn::Max(reach[0], reach[1]), reach[2]) > splat_int(kOccupancyReach - 1);
-  const Ints word = hn::GatherIndex(kInts, occupancy.words.data(), index);
-  return bits_of(kInts, hn::Or(too_wide, hn::TestBit(word >> bit, splat_int(1))));
+  const auto scattered = hn::Max(hn::Max(reach[0], reach[1]), reach[2]) > splat_int(kWindowSide - 2);
+  const Ints offset = corner[0] + corner[1] * splat_int(site.grid.row) + corner[2] * splat_int(site.grid.plane);
+  const Ints flagged = hn::IfThenElse(reach[2] > splat_int(1), offset | splat_int(Route::kDeep), offset);
+  store(hn::IfThenElse(scattered, splat_int(Route::kScattered), flagged), window);
+  // Floats from 2^23 to 2^24 count in their lowest bit.
+  const Ints place = corner[0] + hn::ShiftLeft<2>(corner[1]) + hn::ShiftLeft<4>(corner[2]);
+  store(hn::BitCast(kFloats, hn::BitCast(kInts, splat(3 << 22)) - place), bias);
 }
 
-HWY_INLINE void place_windows(const Site& site, const Grid& grid, const Extent& extent, int n, Leg& leg) {
-  Ints corner[3], reach = hn::Zero(kInts);
-  unrolled<3>([&](int axis) {
-    corner[axis] = hn::Min(extent.first[axis], splat_int(site.last_window[axis]));
-    reach = hn::Max(reach, extent.last[axis] - corner[axis]);
-  });
-  const Ints offset = corner[0] + corner[1] * splat_int(grid.row) + corner[2] * splat_int(grid.plane);
-  leg.window[n] = hn::IfThenElse(reach < splat_int(kWindowSide - 1), offset, splat_int(Batch::kNoWindow));
-  leg.window_xy[n] = corner[0] + hn::ShiftLeft<2>(corner[1]);
-  leg.window_z[n] = corner[2];
+template <bool kSkips>
+DLVR_PASS void examine_candidates(const Site site, const Bundle& bundle, Floats first_times, Candidates& candidates) {
+  std::optional<CellMap> cells;
+  if (kSkips) cells.emplace(*site.occupancy, site.grid);
+  uint32_t tinted_before = 0;
+  int vectors = 0;
+  for (int n = 0, count = candidates.count; n < count; n += kLanes) {
+    const Ints id = load(candidates.id + n), place = id & splat_int(kPlaceInLeg);
+    const auto crossing =
+        hn::IndicesFromVec(kFloats, hn::ShiftRight<Route::kCrossingShift>(id) & splat_int(kLanes - 1));
+    const auto pick = [&](Floats by_crossing) { return hn::TableLookupLanes(by_crossing, crossing); };
+    const Floats time = pick(first_times) + hn::ConvertTo(kFloats, place);
+    store(time, candidates.time + n);
+    const Extent extent = extent_at(site, bundle, pick, time);
+    if constexpr (kHasWindows) place_windows(site, extent, candidates.window + n, candidates.window_bias + n);
+    // Two neighbouring samples share a voxel, so a step between two clear cells is clear all along.
+    const uint32_t tinted = kSkips ? cells->tints(extent) : ~0u;
+    candidates.step_ends[vectors++] = (tinted | tinted << 1 | tinted_before) & bits_of(place > hn::Zero(kInts));
+    tinted_before = tinted >> (kLanes - 1);
+  }
+  candidates.step_ends[vectors] = 0;
 }
 
-HWY_INLINE Leg plan_leg(const Site& site, const Grid& grid, const Crossing& crossing, float first_time) {
-  Leg leg;
-  if (!site.block.occupancy) leg.tinted = ~uint64_t{0};
-  unrolled<Leg::kVectors>([&](int n) {
-    leg.time[n] = hn::Iota(kFloats, n * kLanes) + splat(first_time);
-    const Extent extent = extent_at(site, crossing, leg.time[n]);
-    if (site.block.occupancy) leg.tinted |= tinted_stations(*site.block.occupancy, extent) << (n * kLanes);
-    if constexpr (kHasWindows) place_windows(site, grid, extent, n, leg);
-  });
-  return leg;
-}
-
-HWY_INLINE void append_stations(const Leg& leg, uint64_t stations, int crossing, Batch& batch) {
-  int count = batch.count;
-  unrolled<Leg::kVectors>([&](int n) {
-    const uint64_t bits = stations >> (n * kLanes) & ((1 << kLanes) - 1);
-    store(hn::Compress(leg.time[n], mask_of(kFloats, bits)), batch.time.at + count);
-    store(splat_int(crossing), batch.crossing.at + count);
+// Appends the stations at both ends of each step.
+DLVR_PASS void append_to_route(const Candidates& candidates, Route& route) {
+  int count = route.count;
+  for (int n = 0, vector = 0, end = candidates.count; n < end; n += kLanes, ++vector) {
+    const uint32_t ends = candidates.step_ends[vector] | candidates.step_ends[vector + 1] << kLanes;
+    const uint32_t needed = (ends | ends >> 1) & ((1 << kLanes) - 1);
+    const Mask mask = mask_of(needed);
+    store(hn::Compress(load(candidates.id + n), hn::RebindMask(kInts, mask)), &route.id[count]);
+    store(hn::Compress(load(candidates.time + n), mask), route.time + count);
     if constexpr (kHasWindows) {
-      store(hn::Compress(leg.window[n], mask_of(kInts, bits)), batch.window + count);
-      store(hn::Compress(leg.window_xy[n], mask_of(kInts, bits)), batch.window_xy + count);
-      store(hn::Compress(leg.window_z[n], mask_of(kInts, bits)), batch.window_z + count);
+      store(hn::Compress(load(candidates.window + n), hn::RebindMask(kInts, mask)), route.window + count);
+      store(hn::Compress(load(candidates.window_bias + n), mask), route.window_bias + count);
     }
-    count += std::popcount(bits);
-  });
-  batch.count = count;
+    count += std::popcount(needed);
+  }
+  route.count = count;
+}
+
+// Adds leg number `leg` of the `open` crossings to the route. Each leg starts at the last station of the one before.
+// Returns the crossings that go on after it.
+HWY_INLINE Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int leg, int first_crossing,
+                         Candidates& candidates, Route& route, Work& work) {
+  constexpr float kLegSteps = Route::kLegStations - 1;
+  const Floats first_times = hn::Floor(bundle.first_entry) + splat(leg * kLegSteps);
+  const Floats steps = hn::Ceil(bundle.last_exit) - first_times;
+  list_candidates(whole_part(hn::IfThenElseZero(open, hn::Min(steps, splat(kLegSteps)) + splat(1))), first_crossing,
+                  candidates);
+  (site.occupancy ? examine_candidates<true> : examine_candidates<false>)(site, bundle, first_times, candidates);
+  append_to_route(candidates, route);
+  work.planned += candidates.count * kLanes;
+  return hn::And(open, steps > splat(kLegSteps));
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

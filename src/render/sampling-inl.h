@@ -13,35 +13,47 @@ namespace dlvr::HWY_NAMESPACE {
 
 constexpr bool kHasWindows = HWY_TARGET <= HWY_AVX3;
 
+// A brick's voxels. A window has fewer planes than rows, so y and z change places if packets are thinner along y.
 struct Grid {
   const float* values;
+  Index3 axes;
   int64_t row, plane;  // Strides.
   int32_t last_cell;   // The offset of the last voxel that has seven more beyond it.
+  int64_t bytes_to_below = 0;
 
-  explicit Grid(const Voxels& voxels)
-      : values(voxels.values.data()),
-        row(voxels.box.size(0)),
-        plane(row * voxels.box.size(1)),
-        last_cell(voxels.box.count() - plane - row - 2) {}
+  Grid(const BlockToDraw& block, const Index3& axis_order)
+      : values(block.brick->voxels.values.data()), axes(axis_order) {
+    const IndexBox& box = block.brick->voxels.box;
+    const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
+    row = strides[axes[1]], plane = strides[axes[2]];
+    last_cell = box.count() - plane - row - 2;
+    for (int axis = 0; axis < 3; ++axis)
+      bytes_to_below += int64_t{sizeof(float)} * strides[axis] * block.to_next_stripe[axis];
+  }
+
+  // Bricks start cold. This asks for the voxels that the next stripe will need, which may lie outside the brick.
+  HWY_INLINE void prefetch_below(const float* voxel) const {
+    __builtin_prefetch(reinterpret_cast<const char*>(voxel) + bytes_to_below, 0, 2);
+  }
 };
 
 // Where the lanes sample at one station.
 struct Spot {
+  Floats time;
   Mask active;
-  Ints cell[3];
-  Floats weight[3];
+  Floats cell[3], weight[3];
 };
 
-HWY_INLINE Spot locate(Batch& batch, int station) {
-  const Crossing& crossing = batch.crossings[batch.crossing.at[station]];
-  const Floats whole = splat(batch.time.at[station]), time = clamp(whole, load(crossing.enter), load(crossing.leave));
-  store(time, batch.sample_times[station]);
+HWY_INLINE Spot locate(const Stations& stations, int64_t station) {
+  const Crossing& crossing = stations.crossings[stations.crossing_index(station)];
+  const Floats whole = splat(stations.route.time[stations.first + station]);
   Spot spot;
-  spot.active = hn::Abs(time - whole) < splat(1);
+  spot.time = clamp(whole, load(crossing.enter), load(crossing.leave));
+  spot.active = hn::Abs(spot.time - whole) < splat(1);
   unrolled<3>([&](int axis) {
-    const Floats position = hn::MulAdd(time, load(crossing.packet->direction[axis]), load(crossing.start[axis]));
-    spot.cell[axis] = whole_part(position);
-    spot.weight[axis] = fractional_part(position);
+    const Floats position = hn::MulAdd(spot.time, load(crossing.direction[axis]), load(crossing.start[axis]));
+    spot.cell[axis] = hn::Floor(position);
+    spot.weight[axis] = position - spot.cell[axis];
   });
   return spot;
 }
@@ -51,31 +63,32 @@ struct Pair {
   Floats left, right;
 };
 
-// The centre goes first, since rounding the sample would lose the very digits that it is meant to keep.
-template <bool kCentred>
-HWY_INLINE Floats mix_plane(Pair near, Pair far, const Spot& spot, Floats centre) {
-  const auto mix_row = [&](Pair pair) {
-    return hn::MulAdd(spot.weight[0], pair.right - pair.left, kCentred ? pair.left - centre : pair.left);
+// pair(y, z) gives the corners. The centre is taken off first, since rounding the sample would lose the very digits
+// that it is meant to keep.
+template <bool kCentred, class GetPair>
+HWY_INLINE void store_sample(GetPair pair, const Spot& spot, float centre, int64_t station, Batch& batch) {
+  const auto row = [&](int y, int z) {
+    const auto [left, right] = pair(y, z);
+    return hn::MulAdd(spot.weight[0], right - left, kCentred ? left - splat(centre) : left);
   };
-  return mix(mix_row(near), mix_row(far), spot.weight[1]);
-}
-
-HWY_INLINE void store_sample(Floats value, const Spot& spot, float* to) {
-  const Floats infinity_to_nan = hn::MulAdd(value, hn::Zero(kFloats), value);
-  store(hn::IfThenElse(spot.active, infinity_to_nan, splat(std::numeric_limits<float>::quiet_NaN())), to);
+  const auto plane = [&](int z) { return mix(row(0, z), row(1, z), spot.weight[1]); };
+  const Floats value = mix(plane(0), plane(1), spot.weight[2]);
+  store(hn::IfThenElse(spot.active, value, splat(std::numeric_limits<float>::quiet_NaN())), batch.values[station]);
+  store(spot.time, batch.sample_times[station]);
 }
 
 // On x86 one 64-bit load for each lane is about twice as fast as two gathers.
 HWY_INLINE Pair load_pairs(const float* values, const int32_t* offsets) {
 #if HWY_TARGET <= HWY_AVX2
   const auto at = [&](int lane) {
-    double pair;
+    double pair = 0;
     std::memcpy(&pair, values + static_cast<uint32_t>(offsets[lane]), sizeof pair);
     return pair;
   };
-  // Lanes 0 and 1 of every four, or 2 and 3, so that a shuffle within fours sorts them.
-  const auto half = [&](int first) {
+#endif
+  // Each half holds lanes 0 and 1 of every four, or 2 and 3, so that a shuffle within fours sorts them.
 #if HWY_TARGET <= HWY_AVX3
+  const auto half = [&](int first) {
     __m512d pairs = _mm512_set1_pd(at(first));
     unrolled<7>([&](int n) {
       pairs = _mm512_mask_mov_pd(pairs, 2 << n, _mm512_set1_pd(at(first + (n + 1) / 2 * 4 + (n + 1) % 2)));
@@ -84,15 +97,13 @@ HWY_INLINE Pair load_pairs(const float* values, const int32_t* offsets) {
   };
   const __m512 first = half(0), second = half(2);
   return {{_mm512_shuffle_ps(first, second, 0x88)}, {_mm512_shuffle_ps(first, second, 0xDD)}};
-#else
-    const auto two = [&](int lane) {
-      return _mm256_blend_pd(_mm256_set1_pd(at(lane)), _mm256_set1_pd(at(lane + 1)), 10);
-    };
-    return _mm256_castpd_ps(_mm256_blend_pd(two(first), two(first + 4), 12));
+#elif HWY_TARGET == HWY_AVX2
+  const auto two = [&](int lane) {
+    return _mm256_blend_pd(_mm256_set1_pd(at(lane)), _mm256_set1_pd(at(lane + 1)), 10);
   };
+  const auto half = [&](int first) { return _mm256_castpd_ps(_mm256_blend_pd(two(first), two(first + 4), 12)); };
   const __m256 first = half(0), second = half(2);
   return {{_mm256_shuffle_ps(first, second, 0x88)}, {_mm256_shuffle_ps(first, second, 0xDD)}};
-#endif
 #else
   return {hn::GatherIndex(kFloats, values, load(offsets)), hn::GatherIndex(kFloats, values + 1, load(offsets))};
 #endif
@@ -100,68 +111,76 @@ HWY_INLINE Pair load_pairs(const float* values, const int32_t* offsets) {
 
 // For rays that are too far apart for a window.
 template <bool kCentred>
-HWY_NOINLINE HWY_FLATTEN void sample_lane_by_lane(const Grid grid, float centre, uint64_t stations, Batch& batch) {
+DLVR_PASS void sample_lane_by_lane(const Grid grid, float centre, const Stations stations, uint64_t chosen,
+                                   Batch& batch) {
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
   alignas(64) int32_t offsets[Batch::kCapacity][kLanes];
-  for_each_bit(stations, [&](int station) {
-    const Spot spot = locate(batch, station);
-    const Ints offset = spot.cell[0] + spot.cell[1] * splat_int(grid.row) + spot.cell[2] * splat_int(grid.plane);
+  for_each_bit(chosen, [&](int64_t station) {
+    const Spot spot = locate(stations, station);
+    const Ints offset = whole_part(spot.cell[0]) + whole_part(spot.cell[1]) * splat_int(grid.row) +
+                        whole_part(spot.cell[2]) * splat_int(grid.plane);
     store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station]);
   });
-  for_each_bit(stations, [&](int station) {
-    const Spot spot = locate(batch, station);
-    const auto plane = [&](const float* values) {
-      return mix_plane<kCentred>(load_pairs(values, offsets[station]), load_pairs(values + grid.row, offsets[station]),
-                                 spot, splat(centre));
+  for_each_bit(chosen, [&](int64_t station) {
+    unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + offsets[station][4 * n + 3 - n]); });
+    const auto pair = [&](int y, int z) {
+      return load_pairs(grid.values + y * grid.row + z * grid.plane, offsets[station]);
     };
-    store_sample(mix(plane(grid.values), plane(grid.values + grid.plane), spot.weight[2]), spot, batch.values[station]);
+    store_sample<kCentred>(pair, locate(stations, station), centre, station, batch);
   });
 }
 
 #if HWY_TARGET <= HWY_AVX3
-HWY_INLINE __m512 load_window_plane(const float* first, int64_t row) {
-  __m512 plane = _mm512_castps128_ps512(_mm_loadu_ps(first));
-  plane = _mm512_insertf32x4(plane, _mm_loadu_ps(first + row), 1);
-  plane = _mm512_insertf32x4(plane, _mm_loadu_ps(first + 2 * row), 2);
-  return _mm512_insertf32x4(plane, _mm_loadu_ps(first + 3 * row), 3);
-}
+// Loads 4x4 voxels of three or four planes, a register each, and lets each lane pick its eight by permutes.
+template <bool kCentred, bool kDeep>
+DLVR_PASS void sample_through_windows(const Grid grid, float centre, const Stations stations, uint64_t chosen,
+                                      Batch& batch) {
+  const int64_t row = grid.row, three_rows = 3 * row;
+  for_each_bit(chosen, [&](int64_t station) {
+    const float* window = grid.values + (stations.route.window[stations.first + station] - kDeep * Route::kDeep);
 
-// Loads 4x4x4 voxels and lets each lane pick its eight. A lane needs one even plane and one odd one, so each corner is
-// a single permute of two registers.
-template <bool kCentred>
-HWY_NOINLINE HWY_FLATTEN void sample_through_windows(const Grid grid, float centre, uint64_t stations, Batch& batch) {
-  for_each_bit(stations, [&](int station) {
-    const Spot spot = locate(batch, station);
-    const float* window = grid.values + batch.window[station];
-    const Ints in_plane = spot.cell[0] + hn::ShiftLeft<2>(spot.cell[1]) - splat_int(batch.window_xy[station]);
-    const Ints z = spot.cell[2] - splat_int(batch.window_z[station]);
-    const auto plane = [&](int parity, __mmask16 in_later) {
-      const __m512 earlier = load_window_plane(window + parity * grid.plane, grid.row);
-      const __m512 later = load_window_plane(window + (parity + 2) * grid.plane, grid.row);
-      const Ints index{_mm512_mask_add_epi32(in_plane.raw, in_later, in_plane.raw, splat_int(kLanes).raw)};
-      const auto pick = [&](int offset) {
-        return Floats{_mm512_permutex2var_ps(earlier, (index + splat_int(offset)).raw, later)};
-      };
-      return mix_plane<kCentred>({pick(0), pick(1)}, {pick(kWindowSide), pick(kWindowSide + 1)}, spot, splat(centre));
+    grid.prefetch_below(window + row + grid.plane);
+    __m512 planes[4];
+    unrolled<3 + kDeep>([&](int z) {
+      const float* first = opaque(window + z * grid.plane);
+      planes[z] = _mm512_castps128_ps512(_mm_loadu_ps(first));
+      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + row), 1);
+      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + 2 * row), 2);
+      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + three_rows), 3);
+    });
+    const Spot spot = locate(stations, station);
+    const Floats in_plane = hn::MulAdd(spot.cell[1], splat(kWindowSide), spot.cell[0]);
+    const Floats biased = in_plane + splat(stations.route.window_bias[stations.first + station]);
+    const Ints place = hn::BitCast(kInts, hn::MulAdd(spot.cell[2], splat(kLanes), biased));
+    const __mmask16 in_third_plane = hn::TestBit(place, splat_int(2 * kLanes)).raw;
+    const auto corner = [&](int offset, int z) {
+      const __m512i index = (place + splat_int(offset)).raw;
+      const __m512 near = _mm512_permutex2var_ps(planes[z], index, planes[z + 1]);
+      return Floats{kDeep ? _mm512_mask_permutexvar_ps(near, in_third_plane, index, planes[z + 2]) : near};
     };
-    const Floats even = plane(0, (z > splat_int(0)).raw), odd = plane(1, (z > splat_int(1)).raw);
-    const Mask odd_first = hn::RebindMask(kFloats, z == splat_int(1));
-    store_sample(mix(hn::IfThenElse(odd_first, odd, even), hn::IfThenElse(odd_first, even, odd), spot.weight[2]), spot,
-                 batch.values[station]);
+    const auto pair = [&](int y, int z) { return Pair{corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}; };
+    store_sample<kCentred>(pair, spot, centre, station, batch);
   });
 }
 #endif
 
 template <bool kCentred>
-HWY_INLINE void sample_stations(const Grid& grid, float centre, Batch& batch, Work& work) {
-  uint64_t far = batch.all();
+HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& stations, Batch& batch, Work& work) {
+  uint64_t scattered = stations.all;
 #if HWY_TARGET <= HWY_AVX3
-  far &= stations_where([&](int n) { return hn::RebindMask(kFloats, load(batch.window + n) < splat_int(0)); });
-  sample_through_windows<kCentred>(grid, centre, batch.all() & ~far, batch);
+  const auto flagged = [&](int32_t flag) {
+    return stations_where(
+        [&](int n) { return hn::TestBit(load(stations.route.window + stations.first + n), splat_int(flag)); });
+  };
+  scattered &= flagged(Route::kScattered);
+  const uint64_t near = stations.all & ~scattered, deep = near & flagged(Route::kDeep);
+  if (near != deep) sample_through_windows<kCentred, false>(grid, centre, stations, near & ~deep, batch);
+  if (deep) sample_through_windows<kCentred, true>(grid, centre, stations, deep, batch);
+  work.near_samples += std::popcount(near) * kLanes;
+
 #endif
-  if (far) sample_lane_by_lane<kCentred>(grid, centre, far, batch);
-  work.far_samples += std::popcount(far) * kLanes;
-  work.near_samples += (batch.count - std::popcount(far)) * kLanes;
+  if (scattered) sample_lane_by_lane<kCentred>(grid, centre, stations, scattered, batch);
+  work.far_samples += std::popcount(scattered) * kLanes;
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

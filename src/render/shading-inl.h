@@ -12,16 +12,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// A polynomial, constant term first.
-template <class... Rest>
-HWY_INLINE Floats series(Floats x, float first, Rest... rest) {
-  if constexpr (sizeof...(rest) == 0) {
-    return splat(first);
-  } else {
-    return hn::MulAdd(series(x, rest...), x, splat(first));
-  }
-}
-
 // Of a piece's x, over values that run evenly through a range.
 struct Moments {
   Floats mean, variance;
@@ -55,7 +45,7 @@ HWY_INLINE Opacity opacity_of(const OpticsPiece& piece, const Moments& x) {
 // For steps whose values lie within the piece in every lane.
 template <bool kLogarithmic>
 HWY_INLINE void set_means(const OpticsPiece& piece, uint64_t steps, Batch& batch) {
-  for_each_bit(steps, [&](int step) {
+  for_each_bit(steps, [&](int64_t step) {
     const Floats front = load(batch.values[step - 1]), width = load(batch.values[step]) - front;
     const Floats middle = hn::MulAdd(width, splat(0.5f), front - splat(piece.anchor));
     const Opacity opacity = opacity_of(piece, moments<kLogarithmic>(piece, middle, width));
@@ -67,15 +57,22 @@ HWY_INLINE void set_means(const OpticsPiece& piece, uint64_t steps, Batch& batch
   });
 }
 
+// 1 if a step whose value does not change lies from `start` up to `end`, and otherwise 0.
+HWY_INLINE Floats resting_share(Floats value, Floats start, Floats end) {
+  return hn::IfThenElseZero(hn::And(value >= start, value < end), splat(1));
+}
+
 // Adds the share of each step's values that lies within the piece. A NaN at either end makes the share NaN.
 template <bool kLogarithmic>
 HWY_INLINE void add_means(const OpticsPiece& piece, uint64_t steps, Batch& batch) {
   const Floats start = splat(piece.start), end = splat(piece.end);
-  for_each_bit(steps, [&](int step) {
+  for_each_bit(steps, [&](int64_t step) {
     const Floats front = load(batch.values[step - 1]), back = load(batch.values[step]);
     const Floats from = clamp(front, start, end), width = clamp(back, start, end) - from;
-    const Floats resting_share = hn::IfThenElseZero(hn::And(front >= start, front < end), splat(1));
-    const Floats share = hn::IfThenElse(front == back, resting_share, width / (back - front));
+    Floats share = width / (back - front);
+    if (const Mask resting = front == back; HWY_UNLIKELY(!hn::AllFalse(kFloats, resting))) {
+      share = hn::IfThenElse(resting, resting_share(front, start, end), share);
+    }
     const Floats middle = hn::MulAdd(width, splat(0.5f), from - splat(piece.anchor));
     const Opacity opacity = opacity_of(piece, moments<kLogarithmic>(piece, middle, width));
     const Floats plain = opacity.plain * share, times_x = opacity.times_x * share;
@@ -89,71 +86,93 @@ HWY_INLINE void add_means(const OpticsPiece& piece, uint64_t steps, Batch& batch
 }
 
 template <bool kLogarithmic>
-HWY_NOINLINE HWY_FLATTEN void shade_piece(const OpticsPiece piece, uint64_t within, uint64_t partly, Batch& batch) {
+DLVR_PASS void shade_piece(const OpticsPiece piece, uint64_t within, uint64_t partly, Batch& batch) {
   set_means<kLogarithmic>(piece, within, batch);
   add_means<kLogarithmic>(piece, partly, batch);
 }
 
-// Finds each station's range of values.
-HWY_INLINE void measure_stations(Batch& batch) {
-  for (int first = 0; first < batch.count; first += 16) {
-    const auto lows = [&](int n) { return min_skipping_nan(load(batch.values[first + n]), splat(kInfinity)); };
-    const auto highs = [&](int n) { return max_skipping_nan(load(batch.values[first + n]), splat(-kInfinity)); };
-    reduce_each<16>(lows, Least(), batch.least.at + first);
-    reduce_each<16>(highs, Greatest(), batch.greatest.at + first);
-  }
+// The mean opacity from `from` over `width`.
+HWY_INLINE Floats mean_over_flank(const Shell::Flank& flank, Floats from, Floats width) {
+  const Floats middle = hn::MulAdd(width, splat(0.5f), from - splat(flank.foot));
+  const Floats at_middle = series(middle, flank.terms[0], flank.terms[1], flank.terms[2], flank.terms[3]);
+  return hn::MulAdd(width * width, series(middle, flank.terms[2] / 12, flank.terms[3] / 4), at_middle);
 }
+
+// As add_means, for both flanks at once.
+DLVR_PASS void shade_shell(const Shell shell, uint64_t steps, Batch& batch) {
+  const Floats start = splat(shell.rising.foot), peak = splat(shell.peak), end = splat(shell.falling.foot);
+  for_each_bit(steps, [&](int64_t step) {
+    const Floats front = load(batch.values[step - 1]), back = load(batch.values[step]);
+    const Floats rise_from = clamp(front, start, peak), rise = clamp(back, start, peak) - rise_from;
+    const Floats fall_from = clamp(front, peak, end), fall = clamp(back, peak, end) - fall_from;
+    const Floats rising = mean_over_flank(shell.rising, rise_from, rise),
+                 falling = mean_over_flank(shell.falling, fall_from, fall);
+    Floats opacity = hn::MulAdd(rising, rise, falling * fall) / (back - front);
+    if (const Mask resting = front == back; HWY_UNLIKELY(!hn::AllFalse(kFloats, resting))) {
+      opacity = hn::IfThenElse(
+          resting, hn::IfThenElse(front < peak, rising, falling) * resting_share(front, start, end), opacity);
+    }
+    auto& means = batch.means[step];
+    unrolled<3>([&](int c) { store(hn::MulAdd(opacity, splat(shell.colour[c]), load(means[c])), means[c]); });
+    store(load(means[3]) + opacity, means[3]);
+  });
+}
+
+// The range of values of each step of a batch.
+class StepRanges {
+ public:
+  HWY_INLINE StepRanges(const Stations& stations, Batch& batch) {
+    for (int first = 0; first < std::popcount(stations.all); first += kLanes) {
+      const auto lows = [&](int n) { return min_skipping_nan(load(batch.values[n]), splat(kInfinity)); };
+      const auto highs = [&](int n) { return max_skipping_nan(load(batch.values[n]), splat(-kInfinity)); };
+      store(reduce_each(lows, Least(), first), &batch.least[first]);
+      store(reduce_each(highs, Greatest(), first), &batch.greatest[first]);
+    }
+    const int32_t* ids = &stations.route.id[stations.first];
+    steps_ = stations.all & stations_where([&](int n) { return load(ids + n) == load(ids + n - 1) + splat_int(1); });
+    unrolled<kVectors>([&](int n) {
+      lows_[n] = hn::Min(load(&batch.least[n * kLanes]), load(&batch.least[n * kLanes - 1]));
+      highs_[n] = hn::Max(load(&batch.greatest[n * kLanes]), load(&batch.greatest[n * kLanes - 1]));
+    });
+  }
+
+  HWY_INLINE uint64_t reaching(const ValueRange& range) const {
+    return steps_ & stations_where([&](int n) {
+             return hn::And(lows_[n / kLanes] <= splat(range.high), highs_[n / kLanes] >= splat(range.low));
+           });
+  }
+
+  HWY_INLINE uint64_t within(const OpticsPiece& piece) const {
+    return stations_where(
+        [&](int n) { return hn::And(lows_[n / kLanes] >= splat(piece.start), highs_[n / kLanes] < splat(piece.end)); });
+  }
+
+ private:
+  static constexpr int kVectors = Batch::kCapacity / kLanes;
+  Floats lows_[kVectors], highs_[kVectors];
+  uint64_t steps_;
+};
 
 // Fills in the means, and returns the steps that have any.
-HWY_INLINE uint64_t shade_steps(std::span<const OpticsPiece> pieces, Batch& batch, Work& work) {
-  measure_stations(batch);
-  const uint64_t steps = batch.all() & ~uint64_t{1} & stations_where([&](int n) {
-                           const auto same_crossing = load(batch.crossing.at + n) == load(batch.crossing.at + n - 1);
-                           return hn::And(hn::RebindMask(kFloats, same_crossing),
-                                          load(batch.time.at + n) == load(batch.time.at + n - 1) + splat(1));
-                         });
-  Floats lows[Batch::kCapacity / kLanes], highs[Batch::kCapacity / kLanes];
-  unrolled<Batch::kCapacity / kLanes>([&](int n) {
-    lows[n] = hn::Min(load(batch.least.at + n * kLanes), load(batch.least.at + n * kLanes - 1));
-    highs[n] = hn::Max(load(batch.greatest.at + n * kLanes), load(batch.greatest.at + n * kLanes - 1));
-  });
+DLVR_PASS uint64_t shade_steps(const Palette& palette, const Stations& stations, Batch& batch, Work& work) {
+  const StepRanges ranges(stations, batch);
   uint64_t shaded = 0;
-  for (const OpticsPiece& piece : pieces) {
-    const uint64_t reached =
-        steps & stations_where([&](int n) {
-          return hn::And(lows[n / kLanes] <= splat(piece.tinted.high), highs[n / kLanes] >= splat(piece.tinted.low));
-        });
-    if (!reached) continue;
-    const uint64_t within =
-        reached & stations_where([&](int n) {
-          return hn::And(lows[n / kLanes] >= splat(piece.start), highs[n / kLanes] < splat(piece.end));
-        });
-    (piece.logarithmic ? shade_piece<true> : shade_piece<false>)(piece, within, reached & ~within, batch);
-    shaded |= reached;
-    work.pieces += std::popcount(reached) * kLanes;
+  for (const OpticsPiece& piece : palette.pieces) {
+    const uint64_t steps = ranges.reaching(piece.tinted);
+    if (!steps) continue;
+    const uint64_t within = steps & ranges.within(piece);
+    (piece.logarithmic ? shade_piece<true> : shade_piece<false>)(piece, within, steps & ~within, batch);
+    shaded |= steps;
+    work.pieces += std::popcount(steps) * kLanes;
+  }
+  for (const Shell& shell : palette.shells) {
+    const uint64_t steps = ranges.reaching(shell.tinted);
+    if (!steps) continue;
+    shade_shell(shell, steps, batch);
+    shaded |= steps;
+    work.pieces += std::popcount(steps) * kLanes;
   }
   return shaded;
-}
-
-// Blends the steps into their pixels, and clears their means. `depth_per_step` is that of an opacity of 1.
-HWY_NOINLINE HWY_FLATTEN void blend_steps(uint64_t steps, float depth_per_step, Batch& batch) {
-  for_each_bit(steps, [&](int step) {
-    auto& means = batch.means[step];
-    const Pixels pixels = batch.crossings[batch.crossing.at[step]].pixels;
-    const Floats one = splat(1), opacity = load(means[3]), alpha = load(pixels.alpha());
-    const Floats length = load(batch.sample_times[step]) - load(batch.sample_times[step - 1]);
-    const Mask tinted = opacity > splat(1e-30f);
-    const Floats depth = hn::Min(opacity * (length * splat(depth_per_step)), splat(20));
-    // exp(depth) - 1, fitted so that 1 - exp(-depth) is within 0.022% at any depth.
-    const Floats growth = depth * series(depth, 1, 0.50499914f, 0.1371756f, 0.090152398f, -0.021177039f, 0.0077998013f);
-    const Floats added = (one - alpha) * rough_quotient(growth, growth + one), weight = rough_quotient(added, opacity);
-    store(hn::IfThenElse(tinted, alpha + added, alpha), pixels.alpha());
-    unrolled<3>([&](int c) {
-      const Floats colour = load(pixels.colour(c));
-      store(hn::IfThenElse(tinted, hn::MulAdd(weight, load(means[c]), colour), colour), pixels.colour(c));
-    });
-    unrolled<4>([&](int c) { store(hn::Zero(kFloats), means[c]); });
-  });
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

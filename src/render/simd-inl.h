@@ -13,6 +13,10 @@
 #include <cstring>
 #include <limits>
 
+// A loop that gets the registers to itself.
+#undef DLVR_PASS
+#define DLVR_PASS HWY_NOINLINE HWY_FLATTEN
+
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
@@ -21,6 +25,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 using FloatTag = hn::CappedTag<float, 16>;
 constexpr FloatTag kFloats;
 constexpr hn::RebindToSigned<FloatTag> kInts;
+constexpr hn::RebindToUnsigned<FloatTag> kWords;
 constexpr int kLanes = hn::MaxLanes(kFloats);
 using Floats = hn::Vec<FloatTag>;
 using Ints = hn::Vec<hn::RebindToSigned<FloatTag>>;
@@ -48,12 +53,21 @@ HWY_INLINE Ints whole_part(Floats values) {
 #endif
 }
 
-HWY_INLINE Floats fractional_part(Floats values) {
-#if HWY_TARGET <= HWY_AVX3
-  return Floats{_mm512_reduce_ps(values.raw, _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC)};
-#else
-  return values - hn::Floor(values);
-#endif
+// A polynomial, constant term first.
+template <class... Rest>
+HWY_INLINE Floats series(Floats x, float first, Rest... rest) {
+  if constexpr (sizeof...(rest) == 0) {
+    return splat(first);
+  } else {
+    return hn::MulAdd(series(x, rest...), x, splat(first));
+  }
+}
+
+// Keeps the compiler from working out each address near `pointer` afresh.
+template <class T>
+HWY_INLINE T* opaque(T* pointer) {
+  asm("" : "+r"(pointer));
+  return pointer;
 }
 
 // Right to 14 bits or more.
@@ -76,27 +90,31 @@ HWY_INLINE Vector max_skipping_nan(Vector maybe_nan, Vector number) {
 }
 
 // Lane n is bit n.
-template <class Tag>
-HWY_INLINE uint64_t bits_of(Tag tag, hn::Mask<Tag> mask) {
+HWY_INLINE uint64_t bits_of(Mask mask) {
 #if HWY_TARGET <= HWY_AVX3
-  (void)tag;
   return mask.raw;
 #else
   uint8_t bytes[8] = {};
-  hn::StoreMaskBits(tag, mask, bytes);
+  hn::StoreMaskBits(kFloats, mask, bytes);
   return bytes[0] | bytes[1] << 8;
 #endif
 }
+HWY_INLINE uint64_t bits_of(hn::Mask<hn::RebindToSigned<FloatTag>> mask) {
+  return bits_of(hn::RebindMask(kFloats, mask));
+}
 
-template <class Tag>
-HWY_INLINE hn::Mask<Tag> mask_of(Tag tag, uint64_t bits) {
+HWY_INLINE Mask mask_of(uint64_t bits) {
+#if HWY_TARGET <= HWY_AVX3
+  return Mask{static_cast<__mmask16>(bits)};
+#else
   const uint8_t bytes[8] = {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8)};
-  return hn::LoadMaskBits(tag, bytes);
+  return hn::LoadMaskBits(kFloats, bytes);
+#endif
 }
 
 template <class Visit>
 HWY_INLINE void for_each_bit(uint64_t bits, Visit visit) {
-  for (; bits; bits &= bits - 1) visit(std::countr_zero(bits));
+  for (; bits; bits &= bits - 1) visit(int64_t{std::countr_zero(bits)});
 }
 
 // Calls visit(0) up to visit(kCount - 1), unrolled, so that arrays of vectors stay in registers.
@@ -106,36 +124,17 @@ HWY_INLINE void unrolled(Visit visit) {
   for (int n = 0; n < kCount; ++n) visit(n);
 }
 
+// Lane n of the result is the lane of row(n) that `pick` prefers. It costs a third of reducing each row by itself.
+template <int kRows = kLanes, class Row, class Pick>
+HWY_INLINE Floats reduce_each(Row row, [[maybe_unused]] Pick pick, int first = 0) {
 #if HWY_TARGET != HWY_SCALAR
-// Halves the lanes of both, by `pick` between neighbours, and joins what is left.
-template <class Pick>
-HWY_INLINE Floats fold(Floats first, Floats second, Pick pick) {
-  return pick(hn::ConcatEven(kFloats, second, first), hn::ConcatOdd(kFloats, second, first));
-}
+  if constexpr (kRows > 1) {
+    const Floats low = reduce_each<kRows / 2>(row, pick, first),
+                 high = reduce_each<kRows / 2>(row, pick, first + kRows / 2);
+    return pick(hn::ConcatEven(kFloats, high, low), hn::ConcatOdd(kFloats, high, low));
+  }
 #endif
-
-template <int kCount, class Row, class Pick>
-HWY_INLINE Floats fold_rows(int first, Row row, [[maybe_unused]] Pick pick) {
-#if HWY_TARGET != HWY_SCALAR
-  if constexpr (kCount > 1) {
-    return fold(fold_rows<kCount / 2>(first, row, pick), fold_rows<kCount / 2>(first + kCount / 2, row, pick), pick);
-  } else
-#endif
-    return row(first);
-}
-
-// Writes to out[n] the lane of row(n) that `pick` prefers, for a third of the cost of reducing each row by itself.
-// kCount is a power of two, and `out` has room for at least a vector.
-template <int kCount, class Row, class Pick>
-HWY_INLINE void reduce_each(Row row, Pick pick, float* out) {
-  constexpr int kAtOnce = kCount < kLanes ? kCount : kLanes;
-  unrolled<kCount / kAtOnce>([&](int n) {
-    Floats folded = fold_rows<kAtOnce>(n * kAtOnce, row, pick);
-#if HWY_TARGET != HWY_SCALAR
-    for (int rows = kAtOnce; rows < kLanes; rows *= 2) folded = fold(folded, folded, pick);
-#endif
-    store(folded, out + n * kAtOnce);
-  });
+  return row(first);
 }
 
 struct Least {

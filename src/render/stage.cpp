@@ -114,6 +114,10 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     cut.max[axis] = view.clip ? std::min(to_voxels(view.clip->max, axis), size_[axis]) : size_[axis];
   }
   if (cut != Box{{}, size_}) clip = cut;
+  const auto thickness = [&](int axis) {
+    return (std::abs(axes.right[axis]) + std::abs(axes.up[axis])) * voxels_per_step[axis];
+  };
+  if (thickness(1) < thickness(2)) thin_axis = 1;
   constexpr double kLongestStep = 1 << kCoarsest;
   const double distance = orthographic ? std::max(dot(gap, axes.forward), 0.0) : length(gap);
   skipped_steps = std::floor(distance / kLongestStep) * kLongestStep;
@@ -141,6 +145,13 @@ Box Stage::bounds_of(const IndexBox& blocks) const {
     box.max[axis] = std::min<double>((blocks.high[axis] - blocks_.low[axis]) * block_, size_[axis]);
   }
   return box;
+}
+
+Vec3 Stage::row_pitch(const Box& box) const {
+  const double steps = pixel_size * (orthographic ? 1 : std::abs(in_camera(0.5 * (box.min + box.max))[2]));
+  Vec3 pitch;
+  for (int axis = 0; axis < 3; ++axis) pitch[axis] = -steps * axes.up[axis] * voxels_per_step[axis];
+  return pitch;
 }
 
 Vec3 Stage::in_camera(const Vec3& position) const {

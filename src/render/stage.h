@@ -24,6 +24,10 @@ class Stage {
   void find_blocks(int stripe_index, const std::vector<uint8_t>& wanted, std::vector<Sighting>& sightings) const;
 
   Box bounds_of(const IndexBox& blocks) const;
+  // How far, at about the middle of `box`, a ray is from the one below it.
+  Vec3 row_pitch(const Box& box) const;
+
+  Index3 axis_order() const { return {0, 3 - thin_axis, thin_axis}; }
 
   bool orthographic;
   CameraAxes axes;
@@ -34,6 +38,8 @@ class Stage {
   double pixel_size;  // In steps, and under perspective at a distance of one step.
   // Whole steps of the coarsest level, so that every level's steps still end at whole times.
   double skipped_steps = 0;
+  // The one of y and z along which a packet's samples lie closer together.
+  int thin_axis = 2;
   std::optional<Box> clip;  // Only if it cuts the scene.
 
  private:
