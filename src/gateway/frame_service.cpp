@@ -28,14 +28,24 @@ SchedulePolicy policy_from(const NodeConfig& config) {
   return policy;
 }
 
+std::string describe(const TaskFigures& tasks) {
+  return fmt::format("{} tasks ({} open), effort {:.0f}M of {:.0f}M expected, {:.1f} MB", tasks.sent, tasks.open,
+                     tasks.effort_seen / 1e6, tasks.effort_expected / 1e6, tasks.bytes / 1e6);
+}
+
 std::string to_png(const Picture& picture) {
+  const Time start = Clock::now();
   std::vector<Layer> layers;
   layers.reserve(picture.parts.size());
   for (const PackedPart& part : picture.parts) layers.push_back({*part.packed, part.stripes});
   const auto in_parallel = [](int count, const std::function<void(int)>& job) {
     for_each_in_parallel(count, thread_count(6), job);
   };
-  return compose_png(picture.manifest.request.view, layers, to_json_text(picture.manifest), in_parallel);
+  std::string png = compose_png(picture.manifest.request.view, layers, to_json_text(picture.manifest), in_parallel);
+  spdlog::debug("{} of {} blocks: drawn by {} ms, composed in {} ms; urgent: {}; other: {}",
+                picture.manifest.final ? "frame" : "preview", picture.manifest.ids.size(), picture.drawn_ms,
+                (Clock::now() - start) / 1ms, describe(picture.urgent), describe(picture.other));
+  return png;
 }
 
 bool is_being_dialled(const FleetMember* member) { return !member->connection && member->liveness == Liveness::quiet; }

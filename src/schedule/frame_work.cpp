@@ -271,7 +271,15 @@ Picture FrameWork::best_picture(Time now) const {
 }
 
 Picture FrameWork::picture(Pass pass, Time now) const {
-  Picture picture;
+  Picture picture{.drawn_ms = static_cast<int>((now - times_.arrived) / std::chrono::milliseconds(1))};
+  for (const Attempt& attempt : dispatcher_.attempts()) {
+    TaskFigures& figures = attempt.priority == Priority::urgent ? picture.urgent : picture.other;
+    ++figures.sent;
+    figures.open += attempt.owed != 0;
+    figures.effort_expected += attempt.part * dispatcher_.drawing(attempt.drawing).sketch.raw_effort;
+    figures.effort_seen += attempt.effort_seen;
+    figures.bytes += attempt.bytes_seen;
+  }
   Manifest& manifest = picture.manifest;
   for (const RankedBlock& block : lineup_->ranking()) {
     manifest.ids.push_back(block.id);

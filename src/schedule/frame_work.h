@@ -8,8 +8,16 @@
 
 namespace dlvr {
 
+// What a frame's tasks of one priority have come to so far.
+struct TaskFigures {
+  int sent = 0, open = 0;
+  double effort_expected = 0, effort_seen = 0, bytes = 0;
+};
+
 // All that a PNG is made from.
 struct Picture {
+  int drawn_ms = 0;  // From the request's arrival.
+  TaskFigures urgent, other;
   Manifest manifest;
   std::vector<PackedPart> parts;  // The nearest first.
 };

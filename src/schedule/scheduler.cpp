@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
 constexpr Duration kSafety = 120ms;
-constexpr double kPngBytesPerPixel = 2;
+constexpr double kPngBytesPerPixel = 1.5;
+constexpr Duration kSharedSendTime = 150ms;
 
 constexpr Duration kRescueTime = 260ms;
 
@@ -51,14 +52,26 @@ void Scheduler::close(StreamId id) {
   streams_.erase(id);
 }
 
-// Works back from the client's deadline, through its link and the making of the PNG.
-FrameTimes Scheduler::times_for(const FrameRequest& request, const FrameSink& sink, Time arrived) const {
-  const View& view = request.view;
-  const Duration limit = std::chrono::milliseconds(request.limit_ms);
-  const Time finish = arrived + limit + std::chrono::milliseconds(kGraceMs) - kSafety -
-                      from_seconds(compose_s_per_megapixel_ * megapixels(view)) -
-                      sink.time_to_send(kPngBytesPerPixel * view.width * view.height);
+// Works back from the client's deadline, through its link and the making of the PNG. Frames that fall due together
+// share the gateway's link.
+Time Scheduler::latest_finish(const Frame& frame) const {
+  double bytes = 0;
+  for (const auto& [id, other] : frames_) {
+    const bool is_near = std::chrono::abs(due(other) - due(frame)) < kSharedSendTime;
+    if (is_near || other.final_begun) bytes += kPngBytesPerPixel * other.request.view.width * other.request.view.height;
+  }
+  return due(frame) - kSafety - from_seconds(compose_s_per_megapixel_ * megapixels(frame.request.view)) -
+         streams_.at(frame.stream).sink->time_to_send(bytes);
+}
+
+FrameTimes Scheduler::times_for(const Frame& frame) const {
+  const Time arrived = frame.times.arrived, finish = latest_finish(frame);
+  const Duration limit = std::chrono::milliseconds(frame.request.limit_ms);
   return {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
+}
+
+Time Scheduler::due(const Frame& frame) {
+  return frame.times.arrived + std::chrono::milliseconds(frame.request.limit_ms + kGraceMs);
 }
 
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
@@ -67,8 +80,8 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   for (const FrameId older : std::deque(stream.frames)) outdate(frames_.at(older));
 
   Frame& frame = frames_[++last_id_];
-  frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq};
-  frame.times = times_for(frame.request, *stream.sink, arrived);
+  frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq, {arrived}};
+  frame.times = times_for(frame);
   // In a drag the next view is about to come, so refinement waits to see whether it does.
   const Duration since_last = stream.last_request ? arrived - *stream.last_request : Duration::max();
   const bool is_drag = since_last < kDragStep;
@@ -118,9 +131,10 @@ bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
   const double link_s = (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s;
   const Duration needed = from_seconds(kAdmissionMargin * std::max(to_seconds(floor.finish - now), link_s));
   const Duration lacking = now + needed - frame.times.finish;
-  if (lacking <= 0s || policy_.one_level || now > frame.times.arrived + kLatestRefusal) return true;
-  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed / 2) / 1ms + 50;
   FrameSink& sink = *streams_.at(frame.stream).sink;
+  if (lacking <= 0s || policy_.one_level) return true;
+  if (now + sink.time_to_send(0) > frame.times.arrived + kLatestRefusal) return true;
+  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed / 2) / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   end(frame);
   sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
@@ -164,7 +178,8 @@ void Scheduler::tick(Time now) {
     if (!frame.started) start_if_due(frame, now);
     if (!frame.work || frame.final_begun) continue;
     if (frame.refine_at && now >= *frame.refine_at) refine(frame, now);
-    frame.work->tick(now);
+    if (now > frame.times.rescue) frame.times.finish = std::min(frame.times.finish, latest_finish(frame));
+    if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
   }
 }
@@ -172,17 +187,18 @@ void Scheduler::tick(Time now) {
 void Scheduler::advance(Frame& frame, Time now) {
   if (frame.final_begun) return;
   FrameWork& work = *frame.work;
+  post(frame);
   const bool more_may_come = frame.refine_at || (work.is_refining() && !work.is_refinement_over());
   const bool is_over = work.is_refinement_whole() || (work.is_floor_over() && !more_may_come && !frame.outdated);
   if (is_over || now >= frame.times.finish) {
     frame.final_begun = now;
     compose(frame, work.best_picture(now), true);
     work.drop_all();
+    post(frame);
   } else if (work.is_floor_over() && frame.seq && !frame.preview_begun) {
     frame.preview_begun = now;
     compose(frame, work.floor_picture(now), false);
   }
-  post(frame);
 }
 
 void Scheduler::compose(Frame& frame, Picture picture, bool final) {

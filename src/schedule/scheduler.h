@@ -77,7 +77,9 @@ class Scheduler {
   };
 
   Frame* find(FrameId frame);
-  FrameTimes times_for(const FrameRequest& request, const FrameSink& sink, Time arrived) const;
+  static Time due(const Frame& frame);
+  Time latest_finish(const Frame& frame) const;
+  FrameTimes times_for(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   bool admit(Frame& frame, const PassPlan& floor, Time now);
