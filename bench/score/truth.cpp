@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <mutex>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "score/lanes.h"
@@ -74,16 +75,16 @@ int weigh_pieces(std::vector<Piece>& pieces, int pixel_count) {
     }
   }
   std::vector<Float4> behind(pixel_count);
-  for (auto piece = pieces.rbegin(); piece != pieces.rend(); ++piece) {
-    for (int pixel = piece->first; pixel < piece->end; ++pixel) {
+  for (Piece& piece : std::views::reverse(pieces)) {
+    for (int pixel = piece.first; pixel < piece.end; ++pixel) {
       const auto over = [&](Float4 own) { return own + (1 - own[3]) * behind[pixel]; };
-      const Float4 finest = over(piece->levels[0].at(pixel));
+      const Float4 finest = over(piece.levels[0].at(pixel));
       for (Level level = 1; level < kLevels; ++level) {
         const Float4 change =
-            255 * piece->transmittance[pixel - piece->first] * (over(piece->levels[level].at(pixel)) - finest);
-        piece->sums.error[level] += (change[0] * change[0] + change[1] * change[1] + change[2] * change[2]) / 3;
+            255 * piece.transmittance[pixel - piece.first] * (over(piece.levels[level].at(pixel)) - finest);
+        piece.sums.error[level] += (change[0] * change[0] + change[1] * change[1] + change[2] * change[2]) / 3;
       }
-      piece->sums.pixels += piece->levels[0].at(pixel)[3] > 0;
+      piece.sums.pixels += piece.levels[0].at(pixel)[3] > 0;
       behind[pixel] = finest;
     }
   }

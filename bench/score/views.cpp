@@ -1,5 +1,7 @@
 #include "views.h"
 
+#include <fmt/core.h>
+
 namespace dlvr {
 namespace {
 
@@ -68,7 +70,7 @@ std::vector<NamedView> make_views(const std::string& kind, int volume_side, int 
     for (const auto& [name, points] : kind == "nova"  ? nova_transfers()
                                       : kind == "web" ? web_transfers()
                                                       : jet_transfers()) {
-      views.push_back({camera_name + " " + name, camera});
+      views.push_back({fmt::format("{} {}", camera_name, name), camera});
       views.back().view.transfer = {kind == "jet" ? Scale::linear : Scale::log, 64 * scale, points};
     }
   }

@@ -16,9 +16,9 @@ float wave(int x, int y, int z) { return std::sin(0.11f * x + 0.2f * z) + std::s
 
 template <class Field>
 void expect_true_quantiles(const Field& field) {
-  std::vector<float> values;
   const IndexBox voxels{{}, kGeometry.shape};
-  for (int64_t n = 0; n < voxels.count(); ++n) values.push_back(std::apply(field, voxels.at(n)));
+  std::vector<float> values(voxels.count());
+  for (int64_t n = 0; n < voxels.count(); ++n) values[n] = std::apply(field, voxels.at(n));
   std::ranges::sort(values);
   const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
   EXPECT_EQ(histogram.min(), values.front());

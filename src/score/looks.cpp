@@ -146,7 +146,7 @@ Look look_of(const Summary& summary, const Palette& palette) {
     std::tie(look.errors.hiding[n], look.errors.light[n]) = error_of(summary.coarsening[n], contrast);
     look.errors.light[n] += missed;
   }
-  look.errors.growth_to_level_3 = kMostGrowth * from_log_byte(summary.growth_to_level_3);
+  look.errors.growth_to_level_3 = kGrowthUnit * from_log_byte(summary.growth_to_level_3);
   return look;
 }
 

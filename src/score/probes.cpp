@@ -171,7 +171,7 @@ void cast_probes(const BlockLevels& levels, const IndexBox& own, int block_edge,
     summary.share[band] = to_log_byte(share_above[band] - share_above[band + 1]);
   summary.unevenness = unevenness.finish(count);
   summary.coarsening = {coarsening[0].finish(count), coarsening[1].finish(count)};
-  summary.growth_to_level_3 = to_log_byte(coarsening[2].total() / coarsening[1].total() / kMostGrowth);
+  summary.growth_to_level_3 = to_log_byte(coarsening[2].total() / coarsening[1].total() / kGrowthUnit);
 }
 
 }  // namespace dlvr

@@ -68,7 +68,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   const float seen = met ? glimpse.seen_weight / glimpse.weight : 0.5f;
   const Float4 behind = met ? glimpse.behind / glimpse.seen_weight : Float4{};
   const float doubt = doubt_of(seen);
-  const float to_picture = kErrorScale * footprint.path * seen * doubt / std::max(survey.foreground_pixels, 1.0f);
+  const float to_picture = kErrorScale * footprint.path * seen * doubt / survey.foreground_pixels;
 
   RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};
   const auto errors = look.errors.in_front_of(behind);

@@ -17,7 +17,8 @@ constexpr int kBands = 16;
 // The ray caster skips clear space in cells of this size.
 constexpr int kVoxelsPerCell = 4;
 
-constexpr float kMostGrowth = 16;
+// The unit of Summary::growth_to_level_3.
+constexpr float kGrowthUnit = 16;
 
 // A number from 0 to 4 in one byte, to within 3%.
 enum class LogByte : uint8_t {};
@@ -60,7 +61,7 @@ struct Summary {
   // At levels 0 and 3: the share of the cells that hold values on both sides of each band's lower edge.
   std::array<std::array<LogByte, kBands>, 2> straddling{};
   PatchMap patches;
-  LogByte growth_to_level_3{};     // Its squared deviations over those of level 2, as a share of kMostGrowth.
+  LogByte growth_to_level_3{};     // Its squared deviations over those of level 2.
   std::array<uint8_t, 3> spare{};  // Zero.
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "score/walker.h"
+
 namespace dlvr {
 namespace {
 
@@ -13,104 +15,17 @@ constexpr float kFaintestDepth = 0.004f;  // What moves a pixel by one 8-bit lev
 // Close to exp(-depth) while that is large.
 float transmittance(float depth) { return 1 / (1 + depth * (1 + depth * (0.5f + depth * 0.25f))); }
 
-// A ray's way through one block.
-struct Crossing {
-  int32_t look;               // Into Looks::shown.
-  float start, length;        // From the ray's entry into the grid.
-  float weight, seen_weight;  // As in Glimpse.
-};
-
-// The blocks on a ray that show, front to back.
-struct Trail {
-  std::span<Crossing> crossings;
-  Float4 entry{}, direction{};  // In patches from the grid's corner.
-};
-
-// Follows rays through the blocks.
-class Walker {
- public:
-  Walker(const IndexBox& grid, const Projection& projection, const Looks& looks)
-      : grid_(grid),
-        projection_(projection),
-        look_of_block_(looks.index_of_block),
-        crossings_(grid.size(0) + grid.size(1) + grid.size(2)) {
-    for (int axis = 0; axis < 3; ++axis) times_[axis].resize(grid.size(axis) + 1);
-  }
-
-  // The result is valid until the next call.
-  Trail walk(const Ray& ray) {
-    Vec3 per_length;
-    double enter = 0, leave = HUGE_VAL;
-    for (int axis = 0; axis < 3; ++axis) {
-      per_length[axis] = 1 / (std::abs(ray.direction[axis]) > 1e-30 ? ray.direction[axis] : 1e-30);
-      const double a = (projection_.faces(axis).front() - ray.start[axis]) * per_length[axis];
-      const double b = (projection_.faces(axis).back() - ray.start[axis]) * per_length[axis];
-      enter = std::max(enter, std::min(a, b));
-      leave = std::min(leave, std::max(a, b));
-    }
-    if (!(enter < leave)) return {};
-
-    Index3 block, strides{1, grid_.size(0), grid_.size(0) * grid_.size(1)};
-    int count = 1;
-    for (int axis = 0; axis < 3; ++axis) {
-      const std::vector<double>& faces = projection_.faces(axis);
-      const auto index_at = [&](double time) {
-        return std::upper_bound(faces.begin() + 1, faces.end() - 1, ray.start[axis] + time * ray.direction[axis]) -
-               faces.begin() - 1;
-      };
-      const int first = index_at(enter), last = index_at(leave), step = last > first ? 1 : -1;
-      float* time = times_[axis].data();
-      for (int n = first; n != last; n += step)
-        *time++ = (faces[n + (step > 0)] - ray.start[axis]) * per_length[axis] - enter;
-      *time = INFINITY;
-      block[axis] = projection_.blocks().low[axis] + first;
-      strides[axis] *= step;
-      count += std::abs(last - first);
-    }
-    Trail trail{merge_axes(grid_.offset(block), strides, count, leave - enter)};
-    const Ray in_grid = projection_.in_grid({ray.start + enter * ray.direction, ray.direction});
-    for (int axis = 0; axis < 3; ++axis) {
-      trail.entry[axis] = kPatchesPerEdge * in_grid.start[axis];
-      trail.direction[axis] = kPatchesPerEdge * in_grid.direction[axis];
-    }
-    return trail;
-  }
-
- private:
-  // Without branches, which could not be predicted.
-  std::span<Crossing> merge_axes(BlockId block, const Index3& strides, int count, float end) {
-    const float *x = times_[0].data(), *y = times_[1].data(), *z = times_[2].data();
-    size_t kept = 0;
-    for (float at = 0; count > 0 && block < look_of_block_.size(); --count) {
-      const float next = std::min(std::min(*x, *y), std::min(*z, end));
-      crossings_[kept] = {look_of_block_[block], at, next - at};
-      kept += (look_of_block_[block] != Looks::kClear) & (next > at);
-      const bool by_x = (*x <= *y) & (*x <= *z), by_y = !by_x & (*y <= *z), by_z = !by_x & !by_y;
-      block += by_x * strides[0] + by_y * strides[1] + by_z * strides[2];
-      x += by_x, y += by_y, z += by_z;
-      at = next;
-    }
-    return {crossings_.data(), kept};
-  }
-
-  const IndexBox& grid_;
-  const Projection& projection_;
-  std::span<const int32_t> look_of_block_;
-  std::vector<Crossing> crossings_;
-  std::array<std::vector<float>, 3> times_;  // Of the faces that the ray crosses, from its entry, and then infinity.
-};
-
-// Sets the crossing's weight, and returns the optical depth that gives its squared transmittance.
-float cross_patches(const Trail& trail, const Patchiness& patchiness, Crossing& crossing) {
-  const float step = crossing.length / kSamplesInPatchyBlock;
+// Sets the passage's weight, and returns the optical depth that gives its squared transmittance.
+float cross_patches(const Trail& trail, const Patchiness& patchiness, Passage& passage) {
+  const float step = passage.length / kSamplesInPatchyBlock;
   float depth = 0;
-  crossing.weight = 0;
+  passage.weight = 0;
   for (int n = 0; n < kSamplesInPatchyBlock; ++n) {
-    const Float4 place = trail.entry + (crossing.start + (n + 0.5f) * step) * trail.direction;
+    const Float4 place = trail.entry + (passage.start + (n + 0.5f) * step) * trail.direction;
     const Int4 patch = whole_parts(smaller(larger(place, Float4{}), Float4{} + 1e9f)) % kPatchesPerEdge;
     const int kind = patchiness.map.kind(patch[0] + kPatchesPerEdge * (patch[1] + kPatchesPerEdge * patch[2]));
     depth += step * patchiness.depth_of_square[kind];
-    crossing.weight += step * patchiness.error_weight[kind];
+    passage.weight += step * patchiness.error_weight[kind];
   }
   return depth;
 }
@@ -118,31 +33,31 @@ float cross_patches(const Trail& trail, const Patchiness& patchiness, Crossing& 
 // Returns the chance that the ray's pixel is in the foreground.
 float look_forward(const Trail& trail, std::span<const Look> looks) {
   float seen = 1, cover = 0, depth = 0;
-  for (Crossing& crossing : trail.crossings) {
-    const Look& look = looks[crossing.look];
-    crossing.weight = crossing.length;
+  for (Passage& passage : trail.passages) {
+    const Look& look = looks[passage.look];
+    passage.weight = passage.length;
     const float hiding =
-        look.is_patchy ? cross_patches(trail, look.patchiness, crossing) : look.depth_of_square * crossing.length;
-    crossing.seen_weight = seen * crossing.weight;
+        look.is_patchy ? cross_patches(trail, look.patchiness, passage) : look.depth_of_square * passage.length;
+    passage.seen_weight = seen * passage.weight;
     seen = std::max(seen * transmittance(hiding), 1e-12f);
-    cover += look.covered * crossing.length;
-    depth += look.depth * crossing.length;
+    cover += look.covered * passage.length;
+    depth += look.depth * passage.length;
   }
   return (1 - transmittance(cover)) * std::min(depth / kFaintestDepth, 1.0f);
 }
 
-void look_back(std::span<const Crossing> crossings, std::span<const Look> looks, Float4 behind,
+void look_back(std::span<const Passage> passages, std::span<const Look> looks, Float4 behind,
                std::span<Glimpse> glimpses) {
-  for (const Crossing& crossing : std::views::reverse(crossings)) {
-    const Look& look = looks[crossing.look];
-    const float half = transmittance(look.depth * crossing.length / 2);
+  for (const Passage& passage : std::views::reverse(passages)) {
+    const Look& look = looks[passage.look];
+    const float half = transmittance(look.depth * passage.length / 2);
     const Float4 contrast = behind - look.colour;
-    Glimpse& glimpse = glimpses[crossing.look];
+    Glimpse& glimpse = glimpses[passage.look];
     glimpse.rays += 1;
-    glimpse.path += crossing.length;
-    glimpse.weight += crossing.weight;
-    glimpse.seen_weight += crossing.seen_weight;
-    glimpse.behind += crossing.seen_weight * (look.colour + half * contrast);
+    glimpse.path += passage.length;
+    glimpse.weight += passage.weight;
+    glimpse.seen_weight += passage.seen_weight;
+    glimpse.behind += passage.seen_weight * (look.colour + half * contrast);
     behind = look.colour + half * half * contrast;
   }
 }
@@ -164,8 +79,9 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
     const Trail trail = walker.walk(
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
     survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks.shown);
-    look_back(trail.crossings, looks.shown, behind, survey.glimpses);
+    look_back(trail.passages, looks.shown, behind, survey.glimpses);
   }
+  survey.foreground_pixels = std::max(survey.pixels_per_ray, survey.foreground_pixels);  // It can tell no less.
   return survey;
 }
 
