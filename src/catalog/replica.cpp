@@ -68,7 +68,7 @@ void Directory::apply(const KeyValue& change) {
     director_revision = revision;
   } else if (change.key == keys::kRepair) {
     repair = parsed<record::Repair>(change);
- repair_revision = revision;
+    repair_revision = revision;
   } else if (change.key.starts_with(keys::kDeleted)) {
     deleted.insert(change.key);
   }

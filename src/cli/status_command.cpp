@@ -22,11 +22,10 @@ void print_repair(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
   fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n", status.blocks,
              status.datasets, repair.blocks_short, repair.blocks_unreadable);
-  const std::string work =
-      repair.copies_to_make > 0
-          ? fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left)
-      : repair.blocks_short > 0 ? "waiting for holders to come back or to join"
-                                : "nothing to do";
+  const std::string work = repair.copies_to_make > 0 ? fmt::format("{} copies to make, about {:.0f} s left",
+                                                                   repair.copies_to_make, repair.seconds_left)
+                           : repair.blocks_short > 0 ? "waiting for holders to come back or to join"
+                                                     : "nothing to do";
   fmt::print("repair    {} ({})\n", work, repair.director.empty() ? "no director" : "directed by " + repair.director);
   fmt::print("regions   {} of {} copies, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
              status.regions.wanted, 100 * status.regions.share_of_block_bytes);

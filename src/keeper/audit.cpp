@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-
 #include "catalog/keys.h"
 #include "net/parallel.h"
 #include "protocol/convert.h"

@@ -21,7 +21,7 @@ struct Audit {
   std::map<TimestepKey, std::vector<BlockKey>> listed;  // Of the timesteps that do not match the record.
   wire::Stamp stamp;                                    // Of that listing.
   std::set<DatasetId> deleted;                          // Datasets that it still has blocks of.
-  bool swept = false;  // drop_surplus() got through.
+  bool swept = false;                                   // drop_surplus() got through.
 };
 
 // Leaves out the holders that do not answer.

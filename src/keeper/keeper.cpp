@@ -48,7 +48,8 @@ struct Keeper::Parts {
       : context(node, workers),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         layouts(context),
-        tokens(context), director(context),
+        tokens(context),
+        director(context),
         regions(context) {}
 
   // For calls that can afford to ask the catalog every time.

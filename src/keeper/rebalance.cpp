@@ -63,7 +63,8 @@ std::optional<CopyJob> choose_move(const RepairView& view, std::map<HolderId, Fi
   for (int sample = 0; sample < kCubesSampled; ++sample) {
     const std::optional<CopyJob> job = sample_cube(view, random);
     if (!job || is_home(job->homes, target) || !view.holder(target).can_take(job->bytes)) continue;
-    if (std::ranges::any_of(busy, [&](auto& other) { return other.of == job->of && other.cube == job->cube; })) continue;
+    if (std::ranges::any_of(busy, [&](auto& other) { return other.of == job->of && other.cube == job->cube; }))
+      continue;
     const auto bytes = static_cast<double>(job->bytes);
     for (int place = 0; place < kCopies; ++place) {
       if (!fills.contains(job->homes[place]) || !fits_place(view, job->homes, place, target)) continue;

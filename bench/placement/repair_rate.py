@@ -1,0 +1,55 @@
+#!/usr/bin/python3
+"""Measures how fast a wiped holder's copies are made again, against what one link could carry."""
+
+from __future__ import annotations
+
+import argparse
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[2] / "tests/cluster"))
+from harness import Cluster, Node, wait_for
+from uploads import block_bytes_on, status_of
+
+LINK_MBIT = 100
+
+
+def measure(cluster: Cluster, holder: Node) -> None:
+    """The clock starts with the holder's process, so it includes finding the loss."""
+    gateway = cluster.gateways[0]
+    lost_bytes, copied_before = block_bytes_on(holder), gateway.metrics()["dlvr_repair_bytes_total"]
+    holder.wipe()
+    wait_for(lambda: status_of(cluster)["repair"]["blocks_short"], "the holder to be missed")
+    holder.restart()
+    began = time.monotonic()
+    wait_for(lambda: gateway.metrics()["dlvr_repair_bytes_total"] - copied_before >= lost_bytes, "the copies")
+    seconds = time.monotonic() - began
+    wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the status to agree")
+    links = lost_bytes * 8 / seconds / (LINK_MBIT * 1e6)
+    print(f"{holder.id}: {lost_bytes / 1e6:.0f} MB in {seconds:.2f} s, {links:.1f} times one link")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--holders", type=int, default=60)
+    parser.add_argument("--timesteps", type=int, default=1, help="of 512^3 voxels, each 2.3 GB of disk")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder))
+        settings = "--set", "repair_grace_s=600", "--set", "region_copies=0,0,0"
+        injected = "--link-mbit", LINK_MBIT, "--rtt-ms", 40, "--slowdown", "2:20", "--seed", 1
+        cluster.up("--holders", options.holders, "--groups", 6, *settings, *injected)
+        try:
+            cluster.run("synth", "--dataset", "nova", "--shape", 512, "--block", 32, "--timesteps", options.timesteps)
+            by_size = sorted(cluster.holders, key=block_bytes_on)
+            for holder in by_size[-1], by_size[-2], by_size[len(by_size) // 2], by_size[len(by_size) // 2 - 1]:
+                measure(cluster, holder)
+        finally:
+            for node in cluster.nodes:
+                node.kill()
+
+
+if __name__ == "__main__":
+    main()

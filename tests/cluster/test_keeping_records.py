@@ -1,0 +1,123 @@
+"""Datasets and tokens, and what gateways do without the catalog."""
+
+from __future__ import annotations
+
+import subprocess
+
+from harness import Cluster, StartCluster, wait_for
+from uploads import Noise, block_bytes_on, is_saved, status_of
+
+
+def test_frames_and_reads_go_on_while_the_whole_catalog_is_down(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    noise, unfinished = Noise(cluster).put_all(), Noise(cluster, name="unfinished")
+    token = cluster.run("token create", "ada").stdout.strip()
+    wait_for(lambda: cluster.gateways[1].metrics()["dlvr_timesteps_in_memory"] == 1, "the summaries to be read ahead")
+    wait_for(lambda: cluster.call("GET", "/v1/datasets", gateway=1, token=token).status == 200, "the token")
+    for member in cluster.catalog:
+        member.kill()
+
+    assert noise.draws_whole(gateway=1)
+    noise.assert_reads_back(gateway=1)
+    assert len(cluster.call("GET", "/v1/datasets", gateway=1, token=token).json()) == 2
+    assert unfinished.put(0) == 503
+    assert not status_of(cluster)["catalog_up"]
+    cluster.holders[0].restart()
+    cluster.wait_until_serving()
+    assert noise.draws_whole(gateway=1)
+
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: is_saved(unfinished.put(0)), "uploads to work again")
+    unfinished.wait_until_whole([0], gateway=1)
+
+
+def test_uploads_go_on_whichever_two_members_stall(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    noise = Noise(cluster)
+    for turn in range(len(cluster.catalog)):
+        stalled = cluster.catalog[turn], cluster.catalog[turn - 1]
+        for member in stalled:
+            member.pause()
+        wait_for(lambda turn=turn: is_saved(noise.put(turn)), "an upload")  # type: ignore[misc]
+        wait_for(lambda turn=turn: noise.get(turn, gateway=1).status == 200, "the other gateway")  # type: ignore[misc]
+        for member in stalled:
+            member.resume()
+    noise.wait_until_whole(range(len(cluster.catalog)))
+
+
+def forget_history(cluster: Cluster) -> None:
+    config = cluster.gateways[0].config
+    keys = cluster.gateways[0].config_file.parent / config["keys_dir"]
+    etcdctl = ["etcdctl", f"--endpoints=https://{config['catalog']['endpoints'][0]}", "--write-out=fields"]
+    etcdctl += [f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"]
+    fields = subprocess.run([*etcdctl, "get", "none"], capture_output=True, text=True, check=True).stdout
+    revision = next(line.split()[-1] for line in fields.splitlines() if "Revision" in line)
+    subprocess.run([*etcdctl, "compaction", revision], capture_output=True, check=True)
+
+
+def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    Noise(cluster, name="doomed").put_all(gateway=1)
+    noise = Noise(cluster)
+    assert is_saved(noise.put(0, gateway=1))
+    cluster.gateways[1].pause()
+    for member in cluster.catalog:  # Ends the paused gateway's watch.
+        member.restart()
+    wait_for(lambda: cluster.call("DELETE", "/v1/datasets/doomed").status in (200, 204, 404), "the catalog")
+    noise.put_all()
+    forget_history(cluster)
+    cluster.gateways[1].resume()
+    wait_for(lambda: noise.draws_whole(gateway=1), "the gateway to catch up")
+    assert [dataset["name"] for dataset in cluster.call("GET", "/v1/datasets", gateway=1).json()] == ["noise"]
+
+
+def test_a_deleted_dataset_leaves_nothing_and_never_comes_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    old = Noise(cluster, seed=1).put_all()
+    assert old.draws_whole(gateway=1)
+    assert "noise" in cluster.run("dataset list").stdout
+    absent, *present = cluster.holders
+    absent.kill()
+    cluster.run("dataset delete", "noise")
+    assert old.get(0, gateway=1).status == 404
+    wait_for(lambda: all(block_bytes_on(holder) == 0 for holder in present), "the blocks to be dropped")
+
+    new = Noise(cluster, seed=2)
+    absent.restart()
+    assert new.get(0, gateway=1).status == 404
+    assert new.frame(gateway=1).status == 409
+    wait_for(lambda: block_bytes_on(absent) == 0, "the returning holder to drop its blocks")
+    new.put_all().assert_reads_back(gateway=1)
+
+
+def test_a_name_keeps_its_description(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    description = {"shape": [32, 32, 32], "block": 16, "timesteps": 2}
+    assert cluster.call("PUT", "/v1/datasets/nova", description).status < 300
+    assert cluster.call("PUT", "/v1/datasets/nova", description, gateway=1).status < 300
+    assert cluster.call("PUT", "/v1/datasets/nova", {**description, "timesteps": 3}, gateway=1).status == 409
+    assert cluster.call("PUT", "/v1/datasets/nova/timesteps/0/blocks/0", b"\0" * 16).status == 400
+    assert cluster.call("GET", "/v1/datasets/nova/timesteps/0/blocks/8").status == 404
+    assert cluster.call("GET", "/v1/datasets/nova/timesteps/2/blocks/0").status == 404
+    assert cluster.call("POST", "/v1/ingest/commit", b"\xff\xff\xff").status == 400
+
+
+def test_tokens_have_rights_and_can_be_revoked(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    reader = cluster.run("token create", "ada").stdout.strip()
+    writer = cluster.run("token create", "bob", "--rights", "write").stdout.strip()
+    assert cluster.run("token list").stdout.split() == ["ada", "read", "bob", "write"]
+    assert cluster.run("token create", "ada", check=False).returncode != 0
+
+    def status(method: str, token: str) -> int:
+        body = {"shape": [16, 16, 16], "block": 16, "timesteps": 1} if method == "PUT" else None
+        return cluster.call(method, "/v1/datasets/nova", body, gateway=1, token=token).status
+
+    assert status("PUT", reader) == 403
+    assert status("PUT", writer) < 300
+    assert status("GET", reader) == 200
+    assert status("DELETE", writer) == 403
+    cluster.run("token revoke", "ada")
+    wait_for(lambda: status("GET", reader) == 401, "the token to end")
+    assert status("GET", writer) == 200
