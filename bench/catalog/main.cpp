@@ -1,7 +1,6 @@
 // Fills a catalog with a dataset of the target's size, on made-up holders. For measure.py.
-#include <fmt/core.h>
-
 #include <CLI/CLI.hpp>
+#include <fmt/core.h>
 
 #include <random>
 
@@ -72,7 +71,8 @@ int main(int argc, char** argv) {
   Options options;
   CLI::App program("Fill a catalog with made-up blocks");
   program.add_option("config", options.config, "A gateway's config file")->required();
-  program.add_option("holder-address", options.holder_address, "Where gateways will dial the made-up holders")->required();
+  program.add_option("holder-address", options.holder_address, "Where gateways will dial the made-up holders")
+      ->required();
   program.add_option("--timesteps", options.timesteps)->capture_default_str();
   CLI11_PARSE(program, argc, argv);
 

@@ -117,10 +117,13 @@ Timestep independent(Machines& fleet, std::span<const Candidate> weights) {
 
 void compare() {
   Machines fleet;
-  const auto fresh = [&](const Timestep& previous) { return make_layout(kGrid, fleet.holders, previous, fleet.random()); };
+  const auto fresh = [&](const Timestep& previous) {
+    return make_layout(kGrid, fleet.holders, previous, fleet.random());
+  };
   std::vector<Candidate> unweighted = fleet.holders;
   for (Candidate& holder : unweighted) holder.speed = 1;
-  fmt::print("| placement | triples | loss, 3 down | loss, 6 down | repair sources | one cube | 27 cubes | all | ms |\n");
+  fmt::print(
+      "| placement | triples | loss, 3 down | loss, 6 down | repair sources | one cube | 27 cubes | all | ms |\n");
   fmt::print("|---|---|---|---|---|---|---|---|---|\n");
   measure("independent, uniform", fleet, [&](const Timestep&) { return independent(fleet, unweighted); });
   measure("independent, by speed", fleet, [&](const Timestep&) { return independent(fleet, fleet.holders); });
