@@ -207,6 +207,11 @@ paths:
     delete:
       summary: Call that off (admin rights)
       responses: *done
+  /v1/holders/{name}/revoked:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    put:
+      summary: Shut a holder out for good (admin rights)
+      responses: *done
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}

@@ -111,6 +111,11 @@ Async<Answer> set_draining(Call& call) {
   co_return done();
 }
 
+Async<Answer> revoke_holder(Call& call) {
+  co_await call.api.keeper.revoke_holder(call.names[0]);
+  co_return done();
+}
+
 constexpr Route kRoutes[] = {
     {"GET", "/healthz", std::nullopt, Body::none, get_health},
     {"GET", "/*", std::nullopt, Body::none, get_file},
@@ -135,6 +140,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
     {"POST", "/v1/tokens", Rights::admin, Body::other, post_token},
     {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, delete_token},
+    {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<true>},
     {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<false>},
 };

@@ -4,7 +4,9 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "client/client.h"
 #include "launch/site.h"
+#include "protocol/dataset.h"
 
 namespace dlvr {
 namespace {
@@ -49,10 +51,23 @@ void add_issue(CLI::App& keys) {
   });
 }
 
+void add_revoke(CLI::App& keys) {
+  const auto access = std::make_shared<AccessOptions>();
+  const auto holder = std::make_shared<std::string>();
+  CLI::App& command = *keys.add_subcommand("revoke", "Shut a holder out for good. To retire one, drain it first");
+  access->add_to(command);
+  command.add_option("holder", *holder, "Its name")->required();
+  command.callback([access, holder] {
+    validate_name(*holder);
+    Client(access->access()).call_json("PUT", "/v1/holders/" + *holder + "/revoked");
+  });
+}
+
 const Command keys([](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("keys", "Set up a cluster on separate machines")->require_subcommand(1);
   add_init(command);
   add_issue(command);
+  add_revoke(command);
 });
 
 }  // namespace

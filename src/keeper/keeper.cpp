@@ -187,12 +187,21 @@ Async<ClusterStatus> Keeper::status() {
   co_return status;
 }
 
+namespace {
+
+record::Holder record_of(const Directory& directory, const std::string& holder) {
+  const auto found = directory.holders.find(holder);
+  if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+  return found->second;
+}
+
+}  // namespace
+
 Async<void> Keeper::drain(std::string holder, bool draining) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
-    const auto found = directory.holders.find(holder);
-    if (found == directory.holders.end())
-      throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
-    if (found->second.draining() == draining) return;
+    record::Holder record = record_of(directory, holder);
+    if (record.draining() == draining) return;
+    if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
     std::set<std::string> groups_left;
     for (const auto& [name, other] : directory.holders) {
       if (name != holder && !other.draining()) groups_left.insert(other.group());
@@ -201,8 +210,18 @@ Async<void> Keeper::drain(std::string holder, bool draining) {
       throw Fault(FaultKind::conflict, "too_few_groups",
                   "that would leave fewer than three groups: add a holder first");
     }
-    record::Holder record = found->second;
     record.set_draining(draining);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+  };
+  co_await parts_->context.catalog.edit(plan);
+}
+
+Async<void> Keeper::revoke_holder(std::string holder) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    record::Holder record = record_of(directory, holder);
+    if (record.revoked()) return;
+    record.set_revoked(true);
+    record.set_draining(true);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await parts_->context.catalog.edit(plan);

@@ -70,6 +70,8 @@ class Keeper {
 
   // Starts moving every copy off the holder, or calls that off. status() shows how many are left.
   Async<void> drain(std::string holder, bool draining);
+  // Makes every gateway shut the holder out, for good. Its copies are made again from the others.
+  Async<void> revoke_holder(std::string holder);
 
  private:
   struct Parts;

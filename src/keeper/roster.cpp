@@ -53,6 +53,7 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
 
 void Roster::follow_directory() {
   for (const auto& [name, record] : catalog_.directory().holders) {
+    if (record.revoked()) node_.endpoint().revoke(name);
     const auto id = static_cast<HolderId>(record.id());
     node_.fleet().set_member(id, name, record.group(), record.address());
     Member& member = members_[id];
@@ -204,6 +205,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     } else if (known->second.address() != record.address() && known->second.group() == record.group()) {
       record.set_id(known->second.id());
       record.set_draining(known->second.draining());
+      record.set_revoked(known->second.revoked());
     } else {
       continue;
     }

@@ -5,6 +5,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "net/tcp.h"
 #include "net/tls_connection.h"
@@ -218,10 +219,10 @@ Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::
   return outcome(dial, name + " at " + address);
 }
 
-void Endpoint::set_revoked(std::set<std::string> names) {
-  state_->revoked = std::move(names);
+void Endpoint::revoke(const std::string& name) {
+  if (!state_->revoked.insert(name).second) return;
   for (const auto& connection : state_->connections) {
-    if (is_revoked(connection->peer().name)) connection->close();
+    if (connection->peer().name == name) connection->close();
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "net/credentials.h"
@@ -46,8 +45,8 @@ class Endpoint {
   Async<ConnectionPtr> dial_shared(std::string address, Role role, std::string name,
                                    Duration timeout = std::chrono::seconds(5));
 
-  // Shuts out the nodes with these names, and closes their connections. Replaces the earlier set.
-  void set_revoked(std::set<std::string> names);
+  // Shuts out the node with this name, and closes its connections.
+  void revoke(const std::string& name);
   bool is_revoked(const std::string& name) const;
 
  private:

@@ -110,7 +110,7 @@ TEST_F(EndpointTest, ARevokedNodeIsShutOut) {
   Endpoint& gateway = add_gateway();
   const auto connection = connect(gateway, holder);
   ask(connection);
-  holder.set_revoked({"gw"});
+  holder.revoke("gw");
   EXPECT_EQ(reason_of([&] { ask(connection); }), "connection_lost");
   EXPECT_EQ(reason_of([&] { ask(connect(gateway, holder)); }), "connection_lost");
   EXPECT_EQ(reason_of([&] { connect(holder, gateway); }), "unreachable");

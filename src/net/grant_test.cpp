@@ -50,7 +50,7 @@ TEST_F(GrantTest, EndsWithItsLifetimeOrItsGateway) {
   EXPECT_EQ(refusal(grant_by(gateway_, -2min)), "expired_grant");
   const std::string grant = grant_by(gateway_);
   EXPECT_EQ(refusal(grant), "no fault");
-  holder_.set_revoked({"gw"});
+  holder_.revoke("gw");
   EXPECT_EQ(refusal(grant), "bad_grant");
 }
 

@@ -8,8 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How much unused time a link may save up. It also absorbs late wake-ups, which would otherwise lower the rate.
+// How much unused time a link may save up.
 constexpr Duration kBurst = 4ms;
+// A real link goes on while the process is busy, so bytes that were waiting may catch up on this much.
+constexpr Duration kCatchUp = 40ms;
 // A busy link wakes up no more often than this.
 constexpr Duration kPacingStep = 1ms;
 constexpr size_t kTlsRecordBytes = 17 << 10;
@@ -30,7 +32,7 @@ bool Pacer::try_pass(size_t bytes) {
   if (bytes_per_s_ == 0 || bytes == 0) return true;
   if (!waiters_.empty()) return false;
   const Time now = Clock::now();
-  busy_until_ = std::max(busy_until_, now - kBurst);
+  if (now - last_release_ > kBurst) busy_until_ = std::max(busy_until_, now - kBurst);
   if (busy_until_ + cost(bytes) > now) return false;
   busy_until_ += cost(bytes);
   return true;
@@ -43,7 +45,7 @@ void Pacer::enqueue(Flow& flow, size_t bytes, asio::any_completion_handler<void(
 }
 
 void Pacer::set_held(bool held) {
-  held_ = held;
+  if (std::exchange(held_, held)) busy_until_ = Clock::now();
   set_timer();
 }
 
@@ -61,8 +63,9 @@ void Pacer::set_timer() {
 
 void Pacer::release() {
   const Time now = Clock::now();
+  last_release_ = now;
   while (!held_ && !waiters_.empty()) {
-    const Time carried = std::max(busy_until_ + cost(waiters_.begin()->second.bytes), now - kBurst);
+    const Time carried = std::max(busy_until_ + cost(waiters_.begin()->second.bytes), now - kCatchUp);
     if (carried > now) return;
     busy_until_ = carried;
     auto next = waiters_.extract(waiters_.begin());

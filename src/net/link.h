@@ -51,7 +51,7 @@ class Pacer {
 
   double bytes_per_s_;
   bool held_ = false;
-  Time busy_until_;
+  Time busy_until_, last_release_;
   double served_bytes_ = 0;  // Fair queueing's virtual time.
   std::multimap<double, Waiter> waiters_;
   asio::steady_timer timer_;

@@ -55,7 +55,7 @@ void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
 Node::Node(NodeConfig config)
     : config_(std::move(config)),
       endpoint_(loop_, start(config_), {.mbit_s = config_.injected.link_mbit, .rtt_ms = config_.injected.rtt_ms}) {
-  endpoint_.set_revoked({config_.revoked.begin(), config_.revoked.end()});
+  for (const std::string& name : config_.revoked) endpoint_.revoke(name);
   if (config_.role == Role::gateway) fleet_ = std::make_unique<Fleet>(endpoint_);
   add_own_metrics();
   if (!config_.status_listen.empty()) {

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import node_protocol
 import pytest
-from harness import Cluster, StartCluster, etcdctl
+from harness import Cluster, StartCluster, etcdctl, wait_for
 from node_protocol import CallFault, call, field
 
 BLOCK = "/v1/datasets/kept/timesteps/0/blocks/0"
@@ -95,4 +95,23 @@ def test_noise_does_not_stop_a_node(cluster: Cluster) -> None:
             with pytest.raises(CallFault):
                 call(node, cluster.holders[1], "Join" if node.role == "gateway" else "PutBlocks", noise.randbytes(50))
     assert all(node.running for node in cluster.nodes)
+    assert cluster.call("GET", BLOCK).body == VOXELS
+
+
+def test_a_revoked_holder_is_shut_out_and_its_copy_is_replaced(start_cluster: StartCluster) -> None:
+    cluster = with_one_block(start_cluster("--set", "repair_grace_s=3600", holders=6, gateways=2))
+
+    def holders(gateway: int) -> list[str]:
+        answer = cluster.call("GET", f"{BLOCK}/holders", gateway=gateway)
+        return [entry["holder"] for entry in answer.json()] if answer.status == 200 else []
+
+    stolen = cluster.node(holders(0)[0])
+    cluster.run("keys revoke", stolen.id)
+    cluster.gateways[1].restart()
+    stolen.restart()
+    wait_for(lambda: all(len(now := holders(i)) == 3 and stolen.id not in now for i in (0, 1)), "the copy to be replaced")
+    for gateway in cluster.gateways:
+        with pytest.raises((ConnectionError, ssl.SSLError)):
+            call(gateway, stolen, "Ping")
+    assert cluster.run("drain", "--cancel", stolen.id, check=False).returncode == 1
     assert cluster.call("GET", BLOCK).body == VOXELS
