@@ -1,5 +1,5 @@
 import { make } from "./dom.js";
-import { clamp, formatValue } from "./numbers.js";
+import { clamp, digitsFor, formatValue } from "./numbers.js";
 
 const MOST_TICKS = 7;
 
@@ -28,9 +28,9 @@ export class Axis {
   tickLabels() {
     const decades = this.histogram.scale === "linear" ? [] : this.#spaced(this.#decades());
     const values = decades.length >= 3 ? decades : this.#spaced(this.#evenValues());
-    const digits = Math.ceil(Math.log10(Math.abs(this.edges[0] / (this.edges[this.bins] - this.edges[0])) + 1)) + 3;
+    const digits = digitsFor(this.edges[0], this.edges[this.bins]);
     return values.map((value) => {
-      const label = make("span", "", formatValue(value, Math.min(digits, 17)));
+      const label = make("span", "", formatValue(value, digits));
       label.style.left = `${100 * this.positionOf(value)}%`;
       return label;
     });
@@ -46,7 +46,9 @@ export class Axis {
   #evenValues() {
     const [low, high] = [this.edges[0], this.edges[this.bins]];
     const least = (high - low) / (MOST_TICKS - 1);
-    const step = Math.min(...[1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(least))).filter((n) => n >= least));
+    const step = Math.min(
+      ...[1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(least))).filter((n) => n >= least),
+    );
     return Array.from({ length: MOST_TICKS }, (_, n) => (Math.ceil(low / step) + n) * step);
   }
 
@@ -58,7 +60,8 @@ export class Axis {
     /** @type {number[]} */
     const kept = [];
     for (const value of values.filter((v) => v >= this.edges[0] && v <= this.edges[this.bins])) {
-      const crowds = (/** @type {number} */ other) => Math.abs(this.positionOf(value) - this.positionOf(other)) < 1 / MOST_TICKS;
+      const crowds = (/** @type {number} */ other) =>
+        Math.abs(this.positionOf(value) - this.positionOf(other)) < 1 / MOST_TICKS;
       if (!kept.some(crowds)) kept.push(value);
     }
     return kept;

@@ -27,7 +27,11 @@ function cards({ holders, repair, catalog_up, datasets, blocks, gateways }) {
     card(formatCount(blocks), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
     card(formatCount(repair.blocks_short), `short of copies${repairing}`, repair.blocks_short > 0),
     card(formatCount(repair.blocks_unreadable), "with no live copy", repair.blocks_unreadable > 0),
-    card(catalog_up ? "Up" : "Down", `catalog; ${gateways.length} ${gateways.length === 1 ? "gateway" : "gateways"}`, !catalog_up),
+    card(
+      catalog_up ? "Up" : "Down",
+      `catalog; ${gateways.length} ${gateways.length === 1 ? "gateway" : "gateways"}`,
+      !catalog_up,
+    ),
   ];
 }
 

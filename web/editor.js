@@ -41,7 +41,10 @@ export class Editor {
   #place(position, opacity) {
     const { clientWidth, clientHeight } = this.#surface;
     const height = Math.sqrt(Math.min(opacity, 1));
-    return { x: MARGIN + position * (clientWidth - 2 * MARGIN), y: MARGIN + (1 - height) * (clientHeight - 2 * MARGIN) };
+    return {
+      x: MARGIN + position * (clientWidth - 2 * MARGIN),
+      y: MARGIN + (1 - height) * (clientHeight - 2 * MARGIN),
+    };
   }
 
   /**
@@ -51,7 +54,10 @@ export class Editor {
   #read({ offsetX, offsetY }) {
     const [low, high] = [this.#place(0, 0), this.#place(1, 1)];
     const height = clamp((offsetY - low.y) / (high.y - low.y), 0, 1);
-    return { position: rounded(clamp((offsetX - low.x) / (high.x - low.x), 0, 1), 4), opacity: rounded(height ** 2, 3) };
+    return {
+      position: rounded(clamp((offsetX - low.x) / (high.x - low.x), 0, 1), 4),
+      opacity: rounded(height ** 2, 3),
+    };
   }
 
   /** @returns {Handle[]} */
@@ -91,7 +97,8 @@ export class Editor {
   #move({ kind, index }, event) {
     const { position, opacity } = this.#read(event);
     this.#model.change(({ transfer: { curve, layers } }) => {
-      if (kind === "layers") return Object.assign(layers[index], { value: this.#model.axis?.valueAt(position), opacity });
+      if (kind === "layers")
+        return Object.assign(layers[index], { value: this.#model.axis?.valueAt(position), opacity });
       const fits = position > (curve[index - 1]?.[0] ?? -1) && position < (curve[index + 1]?.[0] ?? 2);
       curve[index] = [fits ? position : curve[index][0], opacity];
     }, true);
@@ -107,11 +114,19 @@ export class Editor {
     const pen = freshPen(this.#surface);
     const tallest = Math.log1p(Math.max(...axis.histogram.counts)) || 1;
     const bars = axis.histogram.counts.map((count) => (Math.log1p(count) / tallest) ** 2);
-    this.#fill(pen, bars.flatMap((bar, n) => [n, n + 1].map((edge) => [edge / axis.bins, bar])), "#2b303b", "#454c5c");
+    this.#fill(
+      pen,
+      bars.flatMap((bar, n) => [n, n + 1].map((edge) => [edge / axis.bins, bar])),
+      "#2b303b",
+      "#454c5c",
+    );
     if (curve.length > 0) this.#fill(pen, [[0, curve[0][1]], ...curve, [1, curve[curve.length - 1][1]]]);
     for (const { value, width, opacity } of layers) {
       const sigmas = Array.from({ length: 17 }, (_, n) => n / 2 - 4);
-      this.#fill(pen, sigmas.map((s) => [axis.positionOf(value) + s * width, opacity * Math.exp((-s * s) / 2)]));
+      this.#fill(
+        pen,
+        sigmas.map((s) => [axis.positionOf(value) + s * width, opacity * Math.exp((-s * s) / 2)]),
+      );
     }
     pen.fillStyle = "#fff";
     for (const { x, y } of this.#handles()) {

@@ -51,7 +51,8 @@ export class Feed {
     this.#asks.set(ask.seq, ask);
     clearTimeout(this.#lateTimer);
     const late = () => this.#fail(ask, { status: "late", reason: "late", message: "no gateway answered in time" });
-    this.#lateTimer = setTimeout(late, request.limit_ms + GRACE_MS);
+    // A frame that came in time may still be being decoded.
+    this.#lateTimer = setTimeout(() => this.#inbox.then(late), request.limit_ms + GRACE_MS);
     this.#send(request.limit_ms);
     this.#watch();
   }

@@ -42,7 +42,10 @@ export class Gateways {
 
   /** @param {string} url @param {number} patienceMs */
   async isAlive(url, patienceMs) {
-    return fetch(`${url}/healthz`, { signal: timeout(patienceMs) }).then((answer) => answer.ok, () => false);
+    return fetch(`${url}/healthz`, { signal: timeout(patienceMs) }).then(
+      (answer) => answer.ok,
+      () => false,
+    );
   }
 
   /**

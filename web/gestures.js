@@ -55,7 +55,9 @@ export function addGestures(stage, model, shown) {
     const [dx, dy] = [event.x - before.x, event.y - before.y].map((pixels) => pixels / stage.clientHeight);
     const other = [...pointers.values()].find((pointer) => pointer !== event);
     if (other) {
-      zoom(Math.hypot(event.x - other.x, event.y - other.y) / (Math.hypot(before.x - other.x, before.y - other.y) || 1));
+      zoom(
+        Math.hypot(event.x - other.x, event.y - other.y) / (Math.hypot(before.x - other.x, before.y - other.y) || 1),
+      );
       pan(dx / 2, dy / 2);
     } else if (dx || dy) {
       (event.shiftKey || event.buttons > 1 ? pan : orbit)(dx, dy);

@@ -13,7 +13,9 @@ async function signIn(token) {
     await gateways.discover();
   } catch (error) {
     const isBadToken = (error instanceof Refusal && error.status === 401) || /[^!-~]/.test(token);
-    return showSignIn(isBadToken ? "This cluster does not know that token." : `${/** @type {Error} */ (error).message}.`);
+    return showSignIn(
+      isBadToken ? "This cluster does not know that token." : `${/** @type {Error} */ (error).message}.`,
+    );
   }
   localStorage.setItem(TOKEN_KEY, token);
   byId("sign-in").hidden = true;

@@ -35,7 +35,9 @@ export class Model extends EventTarget {
   }
 
   async loadCatalog() {
-    [this.datasets, this.colormaps] = await Promise.all(["/v1/datasets", "/v1/colormaps"].map((path) => this.#gateways.call(path)));
+    [this.datasets, this.colormaps] = await Promise.all(
+      ["/v1/datasets", "/v1/colormaps"].map((path) => this.#gateways.call(path)),
+    );
     this.dispatchEvent(new Event("catalog"));
   }
 
@@ -97,7 +99,11 @@ export class Model extends EventTarget {
     this.view = view;
     this.passing = passing;
     this.dispatchEvent(new Event("change"));
-    if (!passing) this.#loadAxis(view).catch((error) => this.report(error));
+    if (passing) return;
+    this.#loadAxis(view).catch((error) => {
+      this.#axisPath = "";
+      console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
+    });
   }
 
   /** @param {View} view */

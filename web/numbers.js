@@ -11,6 +11,11 @@ export function formatValue(/** @type {number} */ value, digits = 3) {
   return rounded(value, digits).toExponential().replace("e+", "e");
 }
 
+/** How many digits tell values within this range apart. */
+export function digitsFor(/** @type {number} */ low, /** @type {number} */ high) {
+  return Math.min(3 + Math.ceil(Math.log10(1 + Math.abs(low / (high - low)))), 17);
+}
+
 export function formatSeconds(/** @type {number} */ seconds) {
   if (seconds < 100) return `${rounded(seconds, 3)} s`;
   return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;

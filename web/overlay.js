@@ -2,6 +2,7 @@
 
 import { freshPen, penOf } from "./dom.js";
 import { LEVELS, MISSING } from "./levels.js";
+import { clamp } from "./numbers.js";
 import { Projection, addScaled, boundsOf, pointAt } from "./space.js";
 
 const AXIS_COLOURS = ["#f07070", "#62c777", "#6aa2ff"];
@@ -38,43 +39,69 @@ export function drawOverlay(surface, manifest, dataset, show) {
  * @param {Manifest} manifest @param {Dataset} dataset @param {Projection} projection @param {boolean} everyLevel
  */
 function levelMap(manifest, dataset, projection, everyLevel) {
-  const map = document.createElement("canvas");
-  map.height = LEVEL_MAP_HEIGHT;
-  map.width = Math.ceil((map.height * manifest.request.width) / manifest.request.height);
-  const pen = penOf(map);
-  pen.setTransform(map.height, 0, 0, map.height, map.width / 2, map.height / 2);
-  const colours = new Map(LEVELS.map(({ level, colour }) => [level, colour]));
+  const height = LEVEL_MAP_HEIGHT;
+  const width = Math.ceil((height * manifest.request.width) / manifest.request.height);
+  // Tens of thousands of rectangles are filled several times faster in an array than by a canvas.
+  const pixels = new Uint32Array(width * height);
+  const colours = new Map(LEVELS.map(({ level, colour }) => [level, asPixel(colour)]));
+  const rectangleOf = blockRectangles(dataset, projection);
+  const toPixel = (/** @type {number} */ at, /** @type {number} */ side) =>
+    clamp(Math.round(side / 2 + at * height), 0, side);
   const { id, level } = manifest.blocks;
   for (const missing of everyLevel ? [false, true] : [true]) {
     for (let n = id.length - 1; n >= 0; n--) {
       if ((level[n] === MISSING) !== missing) continue;
-      const box = blockBox(dataset, id[n]);
-      const seen = cornersOf(box).filter((corner) => projection.depthOf(corner) > 0);
-      pen.fillStyle = colours.get(level[n]) ?? "";
-      fillAround(pen, seen.map((corner) => projection.project(corner)));
+      const { left, top, right, bottom } = rectangleOf(id[n]);
+      const [from, to, end, colour] = [
+        toPixel(left, width),
+        toPixel(right, width),
+        toPixel(bottom, height),
+        colours.get(level[n]) ?? 0,
+      ];
+      for (let y = toPixel(top, height); y < end; y++) pixels.fill(colour, y * width + from, y * width + to);
     }
   }
+  const map = Object.assign(document.createElement("canvas"), { width, height });
+  penOf(map).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
   return map;
 }
 
-/**
- * Fills the points' bounding rectangle.
- * @param {CanvasRenderingContext2D} pen
- * @param {{x: number, y: number}[]} points
- */
-function fillAround(pen, points) {
-  const xs = points.map(({ x }) => x);
-  const ys = points.map(({ y }) => y);
-  const [left, top] = [Math.min(...xs), Math.min(...ys)];
-  pen.fillRect(left, top, Math.max(...xs) - left, Math.max(...ys) - top);
+/** @param {string} colour As "#rrggbb". */
+function asPixel(colour) {
+  const bytes = Uint8Array.from([1, 3, 5].map((at) => parseInt(colour.slice(at, at + 2), 16)).concat(255));
+  return new Uint32Array(bytes.buffer)[0];
 }
 
-/** @param {Dataset} dataset @param {number} id */
-function blockBox(dataset, id) {
-  const [gx, gy] = dataset.shape.map((side) => Math.ceil(side / dataset.block));
-  const low = [id % gx, Math.floor(id / gx) % gy, Math.floor(id / gx / gy)].map((at) => at * dataset.block);
-  const high = low.map((at, axis) => Math.min(at + dataset.block, dataset.shape[axis]));
-  return { min: pointAt(dataset, low), max: pointAt(dataset, high) };
+/**
+ * Gives a function from a block to the rectangle around it. Blocks share corners, so each is projected just once.
+ * @param {Dataset} dataset
+ * @param {Projection} projection
+ */
+function blockRectangles(dataset, projection) {
+  const [gx, gy, gz] = dataset.shape.map((side) => Math.ceil(side / dataset.block));
+  const [row, slab] = [gx + 1, (gx + 1) * (gy + 1)];
+  const corners = Array.from({ length: slab * (gz + 1) }, (_, n) => {
+    const at = [n % row, Math.floor((n % slab) / row), Math.floor(n / slab)];
+    const point = pointAt(
+      dataset,
+      at.map((index, axis) => Math.min(index * dataset.block, dataset.shape[axis])),
+    );
+    return projection.depthOf(point) > 0 ? projection.project(point) : undefined;
+  });
+  const steps = [0, 1, row, row + 1, slab, slab + 1, slab + row, slab + row + 1];
+  return (/** @type {number} */ id) => {
+    const lowest = (id % gx) + row * (Math.floor(id / gx) % gy) + slab * Math.floor(id / gx / gy);
+    let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
+    for (const step of steps) {
+      const corner = corners[lowest + step];
+      if (!corner) continue;
+      left = Math.min(left, corner.x);
+      top = Math.min(top, corner.y);
+      right = Math.max(right, corner.x);
+      bottom = Math.max(bottom, corner.y);
+    }
+    return { left, top, right, bottom };
+  };
 }
 
 /**
@@ -111,7 +138,12 @@ function drawBox(pen, projection, box, colour) {
 
 /** @param {CanvasRenderingContext2D} pen @param {Projection} projection @param {number} x @param {number} y */
 function drawAxes(pen, projection, x, y) {
-  Object.assign(pen, { font: "12px system-ui, sans-serif", textAlign: "center", textBaseline: "middle", lineWidth: 1.5 });
+  Object.assign(pen, {
+    font: "12px system-ui, sans-serif",
+    textAlign: "center",
+    textBaseline: "middle",
+    lineWidth: 1.5,
+  });
   AXIS_COLOURS.forEach((colour, axis) => {
     const [dx, dy] = [projection.right[axis], -projection.up[axis]];
     pen.strokeStyle = pen.fillStyle = colour;

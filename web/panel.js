@@ -2,7 +2,7 @@
 
 import { button, byId, input, make, select } from "./dom.js";
 import { joinColormap, splitColormap } from "./model.js";
-import { clamp, formatCount, formatValue, rounded } from "./numbers.js";
+import { clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
 import { pointAt } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
@@ -52,7 +52,8 @@ function addDataControls(model) {
   });
   picker.onchange = () => model.open({ dataset: picker.value, limit_ms: model.view?.limit_ms });
   onSlide(model, time, (view) => (view.timestep = model.dataset?.ready[time.valueAsNumber] ?? view.timestep));
-  limit.onchange = () => limit.reportValidity() && model.change((view) => (view.limit_ms = Math.round(1000 * limit.valueAsNumber)));
+  limit.onchange = () =>
+    limit.reportValidity() && model.change((view) => (view.limit_ms = Math.round(1000 * limit.valueAsNumber)));
 
   onChange(model, (view, { shape, block, ready }) => {
     picker.value = view.dataset;
@@ -85,13 +86,16 @@ function addStyleControls(model) {
   scale.onchange = () =>
     restyle({ scale: scale.value, range: undefined, linear_width: undefined, unit_length: undefined });
   layers.oninput = () => restyle({ layers: layers.valueAsNumber, curve: undefined, unit_length: undefined });
-  low.onchange = high.onchange = () =>
-    low.reportValidity() && high.reportValidity() && restyle({ range: [low.valueAsNumber, high.valueAsNumber] });
+  [low, high].forEach((field, end) => {
+    const range = () => model.view?.transfer.range.map((kept, n) => (n === end ? field.valueAsNumber : kept));
+    field.onchange = () => field.reportValidity() && restyle({ range: range() });
+  });
 
   onChange(model, ({ transfer }) => {
     ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));
     scale.value = transfer.scale;
-    [low, high].forEach((field, end) => showInField(field, formatValue(transfer.range[end], 6)));
+    const digits = digitsFor(transfer.range[0], transfer.range[1]);
+    [low, high].forEach((field, end) => showInField(field, formatValue(transfer.range[end], digits)));
     opacity.valueAsNumber = clamp(Math.log10(transfer.opacity), -2, 2);
     byId("opacity-value").textContent = `×${formatValue(transfer.opacity, 2)}`;
     layers.valueAsNumber = transfer.layers.length;
@@ -123,7 +127,9 @@ function addClipControls(model) {
   const readSliders = (view) => {
     const dataset = model.dataset;
     if (!dataset) return;
-    const [min, max] = [Math.min, Math.max].map((pick) => rows.map(({ from, to }) => pick(from.valueAsNumber, to.valueAsNumber)));
+    const [min, max] = [Math.min, Math.max].map((pick) =>
+      rows.map(({ from, to }) => pick(from.valueAsNumber, to.valueAsNumber)),
+    );
     const whole = dataset.shape.every((side, axis) => max[axis] - min[axis] === side);
     view.clip = whole ? undefined : { min: pointAt(dataset, min), max: pointAt(dataset, max) };
   };
@@ -132,7 +138,8 @@ function addClipControls(model) {
 
   onChange(model, ({ clip }, { shape, origin, spacing }) =>
     rows.forEach(({ from, to, pair, output }, axis) => {
-      const toVoxel = (/** @type {number[]} */ point) => clamp(Math.round((point[axis] - origin[axis]) / spacing[axis]), 0, shape[axis]);
+      const toVoxel = (/** @type {number[]} */ point) =>
+        clamp(Math.round((point[axis] - origin[axis]) / spacing[axis]), 0, shape[axis]);
       const [first, last] = clip ? [toVoxel(clip.min), toVoxel(clip.max)] : [0, shape[axis]];
       from.max = to.max = String(shape[axis]);
       // While one is dragged past the other, they keep their places.
@@ -147,11 +154,17 @@ function addClipControls(model) {
 /** @param {Model} model */
 function addCameraControls(model) {
   const [orthographic, white] = ["orthographic", "white"].map(input);
-  for (const [axis, azimuth_deg, elevation_deg] of [["x", 0, 0], ["y", 90, 0], ["z", -90, 90]]) {
-    button(`from-${axis}`).onclick = () => model.change(({ camera }) => Object.assign(camera, { azimuth_deg, elevation_deg }));
+  for (const [axis, azimuth_deg, elevation_deg] of [
+    ["x", 0, 0],
+    ["y", 90, 0],
+    ["z", -90, 90],
+  ]) {
+    button(`from-${axis}`).onclick = () =>
+      model.change(({ camera }) => Object.assign(camera, { azimuth_deg, elevation_deg }));
   }
   button("reset-camera").onclick = () => model.rechoose("camera");
-  orthographic.onchange = () => model.change(({ camera }) => (camera.lens = orthographic.checked ? "orthographic" : "perspective"));
+  orthographic.onchange = () =>
+    model.change(({ camera }) => (camera.lens = orthographic.checked ? "orthographic" : "perspective"));
   white.onchange = () => model.change((view) => (view.background = white.checked ? [1, 1, 1] : undefined));
   onChange(model, ({ camera, background }) => {
     orthographic.checked = camera.lens === "orthographic";

@@ -43,6 +43,6 @@ export class Projection {
   project(point) {
     const offset = addScaled(point, -1, this.camera.position);
     const height = this.heightAt(dot(offset, this.forward));
-    return { x: dot(offset, this.right) / height, y: -dot(offset, this.up) / height, height };
+    return { x: dot(offset, this.right) / height, y: -dot(offset, this.up) / height };
   }
 }

@@ -67,9 +67,10 @@ export class Stage {
    */
   showFailure(notice, limitMs) {
     const limit = formatSeconds(limitMs / 1000);
-    const retryMs = notice.retry_limit_ms;
+    const retryMs = notice.retry_limit_ms && 100 * Math.ceil(notice.retry_limit_ms / 100);
     let cause = `The request was refused: ${notice.message}.`;
-    if (notice.status === "late") cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
+    if (notice.status === "late")
+      cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
     if (retryMs) cause = `The cluster is too busy to draw even a coarse picture in ${limit}.`;
     this.setState(notice.status === "late" ? "late" : "refused");
     this.element.classList.add("outdated");
@@ -96,14 +97,17 @@ export class Stage {
   /** @param {Frame} frame */
   #showCaption({ asked: { dataset, timestep } }) {
     const time = this.#dataset?.times[timestep];
-    byId("caption").textContent = `${dataset}\ntimestep ${timestep}${time === undefined ? "" : `, t = ${formatValue(time, 5)}`}`;
+    byId("caption").textContent =
+      `${dataset}\ntimestep ${timestep}${time === undefined ? "" : `, t = ${formatValue(time, 5)}`}`;
     document.title = `${dataset} · dlvr`;
   }
 
   /** @param {Manifest} manifest */
   #showLevels(manifest) {
     const visible = manifest.blocks.id.length;
-    const drawn = LEVELS.map((entry) => ({ ...entry, count: countAt(manifest, entry.level) })).filter(({ count }) => count);
+    const drawn = LEVELS.map((entry) => ({ ...entry, count: countAt(manifest, entry.level) })).filter(
+      ({ count }) => count,
+    );
     const swatches = (/** @type {boolean} */ labelled) =>
       drawn.map(({ level, name, colour, count }) => {
         const swatch = make("span", "", labelled ? `${name} ${formatShare(count / visible)}` : "");
@@ -126,7 +130,10 @@ export class Stage {
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
     const [axis, style, dataset] = [this.#model.axis, this.frame?.asked.transfer, this.#dataset];
-    const fits = axis && axis.histogram.scale === style?.scale && String([axis.edges[0], axis.edges[axis.bins]]) === String(style.range);
+    const fits =
+      axis &&
+      axis.histogram.scale === style?.scale &&
+      String([axis.edges[0], axis.edges[axis.bins]]) === String(style.range);
     byId("colour-bar").hidden = !fits;
     if (!fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
@@ -138,7 +145,8 @@ export class Stage {
     if (!this.frame) return;
     const { asked, tookMs, arrivedAt } = this.frame;
     const age = formatSeconds(Math.floor((performance.now() - arrivedAt) / 1000));
-    byId("age").textContent = `${asked.width} × ${asked.height} in ${formatSeconds(Math.round(tookMs) / 1000)}, ${age} ago`;
+    byId("age").textContent =
+      `${asked.width} × ${asked.height} in ${formatSeconds(Math.round(tookMs) / 1000)}, ${age} ago`;
   }
 
   #drawOverlay() {
@@ -149,7 +157,10 @@ export class Stage {
   #save() {
     if (!this.frame) return;
     const { png, asked } = this.frame;
-    const link = Object.assign(make("a", ""), { href: URL.createObjectURL(png), download: `${asked.dataset}-t${asked.timestep}.png` });
+    const link = Object.assign(make("a", ""), {
+      href: URL.createObjectURL(png),
+      download: `${asked.dataset}-t${asked.timestep}.png`,
+    });
     link.click();
     URL.revokeObjectURL(link.href);
   }

@@ -102,10 +102,17 @@ export class Viewer {
     const { view, passing } = this.#model;
     const { clientWidth, clientHeight } = this.#stage.element;
     if (!view || clientHeight === 0) return;
-    const scale = Math.min(devicePixelRatio, (passing ? PASSING_SIDE : SETTLED_SIDE) / Math.max(clientWidth, clientHeight));
+    const scale = Math.min(
+      devicePixelRatio,
+      (passing ? PASSING_SIDE : SETTLED_SIDE) / Math.max(clientWidth, clientHeight),
+    );
     this.#askedAt = performance.now();
     this.#stage.setState("waiting");
-    this.#feed.ask({ ...view, width: Math.round(scale * clientWidth) || 1, height: Math.round(scale * clientHeight) || 1 });
+    this.#feed.ask({
+      ...view,
+      width: Math.round(scale * clientWidth) || 1,
+      height: Math.round(scale * clientHeight) || 1,
+    });
   }
 
   /** @param {boolean} playing */

@@ -27,6 +27,10 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
       stream_(ShapedSocket<>(std::move(accepted), api.node.link()), tls),
       watchdog_(api.node.loop()),
       gateway_share_(api.connections) {
+  if (api.connections > kMaxConnections + kMaxRefusedConnections) {
+    throw boost::system::system_error(asio::error::no_descriptors);
+  }
+  user_share_ = api.quotas.open_stranger(socket().remote_endpoint().address().to_string());
   boost::system::error_code ignored;
   socket().set_option(asio::ip::tcp::no_delay(true), ignored);
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));

@@ -15,7 +15,7 @@ class Caller : public std::enable_shared_from_this<Caller> {
  public:
   using Stream = MaybeTls<ShapedSocket<>>;
 
-  // `tls` is null for plain HTTP.
+  // `tls` is null for plain HTTP. Throws if there are too many connections even to refuse this one.
   Caller(ApiContext& api, asio::ip::tcp::socket socket, asio::ssl::context* tls);
 
   Stream& stream() { return stream_; }

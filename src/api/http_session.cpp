@@ -194,11 +194,10 @@ class Exchange {
 
 }  // namespace
 
-Async<> serve_http(ApiContext& api, std::shared_ptr<Caller> caller) {
+Async<> serve_http(ApiContext& api, asio::ip::tcp::socket socket, asio::ssl::context* tls) {
+  const auto caller = std::make_shared<Caller>(api, std::move(socket), tls);
   caller->close_after(kStallTimeout);
-  if (auto* tls = caller->stream().tls()) {
-    co_await tls->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
-  }
+  if (tls) co_await caller->stream().tls()->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
   boost::beast::flat_buffer buffer(2 * kReadBytes);
   for (bool open = true; open; caller->close_after(kIdleTimeout)) {
     Exchange exchange(api, caller, buffer);

@@ -4,7 +4,7 @@
 
 namespace dlvr {
 
-// Answers a connection's calls, one after another, until it closes.
-Async<> serve_http(ApiContext& api, std::shared_ptr<Caller> caller);
+// Answers a connection's calls, one after another, until it closes. `tls` is null for plain HTTP.
+Async<> serve_http(ApiContext& api, asio::ip::tcp::socket socket, asio::ssl::context* tls);
 
 }  // namespace dlvr

@@ -14,6 +14,8 @@ constexpr size_t kMaxBodyBytes = 4 << 20;       // Any other body but a block.
 constexpr size_t kMaxBlockBytes = size_t{4} * 272 * 272 * 272;
 
 constexpr int kMaxConnections = 4096;
+constexpr int kMaxRefusedConnections = 1024;             // So many more get a refusal, and the rest are just closed.
+constexpr int kMaxStrangers = 1024;                      // Connections from one address that have shown no token yet.
 constexpr size_t kMaxUploadBytesHeld = size_t{1} << 30;  // Further uploads wait.
 static_assert(kMaxUploadBytesHeld >= kMaxBlockBytes);
 

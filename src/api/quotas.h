@@ -33,6 +33,7 @@ class Quotas {
  public:
   [[nodiscard]] Tally open_connection(const std::string& user);
   [[nodiscard]] Tally open_stream(const std::string& user);
+  [[nodiscard]] Tally open_stranger(const std::string& address);  // A connection that has shown no token yet.
   void count_call(const std::string& user, Time now);
   void count_frame(const std::string& user, Time now);
 
@@ -43,6 +44,7 @@ class Quotas {
   };
 
   std::map<std::string, Use> by_user_;
+  std::map<std::string, size_t> strangers_;  // By address.
 };
 
 }  // namespace dlvr

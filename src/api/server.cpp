@@ -8,9 +8,6 @@
 namespace dlvr {
 namespace {
 
-// Connections past the limit get a refusal, until there are so many that even that costs too much.
-constexpr size_t kMaxRefusedConnections = 1024;
-
 std::unique_ptr<asio::ssl::context> tls_context(const NodeConfig::Gateway& config) {
   if (config.tls_certificate.empty() && config.tls_key.empty()) {
     if (HostPort::parse(config.http_listen).is_loopback()) return nullptr;
@@ -24,18 +21,14 @@ std::unique_ptr<asio::ssl::context> tls_context(const NodeConfig::Gateway& confi
   return context;
 }
 
-Async<> hang_up() { co_return; }
-
 }  // namespace
 
 ApiServer::ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, FrameSource& frames)
     : api_{node, keeper, frames, Resolver(keeper, workers)}, tls_(tls_context(node.config().gateway)) {
   node.metrics().gauge("dlvr_client_connections", "Open connections of users.", [this] { return api_.connections; });
   node.metrics().gauge("dlvr_client_streams", "Open WebSockets.", [this] { return api_.streams; });
-  listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) {
-    if (api_.connections >= kMaxConnections + kMaxRefusedConnections) return hang_up();
-    return serve_http(api_, std::make_shared<Caller>(api_, std::move(socket), tls_.get()));
-  });
+  listen_tcp(node.loop(), node.config().gateway.http_listen,
+             [this](asio::ip::tcp::socket socket) { return serve_http(api_, std::move(socket), tls_.get()); });
 }
 
 }  // namespace dlvr

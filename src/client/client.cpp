@@ -139,7 +139,7 @@ std::string Client::render(Json request) {
   const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
   const Time due = Clock::now() + limit;
   FrameRace race(due + milliseconds(kGraceMs) - kTimeToGiveUp,
-                 std::clamp(limit / 5, milliseconds(250), milliseconds(3000)));
+                 std::clamp(limit / 5, milliseconds(100), milliseconds(3000)));
   std::vector<size_t> tried;
   while (true) {
     tried.push_back(current_);

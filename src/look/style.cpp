@@ -18,7 +18,7 @@ static_assert(kSymlogSteps + 1 + kMaxCurvePoints + kMaxLayers * (2 * kLayerKnots
 
 constexpr double kUsualLayerWidth = 0.015;
 constexpr double kMeanOpticalDepth = 1.2;  // Through the volume, under an automatic unit_length.
-constexpr double kMostOpticalDepth = 40;   // The same, if it were all at an opacity of 1.
+constexpr double kMostOpticalDepth = 13;   // The same, if its values were spread evenly over the range.
 
 const std::vector<Style::CurvePoint> kRisingCurve = {{0.05, 0}, {0.3, 0.05}, {0.6, 0.3}, {1, 1}};
 const std::vector<Style::CurvePoint> kSignedCurve = {{0, 1}, {0.25, 0.25}, {0.45, 0}, {0.55, 0}, {0.75, 0.25}, {1, 1}};
@@ -107,12 +107,14 @@ TransferPoint point_at(const Style& style, const Colormap& colormap, double posi
 double choose_unit_length(const Style& style, const Quantile& quantile, double depth) {
   constexpr int kSamples = 500;
   const Colormap colormap = *Colormap::named(style.colormap);
-  double mean = 0;
+  double over_voxels = 0, over_range = 0;  // Mean opacities.
   for (int n = 0; n < kSamples; ++n) {
-    const double position = std::clamp(style.axis.position_of(quantile((n + 0.5) / kSamples)), -2.0, 3.0);
-    mean += point_at(style, colormap, position).opacity / kSamples;
+    const double share = (n + 0.5) / kSamples;
+    const double position = std::clamp(style.axis.position_of(quantile(share)), -2.0, 3.0);
+    over_voxels += point_at(style, colormap, position).opacity / kSamples;
+    over_range += point_at(style, colormap, share).opacity / kSamples;
   }
-  return depth * std::max(mean / kMeanOpticalDepth, 1 / kMostOpticalDepth);
+  return depth * std::max({over_voxels / kMeanOpticalDepth, over_range / kMostOpticalDepth, 1e-3});
 }
 
 std::vector<double> even_positions(int steps) {

@@ -63,10 +63,18 @@ void append_event(std::string& text, const Event& event) {
   text += '}';
 }
 
-template <typename Integer>
-std::vector<Integer> read_integers(const JsonField& list, int64_t lowest, int64_t highest) {
-  std::vector<Integer> numbers;
-  for (const JsonField& item : list.items()) numbers.push_back(item.integer(lowest, highest));
+// Spares making a JsonField, with its path, for each item.
+template <typename Number>
+std::vector<Number> read_numbers(const JsonField& list, double lowest, double highest) {
+  if (!list.json().is_array()) list.refuse("must be a list");
+  std::vector<Number> numbers;
+  for (const Json& item : list.json()) {
+    const bool is_right_type = std::is_integral_v<Number> ? item.is_number_integer() : item.is_number();
+    const double number = is_right_type ? item.get<double>() : NAN;
+    if (!(number >= lowest && number <= highest))
+      list.refuse(fmt::format("must hold numbers from {} to {}", lowest, highest));
+    numbers.push_back(static_cast<Number>(number));
+  }
   return numbers;
 }
 
@@ -75,7 +83,7 @@ Event read_event(const JsonField& field) {
   return {field["kind"].one_of({"timeout", "failure"}) == 0 ? EventKind::timeout : EventKind::failure,
           field["holder"].text(),
           static_cast<Level>(field["level"].integer(0, kCoarsest)),
-          read_integers<BlockId>(field["blocks"], 0, UINT32_MAX),
+          read_numbers<BlockId>(field["blocks"], 0, UINT32_MAX),
           sent_ms ? std::optional<int>(sent_ms->integer(INT32_MIN, INT32_MAX)) : std::nullopt,
           static_cast<int>(field["ended_ms"].integer(INT32_MIN, INT32_MAX))};
 }
@@ -123,9 +131,9 @@ Manifest manifest_from_json(const Json& json) {
   manifest.request = request_from_json(field["request"].json());
   if (const auto seq = field.find("seq")) manifest.seq = seq->integer(INT64_MIN, INT64_MAX);
   manifest.final = field["final"].boolean();
-  manifest.ids = read_integers<BlockId>(blocks["id"], 0, UINT32_MAX);
-  manifest.levels = read_integers<Level>(blocks["level"], kMissing, kCoarsest);
-  for (const JsonField& score : blocks["score"].items()) manifest.scores.push_back(static_cast<float>(score.number()));
+  manifest.ids = read_numbers<BlockId>(blocks["id"], 0, UINT32_MAX);
+  manifest.levels = read_numbers<Level>(blocks["level"], kMissing, kCoarsest);
+  manifest.scores = read_numbers<float>(blocks["score"], 0, FLT_MAX);
   if (manifest.levels.size() != manifest.ids.size() || manifest.scores.size() != manifest.ids.size()) {
     blocks.refuse("must have a score and a level for each id");
   }
@@ -153,7 +161,7 @@ std::string manifest_text_of(std::string_view png) {
 }
 
 Manifest manifest_of(std::string_view png) {
-  return manifest_from_json(parse_json(manifest_text_of(png), "the manifest"));
+  return manifest_from_json(Json::parse(manifest_text_of(png), nullptr, false));
 }
 
 }  // namespace dlvr

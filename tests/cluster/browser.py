@@ -24,6 +24,7 @@ window.tap = {sent: [], kept: [], keeping: false, changes: {}};
 window.WebSocket = class extends WebSocket {
   constructor(...options) {
     super(...options);
+    tap.socket = this;
     this.addEventListener("message", (event) => {
       if (!tap.keeping || typeof event.data === "string") return;
       event.stopImmediatePropagation();

@@ -1,0 +1,2 @@
+add_executable(manifest_bench main.cpp)
+target_link_libraries(manifest_bench PRIVATE dlvr_protocol)
