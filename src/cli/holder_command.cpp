@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "cli/command.h"
 #include "holder/draw_service.h"
 #include "store/joiner.h"
@@ -6,7 +8,15 @@
 namespace dlvr {
 namespace {
 
+// A fresh page can cost more than drawing from it, so freed memory is kept for a while, where any thread can reuse it.
+void keep_freed_memory() {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 6 << 20);
+}
+
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
+  keep_freed_memory();
   Node node(NodeConfig::load(config_file));
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20});
   DrawService drawing(node, store);

@@ -49,7 +49,6 @@ bool run_one(const SimulateOptions& options) {
   std::tie(scenario.least_slowdown, scenario.most_slowdown) = options.slowdown;
   scenario.troubles = {options.calm ? 0U : scenario.holders / 20U, !options.calm};
   scenario.policy = parse_policy(options.policy);
-  scenario.policy.price_steepness = options.scenario.policy.price_steepness;
   SimReport report = simulate(scenario);
   print_violations(report.violations);
   report.figures["violations"] = report.violations.size();
@@ -58,7 +57,8 @@ bool run_one(const SimulateOptions& options) {
 }
 
 const Command kSimulate([](CLI::App& program) {
-  CLI::App& command = *program.add_subcommand("simulate", "Run the scheduler on a virtual clock, and check its promises");
+  CLI::App& command =
+      *program.add_subcommand("simulate", "Run the scheduler on a virtual clock, and check its promises");
   const auto options = std::make_shared<SimulateOptions>();
   Scenario& scenario = options->scenario;
   const auto add = [&](const char* name, auto& value, const char* help, double least, double most) {
@@ -88,12 +88,12 @@ const Command kSimulate([](CLI::App& program) {
   add("--limit-ms", scenario.traffic.limit_ms, "", kMinLimitMs, kMaxLimitMs);
   add("--flood", scenario.flooding_streams, "Streams of one more user, who asks without pause", 0, 1000);
   command.add_flag("--calm", options->calm, "No stragglers and no churn");
-  command.add_option("--policy", options->policy, "default, no-hedging, resend-all, or level-0 to level-3");
-  add("--price-steepness", scenario.policy.price_steepness, "", 0, 500);
+  command.add_option("--policy", options->policy, "As the config key policy.schedule");
   command.footer(kExamples);
   command.callback([options] {
     const uint64_t seed = options->scenario.traffic.seed;
-    if (!(options->random_count ? run_random(seed, options->random_count) : run_one(*options))) throw CLI::RuntimeError(1);
+    if (!(options->random_count ? run_random(seed, options->random_count) : run_one(*options)))
+      throw CLI::RuntimeError(1);
   });
 });
 

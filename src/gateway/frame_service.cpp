@@ -22,12 +22,6 @@ constexpr Duration kDialPatience = 400ms;
 
 int thread_count(int most) { return std::clamp<int>(std::thread::hardware_concurrency(), 2, most); }
 
-SchedulePolicy policy_from(const NodeConfig& config) {
-  SchedulePolicy policy = parse_policy(config.policy.schedule);
-  policy.price_steepness = config.policy.price_steepness;
-  return policy;
-}
-
 std::string describe(const TaskFigures& tasks) {
   return fmt::format("{} tasks ({} open), effort {:.0f}M of {:.0f}M expected, {:.1f} MB", tasks.sent, tasks.open,
                      tasks.effort_seen / 1e6, tasks.effort_expected / 1e6, tasks.bytes / 1e6);
@@ -71,7 +65,7 @@ class FrameService::Stream : public FrameStream {
 FrameService::FrameService(Node& node)
     : node_(node),
       fleet_(node.fleet()),
-      scheduler_(*this, policy_from(node.config()), std::random_device()()),
+      scheduler_(*this, parse_policy(node.config().policy.schedule), std::random_device()()),
       link_probe_(node, scheduler_),
       tick_timer_(node.loop()),
       workers_(thread_count(16)) {

@@ -55,8 +55,7 @@ struct NodeConfig {
     double scrub_period_s = 14 * 86400;  // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
     std::string region_copies = "4,10,40";
-    std::string schedule = "default";  // Or a baseline to measure against: see schedule/policy.cpp.
-    double price_steepness = 25;       // Higher keeps holders' queues shorter, and uses less of their time.
+    std::string schedule = "default";  // See docs/scheduling.md.
   } policy;
 
   // For tests. The scheduler never reads these.
@@ -109,7 +108,6 @@ void for_each_key(Config& config, Visit visit) {
   visit("policy.repair_grace_s", config.policy.repair_grace_s);
   visit("policy.orphan_age_s", config.policy.orphan_age_s);
   visit("policy.schedule", config.policy.schedule);
-  visit("policy.price_steepness", config.policy.price_steepness);
   visit("injected.slowdown", config.injected.slowdown);
   visit("injected.link_mbit", config.injected.link_mbit);
   visit("injected.rtt_ms", config.injected.rtt_ms);

@@ -19,12 +19,6 @@ constexpr double kWeightOfNow = 0.3;
 // Below this usual pressure nobody else seems to be about, so a frame need not leave room.
 constexpr double kBusyPressure = 0.05;
 
-// A plan's own shares of the holders and the link.
-struct Basket {
-  Cuts cuts;
-  double holders = 0, link = 0;
-};
-
 class Shop {
  public:
   Shop(const Lineup& lineup, const FleetModel& fleet, const Market& market)
@@ -98,7 +92,7 @@ Cuts Cuts::no_finer_than(Level least) const {
   return cuts;
 }
 
-Cuts choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {
+Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {
   const Shop shop(lineup, fleet, market);
   const auto holders_price_given = [&](double link_price) {
     return lowest_price([&](double price) {
@@ -112,7 +106,7 @@ Cuts choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& ma
   };
   // Each price lowers the demand for the other resource too, so they are found in turn.
   const double link_price = link_price_given(holders_price_given(0));
-  return shop.buy(holders_price_given(link_price), link_price).cuts;
+  return shop.buy(holders_price_given(link_price), link_price);
 }
 
 }  // namespace dlvr

@@ -31,8 +31,14 @@ struct Market {
   Cuts most = Cuts::all_at(0);
 };
 
+// A plan's cuts, and its own shares of the holders and the link.
+struct Basket {
+  Cuts cuts;
+  double holders = 0, link = 0;
+};
+
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same
 // price, which moves the fleet's time to the frames that look worst.
-Cuts choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market);
+Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market);
 
 }  // namespace dlvr

@@ -6,7 +6,7 @@
 namespace dlvr {
 namespace {
 
-constexpr double kUsualSeconds = 4;
+constexpr double kUsualSeconds = 2.5;
 constexpr double kLongestUsualWait = 2;
 constexpr double kKeptPerObservation = 0.9995;
 

@@ -35,22 +35,22 @@ bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& cand
 Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   const double seconds = to_seconds(terms.pass.deadline - terms.pass.now);
   const double link_bytes = fleet.link_bytes_per_s * seconds;
-  return {.holders = {fleet.backlog_s(terms.pass.priority, seconds, terms.pass.now) / seconds,
-                      fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
-          .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / seconds, link_bytes},
-          .steepness = terms.steepness};
+  return {
+      .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
+                  fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
+      .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / seconds, link_bytes},
+      .steepness = terms.steepness};
 }
 
 // The blocks that a plan would leave coarser than it says.
 struct Shortfall {
   std::vector<Rank> ranks;
-  double late_effort = 0, effort = 0;
+  double late_effort = 0;
 };
 
 Shortfall shortfall_of(const PassPlan& plan, const Assigner& assigner) {
   Shortfall shortfall;
   for (const auto& [sketch, sharing, late] : plan.allotments) {
-    shortfall.effort += assigner.effort(sketch);
     if (!late) continue;
     shortfall.late_effort += assigner.effort(sketch);
     for (const Lineup::Entry& entry : assigner.lineup().entries(sketch.piece)) {
@@ -84,10 +84,17 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
     if (!allotment.late || terms.priority == Priority::urgent)
       assigner.book(allotment.sharing, terms.priority, terms.now);
     plan.finish = std::max(plan.finish, allotment.sharing.finish);
+    plan.effort += assigner.effort(sketch);
     plan.bytes += assigner.bytes(sketch);
     plan.allotments.push_back(std::move(allotment));
   }
   return plan;
+}
+
+double affordable_effort(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
+  if (terms.pass.deadline <= terms.pass.now) return 0;
+  const Market market = market_for(fleet, terms);
+  return choose_cuts(lineup, fleet, market).holders * market.holders.size;
 }
 
 PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
@@ -96,7 +103,7 @@ PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, co
   const size_t most_hopeful = std::max(kHopefulShare * lineup.ranking().size(), 1.0);
   Market market = market_for(fleet, terms);
   for (int trial = 1; trial <= kMostTrials; ++trial) {
-    const Cuts cuts = choose_cuts(lineup, fleet, market);
+    const Cuts cuts = choose_cuts(lineup, fleet, market).cuts;
     if (cuts.is_floor()) break;
     std::vector<HolderModel> holders = fleet.holders();
     Assigner assigner(lineup, timestep, fleet, holders, terms.seed);
@@ -110,8 +117,8 @@ PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, co
     const Level level = std::min<Level>(cuts.level(first_too_many), kCoarsest - 1);
     const Rank end = trial < 3 ? (first_too_many + cuts.ends[level]) / 2 : first_too_many;
     for (Level finer = 0; finer <= level; ++finer) market.most.ends[finer] = std::min(market.most.ends[finer], end);
-    if (shortfall.late_effort > kWidelyLate * shortfall.effort || level > 0) {
-      market.most_holders_share = 0.8 * shortfall.effort / market.holders.size;
+    if (shortfall.late_effort > kWidelyLate * plan.effort || level > 0) {
+      market.most_holders_share = 0.8 * plan.effort / market.holders.size;
     }
   }
   return {};

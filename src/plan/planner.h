@@ -15,7 +15,7 @@ struct PassPlan {
   Cuts cuts;
   std::vector<Allotment> allotments;  // The finest and most important first.
   Time finish;
-  double bytes = 0;
+  double effort = 0, bytes = 0;
 };
 
 struct PassTerms {
@@ -32,6 +32,9 @@ struct RefinementTerms {
   double pending_bytes = 0;  // What the gateway's frames already expect on its link.
   uint64_t seed = 0;
 };
+
+// About what the cuts that the price allows would take. Far quicker than planning them.
+double affordable_effort(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms);
 
 // The best cuts that the price allows and the holders can meet. A few blocks that seem too heavy for their holders are
 // tried all the same, rather than let them coarsen every block after them. Books nothing.

@@ -1,1 +1,1 @@
-dlvr_folder(schedule USES plan)
+dlvr_folder(schedule USES plan LINKS Boost::headers)

@@ -37,13 +37,28 @@ PassPlan FrameWork::plan_floor(Time now) const {
 }
 
 void FrameWork::start_floor(const PassPlan& plan, Time now) {
+  has_floor_ = true;
   start(plan, {true, false}, Priority::urgent, times_.finish, now);
 }
 
-void FrameWork::start_refinement(Priority priority, double steepness, double pending_bytes, Time now) {
+bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, RefinementTerms terms) {
+  if (policy_.one_level) return false;
+  const Time now = terms.pass.now;
+  const double extra = affordable_effort(*lineup_, fleet_, terms) - floor.effort;
+  const bool is_floor_like = extra < policy_.one_pass_extra * floor.effort && terms.pass.priority == Priority::normal;
+  if (is_floor_like) terms.pass.priority = Priority::urgent;
+  if (!is_floor_like && wants_preview) return false;
+  const PassPlan plan = plan_refinement(*lineup_, timestep_, fleet_, terms);
+  const bool is_safe = plan.finish < now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
+  if (plan.cuts.is_floor() || !(is_safe || is_floor_like)) return false;
+  refining_ = true;
+  start(plan, {false, true}, terms.pass.priority, times_.rescue, now);
+  return true;
+}
+
+void FrameWork::start_refinement(const RefinementTerms& terms) {
   if (policy_.one_level) return;
-  PassPlan plan =
-      plan_refinement(*lineup_, timestep_, fleet_, {{priority, now, times_.rescue}, steepness, pending_bytes, seed_});
+  PassPlan plan = plan_refinement(*lineup_, timestep_, fleet_, terms);
   if (plan.cuts.is_floor()) return;
   refining_ = true;
 
@@ -60,7 +75,7 @@ void FrameWork::start_refinement(Priority priority, double steepness, double pen
     open_[kFine] += found->second->open;
     return true;
   });
-  start(plan, {false, true}, priority, times_.rescue, now);
+  start(plan, {false, true}, terms.pass.priority, times_.rescue, terms.pass.now);
 }
 
 void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Priority priority, Time deadline, Time now) {
@@ -238,11 +253,11 @@ void FrameWork::rescue(Time now) {
   const size_t attempts_before = dispatcher_.attempts().size();
   for (size_t place = 0; place < places_.size(); ++place) {
     const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
-    if (places_[place].open && last.priority != Priority::urgent && !last.is_complete()) fall_back(place, now);
+    if (places_[place].open && last.deadline < times_.finish && !last.is_complete()) fall_back(place, now);
   }
   for (TaskId task = 0; task < attempts_before && policy_.hedging != HedgeRule::none; ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
-    if (!attempt.owed || attempt.priority == Priority::urgent) continue;
+    if (!attempt.owed || dispatcher_.drawing(attempt.drawing).deadline == times_.finish) continue;
     if (totals_.hedge_budget > 0 || dispatcher_.drawing(attempt.drawing).sketch.finest == kCoarsest) {
       hedge(task, Priority::urgent, times_.finish, now);
     }
@@ -267,7 +282,7 @@ size_t FrameWork::missing_blocks(Pass pass) const {
 
 // A hole looks like physics, so a coarse picture without one is better.
 Picture FrameWork::best_picture(Time now) const {
-  return picture(refining_ && missing_blocks(kFine) <= missing_blocks(kFloor) ? kFine : kFloor, now);
+  return picture(!has_floor_ || (refining_ && missing_blocks(kFine) <= missing_blocks(kFloor)) ? kFine : kFloor, now);
 }
 
 Picture FrameWork::picture(Pass pass, Time now) const {

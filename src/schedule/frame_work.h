@@ -43,7 +43,9 @@ class FrameWork {
   // Planning books and sends nothing, so that the frame can still be refused.
   PassPlan plan_floor(Time now) const;
   void start_floor(const PassPlan& plan, Time now);
-  void start_refinement(Priority priority, double steepness, double pending_bytes, Time now);
+  void start_refinement(const RefinementTerms& terms);
+  // Starts the finer pass with no floor under it, if a floor would not be worth its cost.
+  bool start_one_pass(const PassPlan& floor, bool wants_preview, RefinementTerms terms);
   void drop_refinement();
   void drop_all();
 
@@ -52,6 +54,7 @@ class FrameWork {
   void tick(Time now);
 
   // A pass is over when nothing more can come of it.
+  bool has_floor() const { return has_floor_; }
   bool is_floor_over() const { return open_[kFloor] == 0; }
   bool is_refining() const { return refining_; }
   bool is_refinement_over() const { return refining_ && open_[kFine] == 0; }
@@ -101,7 +104,7 @@ class FrameWork {
   std::vector<Place> places_;
   std::vector<size_t> place_of_;  // By DrawingId.
   std::array<size_t, 2> open_{};
-  bool refining_ = false, rescued_ = false;
+  bool has_floor_ = false, refining_ = false, rescued_ = false;
 };
 
 }  // namespace dlvr

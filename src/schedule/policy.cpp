@@ -1,18 +1,47 @@
 #include "schedule/policy.h"
 
+#include <boost/algorithm/string/split.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+
+#include <vector>
+
 #include "base/fault.h"
 
 namespace dlvr {
+namespace {
 
-SchedulePolicy parse_policy(const std::string& name) {
-  if (name == "default") return {};
-  if (name == "no-hedging") return {.hedging = HedgeRule::none};
-  if (name == "resend-all") return {.hedging = HedgeRule::all};
-  for (Level level = 0; level < kLevels; ++level) {
-    if (name == "level-" + std::to_string(level)) return {.hedging = HedgeRule::none, .one_level = level};
+bool apply(const std::string& word, SchedulePolicy& policy) {
+  const auto is = [&](const std::string& name, double most, double& number) {
+    return word.starts_with(name) && boost::conversion::try_lexical_convert(word.substr(name.size()), number) &&
+           number >= 0 && number <= most;
+  };
+  if (double level = 0; is("level:", kCoarsest, level)) {
+    policy.one_level = static_cast<Level>(level);
+    policy.hedging = HedgeRule::none;
+    return true;
   }
-  throw Fault(FaultKind::bad_input, "bad_config",
-              "policy.schedule must be default, no-hedging, resend-all or one of level-0 to level-3");
+  if (word == "no-hedging" || word == "resend-all") {
+    policy.hedging = word == "no-hedging" ? HedgeRule::none : HedgeRule::all;
+    return true;
+  }
+  return word == "default" || is("steepness:", 500, policy.price_steepness) ||
+         is("one-pass:", 100, policy.one_pass_extra);
+}
+
+}  // namespace
+
+SchedulePolicy parse_policy(const std::string& text) {
+  std::vector<std::string> words;
+  boost::split(words, text, [](char letter) { return letter == '+'; });
+  SchedulePolicy policy;
+  for (const std::string& word : words) {
+    if (!apply(word, policy)) {
+      throw Fault(
+          FaultKind::bad_input, "bad_config",
+          "policy.schedule: '" + word + "' is not default, no-hedging, resend-all, level:N, steepness:N or one-pass:N");
+    }
+  }
+  return policy;
 }
 
 }  // namespace dlvr

@@ -16,10 +16,12 @@ enum class HedgeRule {
 struct SchedulePolicy {
   HedgeRule hedging = HedgeRule::budgeted;
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
-  double price_steepness = 25;     // See Market.
+  // A finer pass that takes at most this much more effort than the floor, as a share of it, is drawn in its place.
+  double one_pass_extra = 1;
+  double price_steepness = 25;  // See Market.
 };
 
-// From the config key policy.schedule. Throws a Fault on an unknown name.
-SchedulePolicy parse_policy(const std::string& name);
+// From the config key policy.schedule, such as "no-hedging+steepness:40". Throws a Fault on an unknown word.
+SchedulePolicy parse_policy(const std::string& text);
 
 }  // namespace dlvr

@@ -91,9 +91,10 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   start_if_due(frame, now);
 }
 
-// An outdated view that has begun and has shown nothing yet finishes its floor, so that a dragging user sees pictures.
+// An outdated view that has begun and has shown nothing yet finishes its first picture, so that a dragging user sees
+// pictures.
 void Scheduler::outdate(Frame& frame) {
-  if (frame.final_begun) return;
+  if (frame.final_begun || (frame.work && !frame.work->has_floor())) return;
   if (!frame.started || frame.shown) return supersede(frame);
   frame.outdated = true;
   frame.refine_at.reset();
@@ -123,8 +124,13 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
                                             seed_ + (id << 16));
   const PassPlan floor = frame->work->plan_floor(now);
   if (!admit(*frame, floor, now)) return;
-  frame->work->start_floor(floor, now);
-  post(*frame);  // The floor leaves first, and the next tick plans the rest.
+  const bool may_refine = frame->refine_at && now >= *frame->refine_at;
+  if (may_refine && frame->work->start_one_pass(floor, frame->seq.has_value(), refinement_terms(*frame, now))) {
+    frame->refine_at.reset();
+  } else {
+    frame->work->start_floor(floor, now);  // It leaves first, and the next tick plans the rest.
+  }
+  post(*frame);
 }
 
 bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
@@ -141,8 +147,7 @@ bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
   return false;
 }
 
-void Scheduler::refine(Frame& frame, Time now) {
-  frame.refine_at.reset();
+RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const {
   const std::string& user = streams_.at(frame.stream).user;
   const auto competes = [&](const auto& entry) {
     const Frame& other = entry.second;
@@ -152,8 +157,10 @@ void Scheduler::refine(Frame& frame, Time now) {
   const FrameRequest& request = frame.request;
   const bool is_background =
       request.full_detail || request.limit_ms > kLongestInteractiveMs || others >= kInteractiveFramesPerUser;
-  frame.work->start_refinement(is_background ? Priority::background : Priority::normal,
-                               request.full_detail ? 0 : policy_.price_steepness, pending_bytes(), now);
+  return {{is_background ? Priority::background : Priority::normal, now, frame.times.rescue},
+          request.full_detail ? 0 : policy_.price_steepness,
+          pending_bytes(),
+          seed_ + (frame.id << 16)};
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
@@ -177,7 +184,10 @@ void Scheduler::tick(Time now) {
   for (auto& [id, frame] : frames_) {
     if (!frame.started) start_if_due(frame, now);
     if (!frame.work || frame.final_begun) continue;
-    if (frame.refine_at && now >= *frame.refine_at) refine(frame, now);
+    if (frame.refine_at && now >= *frame.refine_at) {
+      frame.refine_at.reset();
+      frame.work->start_refinement(refinement_terms(frame, now));
+    }
     if (now > frame.times.rescue) frame.times.finish = std::min(frame.times.finish, latest_finish(frame));
     if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
@@ -195,7 +205,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     compose(frame, work.best_picture(now), true);
     work.drop_all();
     post(frame);
-  } else if (work.is_floor_over() && frame.seq && !frame.preview_begun) {
+  } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun) {
     frame.preview_begun = now;
     compose(frame, work.floor_picture(now), false);
   }

@@ -83,7 +83,7 @@ class Scheduler {
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   bool admit(Frame& frame, const PassPlan& floor, Time now);
-  void refine(Frame& frame, Time now);
+  RefinementTerms refinement_terms(const Frame& frame, Time now) const;
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, bool final);
   void post(Frame& frame);
