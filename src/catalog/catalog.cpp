@@ -21,6 +21,8 @@ constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member tha
 constexpr Duration kWatchSilence = 3s;
 constexpr int64_t kPagesPerRead = 512;
 
+constexpr const char* kRestoredAdvice = "the catalog has been restored from a backup: restart this gateway";
+
 Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
 
 }  // namespace
@@ -63,7 +65,8 @@ Async<> Catalog::follow() {
         announce();
       }
       last_progress_ = Clock::now();
-      co_await etcd_.watch(live, replica_.revision() + 1, apply);
+      // Not from the next revision: if that is where etcd last compacted, version 3.4 silently skips its deletions.
+      co_await etcd_.watch(live, replica_.revision(), apply);
       must_read = true;
     } catch (const Fault& fault) {
       spdlog::log(fault.reason == "catalog_down" ? spdlog::level::debug : spdlog::level::err,
@@ -80,7 +83,10 @@ Async<> Catalog::probe() {
     const uint64_t number = ++probes_begun_;
     std::string problem;
     try {
+      const Revision known = replica_.revision();
       const Snapshot snapshot = co_await etcd_.read(beacon);
+      outdated_ = outdated_ || snapshot.revision < known;
+      if (outdated_) throw Fault(FaultKind::unavailable, "catalog_restored", kRestoredAdvice);
       const auto& found = snapshot.ranges.at(0);
       co_await reach(found.empty() ? 1 : found[0].revision);
     } catch (const Fault& fault) {

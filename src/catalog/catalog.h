@@ -66,6 +66,7 @@ class Catalog {
   uint64_t probes_wanted_ = 0, probes_begun_ = 0, probes_ended_ = 0;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false;
+  bool outdated_ = false;  // etcd has gone back in time, so the replica must not steer any write or drop.
 };
 
 // Throws the Fault for a write that keeps losing races, past `deadline`. Otherwise pauses, longer at a later attempt.

@@ -117,6 +117,7 @@ void Replica::reset(const std::vector<KeyValue>& directory, Revision revision) {
 
 void Replica::follow(const std::vector<KeyValue>& changes) {
   for (const KeyValue& change : changes) {
+    if (change.revision <= revision_) continue;
     if (change.key.starts_with(keys::kDirectory)) {
       directory_.apply(change);
       if (change.deleted) forget_deleted();
@@ -124,7 +125,7 @@ void Replica::follow(const std::vector<KeyValue>& changes) {
       merge_page(change);
     }
   }
-  if (!changes.empty()) revision_ = changes.back().revision;
+  if (!changes.empty()) revision_ = std::max(revision_, changes.back().revision);
 }
 
 void Replica::merge_page(const KeyValue& page) {

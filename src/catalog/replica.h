@@ -59,7 +59,7 @@ class Replica {
 
   // Starts again from a reading of the directory. Ledgers stay, but count as not loaded.
   void reset(const std::vector<KeyValue>& directory, Revision revision);
-  // The changes that follow revision(), in order.
+  // Changes in order, with none left out after revision(). Earlier ones are skipped.
   void follow(const std::vector<KeyValue>& changes);
   // A page of homes from any revision.
   void merge_page(const KeyValue& page);

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleTurn = 1s;
 constexpr Duration kBusyTurn = 20ms;
 constexpr int kRestsForEachPlan = 4;  // So that planning takes at most a fifth of a core.
+constexpr Duration kLongestRest = 3s;
 constexpr Duration kPauseAfterFailure = 2s;
 constexpr Duration kPublishInterval = 500ms;
 constexpr double kGuessedBytesPerSecond = 10e6;  // For each job, until one has ended.
@@ -36,7 +37,7 @@ Async<> Director::run() {
     const Time began = Clock::now();
     job_ended_ = false;
     if (context_.directs() && context_.catalog.replica().unloaded().empty()) co_await take_turn();
-    co_await sleep_for(kBusyTurn + std::min(kIdleTurn, (Clock::now() - began) * kRestsForEachPlan));
+    co_await sleep_for(kBusyTurn + std::min(kLongestRest, (Clock::now() - began) * kRestsForEachPlan));
     if (!job_ended_) co_await auditor_.changed().wait(began + kIdleTurn);
   }
 }

@@ -41,6 +41,7 @@ class Planner {
       : view_(view), troubled_(UINT16_MAX + 1, true), sending_(view.holders.size()), receiving_(view.holders.size()) {
     for (size_t id = 0; id < view.holders.size(); ++id) {
       troubled_[id] = view.holders[id].presence != HolderView::live || view.holders[id].draining;
+      if (view.holders[id].can_take(1)) takers_[view.holders[id].group] = id;
     }
     for (const Copy& copy : view.findings.lost) troubled_[copy.holder] = true;
     for (const CopyJob& job : view.running) book(job);
@@ -100,10 +101,7 @@ class Planner {
   }
 
   bool has_successor(const Homes& homes, int place) const {
-    for (size_t id = 0; id < view_.holders.size(); ++id) {
-      if (view_.holders[id].can_take(1) && fits_place(view_, homes, place, id)) return true;
-    }
-    return false;
+    return std::ranges::any_of(takers_, [&](auto& taker) { return fits_place(view_, homes, place, taker.second); });
   }
 
   void add_spares(BlockId block, Need& need) const {
@@ -153,7 +151,8 @@ class Planner {
   }
 
   const RepairView& view_;
-  std::vector<char> troubled_;  // By id. A block on three untroubled holders needs no look.
+  std::vector<char> troubled_;      // By id. A block on three untroubled holders needs no look.
+  std::map<int, HolderId> takers_;  // One from each group that can take copies.
   std::vector<Traffic> sending_, receiving_;
   std::set<std::pair<TimestepKey, CubeId>> busy_cubes_;
   std::array<std::map<Need, std::vector<BlockId>>, kCopies + 1> needs_;  // By live copies on record.

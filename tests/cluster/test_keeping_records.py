@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import subprocess
 
-from harness import Cluster, StartCluster, wait_for
+from harness import Cluster, StartCluster, dlvr, wait_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
 
 
@@ -46,14 +46,47 @@ def test_uploads_go_on_whichever_two_members_stall(start_cluster: StartCluster) 
     noise.wait_until_whole(range(len(cluster.catalog)))
 
 
-def forget_history(cluster: Cluster) -> None:
+def etcdctl(cluster: Cluster, *arguments: str) -> int:
+    """Gives the catalog's revision, where the command prints it."""
     config = cluster.gateways[0].config
     keys = cluster.gateways[0].config_file.parent / config["keys_dir"]
-    etcdctl = ["etcdctl", f"--endpoints=https://{config['catalog']['endpoints'][0]}", "--write-out=fields"]
-    etcdctl += [f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"]
-    fields = subprocess.run([*etcdctl, "get", "none"], capture_output=True, text=True, check=True).stdout
-    revision = next(line.split()[-1] for line in fields.splitlines() if "Revision" in line)
-    subprocess.run([*etcdctl, "compaction", revision], capture_output=True, check=True)
+    command = ["etcdctl", f"--endpoints=https://{config['catalog']['endpoints'][0]}", "--write-out=fields"]
+    command += [f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"]
+    fields = subprocess.run([*command, *arguments], capture_output=True, text=True, check=False).stdout
+    return next((int(line.split()[-1]) for line in fields.splitlines() if "Revision" in line), 0)
+
+
+def forget_history(cluster: Cluster) -> None:
+    etcdctl(cluster, "compaction", "--physical", str(etcdctl(cluster, "get", "none")))
+
+
+def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    token = cluster.run("token create", "ada").stdout.strip()
+    cluster.gateways[0].pause()
+    for member in cluster.catalog:  # Ends the paused gateway's watch.
+        member.restart()
+    wait_for(lambda: etcdctl(cluster, "del", "--prefix", "dlvr/1/live/directory/token/"), "the catalog")
+    forget_history(cluster)
+    cluster.gateways[0].resume()
+    wait_for(lambda: cluster.call("GET", "/v1/datasets", token=token).status == 401, "the token to end", timeout_s=30)
+
+
+def test_a_gateway_that_outlives_a_restore_stops_writing(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    noise, backup = Noise(cluster), cluster.dir / "catalog.db"
+    dlvr("backup", "--config", cluster.gateways[0].config_file, backup)
+    noise.put_all()
+    for member in cluster.catalog:
+        member.wipe()
+        dlvr("restore", "--config", member.config_file, backup)
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: etcdctl(cluster, "get", "none"), "the catalog")
+    assert noise.put(0) == 503
+    noise.assert_reads_back()
+    cluster.gateways[0].restart()
+    wait_for(lambda: is_saved(noise.put(0)), "the restarted gateway")
 
 
 def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> None:
