@@ -6,8 +6,9 @@
 namespace dlvr {
 namespace {
 
-// Lists those that are up, the asker first and then the fastest.
-void add_sources(const Roster& roster, std::span<const HolderId> ids, HolderId asker,
+// Lists those that are up, the fastest first. Those in `dialled` come before them, since each new connection costs the
+// asker a handshake; the first one is added to it.
+void add_sources(const Roster& roster, std::span<const HolderId> ids, std::set<HolderId>& dialled,
                  google::protobuf::RepeatedPtrField<wire::Source>& sources) {
   std::vector<const Roster::Member*> members;
   for (const HolderId id : ids) {
@@ -16,8 +17,9 @@ void add_sources(const Roster& roster, std::span<const HolderId> ids, HolderId a
   }
   if (members.empty()) throw Fault(FaultKind::unavailable, "no_source", "no holder of its data is up");
   std::ranges::sort(members, std::greater(), [&](const Roster::Member* member) {
-    return std::tuple(member->id() == asker, member->is_live(), member->speed());
+    return std::tuple(member->is_live(), dialled.contains(member->id()), member->speed());
   });
+  dialled.insert(members.front()->id());
   for (const Roster::Member* member : members) *sources.Add() = roster.source(member->id());
 }
 
@@ -71,6 +73,7 @@ wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const Le
   *request.mutable_geometry() = to_wire(ledger.geometry());
   request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
   const IndexBox blocks = blocks_of(ledger.geometry(), order.region);
+  std::set<HolderId> dialled{order.target};
   std::map<Homes, wire::SourcedBlocks*> parts;
   for (int64_t n = 0; n < blocks.count(); ++n) {
     const BlockId block = ledger.geometry().block_id(blocks.at(n));
@@ -78,7 +81,7 @@ wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const Le
     wire::SourcedBlocks*& part = parts[homes];
     if (!part) {
       part = request.add_parts();
-      add_sources(context_.roster, homes, order.target, *part->mutable_sources());
+      add_sources(context_.roster, homes, dialled, *part->mutable_sources());
     }
     add_key(*part->mutable_blocks(), ledger.key_of(block));
   }
@@ -90,7 +93,7 @@ wire::CopyRegion RegionOrders::copy_request(const RegionOrder& order, const Ledg
   *request.mutable_region() = to_wire(order.region);
   *request.mutable_geometry() = to_wire(ledger.geometry());
   request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
-  add_sources(context_.roster, {&*order.source, 1}, order.target, *request.mutable_sources());
+  *request.add_sources() = context_.roster.source(*order.source);
   return request;
 }
 

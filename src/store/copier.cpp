@@ -13,7 +13,7 @@ namespace dlvr {
 namespace {
 
 constexpr uint64_t kBytesInFlight = 64 << 20;
-constexpr uint64_t kMostCallsInFlight = 48;
+constexpr uint64_t kMostCallsInFlight = 256;  // Small reads mostly wait, on sources that are busy.
 
 // A source puts frames first, on its processor and its link, so only a very slow one is given up.
 Duration patience_for(uint64_t bytes) { return from_seconds(15 + bytes / 500e3); }

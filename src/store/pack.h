@@ -27,6 +27,9 @@ struct PackTable {
   Geometry geometry;
   std::vector<PackItem> items;
 
+  bool is_cut_from(const Geometry& other) const {
+    return geometry.shape == other.shape && geometry.block == other.block;
+  }
   IndexBox blocks(const PackItem& item) const;
   uint64_t bytes(const PackItem& item) const { return stored_bytes(geometry, blocks(item), item.finest); }
 

@@ -79,9 +79,7 @@ StoreUsage Store::usage() const {
 bool Store::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
   const std::lock_guard lock(mutex_);
   const auto found = index_.find(key);
-  if (found == index_.end()) return false;
-  const Geometry& stored = found->second.pack->table.geometry;
-  if (stored.shape != geometry.shape || stored.block != geometry.block) return false;
+  if (found == index_.end() || !found->second.pack->table.is_cut_from(geometry)) return false;
   found->second.recent = std::max(found->second.recent, now);
   return true;
 }
@@ -153,8 +151,11 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   std::vector<LevelBytes> voxels;
   uint64_t bytes = 0;
   for (const auto& [item, levels] : items) {
-    // A copy that is there already is read back, since it is about to be promised again.
     const ItemKey key = key_of(of, item);
+    if (const auto old = find(key); old && !old->pack->table.is_cut_from(geometry)) {
+      throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
+    }
+    // A copy that is there already is read back, since it is about to be promised again.
     if ((key.finest > 0 || confirm(as_block(key), geometry, now)) && verify(key, pace)) continue;
     table.items.push_back(item);
     voxels.push_back(levels);
