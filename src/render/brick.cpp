@@ -100,6 +100,9 @@ namespace {
 
 HWY_EXPORT(measure_cells);
 
+// 64 a side and a border, which about fill a core's own cache.
+constexpr int64_t kSmallBrickVoxels = 66 * 66 * 66;
+
 // The box with a border past each face of the volume that it touches, and at least a window wide.
 IndexBox with_borders(const Geometry& geometry, const Voxels& voxels) {
   const IndexBox volume = geometry.voxels_of(geometry.grid(), voxels.level);
@@ -136,13 +139,20 @@ Brick::Brick(const Geometry& geometry, Voxels source) {
   voxels = box == source.box ? std::move(source) : repeat_faces(source, box);
   // Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which
   // are drawn often, and in which a cell is many pixels wide.
-  cell_shift = voxels.level > 0 && box.count() < 400'000 ? 1 : 2;
+  cell_shift = voxels.level > 0 && box.count() <= kSmallBrickVoxels ? 1 : 2;
   for (int axis = 0; axis < 3; ++axis) cells.high[axis] = ((box.size(axis) - 2) >> cell_shift) + 1;
   HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
   if (range.low < -std::numeric_limits<float>::max() || range.high > std::numeric_limits<float>::max()) {
     std::ranges::replace_if(voxels.values, [](float value) { return std::isinf(value); }, NAN);
     HWY_DYNAMIC_DISPATCH(measure_cells)(*this);
   }
+}
+
+void Brick::warm() const {
+  if (voxels.box.count() > kSmallBrickVoxels) return;
+  constexpr size_t kPerLine = 64 / sizeof(float);
+  const volatile float* values = voxels.values.data();
+  for (size_t n = 0, count = voxels.values.size(); n < count; n += kPerLine) [[maybe_unused]] const float read = values[n];
 }
 
 std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels) {

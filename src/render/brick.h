@@ -18,6 +18,9 @@ class Brick {
  public:
   Brick(const Geometry& geometry, Voxels source);
 
+  // Reads a small brick once, in order: memory delivers it several times as fast that way as to rays that ask for it.
+  void warm() const;
+
   // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
   // for infinities too.
   Voxels voxels;

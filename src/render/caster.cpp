@@ -1,7 +1,9 @@
 #include "render/caster.h"
 
 #include <algorithm>
+#include <cstring>
 #include <map>
+#include <utility>
 
 #include "base/check.h"
 #include "render/march.h"
@@ -24,9 +26,8 @@ IndexBox cells_of(const Geometry& geometry, const Index3& block, const Brick& br
 }
 
 bool is_clear(const Tile& tile) {
-  float sum = 0;
-  for (const float alpha : tile.alpha) sum += alpha;
-  return sum == 0;
+  static constexpr Tile kClear{};
+  return std::memcmp(tile.alpha, kClear.alpha, sizeof tile.alpha) == 0;  // NOLINT(bugprone-suspicious-memory-comparison)
 }
 
 void crop_to_light(Stripe& stripe) {
@@ -40,43 +41,77 @@ void crop_to_light(Stripe& stripe) {
 
 }  // namespace
 
-struct Caster::State {
-  State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> shared_optics, Scene own_scene)
-      : stage(geometry, view, own_scene.blocks), optics(std::move(shared_optics)), scene(std::move(own_scene)) {
-    DLVR_CHECK(std::ssize(scene.bricks) == scene.blocks.count());
-    tinted.resize(scene.bricks.size());
-    for (size_t n = 0; n < scene.bricks.size(); ++n) {
-      const Brick* brick = scene.bricks[n].get();
-      if (!brick || !optics->tints(brick->range)) continue;
-      const Occupancy& occupancy = occupancies.try_emplace(brick, *brick, *optics).first->second;
-      tinted[n] = occupancy.tints(cells_of(geometry, scene.blocks.at(n), *brick));
+// A holder may draw only a few stripes of a large scene, so a block is first looked at when a stripe meets it.
+class Caster::State {
+ public:
+  State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
+      : geometry_(geometry), stage_(geometry, view, scene.blocks), optics_(std::move(optics)), scene_(std::move(scene)),
+        corner_(geometry.voxels_of(scene_.blocks).low), known_columns_(scene_.bricks.size()) {
+    DLVR_CHECK(std::ssize(scene_.bricks) == scene_.blocks.count());
+    const Brick* last = nullptr;
+    for (const auto& brick : scene_.bricks) {
+      if (!brick || std::exchange(last, brick.get()) == brick.get() || !optics_->tints(brick->range)) continue;
+      occupancies_.try_emplace(last, *brick, *optics_);
     }
-    corner = geometry.voxels_of(scene.blocks).low;
   }
 
-  BlockToDraw describe(const Sighting& sighting) const {
-    const Brick& brick = *scene.bricks[scene.blocks.offset(sighting.block)];
-    const Occupancy& occupancy = occupancies.at(&brick);
-    BlockToDraw block{&brick, occupancy.has_clear_cells ? &occupancy : nullptr, sighting.first_column,
-                      sighting.end_column};
-    const Box bounds = stage.bounds_of(IndexBox::of(sighting.block));
-    const Vec3 pitch = 1.0 / (1 << brick.voxels.level) * stage.row_pitch(bounds);
-    const Vec3 ahead = (kStripeRows + kWindowSide / 2.0 / length(pitch)) * pitch;
+  Work draw(const std::atomic<bool>& cancelled, Stripe& stripe) const {
+    thread_local std::vector<Index3> found;
+    thread_local std::vector<BlockToDraw> blocks;
+    found.clear(), blocks.clear();
+    stage_.find_blocks(stripe.index, found);
+    Columns all{std::numeric_limits<int16_t>::max(), 0};
+    for (const Index3& block : found) {
+      const Columns columns = tinted_columns(block);
+      if (columns.first == columns.end) continue;
+      blocks.push_back(describe(block, columns));
+      all = {std::min(all.first, columns.first), std::max(all.end, columns.end)};
+    }
+    if (blocks.empty()) return {};
+    stripe.first_column = all.first;
+    stripe.tiles.resize((all.end - all.first) * kTilesPerColumn);
+    return march(stage_, *optics_, blocks, cancelled, stripe);
+  }
+
+ private:
+  // Threads that race here only repeat each other's work.
+  Columns tinted_columns(const Index3& block) const {
+    const int64_t offset = scene_.blocks.offset(block);
+    const Brick* brick = scene_.bricks[offset].get();
+    if (!brick) return {};
+    if (const Columns known = known_columns_[offset].load(std::memory_order_relaxed); known.end != 0) return known;
+    const auto occupancy = occupancies_.find(brick);
+    const bool tinted = occupancy != occupancies_.end() && occupancy->second.tints(cells_of(geometry_, block, *brick));
+    const Columns columns = tinted ? stage_.columns_of(block) : Columns{};
+    const bool own_brick = brick->voxels.box.size(0) <= (geometry_.block >> brick->voxels.level) + 2 * kBorder + 1;
+    if (columns.end != 0 && own_brick) brick->warm();
+    known_columns_[offset].store(columns.end != 0 ? columns : Columns{1, 1}, std::memory_order_relaxed);
+    return columns;
+  }
+
+  BlockToDraw describe(const Index3& at, Columns columns) const {
+    const Brick& brick = *scene_.bricks[scene_.blocks.offset(at)];
+    const Occupancy& occupancy = occupancies_.at(&brick);
+    BlockToDraw block{&brick, occupancy.has_clear_cells ? &occupancy : nullptr, columns};
+    const Box bounds = stage_.bounds_of(at);
+    const int voxel_size = 1 << brick.voxels.level;
+    const double steps_to_next_stripe = std::min(100.0, kStripeRows * stage_.pitch_at(bounds.min) / voxel_size + kWindowSide / 2.0);
     for (int axis = 0; axis < 3; ++axis) {
-      block.to_next_stripe[axis] = std::abs(ahead[axis]) < 100 ? std::lrint(ahead[axis]) : 0;
       block.low[axis] = bounds.min[axis];
       block.high[axis] = bounds.max[axis];
-      block.brick_corner[axis] = brick.voxels.box.low[axis] * (1 << brick.voxels.level) - corner[axis];
+      block.brick_corner[axis] = brick.voxels.box.low[axis] * voxel_size - corner_[axis];
+      block.to_next_stripe[axis] = -steps_to_next_stripe * stage_.axes.up[axis] * stage_.voxels_per_step[axis];
     }
     return block;
   }
 
-  Stage stage;
-  std::shared_ptr<const Optics> optics;
-  Scene scene;
-  Index3 corner{};              // The scene's first voxel.
-  std::vector<uint8_t> tinted;  // For each block, whether it can add anything.
-  std::map<const Brick*, Occupancy> occupancies;
+  Geometry geometry_;
+  Stage stage_;
+  std::shared_ptr<const Optics> optics_;
+  Scene scene_;
+  Index3 corner_;  // The scene's first voxel.
+  std::map<const Brick*, Occupancy> occupancies_;  // Of the bricks that may have an opacity.
+  mutable std::vector<std::atomic<Columns>> known_columns_;  // For each block. They end at 0 until they are known.
 };
 
 Caster::Caster(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
@@ -88,18 +123,7 @@ Work Caster::draw_and_count(int stripe_index, const std::atomic<bool>& cancelled
   stripe.index = stripe_index;
   stripe.first_column = 0;
   stripe.tiles.clear();
-  thread_local std::vector<Sighting> sightings;
-  sightings.clear();
-  state_->stage.find_blocks(stripe_index, state_->tinted, sightings);
-  if (sightings.empty()) return {};
-
-  thread_local std::vector<BlockToDraw> blocks;
-  blocks.clear();
-  for (const Sighting& sighting : sightings) blocks.push_back(state_->describe(sighting));
-  stripe.first_column = std::ranges::min(sightings, {}, &Sighting::first_column).first_column;
-  const int end_column = std::ranges::max(sightings, {}, &Sighting::end_column).end_column;
-  stripe.tiles.resize((end_column - stripe.first_column) * kTilesPerColumn);
-  const Work work = march(state_->stage, *state_->optics, blocks, cancelled, stripe);
+  const Work work = state_->draw(cancelled, stripe);
   crop_to_light(stripe);
   return work;
 }

@@ -42,7 +42,7 @@ class Caster {
   Work draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
 
  private:
-  struct State;
+  class State;
   std::unique_ptr<const State> state_;
 };
 

@@ -33,8 +33,8 @@ class BlockPainter {
         centre_(optics.centre),
         palette_(optics.palette(block.brick->range)),
         depth_per_step_(std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18)),
-        first_packet_((block.first_column - stripe.first_column) * kPacketsPerColumn),
-        end_packet_((block.end_column - stripe.first_column) * kPacketsPerColumn),
+        first_packet_((block.columns.first - stripe.first_column) * kPacketsPerColumn),
+        end_packet_((block.columns.end - stripe.first_column) * kPacketsPerColumn),
         scratch_(scratch),
         tiles_(stripe.tiles.data()),
         work_(work) {}

@@ -14,7 +14,7 @@ namespace dlvr {
 struct BlockToDraw {
   const Brick* brick;
   const Occupancy* occupancy;  // Null if there is nothing to skip.
-  int first_column, end_column;
+  Columns columns;
   // The block's faces, and the corner of the brick's first voxel, on the stage.
   std::array<float, 3> low, high, brick_corner;
   Index3 to_next_stripe;  // Roughly, in the brick's voxels.

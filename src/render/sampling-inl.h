@@ -77,35 +77,45 @@ HWY_INLINE void store_sample(GetPair pair, const Spot& spot, float centre, int64
   store(spot.time, batch.sample_times[station]);
 }
 
-// On x86 one 64-bit load for each lane is about twice as fast as two gathers.
-HWY_INLINE Pair load_pairs(const float* values, const int32_t* offsets) {
 #if HWY_TARGET <= HWY_AVX2
-  const auto at = [&](int lane) {
-    double pair = 0;
-    std::memcpy(&pair, values + static_cast<uint32_t>(offsets[lane]), sizeof pair);
-    return pair;
-  };
-#endif
-  // Each half holds lanes 0 and 1 of every four, or 2 and 3, so that a shuffle within fours sorts them.
+// Replaces 64-bit lane `place`.
+HWY_INLINE Floats with_pair(Floats pairs, int place, const float* from) {
+  double pair = 0;
+  std::memcpy(&pair, from, sizeof pair);
+  const auto repeated = hn::Set(kDoubles, pair), old = hn::BitCast(kDoubles, pairs);
+  if (place == 0) return hn::BitCast(kFloats, repeated);
 #if HWY_TARGET <= HWY_AVX3
-  const auto half = [&](int first) {
-    __m512d pairs = _mm512_set1_pd(at(first));
-    unrolled<7>([&](int n) {
-      pairs = _mm512_mask_mov_pd(pairs, 2 << n, _mm512_set1_pd(at(first + (n + 1) / 2 * 4 + (n + 1) % 2)));
-    });
-    return _mm512_castpd_ps(pairs);
-  };
-  const __m512 first = half(0), second = half(2);
-  return {{_mm512_shuffle_ps(first, second, 0x88)}, {_mm512_shuffle_ps(first, second, 0xDD)}};
-#elif HWY_TARGET == HWY_AVX2
-  const auto two = [&](int lane) {
-    return _mm256_blend_pd(_mm256_set1_pd(at(lane)), _mm256_set1_pd(at(lane + 1)), 10);
-  };
-  const auto half = [&](int first) { return _mm256_castpd_ps(_mm256_blend_pd(two(first), two(first + 4), 12)); };
-  const __m256 first = half(0), second = half(2);
-  return {{_mm256_shuffle_ps(first, second, 0x88)}, {_mm256_shuffle_ps(first, second, 0xDD)}};
+  return hn::BitCast(kFloats, Doubles{_mm512_mask_mov_pd(old.raw, 1 << place, repeated.raw)});
 #else
-  return {hn::GatherIndex(kFloats, values, load(offsets)), hn::GatherIndex(kFloats, values + 1, load(offsets))};
+  return hn::BitCast(kFloats, Doubles{place == 1   ? _mm256_blend_pd(old.raw, repeated.raw, 2)
+                                      : place == 2 ? _mm256_blend_pd(old.raw, repeated.raw, 4)
+                                                   : _mm256_blend_pd(old.raw, repeated.raw, 8)});
+#endif
+}
+#endif
+
+// The pairs at each lane's offset from each of `rows`. On x86, 64-bit loads are three times as fast as gathers.
+HWY_INLINE void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pair (&pairs)[4]) {
+#if HWY_TARGET <= HWY_AVX2
+  Floats halves[4][2] = {};  // Lanes 0 and 1 of every four, and lanes 2 and 3, so that a shuffle within fours sorts them.
+  unrolled<kLanes>([&](int lane) {
+    const size_t offset = static_cast<uint32_t>(offsets[lane]);
+    unrolled<4>([&](int n) {
+      Floats& half = halves[n][lane / 2 % 2];
+      half = with_pair(half, lane / 4 * 2 + lane % 2, rows[n] + offset);
+    });
+  });
+  unrolled<4>([&](int n) {
+#if HWY_TARGET <= HWY_AVX3
+    pairs[n] = {{_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)}, {_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
+#else
+    pairs[n] = {{_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)}, {_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
+#endif
+  });
+#else
+  unrolled<4>([&](int n) {
+    pairs[n] = {hn::GatherIndex(kFloats, rows[n], load(offsets)), hn::GatherIndex(kFloats, rows[n] + 1, load(offsets))};
+  });
 #endif
 }
 
@@ -121,12 +131,12 @@ DLVR_PASS void sample_lane_by_lane(const Grid grid, float centre, const Stations
                         whole_part(spot.cell[2]) * splat_int(grid.plane);
     store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station]);
   });
+  const float* const rows[] = {grid.values, grid.values + grid.row, grid.values + grid.plane, grid.values + grid.plane + grid.row};
   for_each_bit(chosen, [&](int64_t station) {
     unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + offsets[station][4 * n + 3 - n]); });
-    const auto pair = [&](int y, int z) {
-      return load_pairs(grid.values + y * grid.row + z * grid.plane, offsets[station]);
-    };
-    store_sample<kCentred>(pair, locate(stations, station), centre, station, batch);
+    Pair pairs[4];
+    load_pairs(rows, offsets[station], pairs);
+    store_sample<kCentred>([&](int y, int z) { return pairs[y + 2 * z]; }, locate(stations, station), centre, station, batch);
   });
 }
 

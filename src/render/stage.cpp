@@ -14,73 +14,29 @@ constexpr double kNudge = 1e-9;
 // How far outside a block's outline, in pixels, rounding might still let a ray touch it.
 constexpr double kOutlineSlack = 0.01;
 
+}  // namespace
+
 // The positions p with dot(normal, p) + offset >= 0.
-struct HalfSpace {
+struct Stage::HalfSpace {
   Vec3 normal;
   double offset;
 
-  bool meets(const Box& box) const {
-    double most = offset;
-    for (int axis = 0; axis < 3; ++axis) most += std::max(normal[axis] * box.min[axis], normal[axis] * box.max[axis]);
-    return most >= 0;
-  }
-};
-
-Vec3 corner_of(const Box& box, int n) {
-  return {{n & 1 ? box.max[0] : box.min[0], n & 2 ? box.max[1] : box.min[1], n & 4 ? box.max[2] : box.min[2]}};
-}
-
-}  // namespace
-
-// Halves the scene again and again, nearer half first, and drops the parts outside the stripe's frustum.
-struct Stage::Search {
-  const Stage& stage;
-  const std::vector<uint8_t>& wanted;
-  std::vector<Sighting>& sightings;
-  std::array<HalfSpace, 5> frustum;
-
-  // Where sign * (image coordinate `axis` - limit) >= 0.
-  static HalfSpace side(const Stage& stage, int axis, double sign, double limit) {
-    const Vec3 normal = sign * (stage.camera_rows_[axis] - (stage.orthographic ? 0 : limit) * stage.camera_rows_[2]);
-    return {normal, -dot(normal, stage.eye) - (stage.orthographic ? sign * limit : 0)};
+  // The half-space of the indices of those cubes of this edge that meet this one.
+  HalfSpace of_cubes(double edge) const {
+    HalfSpace cubes{edge * normal, offset};
+    for (const double part : cubes.normal) cubes.offset += std::max(part, 0.0);
+    return cubes;
   }
 
-  void visit(const IndexBox& part) const {
-    const bool single = part.count() == 1;
-    if (single && !wanted[stage.blocks_.offset(part.low)]) return;
-    Box box = stage.bounds_of(part);
-    for (int axis = 0; axis < 3 && stage.clip; ++axis) {
-      box.min[axis] = std::max(box.min[axis], stage.clip->min[axis]);
-      box.max[axis] = std::min(box.max[axis], stage.clip->max[axis]);
-      if (box.min[axis] >= box.max[axis]) return;
+  // Narrows the range of x, both ends included, along one row. A row that runs along the face gives infinities, or
+  // NaN if it lies in the face, which the comparisons ignore.
+  void cut_row(int y, int z, double& first, double& last) const {
+    const double crossing = -(normal[1] * y + normal[2] * z + offset) / normal[0];
+    if (std::signbit(normal[0])) {
+      last = std::min(last, crossing);
+    } else {
+      first = std::max(first, crossing);
     }
-    if (!std::ranges::all_of(frustum, [&](const HalfSpace& half) { return half.meets(box); })) return;
-    if (single) return sight(part.low, box);
-
-    int axis = part.size(1) > part.size(0);
-    if (part.size(2) > part.size(axis)) axis = 2;
-    IndexBox near = part, far = part;
-    near.high[axis] = far.low[axis] = part.low[axis] + part.size(axis) / 2;
-    const double face = double{1} * (far.low[axis] - stage.blocks_.low[axis]) * stage.block_;
-    if (stage.orthographic ? stage.axes.forward[axis] < 0 : stage.eye[axis] >= face) std::swap(near, far);
-    visit(near);
-    visit(far);
-  }
-
-  void sight(const Index3& block, const Box& box) const {
-    double left = std::numeric_limits<double>::infinity(), right = -left, nearest = left;
-    for (int n = 0; n < 8; ++n) {
-      const Vec3 corner = stage.in_camera(corner_of(box, n));
-      const double x = stage.orthographic ? corner[0] : corner[0] / corner[2];
-      left = std::min(left, x), right = std::max(right, x), nearest = std::min(nearest, corner[2]);
-    }
-    double first = 0, last = stage.width_ - 1;
-    if (stage.orthographic || nearest > 0) {
-      first = std::max(first, std::ceil(left / stage.pixel_size + stage.centre_column - kOutlineSlack));
-      last = std::min(last, std::floor(right / stage.pixel_size + stage.centre_column + kOutlineSlack));
-    }
-    if (first > last) return;
-    sightings.push_back({block, static_cast<int>(first) / kTileSide, static_cast<int>(last) / kTileSide + 1});
   }
 };
 
@@ -91,7 +47,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       centre_column((view.width - 1) / 2.0),
       centre_row((view.height - 1) / 2.0),
       pixel_size(2 * axes.half_height / view.height / (orthographic ? step_length : 1)),
-      blocks_(blocks),
+      corner_(blocks.low),
       block_(geometry.block),
       width_(view.width) {
   const IndexBox voxels = geometry.voxels_of(blocks);
@@ -112,6 +68,9 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     gap[axis] = (nearest - eye[axis]) / voxels_per_step[axis];
     cut.min[axis] = view.clip ? std::max(to_voxels(view.clip->min, axis), 0.0) : 0;
     cut.max[axis] = view.clip ? std::min(to_voxels(view.clip->max, axis), size_[axis]) : size_[axis];
+    unclipped_.low[axis] = static_cast<int>(std::min(cut.min[axis], size_[axis]) / block_);
+    unclipped_.high[axis] = cut.max[axis] > cut.min[axis] ? static_cast<int>(std::ceil(cut.max[axis] / block_)) : 0;
+    nearest_[axis] = nearest >= 0 ? static_cast<int>(nearest / block_) : 0;
   }
   if (cut != Box{{}, size_}) clip = cut;
   const auto thickness = [&](int axis) {
@@ -123,35 +82,72 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   skipped_steps = std::floor(distance / kLongestStep) * kLongestStep;
 }
 
-void Stage::find_blocks(int stripe_index, const std::vector<uint8_t>& wanted, std::vector<Sighting>& sightings) const {
+Stage::HalfSpace Stage::frustum_side(int axis, double sign, double limit) const {
+  const Vec3 normal = sign * (camera_rows_[axis] - (orthographic ? 0 : limit) * camera_rows_[2]);
+  return {normal, -dot(normal, eye) - (orthographic ? sign * limit : 0)};
+}
+
+template <class Visit>
+void Stage::front_to_back(int axis, int low, int high, Visit visit) const {
+  // No ray crosses from one side of the eye to the other.
+  for (int n = std::min(nearest_[axis], high - 1); n >= low; --n) visit(n);
+  for (int n = std::max(nearest_[axis] + 1, low); n < high; ++n) visit(n);
+}
+
+void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
   const int top = stripe_index * kStripeRows;
   const auto image_x = [&](double column) { return (column - centre_column) * pixel_size; };
   const auto image_y = [&](double row) { return (centre_row - row) * pixel_size; };
-  const Search search{*this,
-                      wanted,
-                      sightings,
-                      {Search::side(*this, 1, -1, image_y(top - kOutlineSlack)),
-                       Search::side(*this, 1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)),
-                       Search::side(*this, 0, 1, image_x(-kOutlineSlack)),
-                       Search::side(*this, 0, -1, image_x(width_ - 1 + kOutlineSlack)),
-                       HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}}};
-  if (blocks_.count() > 0) search.visit(blocks_);
+  std::array frustum{frustum_side(1, -1, image_y(top - kOutlineSlack)),
+                     frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)),
+                     frustum_side(0, 1, image_x(-kOutlineSlack)), frustum_side(0, -1, image_x(width_ - 1 + kOutlineSlack)),
+                     HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}};
+  for (HalfSpace& side : frustum) {
+    side = side.of_cubes(block_);
+    if (!std::isfinite(side.offset)) return;  // A camera beyond the range of numbers sees nothing.
+  }
+  front_to_back(2, unclipped_.low[2], unclipped_.high[2], [&](int z) {
+    front_to_back(1, unclipped_.low[1], unclipped_.high[1], [&](int y) {
+      double first = unclipped_.low[0], last = unclipped_.high[0] - 1;
+      for (const HalfSpace& side : frustum) side.cut_row(y, z, first, last);
+      if (first > last) return;
+      front_to_back(0, static_cast<int>(std::ceil(first)), static_cast<int>(last) + 1,
+                    [&](int x) { found.push_back({corner_[0] + x, corner_[1] + y, corner_[2] + z}); });
+    });
+  });
 }
 
-Box Stage::bounds_of(const IndexBox& blocks) const {
+Columns Stage::columns_of(const Index3& block) const {
+  Box box = bounds_of(block);
+  for (int axis = 0; axis < 3 && clip; ++axis) {
+    box.min[axis] = std::max(box.min[axis], clip->min[axis]), box.max[axis] = std::min(box.max[axis], clip->max[axis]);
+  }
+  double left = std::numeric_limits<double>::infinity(), right = -left, nearest = left;
+  for (int n = 0; n < 8; ++n) {
+    const Vec3 corner = in_camera({{n & 1 ? box.max[0] : box.min[0], n & 2 ? box.max[1] : box.min[1], n & 4 ? box.max[2] : box.min[2]}});
+    const double x = orthographic ? corner[0] : corner[0] / corner[2];
+    left = std::min(left, x), right = std::max(right, x), nearest = std::min(nearest, corner[2]);
+  }
+  double first = 0, last = width_ - 1;
+  if (orthographic || nearest > 0) {
+    first = std::max(first, std::ceil(left / pixel_size + centre_column - kOutlineSlack));
+    last = std::min(last, std::floor(right / pixel_size + centre_column + kOutlineSlack));
+  }
+  if (first > last) return {};
+  return {static_cast<int16_t>(first / kTileSide), static_cast<int16_t>(last / kTileSide + 1)};
+}
+
+Box Stage::bounds_of(const Index3& block) const {
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
-    box.min[axis] = (blocks.low[axis] - blocks_.low[axis]) * block_;
-    box.max[axis] = std::min<double>((blocks.high[axis] - blocks_.low[axis]) * block_, size_[axis]);
+    box.min[axis] = (block[axis] - corner_[axis]) * block_;
+    box.max[axis] = std::min(box.min[axis] + block_, size_[axis]);
   }
   return box;
 }
 
-Vec3 Stage::row_pitch(const Box& box) const {
-  const double steps = pixel_size * (orthographic ? 1 : std::abs(in_camera(0.5 * (box.min + box.max))[2]));
-  Vec3 pitch;
-  for (int axis = 0; axis < 3; ++axis) pitch[axis] = -steps * axes.up[axis] * voxels_per_step[axis];
-  return pitch;
+double Stage::pitch_at(const Vec3& position) const {
+  return pixel_size * (orthographic ? 1 : std::abs(dot(camera_rows_[2], position - eye)));
 }
 
 Vec3 Stage::in_camera(const Vec3& position) const {

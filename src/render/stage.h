@@ -10,22 +10,25 @@
 
 namespace dlvr {
 
-// A block that may show in some columns of a stripe.
-struct Sighting {
-  Index3 block;
-  int first_column, end_column;
+// Of a stripe. Empty if first == end.
+struct alignas(4) Columns {
+  int16_t first = 0, end = 0;
 };
 
 class Stage {
  public:
   Stage(const Geometry& geometry, const View& view, const IndexBox& blocks);
 
-  // Appends, front to back, the blocks that the stripe's rays may cross and for whose offset `wanted` is set.
-  void find_blocks(int stripe_index, const std::vector<uint8_t>& wanted, std::vector<Sighting>& sightings) const;
+  // Appends, front to back, the blocks that the stripe's rays may cross.
+  void find_blocks(int stripe_index, std::vector<Index3>& found) const;
 
-  Box bounds_of(const IndexBox& blocks) const;
-  // How far, at about the middle of `box`, a ray is from the one below it.
-  Vec3 row_pitch(const Box& box) const;
+  // Those in which a block may show, in any stripe.
+  Columns columns_of(const Index3& block) const;
+
+  Box bounds_of(const Index3& block) const;
+
+  // The distance between neighbouring rays at a position, in steps.
+  double pitch_at(const Vec3& position) const;
 
   Index3 axis_order() const { return {0, 3 - thin_axis, thin_axis}; }
 
@@ -43,12 +46,21 @@ class Stage {
   std::optional<Box> clip;  // Only if it cuts the scene.
 
  private:
-  struct Search;
+  struct HalfSpace;
+
+  // The side of the frustum where sign * (image coordinate `axis` - limit) >= 0.
+  HalfSpace frustum_side(int axis, double sign, double limit) const;
+
+  // Calls visit(index) for the scene's blocks from `low` up to `high` along an axis, nearer ones first.
+  template <class Visit>
+  void front_to_back(int axis, int low, int high, Visit visit) const;
 
   // Right, up and forward from the eye, in steps.
   Vec3 in_camera(const Vec3& position) const;
 
-  IndexBox blocks_;
+  Index3 corner_;    // The scene's lowest block.
+  IndexBox unclipped_;  // The blocks that the clip box leaves, counted from there.
+  Index3 nearest_{};  // Likewise. It may lie just outside the scene.
   int block_;
   Vec3 size_{};
   std::array<Vec3, 3> camera_rows_{};
