@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "render/caster.h"
+#include "render/march.h"
 #include "workbench.h"
 
 namespace dlvr {
@@ -144,8 +145,7 @@ double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
   for (const Stripe& stripe : stripes) {
     for (int n = 0; n < std::ssize(stripe.tiles) * kTilePixels; ++n) {
       const int tile = n / kTilePixels, lane = n % kTilePixels;
-      const int x = (stripe.first_column + tile / kTilesPerColumn) * kTileSide + lane % kTileSide;
-      const int y = stripe.index * kStripeRows + tile % kTilesPerColumn * kTileSide + lane / kTileSide;
+      const auto [x, y] = pixel_of(stripe, n);
       if (x >= side || y >= side) continue;
       const Tile& ours = stripe.tiles[tile];
       float* pixel = &peer[4 * (y * side + x)];

@@ -59,12 +59,20 @@ struct alignas(64) Batch {
   static constexpr int kCapacity = 64;
 
   // Index -1 is the last station of the batch before.
-  Padded<float[kLanes], 1, kCapacity> values;  // Minus Optics::centre. NaN where there is no sample or no data.
+  Padded<float[kLanes], 1, kCapacity> values;  // Minus Curve::centre. NaN where there is no sample or no data.
   Padded<float[kLanes], 1, kCapacity> sample_times;
   Padded<float, 16, kCapacity> least, greatest;  // Of the values.
   // The means over the step that ends at each station: colour times opacity, and opacity. All zero between batches.
   float means[kCapacity][4][kLanes];
 };
+
+// The stations from whose index `test` makes a set lane.
+template <class Test>
+HWY_INLINE uint64_t stations_where(Test test) {
+  uint64_t bits = 0;
+  unrolled<Batch::kCapacity / kLanes>([&](int n) { bits |= bits_of(test(n * kLanes)) << (n * kLanes); });
+  return bits;
+}
 
 // Where a batch's stations are listed.
 struct Stations {
@@ -76,15 +84,13 @@ struct Stations {
   int64_t crossing_index(int64_t station) const {
     return static_cast<uint32_t>(route.id[first + station]) >> Route::kCrossingShift;
   }
-};
 
-// The stations from whose index `test` makes a set lane.
-template <class Test>
-HWY_INLINE uint64_t stations_where(Test test) {
-  uint64_t bits = 0;
-  unrolled<Batch::kCapacity / kLanes>([&](int n) { bits |= bits_of(test(n * kLanes)) << (n * kLanes); });
-  return bits;
-}
+  // Those that directly follow the station before them.
+  HWY_INLINE uint64_t step_ends() const {
+    const int32_t* ids = &route.id[first];
+    return all & stations_where([&](int n) { return load(ids + n) == load(ids + n - 1) + splat_int(1); });
+  }
+};
 
 }  // namespace dlvr::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -152,7 +152,8 @@ void Brick::warm() const {
   if (voxels.box.count() > kSmallBrickVoxels) return;
   constexpr size_t kPerLine = 64 / sizeof(float);
   const volatile float* values = voxels.values.data();
-  for (size_t n = 0, count = voxels.values.size(); n < count; n += kPerLine) [[maybe_unused]] const float read = values[n];
+  for (size_t n = 0, count = voxels.values.size(); n < count; n += kPerLine) [[maybe_unused]]
+    const float read = values[n];
 }
 
 std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels) {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "render/optics.h"
+#include "render/pieces.h"
 #include "volume/voxels.h"
 
 namespace dlvr {

@@ -27,7 +27,8 @@ IndexBox cells_of(const Geometry& geometry, const Index3& block, const Brick& br
 
 bool is_clear(const Tile& tile) {
   static constexpr Tile kClear{};
-  return std::memcmp(tile.alpha, kClear.alpha, sizeof tile.alpha) == 0;  // NOLINT(bugprone-suspicious-memory-comparison)
+  return std::memcmp(tile.alpha, kClear.alpha, sizeof tile.alpha) ==
+         0;  // NOLINT(bugprone-suspicious-memory-comparison)
 }
 
 void crop_to_light(Stripe& stripe) {
@@ -45,8 +46,12 @@ void crop_to_light(Stripe& stripe) {
 class Caster::State {
  public:
   State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
-      : geometry_(geometry), stage_(geometry, view, scene.blocks), optics_(std::move(optics)), scene_(std::move(scene)),
-        corner_(geometry.voxels_of(scene_.blocks).low), known_columns_(scene_.bricks.size()) {
+      : geometry_(geometry),
+        stage_(geometry, view, scene.blocks),
+        optics_(std::move(optics)),
+        scene_(std::move(scene)),
+        corner_(geometry.voxels_of(scene_.blocks).low),
+        known_columns_(scene_.bricks.size()) {
     DLVR_CHECK(std::ssize(scene_.bricks) == scene_.blocks.count());
     const Brick* last = nullptr;
     for (const auto& brick : scene_.bricks) {
@@ -95,7 +100,8 @@ class Caster::State {
     BlockToDraw block{&brick, occupancy.has_clear_cells ? &occupancy : nullptr, columns};
     const Box bounds = stage_.bounds_of(at);
     const int voxel_size = 1 << brick.voxels.level;
-    const double steps_to_next_stripe = std::min(100.0, kStripeRows * stage_.pitch_at(bounds.min) / voxel_size + kWindowSide / 2.0);
+    const double steps_to_next_stripe =
+        std::min(100.0, kStripeRows * stage_.pitch_at(bounds.min) / voxel_size + kWindowSide / 2.0);
     for (int axis = 0; axis < 3; ++axis) {
       block.low[axis] = bounds.min[axis];
       block.high[axis] = bounds.max[axis];
@@ -109,8 +115,8 @@ class Caster::State {
   Stage stage_;
   std::shared_ptr<const Optics> optics_;
   Scene scene_;
-  Index3 corner_;  // The scene's first voxel.
-  std::map<const Brick*, Occupancy> occupancies_;  // Of the bricks that may have an opacity.
+  Index3 corner_;                                            // The scene's first voxel.
+  std::map<const Brick*, Occupancy> occupancies_;            // Of the bricks that may have an opacity.
   mutable std::vector<std::atomic<Columns>> known_columns_;  // For each block. They end at 0 until they are known.
 };
 

@@ -81,7 +81,7 @@ TEST_P(CasterTest, DrawsSmoothFunctions) { expect_right_at_every_level(nova_, sm
 
 TEST_P(CasterTest, DrawsShellsOfAnyThickness) {
   expect_right_at_every_level(nova_, shells(0.15, 10));
-  for (const double thickness : {1e-3, 1e-6, 1e-10}) {
+  for (const double thickness : {1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-10}) {
     SCOPED_TRACE(thickness);
     expect_right_all_round(nova_, shells(thickness, 2 / thickness), finest_);
     expect_right_all_round(nova_, shells(thickness, 2 / thickness, Scale::linear), finest_);
@@ -188,6 +188,36 @@ TEST_P(CasterTest, Clips) {
   const Box clip{{{7.3, -5, 16}}, {{40.1, 29.9, 100}}};
   expect_right(nova_, {40, 30, looking_at(middle, {{50, 70, -30}}, 25), smooth(), clip}, finest_);
   expect_right(nova_, {40, 30, {{{30, 20, 20}}, middle, {{1, 0, 0}}, Lens::orthographic, 40}, smooth(), clip}, finest_);
+}
+
+// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
+TEST_P(CasterTest, DrawsRandomScenes) {
+  std::mt19937 random(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 3);
+  const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
+  const auto around = [&](double low, double high) { return std::exp(between(std::log(low), std::log(high))); };
+  const auto point_in = [&](const Box& box) {
+    return Vec3{{between(box.min[0], box.max[0]), between(box.min[1], box.max[1]), between(box.min[2], box.max[2])}};
+  };
+  const Geometry geometry{{70, 41, 50}, 16 << random() % 3, {{-5, 3, 100}}, {{around(0.5, 2), 1, around(0.5, 2)}}};
+  const WholeVolume volume(geometry, nova(geometry.shape));
+  const Box bounds = geometry.bounds_of(geometry.grid());
+  for (int n = 0; n < 24; ++n) {
+    SCOPED_TRACE(n);
+    const Vec3 offset = around(3, 300) * unit(point_in({{{-1, -1, -1}}, {{1, 1, 1}}}));
+    View view{27,
+              21,
+              looking_at(point_in(bounds), offset, around(1, 100)),
+              {n % 2 ? Scale::log : Scale::linear, around(1, 100)}};
+    if (n % 3 == 0) view.camera.lens = Lens::orthographic;
+    if (n % 5 == 0) view.clip = Box{point_in(bounds) - Vec3{{30, 30, 30}}, point_in(bounds) + Vec3{{20, 20, 20}}};
+    for (double value = around(1e-3, 1e-2); value < 20; value *= 1 + around(n % 4 ? 0.05 : 1e-7, 10)) {
+      const Rgb colour = n % 7 < 3 ? Rgb{1, 0.5, 0} : Rgb{between(0, 1), between(0, 1), between(0, 1)};
+      view.transfer.points.push_back({value, colour, random() % 2 ? 0 : around(0.01, 100)});
+    }
+    std::vector<Level> levels = uniform_levels(geometry, 0);
+    for (Level& level : levels) level = static_cast<Level>(random() % 5 - 1);
+    expect_right(volume, view, levels);
+  }
 }
 
 TEST_P(CasterTest, DrawsRaysInBlockFacesOnce) {

@@ -10,6 +10,7 @@
 
 #include "render/blending-inl.h"
 #include "render/planning-inl.h"
+#include "render/refining-inl.h"
 #include "render/shading-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -29,14 +30,16 @@ class BlockPainter {
  public:
   BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Scratch& scratch, Stripe& stripe,
                Work& work)
-      : site_(block, stage),
-        centre_(optics.centre),
-        palette_(optics.palette(block.brick->range)),
+      : stage_(stage),
+        curve_(optics.curve),
+        block_(block),
+        site_(block, stage),
         depth_per_step_(std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18)),
+        optics_(optics.reachable(block.brick->range, depth_per_step_)),
         first_packet_((block.columns.first - stripe.first_column) * kPacketsPerColumn),
         end_packet_((block.columns.end - stripe.first_column) * kPacketsPerColumn),
         scratch_(scratch),
-        tiles_(stripe.tiles.data()),
+        stripe_(stripe),
         work_(work) {}
 
   void paint(const std::atomic<bool>& cancelled) {
@@ -52,8 +55,8 @@ class BlockPainter {
     Bundle bundles[kMaxBundles];
     uint64_t open = 0;
     for (int n = 0; n < bundle_count; ++n) {
-      cross_bundle(site_, scratch_.rays, tiles_, first + n * kLanes, end_packet_, scratch_.crossings + n * kLanes,
-                   bundles[n]);
+      cross_bundle(site_, scratch_.rays, stripe_.tiles.data(), first + n * kLanes, end_packet_,
+                   scratch_.crossings + n * kLanes, bundles[n]);
       open |= bits_of(bundles[n].last_exit > hn::Zero(kFloats)) << (n * kLanes);
     }
     work_.crossings += std::popcount(open) * kLanes;
@@ -68,7 +71,7 @@ class BlockPainter {
       for (int station = 0; station < scratch_.route.count; station += Batch::kCapacity) paint_batch(first, station);
       open = 0;
       for_each_bit(going_on, [&](int n) {
-        open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(tiles_, first + n)))} << n;
+        open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(stripe_.tiles.data(), first + n)))} << n;
       });
     }
   }
@@ -78,14 +81,16 @@ class BlockPainter {
     const int count = std::min(scratch_.route.count - first_station, Batch::kCapacity);
     const Stations stations{scratch_.route, scratch_.crossings, first_station,
                             ~uint64_t{0} >> (Batch::kCapacity - count)};
-    if (centre_ == 0) {
-      sample_stations<false>(site_.grid, centre_, stations, batch, work_);
+    if (curve_.centre == 0) {
+      sample_stations<false>(site_.grid, curve_.centre, stations, batch, work_);
     } else {
-      sample_stations<true>(site_.grid, centre_, stations, batch, work_);
+      sample_stations<true>(site_.grid, curve_.centre, stations, batch, work_);
     }
-    const uint64_t steps = shade_steps(palette_, stations, batch, work_);
-    const bool faint = palette_.most_opacity * depth_per_step_ <= kFaintDepth;
-    (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, tiles_, first_packet, batch);
+    uint64_t steps = shade_steps(optics_, stations, batch, work_);
+    if (!optics_.delicate.empty()) steps |= refine(first_packet, stations);
+    const bool faint = optics_.most_opacity * depth_per_step_ <= kFaintDepth;
+    (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, stripe_.tiles.data(),
+                                                     first_packet, batch);
     work_.blended += std::popcount(steps) * kLanes;
 
     constexpr int kLast = Batch::kCapacity - 1;
@@ -94,13 +99,25 @@ class BlockPainter {
     batch.least[-1] = batch.least[kLast], batch.greatest[-1] = batch.greatest[kLast];
   }
 
+  HWY_NOINLINE uint64_t refine(int first_packet, const Stations& stations) {
+    const auto exact = [&](int64_t step, int lane) {
+      ++work_.exact_steps;
+      const int pixel = (first_packet + stations.crossing_index(step)) * kLanes + lane;
+      const auto [x, y] = pixel_of(stripe_, pixel);
+      return exact_step(stage_, curve_, block_, x, y, stations.route.time[stations.first + step]);
+    };
+    return refine_steps(optics_.delicate, stations, exact, scratch_.batch);
+  }
+
+  const Stage& stage_;
+  const Curve& curve_;
+  const BlockToDraw& block_;
   Site site_;
-  float centre_;
-  Palette palette_;
   float depth_per_step_;
+  ReachableOptics optics_;
   int first_packet_, end_packet_;
   Scratch& scratch_;
-  Tile* tiles_;
+  Stripe& stripe_;
   Work& work_;
 };
 

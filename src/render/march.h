@@ -20,6 +20,17 @@ struct BlockToDraw {
   Index3 to_next_stripe;  // Roughly, in the brick's voxels.
 };
 
+struct PixelPlace {
+  int x, y;
+};
+
+// Where the nth pixel of a stripe's tiles lies in the image.
+inline PixelPlace pixel_of(const Stripe& stripe, int n) {
+  const int tile = n / kTilePixels, in_tile = n % kTilePixels;
+  return {(stripe.first_column + tile / kTilesPerColumn) * kTileSide + in_tile % kTileSide,
+          stripe.index * kStripeRows + tile % kTilesPerColumn * kTileSide + in_tile / kTileSide};
+}
+
 // Blends `blocks`, which are in order from the front, behind the light in `stripe`, which spans all their columns.
 Work march(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
            const std::atomic<bool>& cancelled, Stripe& stripe);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "render/brick.h"
+#include "render/optics.h"
 
 namespace dlvr {
 

@@ -72,8 +72,8 @@ HWY_INLINE Doubles store_rounded(Doubles values, float* to) {
 // Aims the lanes from `lane` on at the image points (x, y).
 template <bool kOrthographic>
 HWY_INLINE void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Packet& packet) {
-  // A ray this close to a face's plane is taken to lie in it, and creeps along too slowly ever to leave it.
-  const Doubles flat = splat_double(1e-13), creep = splat_double(1e-30), one = splat_double(1);
+  const Doubles flat = splat_double(Stage::kFlat), one = splat_double(1);
+  const Doubles creep = splat_double(1e-30);  // Too slow ever to reach a face.
   const Doubles shrink = kOrthographic ? one : one / hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, one)));
   Doubles enter = hn::Zero(kDoubles), leave = splat_double(1e30);
   unrolled<3>([&](int n) {

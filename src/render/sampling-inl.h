@@ -97,7 +97,8 @@ HWY_INLINE Floats with_pair(Floats pairs, int place, const float* from) {
 // The pairs at each lane's offset from each of `rows`. On x86, 64-bit loads are three times as fast as gathers.
 HWY_INLINE void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pair (&pairs)[4]) {
 #if HWY_TARGET <= HWY_AVX2
-  Floats halves[4][2] = {};  // Lanes 0 and 1 of every four, and lanes 2 and 3, so that a shuffle within fours sorts them.
+  Floats halves[4][2] =
+      {};  // Lanes 0 and 1 of every four, and lanes 2 and 3, so that a shuffle within fours sorts them.
   unrolled<kLanes>([&](int lane) {
     const size_t offset = static_cast<uint32_t>(offsets[lane]);
     unrolled<4>([&](int n) {
@@ -107,9 +108,11 @@ HWY_INLINE void load_pairs(const float* const (&rows)[4], const int32_t* offsets
   });
   unrolled<4>([&](int n) {
 #if HWY_TARGET <= HWY_AVX3
-    pairs[n] = {{_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)}, {_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
+    pairs[n] = {{_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)},
+                {_mm512_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
 #else
-    pairs[n] = {{_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)}, {_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
+    pairs[n] = {{_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0x88)},
+                {_mm256_shuffle_ps(halves[n][0].raw, halves[n][1].raw, 0xDD)}};
 #endif
   });
 #else
@@ -131,12 +134,14 @@ DLVR_PASS void sample_lane_by_lane(const Grid grid, float centre, const Stations
                         whole_part(spot.cell[2]) * splat_int(grid.plane);
     store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station]);
   });
-  const float* const rows[] = {grid.values, grid.values + grid.row, grid.values + grid.plane, grid.values + grid.plane + grid.row};
+  const float* const rows[] = {grid.values, grid.values + grid.row, grid.values + grid.plane,
+                               grid.values + grid.plane + grid.row};
   for_each_bit(chosen, [&](int64_t station) {
     unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + offsets[station][4 * n + 3 - n]); });
     Pair pairs[4];
     load_pairs(rows, offsets[station], pairs);
-    store_sample<kCentred>([&](int y, int z) { return pairs[y + 2 * z]; }, locate(stations, station), centre, station, batch);
+    store_sample<kCentred>([&](int y, int z) { return pairs[y + 2 * z]; }, locate(stations, station), centre, station,
+                           batch);
   });
 }
 

@@ -121,15 +121,13 @@ DLVR_PASS void shade_shell(const Shell shell, uint64_t steps, Batch& batch) {
 // The range of values of each step of a batch.
 class StepRanges {
  public:
-  HWY_INLINE StepRanges(const Stations& stations, Batch& batch) {
+  HWY_INLINE StepRanges(const Stations& stations, Batch& batch) : steps_(stations.step_ends()) {
     for (int first = 0; first < std::popcount(stations.all); first += kLanes) {
       const auto lows = [&](int n) { return min_skipping_nan(load(batch.values[n]), splat(kInfinity)); };
       const auto highs = [&](int n) { return max_skipping_nan(load(batch.values[n]), splat(-kInfinity)); };
       store(reduce_each(lows, Least(), first), &batch.least[first]);
       store(reduce_each(highs, Greatest(), first), &batch.greatest[first]);
     }
-    const int32_t* ids = &stations.route.id[stations.first];
-    steps_ = stations.all & stations_where([&](int n) { return load(ids + n) == load(ids + n - 1) + splat_int(1); });
     unrolled<kVectors>([&](int n) {
       lows_[n] = hn::Min(load(&batch.least[n * kLanes]), load(&batch.least[n * kLanes - 1]));
       highs_[n] = hn::Max(load(&batch.greatest[n * kLanes]), load(&batch.greatest[n * kLanes - 1]));
@@ -154,10 +152,10 @@ class StepRanges {
 };
 
 // Fills in the means, and returns the steps that have any.
-DLVR_PASS uint64_t shade_steps(const Palette& palette, const Stations& stations, Batch& batch, Work& work) {
+DLVR_PASS uint64_t shade_steps(const ReachableOptics& optics, const Stations& stations, Batch& batch, Work& work) {
   const StepRanges ranges(stations, batch);
   uint64_t shaded = 0;
-  for (const OpticsPiece& piece : palette.pieces) {
+  for (const OpticsPiece& piece : optics.pieces) {
     const uint64_t steps = ranges.reaching(piece.tinted);
     if (!steps) continue;
     const uint64_t within = steps & ranges.within(piece);
@@ -165,7 +163,7 @@ DLVR_PASS uint64_t shade_steps(const Palette& palette, const Stations& stations,
     shaded |= steps;
     work.pieces += std::popcount(steps) * kLanes;
   }
-  for (const Shell& shell : palette.shells) {
+  for (const Shell& shell : optics.shells) {
     const uint64_t steps = ranges.reaching(shell.tinted);
     if (!steps) continue;
     shade_shell(shell, steps, batch);

@@ -49,7 +49,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       pixel_size(2 * axes.half_height / view.height / (orthographic ? step_length : 1)),
       corner_(blocks.low),
       block_(geometry.block),
-      width_(view.width) {
+      width_(view.width),
+      height_(view.height) {
   const IndexBox voxels = geometry.voxels_of(blocks);
   const auto to_voxels = [&](const Vec3& point, int axis) {
     return (point[axis] - geometry.origin[axis]) / geometry.spacing[axis] - voxels.low[axis];
@@ -80,6 +81,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   constexpr double kLongestStep = 1 << kCoarsest;
   const double distance = orthographic ? std::max(dot(gap, axes.forward), 0.0) : length(gap);
   skipped_steps = std::floor(distance / kLongestStep) * kLongestStep;
+  rows_ = outline({{}, size_}, 1);
 }
 
 Stage::HalfSpace Stage::frustum_side(int axis, double sign, double limit) const {
@@ -96,12 +98,13 @@ void Stage::front_to_back(int axis, int low, int high, Visit visit) const {
 
 void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
   const int top = stripe_index * kStripeRows;
+  if (top > rows_.last || top + kStripeRows <= rows_.first) return;
   const auto image_x = [&](double column) { return (column - centre_column) * pixel_size; };
   const auto image_y = [&](double row) { return (centre_row - row) * pixel_size; };
-  std::array frustum{frustum_side(1, -1, image_y(top - kOutlineSlack)),
-                     frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)),
-                     frustum_side(0, 1, image_x(-kOutlineSlack)), frustum_side(0, -1, image_x(width_ - 1 + kOutlineSlack)),
-                     HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}};
+  std::array frustum{
+      frustum_side(1, -1, image_y(top - kOutlineSlack)),
+      frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)), frustum_side(0, 1, image_x(-kOutlineSlack)),
+      frustum_side(0, -1, image_x(width_ - 1 + kOutlineSlack)), HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}};
   for (HalfSpace& side : frustum) {
     side = side.of_cubes(block_);
     if (!std::isfinite(side.offset)) return;  // A camera beyond the range of numbers sees nothing.
@@ -117,22 +120,26 @@ void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
   });
 }
 
-Columns Stage::columns_of(const Index3& block) const {
-  Box box = bounds_of(block);
+Stage::PixelRange Stage::outline(Box box, int image_axis) const {
   for (int axis = 0; axis < 3 && clip; ++axis) {
     box.min[axis] = std::max(box.min[axis], clip->min[axis]), box.max[axis] = std::min(box.max[axis], clip->max[axis]);
   }
-  double left = std::numeric_limits<double>::infinity(), right = -left, nearest = left;
+  const double side = image_axis == 0 ? width_ : height_, middle = (side - 1) / 2;
+  const double pixels_per_step = (image_axis == 0 ? 1 : -1) / pixel_size;
+  double least = std::numeric_limits<double>::infinity(), most = -least;
   for (int n = 0; n < 8; ++n) {
-    const Vec3 corner = in_camera({{n & 1 ? box.max[0] : box.min[0], n & 2 ? box.max[1] : box.min[1], n & 4 ? box.max[2] : box.min[2]}});
-    const double x = orthographic ? corner[0] : corner[0] / corner[2];
-    left = std::min(left, x), right = std::max(right, x), nearest = std::min(nearest, corner[2]);
+    const Vec3 offset =
+        Vec3{{n & 1 ? box.max[0] : box.min[0], n & 2 ? box.max[1] : box.min[1], n & 4 ? box.max[2] : box.min[2]}} - eye;
+    const double depth = orthographic ? 1 : dot(camera_rows_[2], offset);
+    if (!(depth > 0)) return {0, side - 1};
+    const double pixel = middle + pixels_per_step * dot(camera_rows_[image_axis], offset) / depth;
+    least = std::min(least, pixel), most = std::max(most, pixel);
   }
-  double first = 0, last = width_ - 1;
-  if (orthographic || nearest > 0) {
-    first = std::max(first, std::ceil(left / pixel_size + centre_column - kOutlineSlack));
-    last = std::min(last, std::floor(right / pixel_size + centre_column + kOutlineSlack));
-  }
+  return {std::max(0.0, std::ceil(least - kOutlineSlack)), std::min(side - 1, std::floor(most + kOutlineSlack))};
+}
+
+Columns Stage::columns_of(const Index3& block) const {
+  const auto [first, last] = outline(bounds_of(block), 0);
   if (first > last) return {};
   return {static_cast<int16_t>(first / kTileSide), static_cast<int16_t>(last / kTileSide + 1)};
 }
@@ -148,11 +155,6 @@ Box Stage::bounds_of(const Index3& block) const {
 
 double Stage::pitch_at(const Vec3& position) const {
   return pixel_size * (orthographic ? 1 : std::abs(dot(camera_rows_[2], position - eye)));
-}
-
-Vec3 Stage::in_camera(const Vec3& position) const {
-  const Vec3 offset = position - eye;
-  return {{dot(camera_rows_[0], offset), dot(camera_rows_[1], offset), dot(camera_rows_[2], offset)}};
 }
 
 }  // namespace dlvr

@@ -17,6 +17,9 @@ struct alignas(4) Columns {
 
 class Stage {
  public:
+  // A ray whose direction has less than this along an axis is taken to have none.
+  static constexpr double kFlat = 1e-13;
+
   Stage(const Geometry& geometry, const View& view, const IndexBox& blocks);
 
   // Appends, front to back, the blocks that the stripe's rays may cross.
@@ -48,6 +51,14 @@ class Stage {
  private:
   struct HalfSpace;
 
+  // Both ends included, and empty if first > last.
+  struct PixelRange {
+    double first, last;
+  };
+
+  // The pixels that the part of `box` inside the clip box may cover, along the image's x (0) or y (1).
+  PixelRange outline(Box box, int image_axis) const;
+
   // The side of the frustum where sign * (image coordinate `axis` - limit) >= 0.
   HalfSpace frustum_side(int axis, double sign, double limit) const;
 
@@ -55,16 +66,14 @@ class Stage {
   template <class Visit>
   void front_to_back(int axis, int low, int high, Visit visit) const;
 
-  // Right, up and forward from the eye, in steps.
-  Vec3 in_camera(const Vec3& position) const;
-
-  Index3 corner_;    // The scene's lowest block.
+  Index3 corner_;       // The scene's lowest block.
   IndexBox unclipped_;  // The blocks that the clip box leaves, counted from there.
-  Index3 nearest_{};  // Likewise. It may lie just outside the scene.
+  Index3 nearest_{};    // Likewise. It may lie just outside the scene.
   int block_;
   Vec3 size_{};
-  std::array<Vec3, 3> camera_rows_{};
-  int width_;
+  std::array<Vec3, 3> camera_rows_{};  // They turn an offset from the eye into steps to the right, up and forward.
+  int width_, height_;
+  PixelRange rows_{};  // Of the whole scene.
 };
 
 }  // namespace dlvr

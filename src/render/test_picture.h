@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "render/caster.h"
+#include "render/march.h"
 #include "verify/reference.h"
 
 namespace dlvr {
@@ -50,8 +51,7 @@ inline std::vector<IndexBox> scenes_in_order(const Geometry& geometry, const Cam
 inline void blend_behind(const Stripe& stripe, const View& view, std::vector<Light>& picture) {
   for (int n = 0; n < std::ssize(stripe.tiles) * kTilePixels; ++n) {
     const int tile = n / kTilePixels, lane = n % kTilePixels;
-    const int x = (stripe.first_column + tile / kTilesPerColumn) * kTileSide + lane % kTileSide;
-    const int y = stripe.index * kStripeRows + tile % kTilesPerColumn * kTileSide + lane / kTileSide;
+    const auto [x, y] = pixel_of(stripe, n);
     if (x >= view.width || y >= view.height) continue;
     const Tile& from = stripe.tiles[tile];
     Light& light = picture[y * view.width + x];

@@ -12,6 +12,7 @@ Work& Work::operator+=(const Work& more) {
   far_samples += more.far_samples;
   pieces += more.pieces;
   blended += more.blended;
+  exact_steps += more.exact_steps;
   return *this;
 }
 

@@ -12,6 +12,7 @@ struct Work {
   int64_t near_samples = 0, far_samples = 0;  // Through a window of voxels, and lane by lane.
   int64_t pieces = 0;                         // Means over one piece of the transfer function.
   int64_t blended = 0;
+  int64_t exact_steps = 0;  // Done again in double precision.
 
   Work& operator+=(const Work& more);
 
