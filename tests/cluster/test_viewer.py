@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 from browser import Browser
-from harness import Cluster, StartCluster, manifest_of, wait_for
-from selenium.webdriver import ActionChains
+from harness import Cluster, Json, StartCluster, manifest_of, wait_for
+from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.common.by import By
 
 HTML = '<img src=x id=injected onerror="document.title=1">'
@@ -180,3 +181,38 @@ def test_play_shows_each_timestep_and_a_saved_frame_keeps_its_manifest(page: Bro
     page["save"].click()
     saved = wait_for(lambda: next(page.folder.glob("nova-t*.png"), None), "the download")
     assert manifest_of(saved.read_bytes())["seq"] == shown["seq"]
+
+
+def test_each_control_changes_its_part_of_the_request(page: Browser) -> None:
+    def after(action: Callable[[], object]) -> Json:
+        seq = page.wait_for_frame()["seq"]
+        action()
+        return page.wait_for_frame(seq)
+
+    def mouse() -> ActionChains:
+        return ActionChains(page.driver, duration=20)
+
+    over_picture = ScrollOrigin.from_element(page["overlay"])
+    assert after(mouse().scroll_from_origin(over_picture, 0, -300).perform)["camera"]["zoom"] > 1
+    assert after(page["from-x"].click)["camera"]["focus"] == [32, 32, 32]
+    pan = mouse().key_down(Keys.SHIFT).drag_and_drop_by_offset(page["overlay"], 60, 0).key_up(Keys.SHIFT)
+    x, y, z = after(pan.perform)["camera"]["focus"]
+    assert (x, y < 32, z) == (32, True, 32)
+    assert after(page["reset-camera"].click)["camera"]["zoom"] == 1
+    assert after(page["orthographic"].click)["camera"]["lens"] == "orthographic"
+    assert after(page["white"].click)["background"] == [1, 1, 1]
+
+    assert after(page["reversed"].click)["transfer"]["colormap"] == "inferno_r"
+    assert after(lambda: page.set("opacity", 1))["transfer"]["opacity"] == 10
+    assert after(lambda: page.set("scale", "symlog"))["transfer"]["scale"] == "symlog"
+    assert after(lambda: page.set("low", -2))["transfer"]["range"][0] == -2
+    assert len(after(lambda: page["layers"].send_keys(Keys.RIGHT))["transfer"]["layers"]) == 1
+    page.set("high", -3)
+    wait_for(lambda: "must rise from low to high" in page["problem"].text, "word of the bad range")
+    automatic = after(page["automatic"].click)["transfer"]
+    assert automatic == page.sent[0]["transfer"]
+
+    corner = (page["editor"], page["editor"].size["width"] // 2 - 7, 7 - page["editor"].size["height"] // 2)
+    lower = mouse().move_to_element_with_offset(*corner).click_and_hold().move_by_offset(0, 55).release()
+    assert after(lower.perform)["transfer"]["curve"][-1][1] == pytest.approx(0.25, abs=0.03)
+    assert after(mouse().double_click().perform)["transfer"]["curve"] == automatic["curve"][:-1]
