@@ -121,7 +121,7 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics, flo
   return {2 * depths / (1 + kClumpingInPatch * depths), depths / mean_depth + kLeastErrorWeight, map};
 }
 
-Look look_of(const Summary& summary, const Palette& palette) {
+std::pair<Cloud, Look> look_of(const Summary& summary, const Palette& palette) {
   const BandOptics optics = palette.over_bands(summary);
   Float4 light{};
   for (int band = 0; band < kBands; ++band) light += from_log_byte(summary.share[band]) * optics.light[band];
@@ -130,13 +130,14 @@ Look look_of(const Summary& summary, const Palette& palette) {
   // Rays' optical depths are taken to follow a gamma distribution, of this scale.
   const Clumps clumps = find_clumps(summary, optics);
   const float scale = std::max(clumps.variance / mean, 1e-6f);
-  Look look{.colour = clamp_to_unit(light / mean), .fullness = fullness_of(summary, palette)};
-  look.depth = mean * std::log1p(scale) / scale;
-  look.depth_of_square = mean * std::log1p(2 * scale) / scale;
-  look.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
+  Cloud cloud{.colour = clamp_to_unit(light / mean)};
+  Look look{.fullness = fullness_of(summary, palette)};
+  cloud.depth = mean * std::log1p(scale) / scale;
+  cloud.depth_of_square = mean * std::log1p(2 * scale) / scale;
+  cloud.covered = std::min(1.0f, kCoverGain * mean / (mean + scale));
 
-  look.is_patchy = mean > kLeastPatchyDepth && scale > kLeastPatchyDepth;
-  if (look.is_patchy) look.patchiness = find_patchiness(summary, optics, mean);
+  cloud.is_patchy = mean > kLeastPatchyDepth && scale > kLeastPatchyDepth;
+  if (cloud.is_patchy) look.patchiness = find_patchiness(summary, optics, mean);
 
   const Contrast contrast = find_contrast(optics, clumps, mean);
   // Probes can miss a small clump, so the block's densest value alone counts for a little.
@@ -147,7 +148,7 @@ Look look_of(const Summary& summary, const Palette& palette) {
     look.errors.light[n] += missed;
   }
   look.errors.growth_to_level_3 = kGrowthUnit * from_log_byte(summary.growth_to_level_3);
-  return look;
+  return {cloud, look};
 }
 
 }  // namespace
@@ -165,9 +166,11 @@ Looks::Looks(std::span<const Summary> summaries, const Palette& palette) {
   for (const Summary& summary : summaries) {
     index_of_block.push_back(summary.has_data() && !palette.is_clear(summary.min, summary.max) ? count++ : kClear);
   }
+  clouds.reserve(count);
   shown.reserve(count);
   for (size_t block = 0; block < summaries.size(); ++block) {
-    if (index_of_block[block] != kClear) shown.push_back(look_of(summaries[block], palette));
+    if (index_of_block[block] == kClear) continue;
+    std::tie(clouds.emplace_back(), shown.emplace_back()) = look_of(summaries[block], palette);
   }
 }
 

@@ -21,17 +21,21 @@ struct LevelErrors {
 
 // Where in a block its opacity lies. Lanes run by the kind of patch.
 struct Patchiness {
-  Float4 depth_of_square{};  // As in Look.
+  Float4 depth_of_square{};  // As in Cloud.
   Float4 error_weight{};
   PatchMap map;
 };
 
-struct Look {
+// What the survey reads at every step. Kept apart from the rest, so that a timestep's fit the processor's cache.
+struct Cloud {
   Float4 colour{};
   // For each block edge of ray: the optical depth that gives the mean of the transmittance, and of its square.
   float depth = 0, depth_of_square = 0;
   float covered = 0;       // The share of rays that it tints.
-  bool is_patchy = false;  // If not, `patchiness` is unset.
+  bool is_patchy = false;  // If not, Look::patchiness is unset.
+};
+
+struct Look {
   Fullness fullness;
   LevelErrors errors;
   Patchiness patchiness;
@@ -42,7 +46,8 @@ struct Looks {
   Looks(std::span<const Summary> summaries, const Palette& palette);
 
   static constexpr int32_t kClear = -1;
-  std::vector<int32_t> index_of_block;  // Into `shown`, or kClear.
+  std::vector<int32_t> index_of_block;  // Into `clouds` and `shown`, or kClear.
+  std::vector<Cloud> clouds;
   std::vector<Look> shown;
 };
 

@@ -57,7 +57,8 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
   return listed;
 }
 
-RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey, float steps_per_edge) {
+RankedBlock assess(const Listed& listed, const Looks& looks, const Survey& survey, float steps_per_edge) {
+  const Look& look = looks.shown[listed.look];
   const Glimpse& glimpse = survey.glimpses[listed.look];
   Footprint footprint = listed.footprint;
   if (std::max(glimpse.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
@@ -77,7 +78,7 @@ RankedBlock assess(const Listed& listed, const Look& look, const Survey& survey,
   }
   float coarser = 1;
   for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
-  block.pixels = bounded(footprint.rays * look.covered);
+  block.pixels = bounded(footprint.rays * looks.clouds[listed.look].covered);
   block.first_stripe = static_cast<int>(footprint.rect.top) / kStripeRows;
   block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
 
@@ -148,7 +149,7 @@ Ranking Ranker::rank(const View& view) const {
   Ranking blocks;
   blocks.reserve(listed.size());
   for (const Listed& block : listed) {
-    blocks.push_back(assess(block, looks->shown[block.look], survey, steps_per_edge));
+    blocks.push_back(assess(block, *looks, survey, steps_per_edge));
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

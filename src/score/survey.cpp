@@ -31,34 +31,34 @@ float cross_patches(const Trail& trail, const Patchiness& patchiness, Passage& p
 }
 
 // Returns the chance that the ray's pixel is in the foreground.
-float look_forward(const Trail& trail, std::span<const Look> looks) {
+float look_forward(const Trail& trail, const Looks& looks) {
   float seen = 1, cover = 0, depth = 0;
   for (Passage& passage : trail.passages) {
-    const Look& look = looks[passage.look];
+    const Cloud& cloud = looks.clouds[passage.look];
     passage.weight = passage.length;
-    const float hiding =
-        look.is_patchy ? cross_patches(trail, look.patchiness, passage) : look.depth_of_square * passage.length;
+    const float hiding = cloud.is_patchy ? cross_patches(trail, looks.shown[passage.look].patchiness, passage)
+                                         : cloud.depth_of_square * passage.length;
     passage.seen_weight = seen * passage.weight;
     seen = std::max(seen * transmittance(hiding), 1e-12f);
-    cover += look.covered * passage.length;
-    depth += look.depth * passage.length;
+    cover += cloud.covered * passage.length;
+    depth += cloud.depth * passage.length;
   }
   return (1 - transmittance(cover)) * std::min(depth / kFaintestDepth, 1.0f);
 }
 
-void look_back(std::span<const Passage> passages, std::span<const Look> looks, Float4 behind,
+void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, Float4 behind,
                std::span<Glimpse> glimpses) {
   for (const Passage& passage : std::views::reverse(passages)) {
-    const Look& look = looks[passage.look];
-    const float half = transmittance(look.depth * passage.length / 2);
-    const Float4 contrast = behind - look.colour;
+    const Cloud& cloud = clouds[passage.look];
+    const float half = transmittance(cloud.depth * passage.length / 2);
+    const Float4 contrast = behind - cloud.colour;
     Glimpse& glimpse = glimpses[passage.look];
     glimpse.rays += 1;
     glimpse.path += passage.length;
     glimpse.weight += passage.weight;
     glimpse.seen_weight += passage.seen_weight;
-    glimpse.behind += passage.seen_weight * (look.colour + half * contrast);
-    behind = look.colour + half * half * contrast;
+    glimpse.behind += passage.seen_weight * (cloud.colour + half * contrast);
+    behind = cloud.colour + half * half * contrast;
   }
 }
 
@@ -78,8 +78,8 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Scr
     const double x = n % columns + (n * 773 % 1024) / 1024.0, y = row + (n * 583 % 1024) / 1024.0;
     const Trail trail = walker.walk(
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
-    survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks.shown);
-    look_back(trail.passages, looks.shown, behind, survey.glimpses);
+    survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks);
+    look_back(trail.passages, looks.clouds, behind, survey.glimpses);
   }
   survey.foreground_pixels = std::max(survey.pixels_per_ray, survey.foreground_pixels);  // It can tell no less.
   return survey;
