@@ -114,6 +114,7 @@ Async<> RegionDirector::review_due_tiers() {
 
 Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts) {
   std::vector<RegionPlacement> placements;
+  placements.reserve(tier.corners.size());
   for (const BlockId corner : tier.corners) {
     placements.push_back({.have = only_hosts(map_.holders({key.of, key.finest, corner}), hosts)});
   }

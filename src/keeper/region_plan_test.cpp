@@ -18,9 +18,10 @@ using testing::IsEmpty;
 
 constexpr RegionCopies kDefault{0, 4, 10, 40};
 
-std::vector<RegionHost> tenfold_hosts(int count, int groups) {
+std::vector<RegionHost> tenfold_hosts(HolderId count, int groups) {
   std::mt19937 random(count);
   std::vector<RegionHost> hosts;
+  hosts.reserve(count);
   for (HolderId id = 0; id < count; ++id) {
     hosts.push_back({id, id % groups, std::pow(10, std::uniform_real_distribution()(random)), true});
   }

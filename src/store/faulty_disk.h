@@ -141,7 +141,8 @@ class FaultyDisk final : public Disk {
 
   void step() {
     if (calls_left_ == 0 && error_ == 0) throw PowerCut();
-    if (calls_left_ >= 0 && calls_left_-- == 0) throw std::system_error(error_, std::generic_category());
+    if (calls_left_ < 0) return;
+    if (--calls_left_ < 0) throw std::system_error(error_, std::generic_category());
   }
 
   bool coin() { return random_() % 2 == 0; }

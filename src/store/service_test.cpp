@@ -21,7 +21,8 @@ using testing::IsEmpty;
 auto fails_as(FaultKind kind) { return testing::Throws<Fault>(testing::Field(&Fault::kind, kind)); }
 
 NodeConfig holder_config(const Authority& authority, const fs::path& dir, const std::string& name) {
-  NodeConfig config{.name = name, .group = "g", .data_dir = dir / name, .keys_dir = dir / (name + "-keys")};
+  NodeConfig config{
+      .name = name, .role = Role::holder, .group = "g", .data_dir = dir / name, .keys_dir = dir / (name + "-keys")};
   config.log_level = "error";
   fs::create_directories(config.keys_dir);
   CredentialFiles::of_cluster(config.keys_dir).save(authority.issue({name, Role::holder, "g"}));
