@@ -49,7 +49,9 @@ def main(cluster_dir: Path, dataset: str, scratch: Path) -> None:
     bare, command = [], []
     for _ in range(RUNS):
         bare.append(timed_ms(lambda: http_call(url, "POST", "/v1/frames", request, token)))
-        command.append(timed_ms(lambda: dlvr("render", "--dir", cluster_dir, "--dataset", dataset, "-o", scratch / "f")))
+        command.append(
+            timed_ms(lambda: dlvr("render", "--dir", cluster_dir, "--dataset", dataset, "-o", scratch / "f"))
+        )
     print(f"a bare POST: {statistics.median(bare):.0f} ms; dlvr render: {statistics.median(command):.0f} ms")
 
     browser = Browser(scratch)
@@ -57,7 +59,9 @@ def main(cluster_dir: Path, dataset: str, scratch: Path) -> None:
         browser.sign_in(f"{url}/#dataset={dataset}", token)
         for name in "the viewer", "with the overlay of levels":
             browser.wait_for_frame()
-            added = [browser.driver.execute_async_script(VIEWER_MS, browser["from-" + "xyz"[n % 3]]) for n in range(RUNS)]
+            added = [
+                browser.driver.execute_async_script(VIEWER_MS, browser["from-" + "xyz"[n % 3]]) for n in range(RUNS)
+            ]
             print(f"{name}: adds {statistics.median(added):.0f} ms")
             browser["show-levels"].click()
     finally:

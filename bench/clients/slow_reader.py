@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import websocket
+
 from harness import manifest_of
 
 BYTES_PER_S = 500_000

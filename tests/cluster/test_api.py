@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 import websocket
+
 from harness import Answer, Cluster, Json, StartCluster, manifest_of, wait_for
 
 SMALL = {"dataset": "nova", "width": 64, "limit_ms": 30_000}
@@ -21,7 +22,9 @@ BLOCK = "/v1/datasets/partial/timesteps/0/blocks/0"
 def cluster(start_module_cluster: StartCluster) -> Cluster:
     cluster = start_module_cluster(gateways=2)
     cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16, "--timesteps", 2)
-    assert cluster.call("PUT", "/v1/datasets/partial", {"shape": [32, 16, 16], "block": 16, "timesteps": 1}).status == 200
+    assert (
+        cluster.call("PUT", "/v1/datasets/partial", {"shape": [32, 16, 16], "block": 16, "timesteps": 1}).status == 200
+    )
     return cluster
 
 
@@ -146,7 +149,10 @@ def test_malformed_or_oversized_http_is_refused(cluster: Cluster) -> None:
 
 
 def test_expect_continue_saves_a_vain_upload(cluster: Cluster) -> None:
-    assert raw_call(cluster, head(cluster, f"PUT {BLOCK}", f"Content-Length: {1 << 40}", "Expect: 100-continue")).status == 413
+    assert (
+        raw_call(cluster, head(cluster, f"PUT {BLOCK}", f"Content-Length: {1 << 40}", "Expect: 100-continue")).status
+        == 413
+    )
     voxels = bytes(24 * 16 * 16 * 4)
     with connect(cluster) as connection:
         connection.sendall(head(cluster, f"PUT {BLOCK}", f"Content-Length: {len(voxels)}", "Expect: 100-continue"))

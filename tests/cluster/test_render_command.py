@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+
 from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
 
 SMALL = ("--dataset", "nova", "--width", 64)
@@ -50,7 +51,10 @@ def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:
         holder.kill()
     assert "missing" in cluster.run("render", *SMALL, "--limit-ms", 3000).stderr
     assert "missing" in dlvr("manifest", "frame.png").stderr
-    assert cluster.run("render", *SMALL, "--full-detail", "--limit-ms", 3000, "-o", "paper.png", check=False).returncode == 4
+    assert (
+        cluster.run("render", *SMALL, "--full-detail", "--limit-ms", 3000, "-o", "paper.png", check=False).returncode
+        == 4
+    )
     assert not Path("paper.png").exists()
 
 

@@ -6,11 +6,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from browser import Browser
-from harness import Cluster, Json, StartCluster, manifest_of, wait_for
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.common.by import By
+
+from browser import Browser
+from harness import Cluster, Json, StartCluster, manifest_of, wait_for
 
 HTML = '<img src=x id=injected onerror="document.title=1">'
 
@@ -165,7 +166,9 @@ def test_a_shared_url_gives_the_same_view_without_the_token(page: Browser, clust
 
 
 def test_a_field_name_in_html_stays_text(browser: Browser, cluster: Cluster) -> None:
-    cluster.run("synth", "--dataset", "odd", "--kind", "jet", "--shape", 32, "--field", HTML, "--units", "<b>", "--wait", 0)
+    cluster.run(
+        "synth", "--dataset", "odd", "--kind", "jet", "--shape", 32, "--field", HTML, "--units", "<b>", "--wait", 0
+    )
     browser.sign_in(link(cluster, "odd"), cluster.token)
     browser.wait_for_frame()
     wait_for(lambda: browser["colour-bar-title"].text == f"{HTML} (<b>)", "the colour bar")
