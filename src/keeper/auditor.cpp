@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTurn = 250ms;
+constexpr Duration kIdleTurn = 40ms;
+constexpr Duration kBusyTurn = 250ms;  // Holders that connect together share a fence and a pass over the record.
 constexpr Duration kRetryPause = 2s;
 constexpr Duration kKeepMovedCopies = 15s;
 constexpr double kLongestIntervalSeconds = 600;
@@ -46,7 +47,7 @@ void Auditor::note_copied(const CopyJob& job, std::span<const BlockId> blocks) {
 
 Async<> Auditor::run() {
   while (true) {
-    co_await sleep_for(kTurn);
+    co_await sleep_for(checking_.empty() ? kIdleTurn : kBusyTurn);
     if (!context_.directs()) {
       due_.clear();
       findings_ = {};

@@ -12,6 +12,8 @@ namespace {
 // For one holder, each way. A few jobs at once hide the round trips and syncs of small ones.
 constexpr int kMaxJobs = 8;
 constexpr uint64_t kMaxBytes = 3 << 20;
+// Targets are drawn by speed, but an idle link gets the work done sooner.
+constexpr double kBusyHandicap = 20;
 // Of each urgency. The next plan sees the rest.
 constexpr size_t kMaxNeeds = 4096;
 
@@ -144,7 +146,8 @@ class Planner {
     for (size_t id = 0; id < view_.holders.size(); ++id) {
       if (receiving_[id].is_full() || !may_take(id)) continue;
       const Candidate candidate{static_cast<HolderId>(id), 0, view_.holders[id].speed};
-      const double lot = lot_of(candidate, view_.seed + seed_of(job.of, job.cube));
+      const double lot =
+          lot_of(candidate, view_.seed + seed_of(job.of, job.cube)) / (1 + kBusyHandicap * receiving_[id].jobs);
       if (lot > best_lot) std::tie(best, best_lot) = std::pair(candidate.id, lot);
     }
     return best;
