@@ -6,13 +6,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kFirstProbes = 6;
-constexpr Duration kProbeInterval = 2s, kSlowedProbeInterval = 400ms;
+constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
 
 // Other work gets a piece done at least this often.
 constexpr Duration kLongestWait = 250ms;
-
-// Reads shorter than this came from memory, and are not worth a sleep of their own to time.
-constexpr Duration kTellingRead = std::chrono::microseconds(150);
 
 }  // namespace
 
@@ -61,15 +58,13 @@ void Workshop::work(const std::stop_token& stop, bool probes) {
 void Workshop::take_turn(Turn& turn) {
   const Time start = Clock::now();
   for (Slice& slice : turn.slices) painter_.prepare(slice);
-  Time prepared = start;
-  if (Clock::now() - start > kTellingRead) {
-    throttle_.pace();
-    prepared = Clock::now();
-  }
+  const Time prepared = Clock::now();
   for (Slice& slice : turn.slices) painter_.draw(slice);
+  const double read_share = to_seconds(prepared - start) / to_seconds(Clock::now() - start + 1ns);
   throttle_.pace();
-  turn.read_seconds = to_seconds(prepared - start);
-  turn.draw_seconds = to_seconds(Clock::now() - prepared);
+  const double seconds = to_seconds(Clock::now() - start);
+  turn.read_seconds = read_share * seconds;
+  turn.draw_seconds = seconds - turn.read_seconds;
 }
 
 void Workshop::probe() {

@@ -13,7 +13,7 @@
 namespace dlvr {
 
 // Holders send wire::Load at least this often, and first thing on a new connection.
-constexpr Duration kHeartbeat = std::chrono::milliseconds(200);
+constexpr Duration kHeartbeat = std::chrono::milliseconds(280);
 
 enum class Liveness : uint8_t {
   live,    // Connected, and heard from lately.

@@ -40,7 +40,8 @@ class Shop {
         chosen[level][level] = n;
       }
     }
-    Basket basket{{}, holders_share(marks_.back(), kCoarsest), link_share(marks_.back(), kCoarsest)};
+    Basket basket{
+        {}, holders_share(marks_.back(), kCoarsest), link_share(marks_.back(), kCoarsest), holders_price, link_price};
     for (Level level = 0; level < kCoarsest; ++level) {
       const Lineup::Mark& mark = marks_[chosen.back()[level]];
       basket.cuts.ends[level] = mark.rank;

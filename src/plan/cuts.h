@@ -35,6 +35,7 @@ struct Market {
 struct Basket {
   Cuts cuts;
   double holders = 0, link = 0;
+  double holders_price = 0, link_price = 0;  // In mean squared error, for all of either.
 };
 
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same

@@ -7,7 +7,7 @@ namespace dlvr {
 namespace {
 
 // A piece that would keep all its holders busy for longer is split, since smaller pieces have more holders.
-constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.12, 0.5, 5};
+constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.2, 0.5, 5};
 
 // The share of a frame's blocks that may be tried though they are not expected in time.
 constexpr double kHopefulShare = 0.025;
@@ -91,10 +91,11 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
   return plan;
 }
 
-double affordable_effort(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
-  if (terms.pass.deadline <= terms.pass.now) return 0;
+Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
   const Market market = market_for(fleet, terms);
-  return choose_cuts(lineup, fleet, market).holders * market.holders.size;
+  const Basket basket = choose_cuts(lineup, fleet, market);
+  return {basket.holders * market.holders.size, basket.holders_price / market.holders.size,
+          basket.link_price / market.link.size};
 }
 
 PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,

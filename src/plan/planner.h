@@ -33,8 +33,13 @@ struct RefinementTerms {
   uint64_t seed = 0;
 };
 
-// About what the cuts that the price allows would take. Far quicker than planning them.
-double affordable_effort(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms);
+struct Quote {
+  double effort = 0;                                // About what the cuts that the price allows would take.
+  double error_per_effort = 0, error_per_byte = 0;  // What other frames would lose by more work.
+};
+
+// Far quicker than a plan. The deadline must lie ahead.
+Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms);
 
 // The best cuts that the price allows and the holders can meet. A few blocks that seem too heavy for their holders are
 // tried all the same, rather than let them coarsen every block after them. Books nothing.

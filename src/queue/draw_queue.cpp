@@ -6,8 +6,9 @@
 namespace dlvr {
 namespace {
 
+// Waking up and answering cost as much as a small task, so a turn is as long as urgent work can bear to wait.
 // Several threads take shorter turns, so that a small order still reaches them all.
-constexpr double kTurnSeconds = 0.02, kSharedTurnSeconds = 0.002;
+constexpr double kTurnSeconds = 0.05, kSharedTurnSeconds = 0.002;
 
 // A long task sends its stripes as it goes, so that its link works while it draws.
 constexpr size_t kProgressBytes = 48 << 10;

@@ -11,6 +11,10 @@ constexpr size_t kMostTimeouts = 8;
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
 constexpr double kSafeShare = 0.6;
 
+// A finer pass that takes at most this many times the floor's effort stands in for it, and is as urgent.
+constexpr double kFloorLike = 1.25;
+constexpr Duration kShortestRescue = std::chrono::milliseconds(250);
+
 constexpr double kHedgeShare = 0.04;
 
 // The budget saves up for a burst, but only so much: this many seconds of the whole fleet.
@@ -42,15 +46,20 @@ void FrameWork::start_floor(const PassPlan& plan, Time now) {
 }
 
 bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, RefinementTerms terms) {
-  if (policy_.one_level) return false;
   const Time now = terms.pass.now;
-  const double extra = affordable_effort(*lineup_, fleet_, terms) - floor.effort;
-  const bool is_floor_like = extra < policy_.one_pass_extra * floor.effort && terms.pass.priority == Priority::normal;
-  if (is_floor_like) terms.pass.priority = Priority::urgent;
-  if (!is_floor_like && wants_preview) return false;
+  if (policy_.one_level || terms.pass.priority != Priority::normal || now >= times_.rescue) return false;
+  const Quote quote = get_quote(*lineup_, fleet_, terms);
+  if (quote.effort < kFloorLike * floor.effort) {
+    terms.pass.priority = Priority::urgent;
+  } else {
+    // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short urgent queues.
+    const bool can_rescue =
+        times_.finish - times_.rescue >= kShortestRescue && floor.finish < now + (times_.finish - now) / 2;
+    const double floor_cost = quote.error_per_effort * floor.effort + quote.error_per_byte * floor.bytes;
+    if (!can_rescue || (wants_preview && floor_cost <= policy_.preview_worth)) return false;
+  }
   const PassPlan plan = plan_refinement(*lineup_, timestep_, fleet_, terms);
-  const bool is_safe = plan.finish < now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
-  if (plan.cuts.is_floor() || !(is_safe || is_floor_like)) return false;
+  if (plan.cuts.is_floor()) return false;
   refining_ = true;
   start(plan, {false, true}, terms.pass.priority, times_.rescue, now);
   return true;

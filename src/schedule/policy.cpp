@@ -25,7 +25,7 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
     return true;
   }
   return word == "default" || is("steepness:", 500, policy.price_steepness) ||
-         is("one-pass:", 100, policy.one_pass_extra);
+         is("preview:", 1e15, policy.preview_worth);
 }
 
 }  // namespace
@@ -38,7 +38,7 @@ SchedulePolicy parse_policy(const std::string& text) {
     if (!apply(word, policy)) {
       throw Fault(
           FaultKind::bad_input, "bad_config",
-          "policy.schedule: '" + word + "' is not default, no-hedging, resend-all, level:N, steepness:N or one-pass:N");
+          "policy.schedule: '" + word + "' is not default, no-hedging, resend-all, level:N, steepness:N or preview:N");
     }
   }
   return policy;

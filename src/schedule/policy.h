@@ -16,8 +16,8 @@ enum class HedgeRule {
 struct SchedulePolicy {
   HedgeRule hedging = HedgeRule::budgeted;
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
-  // A finer pass that takes at most this much more effort than the floor, as a share of it, is drawn in its place.
-  double one_pass_extra = 1;
+  // A floor is drawn first, as a preview, if it adds no more than this to other frames' mean squared errors.
+  double preview_worth = 4;
   double price_steepness = 25;  // See Market.
 };
 

@@ -12,7 +12,7 @@ constexpr Duration kSafety = 120ms;
 constexpr double kPngBytesPerPixel = 1.5;
 constexpr Duration kSharedSendTime = 150ms;
 
-constexpr Duration kRescueTime = 260ms;
+constexpr Duration kRescueTime = 300ms;
 
 // A refusal must leave within this, or the frame has to be drawn as well as it can be.
 constexpr Duration kLatestRefusal = 140ms;

@@ -17,7 +17,7 @@ constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 1.2;
 constexpr double kEffortSpread = 1.5;
 
 // The real timers of the holder and of the gateway's connections.
-constexpr double kHeartbeatSeconds = 0.2, kProbeSeconds = 1, kRedialSeconds = 0.5;
+constexpr double kHeartbeatSeconds = 0.28, kProbeSeconds = 1, kRedialSeconds = 0.5;
 constexpr double kQuietSeconds = 0.7, kFailedSeconds = 2;
 
 double fraction_from(uint64_t number) { return static_cast<double>(scramble(number) >> 11) * 0x1p-53; }
@@ -27,7 +27,9 @@ double fraction_from(uint64_t number) { return static_cast<double>(scramble(numb
 SimHolder::SimHolder(SimWorld& world, HolderId id, std::deque<SimGateway>& gateways)
     : world_(world), id_(id), gateways_(gateways), in_{world.scenario.link_mbit * 125e3}, out_(in_) {}
 
-double SimHolder::speed() const { return world_.scenario.core_effort_per_s / (world_.machines[id_].slowdown * further_); }
+double SimHolder::speed() const {
+  return world_.scenario.core_effort_per_s / (world_.machines[id_].slowdown * further_);
+}
 
 void SimHolder::at(Time when, std::function<void()> action) {
   if (life_ % 2 == 0) return;
