@@ -1,5 +1,6 @@
 #include "base/text_file.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <vector>
 
 #include "base/fault.h"
 
@@ -15,6 +17,14 @@ namespace {
 
 Fault file_fault(const char* verb, const std::filesystem::path& file) {
   return {FaultKind::bad_input, "bad_file", fmt::format("cannot {} {}: {}", verb, file.string(), std::strerror(errno))};
+}
+
+void flush(const std::filesystem::path& file, int (*how)(int descriptor)) {
+  const int descriptor = open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw file_fault("open", file);
+  const bool flushed = how(descriptor) == 0;
+  close(descriptor);
+  if (!flushed) throw file_fault("sync", file);
 }
 
 }  // namespace
@@ -38,6 +48,15 @@ void write_private_text(const std::filesystem::path& file, std::string_view text
     throw file_fault("write", file);
   }
   std::filesystem::rename(draft, file);
+}
+
+void sync_folder(const std::filesystem::path& folder) {
+  std::vector<std::filesystem::path> paths(std::filesystem::recursive_directory_iterator(folder), {});
+  // Starting every write first lets thousands of files share one commit of the journal.
+  for (const auto& path : paths)
+    flush(path, [](int file) { return sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); });
+  paths.insert(paths.end(), {folder, folder / ".."});
+  for (const auto& path : paths) flush(path, fsync);
 }
 
 }  // namespace dlvr

@@ -1,4 +1,4 @@
-// Small files: keys, configs and the like. Both throw a Fault that names the file.
+// Small files: keys, configs and the like. These throw a Fault that names the file.
 #pragma once
 
 #include <filesystem>
@@ -11,5 +11,8 @@ std::string read_text(const std::filesystem::path& file);
 
 // Only the owner can read the file. Readers see the old text or the new one. Creates missing folders. Does not sync.
 void write_private_text(const std::filesystem::path& file, std::string_view text);
+
+// Makes the folder and all that is in it survive a power cut.
+void sync_folder(const std::filesystem::path& folder);
 
 }  // namespace dlvr

@@ -18,7 +18,8 @@ void add_commands(CLI::App& program) {
   CLI::App& catalog = *program.add_subcommand("catalog", "Run a catalog member in the foreground");
   catalog.add_option("--config", options->config, "The member's config file")->required();
   catalog.add_flag("--new", options->founding, "Found a new catalog. Only for the very first start of each member");
-  catalog.callback([options] { run_catalog_member(NodeConfig::load(options->config), options->founding); });
+  catalog.callback(
+      [options] { run_catalog_member(NodeConfig::load(options->config, Role::catalog), options->founding); });
 
   CLI::App& backup = *program.add_subcommand("backup", "Save a snapshot of the catalog");
   backup.add_option("--config", options->config, "The config file of a gateway or a catalog member")->required();
@@ -29,7 +30,8 @@ void add_commands(CLI::App& program) {
       *program.add_subcommand("restore", "Fill a stopped catalog member's empty folder from a snapshot");
   restore.add_option("--config", options->config, "The member's config file")->required();
   restore.add_option("snapshot", options->snapshot, "From `dlvr backup`")->required();
-  restore.callback([options] { restore_catalog_member(NodeConfig::load(options->config), options->snapshot); });
+  restore.callback(
+      [options] { restore_catalog_member(NodeConfig::load(options->config, Role::catalog), options->snapshot); });
 }
 
 const Command commands(add_commands);

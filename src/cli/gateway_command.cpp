@@ -8,7 +8,7 @@ namespace dlvr {
 namespace {
 
 [[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
-  Node node(NodeConfig::load(config_file));
+  Node node(NodeConfig::load(config_file, Role::gateway));
   asio::thread_pool workers(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
   FrameService frames(node);
   Keeper keeper(node, workers);

@@ -17,7 +17,7 @@ void keep_freed_memory() {
 
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
-  Node node(NodeConfig::load(config_file));
+  Node node(NodeConfig::load(config_file, Role::holder));
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); });

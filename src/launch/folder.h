@@ -17,14 +17,15 @@ class ClusterFolder {
   Path configs() const { return root_ / "config"; }
   Path config(const std::string& node) const { return configs() / (node + ".toml"); }
   Path data(const std::string& node) const { return root_ / "data" / node; }
-  Path keys(const std::string& node) const { return root_ / "keys" / node; }
-  Path authorities() const { return root_ / "keys" / "authorities"; }
-  Path admin_token() const { return root_ / "keys" / "admin-token"; }
+  Path all_keys() const { return root_ / "keys"; }
+  Path keys(const std::string& node) const { return all_keys() / node; }
+  Path authorities() const { return all_keys() / "authorities"; }
+  Path admin_token() const { return all_keys() / "admin-token"; }
   Path log(const std::string& node) const { return root_ / "logs" / (node + ".log"); }
   Path run() const { return root_ / "run"; }
   Path pid_file(const std::string& node) const { return run() / (node + ".pid"); }
   // Exists once the catalog has served. From then on, no member may found a new one.
-  Path founded_mark() const { return root_ / "config" / "founded"; }
+  Path founded_mark() const { return configs() / "founded"; }
 
  private:
   Path root_;

@@ -132,13 +132,14 @@ void inject(const UpOptions& options, std::mt19937_64& random, NodeConfig& node)
 }  // namespace
 
 std::vector<NodeConfig> prepare_nodes(const ClusterFolder& folder, const UpOptions& options, PortPicker& ports) {
-  const bool is_new = !fs::exists(folder.description());
+  const bool is_new = !fs::exists(folder.description()) && !fs::exists(folder.founded_mark());
   std::vector<NodeConfig> nodes = is_new ? plan_nodes(options, ports) : load_nodes(folder, options);
   std::mt19937_64 random(options.seed);
   for (NodeConfig& node : nodes) {
     place_in(folder, node);
     inject(options, random, node);
     for (const std::string& setting : options.settings) node.set(setting);
+    node.validate();
   }
   if (is_new) issue_keys(folder, nodes);
   for (const NodeConfig& node : nodes) node.save(folder.config(node.name));

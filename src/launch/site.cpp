@@ -92,6 +92,7 @@ void create_site(const fs::path& dir, const SiteOptions& options) {
   Keyring::create(dir);
   write_private_text(dir / kAdminToken, random_secret());
   shared.save(dir / kSharedConfig);
+  sync_folder(dir);
 }
 
 void issue_node(const fs::path& site, const MachineOptions& options, const fs::path& out) {
@@ -114,6 +115,7 @@ void issue_node(const fs::path& site, const MachineOptions& options, const fs::p
                                                  : configure_catalog;
   configure(node, shared, options.host);
   for (const std::string& setting : options.settings) node.set(setting);
+  node.validate();
   const auto is_own = [&](const std::string& peer) { return peer.starts_with(node.name + "="); };
   if (role == Role::catalog && std::ranges::none_of(node.catalog.peers, is_own)) {
     throw Fault(FaultKind::bad_input, "bad_name",
@@ -124,6 +126,7 @@ void issue_node(const fs::path& site, const MachineOptions& options, const fs::p
   Keyring::open(site).issue(options.identity, {options.host, "127.0.0.1"}, out / node.keys_dir);
   if (role == Role::gateway) write_private_text(out / node.keys_dir / kAdminToken, read_text(site / kAdminToken));
   node.save(out / "node.toml");
+  sync_folder(out);
 }
 
 }  // namespace dlvr

@@ -62,6 +62,8 @@ class Launch {
       throw;
     }
     write_private_text(folder_.founded_mark(), "");
+    sync_folder(folder_.all_keys());
+    sync_folder(folder_.configs());
     return urls();
   }
 

@@ -76,20 +76,20 @@ void assign_all(NodeConfig& config, const std::string& prefix, const toml::table
   }
 }
 
-void validate(const NodeConfig& config) {
-  if (config.name.empty()) throw bad_key("name", "is missing");
-  if (config.data_dir.empty()) throw bad_key("data_dir", "is missing");
-  if (config.keys_dir.empty()) throw bad_key("keys_dir", "is missing");
-  if (config.listen.empty()) throw bad_key("listen", "is missing");
-  if (!config.status_listen.empty() && !HostPort::parse(config.status_listen).is_loopback()) {
+}  // namespace
+
+void NodeConfig::validate() const {
+  if (name.empty()) throw bad_key("name", "is missing");
+  if (data_dir.empty()) throw bad_key("data_dir", "is missing");
+  if (keys_dir.empty()) throw bad_key("keys_dir", "is missing");
+  if (listen.empty()) throw bad_key("listen", "is missing");
+  if (!status_listen.empty() && !HostPort::parse(status_listen).is_loopback()) {
     throw bad_key("status_listen", "must be on loopback, since that port has neither TLS nor authentication");
   }
-  if (!std::set<std::string>{"debug", "info", "warn", "error"}.contains(config.log_level)) {
+  if (!std::set<std::string>{"debug", "info", "warn", "error"}.contains(log_level)) {
     throw bad_key("log_level", "must be debug, info, warn or error");
   }
 }
-
-}  // namespace
 
 NodeConfig NodeConfig::load_partial(const fs::path& file) {
   NodeConfig config;
@@ -105,7 +105,13 @@ NodeConfig NodeConfig::load_partial(const fs::path& file) {
 NodeConfig NodeConfig::load(const fs::path& file) {
   NodeConfig config = load_partial(file);
   if (config.advertise.empty()) config.advertise = config.listen;
-  validate(config);
+  config.validate();
+  return config;
+}
+
+NodeConfig NodeConfig::load(const fs::path& file, Role role) {
+  NodeConfig config = load(file);
+  if (config.role != role) throw bad_key("role", fmt::format("must be {} for this command", to_string(role)));
   return config;
 }
 

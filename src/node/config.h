@@ -68,8 +68,12 @@ struct NodeConfig {
 
   // Throws a Fault that names the key, for an unknown key or a bad value.
   static NodeConfig load(const std::filesystem::path& file);
+  // The same, and the file must be for this role.
+  static NodeConfig load(const std::filesystem::path& file, Role role);
   // The same, for settings that are not one whole node's.
   static NodeConfig load_partial(const std::filesystem::path& file);
+  // Throws what load() would for a missing key or a bad value.
+  void validate() const;
   // Writes the keys that differ from their defaults.
   void save(const std::filesystem::path& file) const;
   // Sets one key from "KEY=VALUE". A key without a table is looked up under `policy` too.

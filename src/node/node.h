@@ -16,7 +16,7 @@ namespace dlvr {
 
 // What every holder and gateway process has. Make one, make the services that use it, and call run():
 //
-//   Node node(NodeConfig::load(file));
+//   Node node(NodeConfig::load(file, Role::holder));
 //   SomeService service(node);  // Adds its routes to node.router(), and spawns its coroutines on node.loop().
 //   node.run();
 //

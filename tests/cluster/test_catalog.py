@@ -2,8 +2,13 @@
 
 from __future__ import annotations
 
+import itertools
 import json
+import random
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -39,11 +44,15 @@ def voters(member: Node) -> dict[str, int]:
     return {seat["name"]: seat["ID"] for seat in seats if "name" in seat and not seat.get("isLearner")}
 
 
+def wait_for_five_voters(cluster: Cluster) -> None:
+    wait_for(lambda: all(Path(f"/proc/{m.pid}/comm").read_text() == "etcd\n" for m in cluster.catalog), "five etcds")
+    wait_for(lambda: len(voters(cluster.catalog[0])) == 5, "five voters")
+
+
 def wait_until_whole(cluster: Cluster, keys: set[str]) -> None:
     for member in cluster.catalog:
         assert first_answer(member) == keys
-    wait_for(lambda: all(Path(f"/proc/{m.pid}/comm").read_text() == "etcd\n" for m in cluster.catalog), "five etcds")
-    wait_for(lambda: len(voters(cluster.catalog[0])) == 5, "five voters")
+    wait_for_five_voters(cluster)
 
 
 @pytest.mark.parametrize("loss", ["wipe", "roll_back"])
@@ -66,6 +75,46 @@ def test_two_members_that_lost_data_are_replaced(cluster: Cluster, loss: str) ->
         member.kill()
     put(losers[0], "after")
     assert first_answer(losers[1]) == {"before", "during", "after"}
+
+
+def test_no_acknowledged_write_is_lost_while_pairs_of_members_keep_failing(cluster: Cluster) -> None:
+    chance, stop = random.Random(1), threading.Event()
+
+    def write(member: Node) -> set[str]:
+        keys = (f"{member}-{n}" for n in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()))
+        return {key for key in keys if etcdctl(member, "put", f"test/{key}", "1").returncode == 0}
+
+    for member in cluster.catalog:
+        member.snapshot()
+    with ThreadPoolExecutor(5) as pool:
+        writers = [pool.submit(write, member) for member in cluster.catalog]
+        try:
+            for _ in range(4):
+                pair = chance.sample(cluster.catalog, 2)
+                for _ in range(2):  # The second blow lands in the middle of rejoining.
+                    for member in pair:
+                        chance.choice([member.kill, member.wipe, member.roll_back])()
+                        member.restart()
+                    time.sleep(chance.uniform(0.1, 1))
+                wait_for_five_voters(cluster)
+        finally:
+            stop.set()
+    acknowledged = set.union(*(writer.result() for writer in writers))
+    assert len(acknowledged) > 10
+    for member in cluster.catalog:
+        assert acknowledged <= first_answer(member)
+
+
+def test_a_learner_that_died_does_not_keep_others_out(cluster: Cluster) -> None:
+    lost, returning, other = cluster.catalog[:3]
+    lost.kill()
+    seat = f"{voters(other)[lost.id]:x}"
+    wait_for(lambda: etcdctl(other, "member", "remove", seat) and lost.id not in voters(other), "the removal")
+    address = lost.config["catalog"]["peers"][0].partition("=")[2]
+    add = "member", "add", lost.id, "--learner", f"--peer-urls=https://{address}"
+    wait_for(lambda: etcdctl(other, *add) and address in etcdctl(other, "member", "list").stdout, "the learner")
+    returning.restart()
+    put(returning, "after")
 
 
 def test_the_whole_cluster_comes_back_after_being_killed_at_once(cluster: Cluster) -> None:

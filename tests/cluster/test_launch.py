@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import Cluster, Node, StartCluster, http_call, wait_for
+from harness import Cluster, Node, StartCluster, dlvr, http_call, wait_for
 
 
 def processes_of(cluster: Cluster) -> list[str]:
@@ -33,6 +33,8 @@ def test_the_description_follows_the_options(start_cluster: StartCluster) -> Non
     for node in cluster.holders + cluster.gateways:
         assert http_call(node.status_url, "GET", "/healthz").status == 200
         assert node.metrics()["dlvr_node_connections"] >= 2
+    assert dlvr("gateway", "--config", cluster.holders[0].config_file, check=False).returncode == 2
+    assert "running already" in dlvr(*cluster.holders[0].command[1:], check=False).stderr
     logs = [node.log.read_text() for node in cluster.nodes]
     assert not any(cluster.token in text for text in processes_of(cluster) + logs)
 
@@ -62,12 +64,17 @@ def test_up_starts_only_what_is_not_running(start_cluster: StartCluster) -> None
     assert cluster.nodes[-1].running
 
 
-def test_a_failed_start_says_why_and_leaves_nothing(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("setting", "named"), [("log_level=loud", "log_level"), ("gateway.admin_token_file=/absent", "/absent")]
+)
+def test_a_failed_start_says_why_and_leaves_nothing(tmp_path: Path, setting: str, named: str) -> None:
     cluster = Cluster(tmp_path)
-    done = cluster.run("up", "--set", "log_level=loud", check=False)
+    done = cluster.run("up", "--set", setting, check=False)
     assert done.returncode != 0
-    assert "log_level" in done.stderr
+    assert named in done.stderr
     assert processes_of(cluster) == []
+    cluster.up()
+    cluster.down()
 
 
 def test_clusters_can_start_side_by_side(start_cluster: StartCluster) -> None:
