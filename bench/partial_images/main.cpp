@@ -70,6 +70,7 @@ Packed pack(const std::vector<PartialImage>& images, int layers) {
 double worst_packing_error(const View& view, const std::vector<PartialImage>& images, const Packed& packed) {
   std::vector<Light> exact(kSide * kSide), unpacked(kSide * kSide);
   std::vector<Stripe> canvas;
+  canvas.reserve(stripe_count(kSide));
   for (int index = 0; index < stripe_count(kSide); ++index)
     canvas.push_back({index, 0, std::vector<Tile>(kSide / kTileSide * kTilesPerColumn)});
   for (size_t n = 0; n < images.size(); ++n) {
@@ -95,6 +96,7 @@ struct Composed {
 
 Composed compose(const View& view, const Packed& packed) {
   std::vector<Layer> layers;
+  layers.reserve(packed.images.size());
   for (const std::string& image : packed.images) layers.push_back({image, ~StripeMask{0}});
   const ParallelFor on_threads = [](int count, const std::function<void(int)>& job) {
     for_each_in_parallel(count, kComposeThreads, job);

@@ -54,8 +54,8 @@ using TileBytes = std::array<uint8_t, kTilePixels>;
 TileBytes over_background(const float* light, const float* alpha, float background) {
   TileBytes bytes;
   for (int n = 0; n < kTilePixels; ++n) {
-    const auto level = static_cast<int>(255 * (light[n] + (1 - alpha[n]) * background) + 0.5F);
-    bytes[n] = std::clamp(level, 0, 255);
+    const auto halves = static_cast<int>(2 * 255 * (light[n] + (1 - alpha[n]) * background));
+    bytes[n] = std::clamp((halves + 1) >> 1, 0, 255);
   }
   return bytes;
 }

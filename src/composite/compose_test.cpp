@@ -47,6 +47,7 @@ std::vector<std::string> pack_blocks(const VoxelSource& volume, const View& view
 Image draw(const VoxelSource& volume, const View& view, const std::vector<Level>& levels) {
   const std::vector<std::string> packed = pack_blocks(volume, view, levels);
   std::vector<Layer> layers;
+  layers.reserve(packed.size());
   for (const std::string& image : packed) layers.push_back({image, kAllStripes});
   Image image = decode_png(compose_png(view, layers, "{}", in_reverse));
   Manifest manifest{.ids = std::vector<BlockId>(levels.size()), .levels = levels};

@@ -5,8 +5,9 @@
 // and their variances as T^2 * a. Along any ray T^2 * a sums to at most 1, and to 1/2 over faint layers, however many
 // there are. The dither makes the layers' errors independent and unbiased even where the layers are identical.
 //
-// In 8-bit levels, a layer's steps are 0.66 sqrt(a) for alpha and 0.45 sqrt(a) for colour. Up to four layers cannot
-// reach the codec's share of the margin, 0.65. More layers have a standard deviation of at most 0.13 in fog.
+// In 8-bit levels, a layer's steps are 0.66 sqrt(a) for alpha and 0.45 sqrt(a) for colour, and the codec's share of
+// the margin is 0.65. One or two layers cannot reach it. With more, the bound is one of chance: in the worst stacks
+// that a search finds, the standard deviation is 0.16, and a channel passes 0.65 twice in a million times.
 #pragma once
 
 #include <algorithm>
@@ -26,7 +27,7 @@ inline int precision_for(int layers) {
   constexpr double kLayersAtUsualPrecision = 200;
   // Any finer, and residuals would outgrow their code. It loses under 0.3 of a level in 20,000 layers.
   constexpr double kFinest = 9;
-  if (layers <= 2) return std::max(layers - 1, 0);
+  if (layers <= 1) return 0;
   const double finer = std::ceil(2 * std::log2(layers / kLayersAtUsualPrecision));
   return static_cast<int>(std::clamp(2 + finer, 2.0, kFinest));
 }

@@ -95,7 +95,7 @@ double PictureCheck::quality_db(const Image& image, const Manifest& manifest) co
   std::vector<Pixel> pixels(spots_.size());
   std::ranges::transform(spots_, pixels.begin(), [&](Spot spot) { return image.at(spot.x, spot.y); });
   const double quality = psnr_db(pixels);
-  if (!has_holes(manifest)) return quality;
+  if (!has_holes(manifest) || quality >= kBestQualityDb - kHolesSlackDb) return quality;
   std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(), rounded);
   return quality < psnr_db(pixels) - kHolesSlackDb ? 0 : quality;
 }
