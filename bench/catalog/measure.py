@@ -7,7 +7,6 @@ Build `dlvr` and `catalog_filler` first. The catalog has one member here, which 
 from __future__ import annotations
 
 import argparse
-import re
 import socket
 import subprocess
 import sys
@@ -24,18 +23,13 @@ def memory_mb(pid: int, field: str = "VmRSS") -> int:
     return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
 
 
-def keep_first(node: Node, key: str) -> None:
-    text = node.config_file.read_text()
-    node.config_file.write_text(re.sub(rf"({key} = \[\s*[^,]+),[^\]]*\]", r"\1]", text))
-
-
 def found_lone_member(cluster: Cluster) -> Node:
     for node in cluster.nodes:
         node.wipe()
     member = cluster.catalog[0]
-    keep_first(member, "peers")
+    member.keep_first("peers")
     for node in member, cluster.gateways[0]:
-        keep_first(node, "endpoints")
+        node.keep_first("endpoints")
     member.command.append("--new")
     member.restart()
     return member

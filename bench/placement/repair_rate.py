@@ -17,18 +17,22 @@ LINK_MBIT = 100
 
 
 def measure(cluster: Cluster, holder: Node) -> None:
-    """The clock starts with the holder's process, so it includes finding the loss."""
     gateway = cluster.gateways[0]
     lost_bytes, copied_before = block_bytes_on(holder), gateway.metrics()["dlvr_repair_bytes_total"]
     holder.wipe()
     wait_for(lambda: status_of(cluster)["repair"]["blocks_short"], "the holder to be missed")
     holder.restart()
-    began = time.monotonic()
+    started = time.monotonic()
+    wait_for(lambda: gateway.metrics()["dlvr_lost_copies"], "the loss to be found")
+    found = time.monotonic()
     wait_for(lambda: gateway.metrics()["dlvr_repair_bytes_total"] - copied_before >= lost_bytes, "the copies")
-    seconds = time.monotonic() - began
+    done = time.monotonic()
     wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the status to agree")
-    links = lost_bytes * 8 / seconds / (LINK_MBIT * 1e6)
-    print(f"{holder.id}: {lost_bytes / 1e6:.0f} MB in {seconds:.2f} s, {links:.1f} times one link")
+    one_link_s = lost_bytes * 8 / (LINK_MBIT * 1e6)
+    print(
+        f"{holder.id}: {lost_bytes / 1e6:.0f} MB, found in {found - started:.2f} s, copied in {done - found:.2f} s: "
+        f"{one_link_s / (done - found):.1f} times one link, or {one_link_s / (done - started):.1f} with the finding"
+    )
 
 
 def main() -> None:

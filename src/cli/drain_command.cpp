@@ -29,8 +29,10 @@ void drain(const DrainOptions& options) {
   Client client(options.access.access());
   client.call_json(options.cancel ? "DELETE" : "PUT", "/v1/holders/" + options.holder + "/drain");
   if (options.cancel || options.no_wait) return;
-  for (uint64_t shown = 0; const uint64_t left = copies_left(client, options.holder); shown = left) {
-    if (left != shown) fmt::print(stderr, "{}: {} copies left to move\n", options.holder, left);
+  for (uint64_t shown = 0;;) {
+    const uint64_t left = copies_left(client, options.holder);
+    if (left == 0) break;
+    if (std::exchange(shown, left) != left) fmt::print(stderr, "{}: {} copies left to move\n", options.holder, left);
     std::this_thread::sleep_for(std::chrono::seconds(1));
   }
   fmt::print("{} holds nothing that is needed, and can be switched off\n", options.holder);

@@ -24,6 +24,8 @@ Auditor::Auditor(Context& context) : context_(context) {
     const size_t deleted = context_.catalog.directory().deleted.size();
     if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
   });
+  context.node.metrics().gauge("dlvr_lost_copies", "On the director: copies on record that their holders lack.",
+                               [this] { return findings_.lost.size(); });
   spawn(context.node.loop(), run());
 }
 

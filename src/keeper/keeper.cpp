@@ -112,6 +112,7 @@ Async<std::vector<DatasetState>> Keeper::datasets() {
   co_await parts_->context.catalog.try_catch_up();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
+  states.reserve(by_name.size());
   for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
   co_return states;
 }

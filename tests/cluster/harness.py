@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -102,6 +103,10 @@ class Node:
             return False
         state, threads = fields[0], int(fields[17])
         return state not in "ZX" or threads > 1
+
+    def keep_first(self, key: str) -> None:
+        """Cuts a list in its config file down to the first entry."""
+        self.config_file.write_text(re.sub(rf"({key} = \[\s*[^,]+),[^\]]*\]", r"\1]", self.config_file.read_text()))
 
     def kill(self) -> None:
         if self.running:

@@ -35,12 +35,16 @@ def test_frames_and_reads_go_on_while_the_whole_catalog_is_down(start_cluster: S
 def test_uploads_go_on_whichever_two_members_stall(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     noise = Noise(cluster)
+
+    def save(block: int) -> None:
+        wait_for(lambda: is_saved(noise.put(block)), "an upload")
+        wait_for(lambda: noise.get(block, gateway=1).status == 200, "the other gateway")
+
     for turn in range(len(cluster.catalog)):
         stalled = cluster.catalog[turn], cluster.catalog[turn - 1]
         for member in stalled:
             member.pause()
-        wait_for(lambda turn=turn: is_saved(noise.put(turn)), "an upload")  # type: ignore[misc]
-        wait_for(lambda turn=turn: noise.get(turn, gateway=1).status == 200, "the other gateway")  # type: ignore[misc]
+        save(turn)
         for member in stalled:
             member.resume()
     noise.wait_until_whole(range(len(cluster.catalog)))

@@ -3,12 +3,17 @@
 from __future__ import annotations
 
 import pytest
+
 from harness import Cluster, Node, StartCluster, wait_for
 from uploads import Noise, block_bytes_on, copies_on, director_of, is_saved, meanwhile, status_of
 
 
 def busiest(cluster: Cluster) -> Node:
     return max(cluster.holders, key=block_bytes_on)
+
+
+def wait_until_unused(cluster: Cluster, holder: Node, gateway: int = 0) -> None:
+    wait_for(lambda: copies_on(cluster, holder, gateway) == 0, f"{holder}'s copies to move")
 
 
 def test_waits_for_an_absent_holder_but_not_for_a_wiped_one(start_cluster: StartCluster) -> None:
@@ -99,7 +104,7 @@ def test_a_kill_during_a_move_loses_nothing(start_cluster: StartCluster, stage: 
         target_bytes = block_bytes_on(target)
         wait_for(lambda: block_bytes_on(target) > target_bytes, "a copy that cannot be recorded")
     elif stage == "recorded":
-        wait_for(lambda: copies_on(cluster, leaver) == 0, "the last record")
+        wait_until_unused(cluster, leaver)
 
     killed = {"director": [director], "source": [leaver, source], "target": [target], "all": cluster.nodes}[victim]
     for node in killed:
@@ -129,7 +134,7 @@ def test_a_deposed_director_drops_nothing_that_is_needed(start_cluster: StartClu
     deposed.pause()
     assert cluster.call("DELETE", f"/v1/holders/{first.id}/drain", gateway=other).status < 300
     assert cluster.call("PUT", f"/v1/holders/{second.id}/drain", gateway=other).status < 300
-    wait_for(lambda: copies_on(cluster, second, other) == 0, "the copies to move back")
+    wait_until_unused(cluster, second, other)
     needed_bytes = block_bytes_on(first)
     deposed.resume()
     wait_for(lambda: block_bytes_on(second) == 0, "the spare copies to be dropped")
@@ -170,7 +175,7 @@ def test_every_holder_is_replaced_under_load(start_cluster: StartCluster) -> Non
         for number, holder in enumerate(cluster.holders):
             holder.wipe()
             if number % 2:
-                wait_for(lambda holder=holder: copies_on(cluster, holder) == 0, "its copies to move")  # type: ignore[misc]
+                wait_until_unused(cluster, holder)
             holder.restart()
             noise.wait_until_whole()
             fresh.wait_until_whole(saved)

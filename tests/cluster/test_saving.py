@@ -7,8 +7,9 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+
 from harness import Cluster, StartCluster, wait_for
-from uploads import MARGIN, Noise, block_bytes_on, in_parallel, is_saved, meanwhile
+from uploads import MARGIN, Noise, block_bytes_on, in_parallel, is_saved, meanwhile, status_of
 
 
 def test_survives_every_pair_of_its_holders(start_cluster: StartCluster) -> None:
@@ -90,20 +91,20 @@ def test_is_ready_on_every_gateway_at_once(start_cluster: StartCluster) -> None:
         assert cluster.call("GET", f"/v1/datasets/{noise.name}").json()["ready"] == [0]
 
 
-def hold_upload_at(stage: str, cluster: Cluster, noise: Noise, stack: list[socket.socket]) -> None:
+def start_upload(stage: str, cluster: Cluster, noise: Noise) -> socket.socket:
     """Starts uploading block 1 to three holders through gateway 0, and stops it at a stage."""
     *quick, last = cluster.holders
     before = block_bytes_on(last)
     body = noise.cut(1, MARGIN)
     host, port = cluster.gateways[0].url.removeprefix("http://").split(":")
-    stack.append(socket.create_connection((host, int(port))))
+    upload = socket.create_connection((host, int(port)), timeout=120)
     head = f"PUT {noise.path(1)} HTTP/1.1\r\nHost: {host}:{port}\r\nAuthorization: Bearer {cluster.token}\r\n"
-    stack[0].sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body[:1000])
+    upload.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body[:1000])
     if stage == "receiving":
-        return
+        return upload
     if stage != "recorded":
         last.pause()
-    stack[0].sendall(body[1000:])
+    upload.sendall(body[1000:])
     wait_for(lambda: all(block_bytes_on(holder) > before for holder in quick), "two copies")
     if stage == "on three holders":
         for member in cluster.catalog:
@@ -112,6 +113,7 @@ def hold_upload_at(stage: str, cluster: Cluster, noise: Noise, stack: list[socke
         wait_for(lambda: block_bytes_on(last) > before, "the third copy")
     elif stage == "recorded":
         wait_for(lambda: noise.get(1, gateway=1).status == 200, "the record")
+    return upload
 
 
 @pytest.mark.parametrize("victims", ["gateway", "holders", "all"])
@@ -120,12 +122,11 @@ def test_a_kill_during_an_upload_leaves_all_or_nothing(start_cluster: StartClust
     cluster = start_cluster(holders=3, gateways=2)
     noise = Noise(cluster, side=2)
     assert is_saved(noise.put(0))
-    sockets: list[socket.socket] = []
-    hold_upload_at(stage, cluster, noise, sockets)
+    upload = start_upload(stage, cluster, noise)
     killed = {"gateway": cluster.gateways[:1], "holders": cluster.holders[1:], "all": cluster.nodes}[victims]
     for node in killed:
         node.kill()
-    sockets[0].close()
+    upload.close()
     for node in cluster.nodes:
         if node in killed:
             node.restart()
@@ -144,13 +145,36 @@ def test_an_abandoned_upload_is_cleaned_up(start_cluster: StartCluster) -> None:
     noise = Noise(cluster, side=2)
     assert is_saved(noise.put(0))
     saved_bytes = block_bytes_on(cluster.holders[0])
-    sockets: list[socket.socket] = []
-    hold_upload_at("on two holders", cluster, noise, sockets)
+    upload = start_upload("on two holders", cluster, noise)
     cluster.gateways[0].kill()
-    sockets[0].close()
+    upload.close()
     cluster.holders[-1].resume()
     wait_for(lambda: all(block_bytes_on(holder) == saved_bytes for holder in cluster.holders), "the orphans to go")
     noise.wait_until_whole([0], gateway=1)
+
+
+def test_a_commit_that_clean_up_has_overtaken_is_not_believed(start_cluster: StartCluster) -> None:
+    """A gateway stalls between its holders' confirmation and its commit, and meanwhile the copies are dropped."""
+    cluster = start_cluster("--set", "orphan_age_s=2", holders=3, gateways=2)
+    uploader, member = cluster.gateways[0], cluster.catalog[0]
+    uploader.kill()
+    wait_for(lambda: status_of(cluster, gateway=1)["repair"]["director"] == cluster.gateways[1].id, "the director")
+    uploader.keep_first("endpoints")
+    uploader.restart()
+    cluster.wait_until_serving()
+    noise = Noise(cluster, side=2)
+    assert is_saved(noise.put(0))
+    saved_bytes = block_bytes_on(cluster.holders[0])
+
+    with start_upload("on two holders", cluster, noise) as upload:
+        member.pause()
+        cluster.holders[-1].resume()
+        wait_for(lambda: block_bytes_on(cluster.holders[-1]) > saved_bytes, "the third copy")
+        wait_for(lambda: all(block_bytes_on(holder) == saved_bytes for holder in cluster.holders), "the clean-up")
+        member.resume()
+        status = int(upload.recv(12).split()[1])
+    answer = noise.get(1, gateway=1)
+    assert (answer.status, answer.body) == (200, noise.cut(1)) or (status, answer.status) == (503, 404)
 
 
 def test_clean_up_never_takes_a_saved_block(start_cluster: StartCluster) -> None:
@@ -169,3 +193,17 @@ def test_clean_up_never_takes_a_saved_block(start_cluster: StartCluster) -> None
         in_parallel(save, noise.blocks)
     assert all(gateway.metrics()["dlvr_repair_bytes_total"] == 0 for gateway in cluster.gateways)
     noise.wait_until_whole()
+
+
+def test_many_writers_share_the_catalogs_pages(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=4)
+    writers = 32
+
+    def write(part: int) -> None:
+        cluster.run("synth", "--dataset", "nova", "--shape", 128, "--block", 16, "--part", f"{part}/{writers}")
+
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(write, range(writers)))
+    for gateway in range(4):
+        assert cluster.call("GET", "/v1/datasets/nova", gateway=gateway).json()["ready"] == [0]
+        assert sum(holder["copies"] for holder in status_of(cluster, gateway)["holders"]) == 3 * 8**3

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
+
 from harness import Answer, Cluster, Json, Node, manifest_of, wait_for
 
 MARGIN = 8
@@ -130,7 +131,9 @@ def status_of(cluster: Cluster, gateway: int = 0) -> Json:
 
 def copies_on(cluster: Cluster, holder: Node, gateway: int = 0) -> int:
     """By the catalog's record."""
-    copies: int = next(entry["copies"] for entry in status_of(cluster, gateway)["holders"] if entry["name"] == holder.id)
+    copies: int = next(
+        entry["copies"] for entry in status_of(cluster, gateway)["holders"] if entry["name"] == holder.id
+    )
     return copies
 
 
