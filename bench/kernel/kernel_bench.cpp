@@ -99,7 +99,7 @@ void report(Level level, const std::string& view, const std::string& transfer, c
   fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share,
              1e6 * result.ms / work.effort());
   for (const int64_t count :
-       {work.rays, work.crossings, work.planned, work.near_samples, work.far_samples, work.pieces, work.blended}) {
+       {work.rays, work.crossings, work.samples, work.pieces}) {
     fmt::print("{:9.2f}", count / share / 1e6);
   }
   fmt::print("\n");
@@ -128,7 +128,7 @@ int main(int argc, char** argv) {
   const Geometry geometry{source->shape(), block};
   validate(geometry);
   fmt::print(
-      "level view     transfer      ms ns/effort    rays  crossed  planned     near      far   pieces  blended\n");
+      "level view     transfer      ms ns/effort    rays  crossed  samples   pieces\n");
   for (const int level : levels) {
     const Sample sample = load(*source, geometry, level, every);
     double total_ms = 0;

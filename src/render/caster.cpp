@@ -100,13 +100,11 @@ class Caster::State {
     BlockToDraw block{&brick, occupancy.has_clear_cells ? &occupancy : nullptr, columns};
     const Box bounds = stage_.bounds_of(at);
     const int voxel_size = 1 << brick.voxels.level;
-    const double steps_to_next_stripe =
-        std::min(100.0, kStripeRows * stage_.pitch_at(bounds.min) / voxel_size + kWindowSide / 2.0);
+    block.pitch = std::min(stage_.pitch_at(0.5 * (bounds.min + bounds.max)) / voxel_size, 1e6);
     for (int axis = 0; axis < 3; ++axis) {
       block.low[axis] = bounds.min[axis];
       block.high[axis] = bounds.max[axis];
       block.brick_corner[axis] = brick.voxels.box.low[axis] * voxel_size - corner_[axis];
-      block.to_next_stripe[axis] = -steps_to_next_stripe * stage_.axes.up[axis] * stage_.voxels_per_step[axis];
     }
     return block;
   }

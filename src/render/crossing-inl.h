@@ -26,7 +26,7 @@ struct Site {
   const Occupancy* occupancy;
 
   Site(const BlockToDraw& block, const Stage& stage)
-      : grid(block, stage.axis_order()), scale(1.0f / (1 << block.brick->voxels.level)), occupancy(block.occupancy) {
+      : grid(block, stage), scale(1.0f / (1 << block.brick->voxels.level)), occupancy(block.occupancy) {
     for (int n = 0; n < 3; ++n) {
       const int axis = grid.axes[n];
       low[n] = block.low[axis], high[n] = block.high[axis];

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "volume/effort.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "render/march.cpp"
 #include <hwy/foreach_target.h>
@@ -65,12 +67,13 @@ class BlockPainter {
       uint64_t going_on = 0;
       for (int n = 0; n < bundle_count; ++n) {
         const Mask more = plan_leg(site_, bundles[n], mask_of(open >> (n * kLanes)), leg, n * kLanes,
-                                   scratch_.candidates, scratch_.route, work_);
+                                   scratch_.candidates, scratch_.route);
         going_on |= bits_of(more) << (n * kLanes);
       }
       for (int station = 0; station < scratch_.route.count; station += Batch::kCapacity) paint_batch(first, station);
-      open = 0;
-      for_each_bit(going_on, [&](int n) {
+      work_.samples += scratch_.route.count * kLanes;
+ open = 0;
+ for_each_bit(going_on, [&](int n) {
         open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(stripe_.tiles.data(), first + n)))} << n;
       });
     }
@@ -82,16 +85,16 @@ class BlockPainter {
     const Stations stations{scratch_.route, scratch_.crossings, first_station,
                             ~uint64_t{0} >> (Batch::kCapacity - count)};
     if (curve_.centre == 0) {
-      sample_stations<false>(site_.grid, curve_.centre, stations, batch, work_);
+      sample_stations<false>(site_.grid, curve_.centre, stations, batch);
     } else {
-      sample_stations<true>(site_.grid, curve_.centre, stations, batch, work_);
+      sample_stations<true>(site_.grid, curve_.centre, stations, batch);
     }
     uint64_t steps = shade_steps(optics_, stations, batch, work_);
     if (!optics_.delicate.empty()) steps |= refine(first_packet, stations);
     const bool faint = optics_.most_opacity * depth_per_step_ <= kFaintDepth;
     (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, stripe_.tiles.data(),
                                                      first_packet, batch);
-    work_.blended += std::popcount(steps) * kLanes;
+    
 
     constexpr int kLast = Batch::kCapacity - 1;
     store(load(batch.values[kLast]), batch.values[-1]);
@@ -136,7 +139,9 @@ HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::spa
   Work work{.rays = std::ssize(stripe.tiles) * kTilePixels};
   for (const BlockToDraw& block : blocks) {
     if (cancelled.load(std::memory_order_relaxed)) break;
+    const int64_t samples_before = work.samples;
     BlockPainter(stage, optics, block, *scratch, stripe, work).paint(cancelled);
+    work.spread_effort += (work.samples - samples_before) * effort_per_spread_sample(block.pitch);
   }
   clamp_light(stripe);
   return work;

@@ -17,7 +17,7 @@ struct BlockToDraw {
   Columns columns;
   // The block's faces, and the corner of the brick's first voxel, on the stage.
   std::array<float, 3> low, high, brick_corner;
-  Index3 to_next_stripe;  // Roughly, in the brick's voxels.
+  float pitch;  // Between neighbouring rays, in steps of the brick's level.
 };
 
 struct PixelPlace {

@@ -152,7 +152,7 @@ DLVR_PASS void append_to_route(const Candidates& candidates, Route& route) {
 // Adds leg number `leg` of the `open` crossings to the route. Each leg starts at the last station of the one before.
 // Returns the crossings that go on after it.
 HWY_INLINE Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int leg, int first_crossing,
-                         Candidates& candidates, Route& route, Work& work) {
+                         Candidates& candidates, Route& route) {
   constexpr float kLegSteps = Route::kLegStations - 1;
   const Floats first_times = hn::Floor(bundle.first_entry) + splat(leg * kLegSteps);
   const Floats steps = hn::Ceil(bundle.last_exit) - first_times;
@@ -160,7 +160,7 @@ HWY_INLINE Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int 
                   candidates);
   (site.occupancy ? examine_candidates<true> : examine_candidates<false>)(site, bundle, first_times, candidates);
   append_to_route(candidates, route);
-  work.planned += candidates.count * kLanes;
+  
   return hn::And(open, steps > splat(kLegSteps));
 }
 

@@ -21,14 +21,17 @@ struct Grid {
   int32_t last_cell;   // The offset of the last voxel that has seven more beyond it.
   int64_t bytes_to_below = 0;
 
-  Grid(const BlockToDraw& block, const Index3& axis_order)
-      : values(block.brick->voxels.values.data()), axes(axis_order) {
+  Grid(const BlockToDraw& block, const Stage& stage)
+      : values(block.brick->voxels.values.data()), axes(stage.axis_order()) {
     const IndexBox& box = block.brick->voxels.box;
     const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
     row = strides[axes[1]], plane = strides[axes[2]];
     last_cell = box.count() - plane - row - 2;
-    for (int axis = 0; axis < 3; ++axis)
-      bytes_to_below += int64_t{sizeof(float)} * strides[axis] * block.to_next_stripe[axis];
+    const double steps_down = kStripeRows * block.pitch + kWindowSide / 2.0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto voxels_up = static_cast<int64_t>(steps_down * stage.axes.up[axis] * stage.voxels_per_step[axis]);
+      bytes_to_below -= int64_t{sizeof(float)} * strides[axis] * voxels_up;
+    }
   }
 
   // Bricks start cold. This asks for the voxels that the next stripe will need, which may lie outside the brick.
@@ -180,7 +183,7 @@ DLVR_PASS void sample_through_windows(const Grid grid, float centre, const Stati
 #endif
 
 template <bool kCentred>
-HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& stations, Batch& batch, Work& work) {
+HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& stations, Batch& batch) {
   uint64_t scattered = stations.all;
 #if HWY_TARGET <= HWY_AVX3
   const auto flagged = [&](int32_t flag) {
@@ -191,11 +194,11 @@ HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& 
   const uint64_t near = stations.all & ~scattered, deep = near & flagged(Route::kDeep);
   if (near != deep) sample_through_windows<kCentred, false>(grid, centre, stations, near & ~deep, batch);
   if (deep) sample_through_windows<kCentred, true>(grid, centre, stations, deep, batch);
-  work.near_samples += std::popcount(near) * kLanes;
+  
 
 #endif
   if (scattered) sample_lane_by_lane<kCentred>(grid, centre, stations, scattered, batch);
-  work.far_samples += std::popcount(scattered) * kLanes;
+  
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

@@ -7,18 +7,16 @@ namespace dlvr {
 Work& Work::operator+=(const Work& more) {
   rays += more.rays;
   crossings += more.crossings;
-  planned += more.planned;
-  near_samples += more.near_samples;
-  far_samples += more.far_samples;
+  samples += more.samples;
+  spread_effort += more.spread_effort;
   pieces += more.pieces;
-  blended += more.blended;
   exact_steps += more.exact_steps;
   return *this;
 }
 
 double Work::effort() const {
-  return kEffortPerRay * crossings + kEffortPerClearStep * (near_samples + far_samples) +
-         (1 - kEffortPerClearStep) * blended;
+  return kEffortPerSceneRay * rays + kEffortPerRay * crossings + kEffortPerClearStep * samples + spread_effort +
+         (1 - kEffortPerClearStep) * pieces + kEffortPerExactStep * exact_steps;
 }
 
 }  // namespace dlvr

@@ -1,16 +1,29 @@
-// Effort is drawing work, counted the same way on every machine. One unit is one shaded step of one ray. The ray
-// caster counts it, the score predicts it, and a holder's speed is the effort that it gets through in a second.
+// Effort is drawing work, counted the same way on every machine. One unit is one shaded step of one ray, among rays
+// that lie close together. The ray caster counts it, the score predicts it, and a holder's speed is the effort that it
+// gets through in a second. The weights were fitted to CPU time with bench/kernel.
 #pragma once
+
+#include <algorithm>
 
 namespace dlvr {
 
-// A step that is sampled, but turns out to be clear.
-constexpr double kEffortPerClearStep = 0.5;
+// Aiming one ray at one scene, however many blocks the scene has.
+constexpr double kEffortPerSceneRay = 6;
 
 // Starting one ray in one block.
-constexpr double kEffortPerRay = 2;
+constexpr double kEffortPerRay = 1;
+
+// A step that is sampled, but turns out to be clear. Shading it adds the rest of a unit, for each piece of the
+// transfer function that it reaches.
+constexpr double kEffortPerClearStep = 0.5;
+
+// What a sample costs besides, where neighbouring rays are this many of its level's voxels apart and so share few.
+constexpr double effort_per_spread_sample(double pitch) { return 1.5 * std::clamp((pitch - 0.5) / 0.4, 0.0, 1.0); }
+
+// A step that is done again in double precision.
+constexpr double kEffortPerExactStep = 150;
 
 // Packing one pixel of a partial image.
-constexpr double kEffortPerPixel = 1;
+constexpr double kEffortPerPixel = 2;
 
 }  // namespace dlvr
