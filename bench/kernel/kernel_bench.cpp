@@ -97,9 +97,8 @@ Result draw_all(const Geometry& geometry, const View& view, const Sample& sample
 void report(Level level, const std::string& view, const std::string& transfer, const Result& result, double share) {
   const Work& work = result.work;
   fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share,
-             1e6 * result.ms / work.effort());
-  for (const int64_t count :
-       {work.rays, work.crossings, work.samples, work.pieces}) {
+             1e6 * result.ms / work.effort);
+  for (const int64_t count : {work.crossings, work.samples, work.pieces}) {
     fmt::print("{:9.2f}", count / share / 1e6);
   }
   fmt::print("\n");
@@ -127,8 +126,7 @@ int main(int argc, char** argv) {
   const auto source = bench.open();
   const Geometry geometry{source->shape(), block};
   validate(geometry);
-  fmt::print(
-      "level view     transfer      ms ns/effort    rays  crossed  samples   pieces\n");
+  fmt::print("level view     transfer      ms ns/effort crossed  samples   pieces\n");
   for (const int level : levels) {
     const Sample sample = load(*source, geometry, level, every);
     double total_ms = 0;

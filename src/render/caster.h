@@ -37,7 +37,7 @@ class Caster {
   // Overwrites `stripe`, and returns the effort that it took (volume/effort.h). Returns soon after `cancelled` is set,
   // leaving the stripe unfinished.
   double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const {
-    return draw_and_count(stripe_index, cancelled, stripe).effort();
+    return draw_and_count(stripe_index, cancelled, stripe).effort;
   }
   Work draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
 

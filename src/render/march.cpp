@@ -30,8 +30,7 @@ struct Scratch {
 // Draws one block into every packet of a stripe that meets it.
 class BlockPainter {
  public:
-  BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Scratch& scratch, Stripe& stripe,
-               Work& work)
+  BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Scratch& scratch, Stripe& stripe)
       : stage_(stage),
         curve_(optics.curve),
         block_(block),
@@ -41,11 +40,14 @@ class BlockPainter {
         first_packet_((block.columns.first - stripe.first_column) * kPacketsPerColumn),
         end_packet_((block.columns.end - stripe.first_column) * kPacketsPerColumn),
         scratch_(scratch),
-        stripe_(stripe),
-        work_(work) {}
+        stripe_(stripe) {}
 
-  void paint(const std::atomic<bool>& cancelled) {
+  Work paint(const std::atomic<bool>& cancelled) {
     for (int first = first_packet_; first < end_packet_; first += Route::kMaxCrossings) paint_from(first, cancelled);
+    work_.effort = double{kEffortPerRay[block_.brick->voxels.level]} * work_.crossings +
+                   (kEffortPerClearStep + effort_per_spread_sample(block_.pitch)) * work_.samples +
+                   (1 - kEffortPerClearStep) * work_.pieces + kEffortPerExactStep * work_.exact_steps;
+    return work_;
   }
 
  private:
@@ -72,8 +74,8 @@ class BlockPainter {
       }
       for (int station = 0; station < scratch_.route.count; station += Batch::kCapacity) paint_batch(first, station);
       work_.samples += scratch_.route.count * kLanes;
- open = 0;
- for_each_bit(going_on, [&](int n) {
+      open = 0;
+      for_each_bit(going_on, [&](int n) {
         open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(stripe_.tiles.data(), first + n)))} << n;
       });
     }
@@ -94,7 +96,6 @@ class BlockPainter {
     const bool faint = optics_.most_opacity * depth_per_step_ <= kFaintDepth;
     (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, stripe_.tiles.data(),
                                                      first_packet, batch);
-    
 
     constexpr int kLast = Batch::kCapacity - 1;
     store(load(batch.values[kLast]), batch.values[-1]);
@@ -121,7 +122,7 @@ class BlockPainter {
   int first_packet_, end_packet_;
   Scratch& scratch_;
   Stripe& stripe_;
-  Work& work_;
+  Work work_;
 };
 
 // The rough arithmetic can overshoot 0..1 by a hair.
@@ -136,12 +137,10 @@ HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::spa
                               const std::atomic<bool>& cancelled, Stripe& stripe) {
   thread_local const auto scratch = std::make_unique<Scratch>();
   aim_rays(stage, stripe, scratch->rays);
-  Work work{.rays = std::ssize(stripe.tiles) * kTilePixels};
+  Work work;
   for (const BlockToDraw& block : blocks) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    const int64_t samples_before = work.samples;
-    BlockPainter(stage, optics, block, *scratch, stripe, work).paint(cancelled);
-    work.spread_effort += (work.samples - samples_before) * effort_per_spread_sample(block.pitch);
+    work += BlockPainter(stage, optics, block, *scratch, stripe).paint(cancelled);
   }
   clamp_light(stripe);
   return work;

@@ -160,7 +160,7 @@ HWY_INLINE Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int 
                   candidates);
   (site.occupancy ? examine_candidates<true> : examine_candidates<false>)(site, bundle, first_times, candidates);
   append_to_route(candidates, route);
-  
+
   return hn::And(open, steps > splat(kLegSteps));
 }
 

@@ -194,11 +194,9 @@ HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& 
   const uint64_t near = stations.all & ~scattered, deep = near & flagged(Route::kDeep);
   if (near != deep) sample_through_windows<kCentred, false>(grid, centre, stations, near & ~deep, batch);
   if (deep) sample_through_windows<kCentred, true>(grid, centre, stations, deep, batch);
-  
 
 #endif
   if (scattered) sample_lane_by_lane<kCentred>(grid, centre, stations, scattered, batch);
-  
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

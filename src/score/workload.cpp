@@ -15,6 +15,8 @@ constexpr float kEndSamples = 2.2f;          // For each ray, beyond one a step.
 constexpr float kCellOddsGain = 1.25f;       // A step at a tinted cell's edge is sampled too.
 constexpr float kLeastReachVoxels = 0.2f;    // From a tinted value to a step that is blended with it.
 
+constexpr float kPiecesPerStep = 1.15f;
+
 constexpr Float4 kWayToCoarsest{0, 0.22f, 0.53f, 1};  // For the share of straddling cells, by level.
 
 // How a block's volume and cells lie about one value. Lanes run by level.
@@ -75,9 +77,13 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
   const Float4 reach = footprint.pixel_size * steps_by_level + kLeastReachVoxels;
   const Float4 blended = fullness.of_volume + (sampled - fullness.of_volume) * reach / (1 + reach);
 
-  constexpr float kPerRay = kEffortPerRay, kPerSample = kEffortPerClearStep;
-  const Float4 total =
-      kPerRay * lanes + kPerSample * samples * sampled + (1 - kPerSample) * (samples - lanes) * blended;
+  constexpr float kPerClear = kEffortPerClearStep;
+  Float4 per_sample{};
+  for (Level level = 0; level < kLevels; ++level) {
+    per_sample[level] = kPerClear + effort_per_spread_sample(footprint.pixel_size * steps_by_level[level]);
+  }
+  const Float4 total = std::bit_cast<Float4>(kEffortPerRay) * lanes + per_sample * samples * sampled +
+                       (1 - kPerClear) * kPiecesPerStep * (samples - lanes) * blended;
   return std::bit_cast<std::array<float, kLevels>>(total);
 }
 

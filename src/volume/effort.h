@@ -4,14 +4,14 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+
+#include "base/ids.h"
 
 namespace dlvr {
 
-// Aiming one ray at one scene, however many blocks the scene has.
-constexpr double kEffortPerSceneRay = 6;
-
-// Starting one ray in one block.
-constexpr double kEffortPerRay = 1;
+// Starting one ray in one block, by level. Coarser levels are drawn in larger scenes, whose blocks share their rays.
+constexpr std::array<float, kLevels> kEffortPerRay{5, 3, 2.2f, 1.6f};
 
 // A step that is sampled, but turns out to be clear. Shading it adds the rest of a unit, for each piece of the
 // transfer function that it reaches.
