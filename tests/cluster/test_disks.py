@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+
 from harness import Cluster, Json, Node, StartCluster, manifest_of, wait_for
 
 Volume = npt.NDArray[np.float32]
@@ -159,6 +160,21 @@ def test_frames_need_no_regions_and_they_are_made_again(start_cluster: StartClus
     cluster.wait_until_serving()
     expect_whole_frame(cluster)
     wait_for_regions(cluster)
+    expect_whole_frame(cluster)
+
+
+def test_a_lost_holders_regions_are_replaced_and_the_surplus_goes_when_it_returns(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=1", "--set", "region_copies=2,2,2")
+    ingest(cluster, volume(7))
+    wait_for_regions(cluster)
+    copies = len(files(cluster.holders, ".region"))
+    lost = max(cluster.holders, key=lambda holder: len(files([holder], ".region")))
+    others = [holder for holder in cluster.holders if holder is not lost]
+    lost.kill()
+    wait_for(lambda: len(files(others, ".region")) == copies, "the lost regions to be made again")
+
+    lost.restart()
+    wait_for(lambda: len(files(cluster.holders, ".region")) == copies, "the surplus to be dropped")
     expect_whole_frame(cluster)
 
 
