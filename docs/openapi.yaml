@@ -149,6 +149,17 @@ paths:
         description: Little-endian float32, x fastest, with a margin of 8 voxels cut off at the volume's faces.
         content: {application/octet-stream: {}}
       responses: *done
+  /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}/to/{last}:
+    parameters: *block
+    put:
+      summary: Save the box of up to 512 blocks between two corner blocks (write rights)
+      parameters:
+        - {name: last, in: path, required: true, schema: {type: integer, minimum: 0}}
+      requestBody:
+        required: true
+        description: As for one block, with one margin around the whole box.
+        content: {application/octet-stream: {}}
+      responses: *done
   /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}/holders:
     parameters: *block
     get:

@@ -8,10 +8,10 @@ import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 from urllib.parse import quote
 
 import numpy as np
-import numpy.typing as npt
 from tqdm.auto import tqdm
 
 from .errors import BadVolume, Refused, Unreachable
@@ -23,11 +23,13 @@ Progress = Callable[[int, int], None]
 
 _MARGIN = 8
 _USUAL_MOST_BLOCKS = 32768
-_SAMPLED_BLOCKS = 64
+_SAMPLED_PIECES = 16
+
+# In voxels along z, y and x, unless a block is larger. Long rows suit files on disk.
+_PIECE_SHAPE = (64, 64, 256)
 
 _MEMORY_BYTES = 512 << 20
-_READ_BYTES = 32 << 20
-_MOST_CALLS = 96  # A user may have 128 connections to a gateway.
+_MOST_CALLS = 24
 
 # Long enough for a catalog election. A block's call may be silent while the gateway passes it on over slow links.
 _PATIENCE_S = 15.0
@@ -64,23 +66,23 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
     return dataset
 
 
-def read_blocks(volume: Volume, block: int, wanted: set[int]) -> Iterator[tuple[int, npt.NDArray[np.float32]]]:
-    """The wanted blocks with their margins. A row of blocks is read at a time, which suits files on disk."""
+@dataclass(frozen=True)
+class Piece:
+    """A box of blocks that goes in one call."""
 
-    def with_margin(box: Box) -> Box:
-        sizes = zip(box, volume.shape, strict=True)
-        return tuple(slice(max(cut.start * block - _MARGIN, 0), min(cut.stop * block + _MARGIN, n)) for cut, n in sizes)
+    blocks: list[int]  # Rising.
+    voxels: Box  # With the margin.
 
-    grid = _grid(volume.shape, block)
-    row_blocks = max(1, _READ_BYTES // (4 * block * (block + 2 * _MARGIN) ** 2))
-    for z, y, row in boxes(grid, (1, 1, row_blocks)):
-        first_id = grid[2] * (y.start + grid[1] * z.start)
-        if xs := [x for x in range(row.start, row.stop) if first_id + x in wanted]:
-            read = with_margin((z, y, slice(xs[0], xs[-1] + 1)))
-            values = volume.read(read)
-            for x in xs:
-                own = with_margin((z, y, slice(x, x + 1)))[2]
-                yield first_id + x, values[:, :, own.start - read[2].start : own.stop - read[2].start]
+
+def pieces_of(shape: Sequence[int], block: int) -> list[Piece]:
+    grid = _grid(shape, block)
+    ids = np.arange(math.prod(grid)).reshape(grid)
+
+    def with_margin(cut: slice, size: int) -> slice:
+        return slice(max(cut.start * block - _MARGIN, 0), min(cut.stop * block + _MARGIN, size))
+
+    sides = [max(1, side // block) for side in _PIECE_SHAPE]
+    return [Piece(ids[box].ravel().tolist(), tuple(map(with_margin, box, shape))) for box in boxes(grid, sides)]
 
 
 class Upload:
@@ -95,14 +97,16 @@ class Upload:
     def run(self, volumes: Mapping[int, Volume], compare_all: bool) -> None:
         self._gateways.call("PUT", self._path, self._dataset)
         self._gateways.probe(self._gateways.urls[0], USUAL_TIMEOUT_S)
-        every_block = set(range(math.prod(_grid(self._dataset["shape"], self._dataset["block"]))))
-        with self._counter(len(every_block) * len(volumes)) as count:
+        pieces = pieces_of(self._dataset["shape"][::-1], self._dataset["block"])
+        with self._counter(sum(len(piece.blocks) for piece in pieces) * len(volumes)) as count:
             for timestep, volume in volumes.items():
-                saved = self._gateways.call("GET", f"{self._path}/timesteps/{timestep}")["saved"]
-                compared = set(saved if compare_all else saved[:: math.ceil(len(saved) / _SAMPLED_BLOCKS) or 1])
-                self._send(timestep, volume, compared, count)
-                count(len(saved) - len(compared))
-                self._send(timestep, volume, every_block.difference(saved), count)
+                saved = set(self._gateways.call("GET", f"{self._path}/timesteps/{timestep}")["saved"])
+                done = [piece for piece in pieces if saved.issuperset(piece.blocks)]
+                compared = done if compare_all else done[:: math.ceil(len(done) / _SAMPLED_PIECES) or 1]
+                begun = [piece for piece in pieces if 0 < len(saved.intersection(piece.blocks)) < len(piece.blocks)]
+                self._send(timestep, volume, compared + begun, count)
+                count(sum(len(piece.blocks) for piece in done) - sum(len(piece.blocks) for piece in compared))
+                self._send(timestep, volume, [piece for piece in pieces if saved.isdisjoint(piece.blocks)], count)
 
     @contextlib.contextmanager
     def _counter(self, total: int) -> Iterator[Callable[[int], None]]:
@@ -118,23 +122,23 @@ class Upload:
         with tqdm(total=total, desc=self._dataset["name"], unit="block", disable=self._progress is not True) as bar:
             yield count
 
-    def _send(self, timestep: int, volume: Volume, blocks: set[int], count: Callable[[int], None]) -> None:
-        block = self._dataset["block"]
-        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // (4 * (block + 2 * _MARGIN) ** 3))
-        calls: set[Future[None]] = set()
+    def _send(self, timestep: int, volume: Volume, pieces: list[Piece], count: Callable[[int], None]) -> None:
+        piece_bytes = 4 * math.prod(max(side, self._dataset["block"]) + 2 * _MARGIN for side in _PIECE_SHAPE)
+        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // piece_bytes)
+        calls: dict[Future[None], Piece] = {}
 
         def wait_until_fewer_than(limit: int) -> None:
             while len(calls) >= limit:
                 for call in wait(calls, return_when=FIRST_COMPLETED).done:
-                    calls.remove(call)
                     call.result()
-                    count(1)
+                    count(len(calls.pop(call).blocks))
 
         with ThreadPoolExecutor(most_calls) as pool:
-            for block_id, values in read_blocks(volume, block, blocks):
+            for piece in pieces:
                 wait_until_fewer_than(most_calls)
-                body = np.ascontiguousarray(values).data.cast("B")
-                calls.add(pool.submit(self._put, f"{self._path}/timesteps/{timestep}/blocks/{block_id}", body))
+                path = f"{self._path}/timesteps/{timestep}/blocks/{piece.blocks[0]}/to/{piece.blocks[-1]}"
+                body = np.ascontiguousarray(volume.read(piece.voxels)).data.cast("B")
+                calls[pool.submit(self._put, path, body)] = piece
             wait_until_fewer_than(1)
 
     def _put(self, path: str, body: memoryview) -> None:

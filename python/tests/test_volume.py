@@ -12,7 +12,7 @@ import xarray
 import yt
 
 from dlvr import BadVolume, Volume, from_yt
-from dlvr.upload import describe, read_blocks
+from dlvr.upload import describe, pieces_of
 
 RAMP: Any = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3))
 NAN = float("nan")
@@ -72,13 +72,14 @@ def test_small_fields_and_vanishing_tails_fit() -> None:
         Volume(values).require_fits_float32()
 
 
-def test_a_block_carries_eight_voxels_of_margin_cut_off_at_the_faces() -> None:
-    array = np.random.default_rng(1).random((20, 33, 50), dtype="f4")
-    blocks = dict(read_blocks(Volume(array), 16, {0, 2, 4 * 3 * 2 - 1}))
-    assert blocks.keys() == {0, 2, 23}
-    np.testing.assert_array_equal(blocks[0], array[:24, :24, :24])
-    np.testing.assert_array_equal(blocks[2], array[:24, :24, 24:])
-    np.testing.assert_array_equal(blocks[23], array[8:, 24:, 40:])
+def test_pieces_cover_every_block_once_with_a_margin_cut_off_at_the_faces() -> None:
+    pieces = pieces_of((70, 33, 600), 32)
+    assert sorted(block for piece in pieces for block in piece.blocks) == list(range(3 * 2 * 19))
+    assert pieces[1].voxels == (slice(0, 70), slice(0, 33), slice(248, 520))
+    assert (pieces[-1].blocks[0], pieces[-1].voxels) == (
+        2 * 2 * 19 + 16,
+        (slice(56, 70), slice(0, 33), slice(504, 600)),
+    )
 
 
 def test_timesteps_must_agree() -> None:

@@ -19,7 +19,9 @@ Answer binary_answer(std::string bytes) { return {200, std::move(bytes), kBinary
 Answer done() { return json_answer({{"status", "ok"}}); }
 
 BlockPath block_path(const Call& call) {
-  return {call.names[0], call.number(1, "timestep"), call.number(2, "block id")};
+  BlockPath path{call.names[0], call.number(1, "timestep"), call.number(2, "block id")};
+  if (call.names.size() > 3) path.last = call.number(3, "last block id");
+  return path;
 }
 
 Async<Answer> get_file(Call& call) {
@@ -133,6 +135,7 @@ constexpr Route kRoutes[] = {
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, delete_dataset},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, get_block},
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},
     {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},

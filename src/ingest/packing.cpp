@@ -3,6 +3,7 @@
 #include "protocol/convert.h"
 #include "score/summary.h"
 #include "store/copy.h"
+#include "volume/cut_levels.h"
 
 namespace dlvr {
 namespace {
@@ -10,15 +11,8 @@ namespace {
 // Calls use(block, levels) for each block.
 template <typename Use>
 void read_clump(const VolumeSource& source, const Geometry& geometry, const Clump& blocks, Use use) {
-  if (blocks.size() == 1) return use(blocks[0], read_levels(source, geometry, blocks[0]));
   const Voxels all = read_voxels(source, upload_box(geometry, blocks));
-  std::vector<float> upload;
-  for (const BlockId& block : blocks) {
-    const IndexBox box = upload_box(geometry, {&block, 1});
-    upload.resize(box.count());
-    copy_overlap(all.box, all.values, box, upload);
-    use(block, make_levels(geometry, block, upload));
-  }
+  for (const BlockId block : blocks) use(block, cut_levels(geometry, block, all.box, all.values));
 }
 
 }  // namespace

@@ -132,13 +132,14 @@ Async<std::vector<BlockId>> Keeper::saved_blocks(std::string dataset, uint32_t t
 
 Async<size_t> Keeper::upload_bytes(BlockPath path) {
   const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
-  co_return dlvr::upload_bytes(dataset->description.geometry, path.block);
+  co_return dlvr::upload_bytes(dataset->description.geometry, path.block, path.last.value_or(path.block));
 }
 
 Async<void> Keeper::save_block(BlockPath path, std::string upload) {
   co_await parts_->context.catalog.catch_up();
   const DatasetPtr dataset = co_await parts_->context.find_dataset(path.dataset, path.timestep);
-  co_await dlvr::save_block(parts_->context, parts_->layouts, dataset, path.timestep, path.block, std::move(upload));
+  co_await save_blocks(parts_->context, parts_->layouts, dataset, path.timestep, path.block,
+                       path.last.value_or(path.block), std::move(upload));
 }
 
 Async<std::string> Keeper::read_block(BlockPath path) {

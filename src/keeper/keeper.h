@@ -25,6 +25,7 @@ struct BlockPath {
   std::string dataset;
   uint32_t timestep = 0;
   BlockId block = 0;
+  std::optional<BlockId> last;  // An upload may cover the box of blocks from `block` up to this one.
 };
 
 class Keeper {

@@ -1,4 +1,4 @@
-// The upload of one block through a gateway.
+// The upload of one block, or a box of them, through a gateway.
 #pragma once
 
 #include <string>
@@ -7,10 +7,12 @@
 
 namespace dlvr {
 
-size_t upload_bytes(const Geometry& geometry, BlockId block);
+// `first` and `last` are the box's lowest and highest blocks. It has one margin, around the whole.
+size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last);
 
-// Returns once the block is synced on three holders in three groups, and recorded.
-Async<> save_block(Context& context, Layouts& layouts, DatasetPtr dataset, uint32_t timestep, BlockId block,
-                   std::string upload);
+// Returns once every block is synced on three holders in three groups, and recorded. Each is saved by itself, so some
+// may be saved when it throws.
+Async<> save_blocks(Context& context, Layouts& layouts, DatasetPtr dataset, uint32_t timestep, BlockId first,
+                    BlockId last, std::string upload);
 
 }  // namespace dlvr

@@ -104,6 +104,25 @@ def test_shares_made_at_once_are_the_volume_that_a_put_would_save(cluster: Clust
         client.upload("shared", values, block=16, field="density", compare_all=True)
 
 
+def test_a_box_of_blocks_saves_what_single_blocks_would(cluster: Cluster) -> None:
+    values = noise(40, 20, 70)
+    for name, shape in ("boxed", [70, 20, 40]), ("vast", [512, 512, 512]):
+        assert cluster.call("PUT", f"/v1/datasets/{name}", {"shape": shape, "block": 16, "timesteps": 1}).status < 300
+
+    def put(blocks: str, voxels: Any, name: str = "boxed") -> int:
+        return cluster.call("PUT", f"/v1/datasets/{name}/timesteps/0/blocks/{blocks}", voxels.tobytes()).status
+
+    assert put("1", values[:24, :, 8:40]) == 200
+    assert put("1/to/17", values[:, :, 8:56] + 1) == 409
+    assert saved_blocks(cluster, "boxed") == [1]
+    assert put("1/to/17", values[:, :, 8:56]) == 200
+    assert saved_blocks(cluster, "boxed") == [1, 2, 6, 7, 11, 12, 16, 17]
+    assert put("17", values[8:, 8:, 24:56]) == 200
+    assert [put(box, values[:1]) for box in ("1/to/17", "2/to/6", "17/to/1", "1/to/x")] == [400] * 4
+    assert put("0/to/30", values[:1]) == 404
+    assert put("0/to/32767", values[:1], "vast") == 413
+
+
 def test_the_last_voxel_of_a_raw_file_shows_in_the_far_corner(cluster: Cluster, tmp_path: Path) -> None:
     with (tmp_path / "a.raw").open("wb") as file:
         file.seek(48 * 48 * 59 - 1)

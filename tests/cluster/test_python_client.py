@@ -136,7 +136,7 @@ def test_missing_blocks_warn_and_fail_full_detail(start_cluster: StartCluster) -
 
 
 def test_an_upload_resumes_and_notices_another_array(cluster: Cluster, client: dlvr.Client, tmp_path: Path) -> None:
-    values = noise(100, 90, 81)
+    values = noise(1700, 70, 9)
 
     def interrupt(saved: int, total: int) -> None:
         if saved >= 20:
@@ -147,7 +147,7 @@ def test_an_upload_resumes_and_notices_another_array(cluster: Cluster, client: d
         with pytest.raises(KeyboardInterrupt):
             client.upload("resumed", array, block=16, progress=interrupt)
         before = saved_blocks(cluster, "resumed")
-        assert 20 <= len(before) < 7 * 6 * 6
+        assert 20 <= len(before) < 107 * 5
         with pytest.raises(dlvr.Refused) as refusal:
             client.upload("resumed", values + 1, block=16, field="rho")
         assert refusal.value.status == 409
@@ -155,7 +155,7 @@ def test_an_upload_resumes_and_notices_another_array(cluster: Cluster, client: d
 
         counts: list[tuple[int, int]] = []
         client.upload("resumed", array, block=16, progress=lambda *count: counts.append(count))
-    assert counts[-1] == (7 * 6 * 6, 7 * 6 * 6)
+    assert counts[-1] == (107 * 5, 107 * 5)
     np.testing.assert_array_equal(read_back(cluster, "resumed"), values)
 
 
