@@ -20,7 +20,7 @@ under an injected cap, a receive buffer of 96 KiB. (The default is `tune_socket`
 | the receiver, 1,000 Mbit/s, 100 flows | 956 ms | 159 ms |
 
 What remains is about 200 KB in the kernel for each busy connection, draining at that connection's share. It is also how much
-`drop_unsent` cannot take back. A ping on an idle connection took 1 to 4 ms in every case, because the cap is shared by fair
+`drop_unsent` cannot take back. A ping on an idle connection took under 4 ms in every case, because the cap is shared by fair
 queueing. So a holder's heartbeat passes other holders' megabytes, and any bytes at all count as a sign of life.
 
 Not built: a connection for each lane would remove the rest, but triples 3,600 handshakes of about 6 ms of CPU each, and

@@ -50,8 +50,7 @@ Async<ConnectionPtr> outcome(std::shared_ptr<Dial> dial, std::string description
     if (!std::exchange(dial->reading, true)) dial->connection->start_reading();
     co_return dial->connection;
   }
-  boost::system::error_code ignored;
-  dial->stream->lowest_layer().close(ignored);
+  dial->stream->lowest_layer().close();
   throw Fault(FaultKind::unavailable, "unreachable", fmt::format("cannot reach {}: {}", description, dial->failure));
 }
 

@@ -151,8 +151,8 @@ TEST_F(EndpointTest, UrgentLanesOvertakeBulkThatIsUnderWay) {
 
 TEST_F(EndpointTest, ACapCoversAllConnectionsAndLetsSmallMessagesPass) {
   Endpoint& holder = add_holder({.mbit_s = 80});
-  std::vector<ConnectionPtr> connections;
-  for (int i = 0; i < 5; ++i) connections.push_back(connect(add_gateway(), holder));
+  std::vector<ConnectionPtr> connections(5);
+  std::ranges::generate(connections, [&] { return connect(add_gateway(), holder); });
   const Time began = Clock::now();
   for (int i = 0; i < 4; ++i) connections[i]->send(note(1), Lane::bulk, noise(1'000'000));
   run_until([&] { return connections[0]->unsent_bytes(Lane::bulk) < 600'000; });

@@ -80,8 +80,7 @@ void TlsConnection::after_link(Step step) {
 
 void TlsConnection::close() {
   if (!std::exchange(open_, false)) return;
-  error_code ignored;
-  stream_->lowest_layer().close(ignored);
+  stream_->lowest_layer().close();
   framer_ = {};
   release(reserved_bytes_);
   for (const auto& [id, call] : waiting_calls_) call->wake.cancel();

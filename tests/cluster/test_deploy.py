@@ -60,7 +60,9 @@ def test_issued_folders_make_a_cluster_that_serves_https(site: Site) -> None:
 
 def test_mistakes_are_refused(site: Site) -> None:
     key = (site.secrets / "cluster-ca.key").read_text()
-    assert dlvr("keys", "init", "--site", site.secrets, "--catalog", "a", "--gateways", "b", check=False).returncode != 0
+    assert (
+        dlvr("keys", "init", "--site", site.secrets, "--catalog", "a", "--gateways", "b", check=False).returncode != 0
+    )
     assert (site.secrets / "cluster-ca.key").read_text() == key
     assert "name" in site.issue("holder", "../h1", 0, check=False).stderr
     assert "catalog.peers" in site.issue("catalog", "cat9", 0, check=False).stderr

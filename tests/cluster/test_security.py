@@ -109,7 +109,9 @@ def test_a_revoked_holder_is_shut_out_and_its_copy_is_replaced(start_cluster: St
     cluster.run("keys revoke", stolen.id)
     cluster.gateways[1].restart()
     stolen.restart()
-    wait_for(lambda: all(len(now := holders(i)) == 3 and stolen.id not in now for i in (0, 1)), "the copy to be replaced")
+    wait_for(
+        lambda: all(len(now := holders(i)) == 3 and stolen.id not in now for i in (0, 1)), "the copy to be replaced"
+    )
     for gateway in cluster.gateways:
         with pytest.raises((ConnectionError, ssl.SSLError)):
             call(gateway, stolen, "Ping")
