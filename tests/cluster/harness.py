@@ -12,12 +12,13 @@ import signal
 import struct
 import subprocess
 import time
-import tomllib
 import zlib
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
+
+import tomllib
 
 Json = dict[str, Any]
 T = TypeVar("T")

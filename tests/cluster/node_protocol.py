@@ -8,6 +8,7 @@ import struct
 from pathlib import Path
 
 import xxhash
+
 from harness import Node
 
 CALL, REPLY, FAULT = 1, 2, 3

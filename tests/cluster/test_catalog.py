@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+
 from harness import Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 
 

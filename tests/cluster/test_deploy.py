@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+
 from harness import DLVR, dlvr, manifest_of, wait_for
 
 

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+
 from harness import Cluster, Node, StartCluster, dlvr, http_call, wait_for
 
 

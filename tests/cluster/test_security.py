@@ -7,8 +7,9 @@ import random
 import ssl
 from pathlib import Path
 
-import node_protocol
 import pytest
+
+import node_protocol
 from harness import Cluster, StartCluster, etcdctl, wait_for
 from node_protocol import CallFault, call, field
 
