@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <ctime>
+#include <list>
 #include <mutex>
 #include <numeric>
 #include <thread>
@@ -69,40 +70,36 @@ Sample load(const VolumeSource& source, const Geometry& geometry, Level level, i
   return sample;
 }
 
-struct Result {
-  double ms;
-  Work work;
-};
+// One view of one sample.
+struct Trial {
+  const Sample& sample;
+  std::string name;
+  View view;
+  // Each scene counts with its fastest run, which leaves out most of what a busy machine adds.
+  std::vector<double> fastest_ms = std::vector(sample.scenes.size(), std::numeric_limits<double>::infinity());
+  Work work{};
 
-// Each scene counts with its fastest run, which leaves out most of what a busy machine adds.
-Result draw_all(const Geometry& geometry, const View& view, const Sample& sample, int runs) {
-  const auto optics = make_optics(view.transfer);
-  const std::atomic<bool> cancelled = false;
-  std::vector<double> fastest_ms(sample.scenes.size(), std::numeric_limits<double>::infinity());
-  Work work;
-  Stripe stripe;
-  for (int run = 0; run < runs; ++run) {
+  void run(const Geometry& geometry) {
+    const auto optics = make_optics(view.transfer);
+    Stripe stripe;
     work = {};
     for (size_t n = 0; n < sample.scenes.size(); ++n) {
       const double start = thread_ms();
       const Caster caster(geometry, view, optics, sample.scenes[n]);
       for (int index = 0; index < stripe_count(view.height); ++index)
-        work += caster.draw_and_count(index, cancelled, stripe);
+        work += caster.draw_and_count(index, false, stripe);
       fastest_ms[n] = std::min(fastest_ms[n], thread_ms() - start);
     }
   }
-  return {std::reduce(fastest_ms.begin(), fastest_ms.end()), work};
-}
 
-void report(Level level, const std::string& view, const std::string& transfer, const Result& result, double share) {
-  const Work& work = result.work;
-  fmt::print("{:5} {:9}{:8}{:8.1f}{:9.3f}", int{level}, view, transfer, result.ms / share,
-             1e6 * result.ms / work.effort);
-  for (const int64_t count : {work.crossings, work.samples, work.pieces}) {
-    fmt::print("{:9.2f}", count / share / 1e6);
+  void report() const {
+    const double ms = std::reduce(fastest_ms.begin(), fastest_ms.end());
+    fmt::print("{}{:8.0f}{:10.2f}", name, ms / sample.share, 1e6 * ms / work.effort);
+    for (const int64_t count : {work.crossings, work.samples, work.pieces})
+      fmt::print("{:9.1f}", count / sample.share / 1e6);
+    fmt::print("\n");
   }
-  fmt::print("\n");
-}
+};
 
 }  // namespace
 }  // namespace dlvr
@@ -126,18 +123,21 @@ int main(int argc, char** argv) {
   const auto source = bench.open();
   const Geometry geometry{source->shape(), block};
   validate(geometry);
-  fmt::print("level view     transfer      ms ns/effort crossed  samples   pieces\n");
+  std::list<Sample> samples;
+  std::vector<Trial> trials;
   for (const int level : levels) {
-    const Sample sample = load(*source, geometry, level, every);
-    double total_ms = 0;
+    const Sample& sample = samples.emplace_back(load(*source, geometry, level, every));
+    fmt::print("level {}: {:.0f} ms to make every brick\n", level, sample.brick_ms / sample.share);
     for (const std::string& view : bench.views) {
       for (const std::string& transfer : bench.transfers) {
-        const Result best = draw_all(geometry, bench.view(view, transfer, geometry.shape[0]), sample, runs);
-        report(level, view, transfer, best, sample.share);
-        total_ms += best.ms / sample.share;
+        trials.push_back({sample, fmt::format("{:5} {:9}{:8}", level, view, transfer),
+                          bench.view(view, transfer, geometry.shape[0])});
       }
     }
-    fmt::print("level {}: {:.1f} ms a frame on average, and {:.1f} ms to make every brick\n", level,
-               total_ms / (bench.views.size() * bench.transfers.size()), sample.brick_ms / sample.share);
   }
+  for (int run = 0; run < runs; ++run) {
+    for (Trial& trial : trials) trial.run(geometry);
+  }
+  fmt::print("level view     transfer      ms ns/effort  crossed  samples   pieces\n");
+  for (const Trial& trial : trials) trial.report();
 }

@@ -1,4 +1,5 @@
 // Draws one volume with the ray caster and with OSPRay in turn: the same view, step and number of threads.
+// OSPRay has only linear transfer functions, so both draw the logarithm of the volume.
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 #include <ospray/ospray.h>
@@ -32,21 +33,19 @@ Handle committed(Handle object) {
   return object;
 }
 
-// OSPRay's transfer functions are linear, so it gets the logarithm of the volume, at no cost to its time. Its objects
-// live until the program ends.
+// OSPRay's objects live until the program ends, and `voxels` must too.
 class Peer {
  public:
-  Peer(const Voxels& voxels, int threads) : logarithms_(voxels.values) {
+  Peer(const Voxels& voxels, int threads) {
     ospLoadModule("cpu");
     OSPDevice device = ospNewDevice("cpu");
     ospDeviceSetParam(device, "numThreads", OSP_INT, &threads);
     ospDeviceCommit(device);
     ospSetCurrentDevice(device);
-    for (float& value : logarithms_) value = std::log(std::max(value, 1e-30f));
     const IndexBox& box = voxels.box;
     volume_ = ospNewVolume("structuredRegular");
     ospSetObject(volume_, "data",
-                 ospNewSharedData3D(logarithms_.data(), OSP_FLOAT, box.size(0), box.size(1), box.size(2)));
+                 ospNewSharedData3D(voxels.values.data(), OSP_FLOAT, box.size(0), box.size(1), box.size(2)));
     ospSetBool(volume_, "cellCentered", true);
     ospCommit(volume_);
   }
@@ -95,13 +94,13 @@ class Peer {
   static OSPTransferFunction tabulate(const Transfer& transfer) {
     constexpr int kEntries = 1024;
     const auto& points = transfer.points;
-    const double low = std::log(points.front().value), high = std::log(points.back().value);
+    const double low = points.front().value, high = points.back().value;
     std::vector<float> colours, opacities;
     for (int n = 0; n < kEntries; ++n) {
-      const double value = std::exp(std::lerp(low, high, n / (kEntries - 1.0)));
+      const double value = std::lerp(low, high, n / (kEntries - 1.0));
       const auto b = std::ranges::upper_bound(points.begin() + 1, points.end() - 1, value, {}, &TransferPoint::value),
                  a = b - 1;
-      const double t = std::log(value / a->value) / std::log(b->value / a->value);
+      const double t = (value - a->value) / (b->value - a->value);
       for (int c = 0; c < 3; ++c) colours.push_back(std::lerp(a->colour[c], b->colour[c], t));
       opacities.push_back(std::lerp(a->opacity, b->opacity, t));
     }
@@ -114,7 +113,6 @@ class Peer {
     return committed(function);
   }
 
-  std::vector<float> logarithms_;
   OSPVolume volume_;
   OSPCamera camera_{};
   OSPRenderer renderer_{};
@@ -188,7 +186,9 @@ int main(int argc, char** argv) {
   volume.values.resize(volume.box.count());
   in_parallel(geometry.shape[2], std::thread::hardware_concurrency(), [&](int z) {
     const IndexBox plane{{0, 0, z}, {geometry.shape[0], geometry.shape[1], z + 1}};
-    source->read(plane, std::span(volume.values).subspan(volume.box.offset(plane.low), plane.count()));
+    const auto values = std::span(volume.values).subspan(volume.box.offset(plane.low), plane.count());
+    source->read(plane, values);
+    for (float& value : values) value = std::log(std::max(value, 1e-30f));
   });
   const Scene scene = whole_scene(geometry, volume);
   Peer peer(volume, threads);
@@ -196,7 +196,9 @@ int main(int argc, char** argv) {
   fmt::print("threads view     transfer ospray_ms  dlvr_ms  ratio  worst  psnr_db\n");
   for (const std::string& view_name : bench.views) {
     for (const std::string& transfer : bench.transfers) {
-      const View view = bench.view(view_name, transfer, geometry.shape[0]);
+      View view = bench.view(view_name, transfer, geometry.shape[0]);
+      view.transfer.scale = Scale::linear;
+      for (TransferPoint& point : view.transfer.points) point.value = std::log(point.value);
       if (view.clip) continue;
       peer.set_view(view);
       std::vector<Stripe> stripes(stripe_count(view.height));

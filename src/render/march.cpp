@@ -14,6 +14,7 @@
 #include "render/planning-inl.h"
 #include "render/refining-inl.h"
 #include "render/shading-inl.h"
+#include "render/window-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {

@@ -137,12 +137,12 @@ DLVR_PASS void append_to_route(const Candidates& candidates, Route& route) {
   for (int n = 0, vector = 0, end = candidates.count; n < end; n += kLanes, ++vector) {
     const uint32_t ends = candidates.step_ends[vector] | candidates.step_ends[vector + 1] << kLanes;
     const uint32_t needed = (ends | ends >> 1) & ((1 << kLanes) - 1);
-    const Mask mask = mask_of(needed);
-    store(hn::Compress(load(candidates.id + n), hn::RebindMask(kInts, mask)), &route.id[count]);
-    store(hn::Compress(load(candidates.time + n), mask), route.time + count);
+    const Compressor compress(needed);
+    store(compress(load(candidates.id + n)), &route.id[count]);
+    store(compress(load(candidates.time + n)), route.time + count);
     if constexpr (kHasWindows) {
-      store(hn::Compress(load(candidates.window + n), hn::RebindMask(kInts, mask)), route.window + count);
-      store(hn::Compress(load(candidates.window_bias + n), mask), route.window_bias + count);
+      store(compress(load(candidates.window + n)), route.window + count);
+      store(compress(load(candidates.window_bias + n)), route.window_bias + count);
     }
     count += std::popcount(needed);
   }

@@ -11,26 +11,26 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-constexpr bool kHasWindows = HWY_TARGET <= HWY_AVX3;
+constexpr bool kHasWindows = HWY_TARGET <= HWY_AVX2;
 
 // A brick's voxels. A window has fewer planes than rows, so y and z change places if packets are thinner along y.
 struct Grid {
   const float* values;
   Index3 axes;
-  int64_t row, plane;  // Strides.
-  int32_t last_cell;   // The offset of the last voxel that has seven more beyond it.
+  int64_t row, three_rows, plane;  // Strides.
+  int32_t last_cell;               // The offset of the last voxel that has seven more beyond it.
   int64_t bytes_to_below = 0;
 
   Grid(const BlockToDraw& block, const Stage& stage)
       : values(block.brick->voxels.values.data()), axes(stage.axis_order()) {
     const IndexBox& box = block.brick->voxels.box;
     const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
-    row = strides[axes[1]], plane = strides[axes[2]];
+    row = strides[axes[1]], three_rows = 3 * row, plane = strides[axes[2]];
     last_cell = box.count() - plane - row - 2;
     const double steps_down = kStripeRows * block.pitch + kWindowSide / 2.0;
     for (int axis = 0; axis < 3; ++axis) {
       const auto voxels_up = static_cast<int64_t>(steps_down * stage.axes.up[axis] * stage.voxels_per_step[axis]);
-      bytes_to_below -= int64_t{sizeof(float)} * strides[axis] * voxels_up;
+      bytes_to_below += int64_t{sizeof(float)} * strides[axis] * (1 - voxels_up);
     }
   }
 
@@ -66,16 +66,20 @@ struct Pair {
   Floats left, right;
 };
 
-// pair(y, z) gives the corners. The centre is taken off first, since rounding the sample would lose the very digits
-// that it is meant to keep.
-template <bool kCentred, class GetPair>
-HWY_INLINE void store_sample(GetPair pair, const Spot& spot, float centre, int64_t station, Batch& batch) {
-  const auto row = [&](int y, int z) {
-    const auto [left, right] = pair(y, z);
-    return hn::MulAdd(spot.weight[0], right - left, kCentred ? left - splat(centre) : left);
-  };
+// The centre is taken off first, since rounding the sample would lose the very digits that it is meant to keep.
+template <bool kCentred>
+HWY_INLINE Floats mix_row(Pair pair, const Spot& spot, float centre) {
+  return hn::MulAdd(spot.weight[0], pair.right - pair.left, kCentred ? pair.left - splat(centre) : pair.left);
+}
+
+// row(y, z) gives the value along each of the cell's four edges in x.
+template <class Row>
+HWY_INLINE Floats mix_rows(Row row, const Spot& spot) {
   const auto plane = [&](int z) { return mix(row(0, z), row(1, z), spot.weight[1]); };
-  const Floats value = mix(plane(0), plane(1), spot.weight[2]);
+  return mix(plane(0), plane(1), spot.weight[2]);
+}
+
+HWY_INLINE void store_sample(Floats value, const Spot& spot, int64_t station, Batch& batch) {
   store(hn::IfThenElse(spot.active, value, splat(std::numeric_limits<float>::quiet_NaN())), batch.values[station]);
   store(spot.time, batch.sample_times[station]);
 }
@@ -143,60 +147,10 @@ DLVR_PASS void sample_lane_by_lane(const Grid grid, float centre, const Stations
     unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + offsets[station][4 * n + 3 - n]); });
     Pair pairs[4];
     load_pairs(rows, offsets[station], pairs);
-    store_sample<kCentred>([&](int y, int z) { return pairs[y + 2 * z]; }, locate(stations, station), centre, station,
-                           batch);
-  });
-}
-
-#if HWY_TARGET <= HWY_AVX3
-// Loads 4x4 voxels of three or four planes, a register each, and lets each lane pick its eight by permutes.
-template <bool kCentred, bool kDeep>
-DLVR_PASS void sample_through_windows(const Grid grid, float centre, const Stations stations, uint64_t chosen,
-                                      Batch& batch) {
-  const int64_t row = grid.row, three_rows = 3 * row;
-  for_each_bit(chosen, [&](int64_t station) {
-    const float* window = grid.values + (stations.route.window[stations.first + station] - kDeep * Route::kDeep);
-
-    grid.prefetch_below(window + row + grid.plane);
-    __m512 planes[4];
-    unrolled<3 + kDeep>([&](int z) {
-      const float* first = opaque(window + z * grid.plane);
-      planes[z] = _mm512_castps128_ps512(_mm_loadu_ps(first));
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + row), 1);
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + 2 * row), 2);
-      planes[z] = _mm512_insertf32x4(planes[z], _mm_loadu_ps(first + three_rows), 3);
-    });
     const Spot spot = locate(stations, station);
-    const Floats in_plane = hn::MulAdd(spot.cell[1], splat(kWindowSide), spot.cell[0]);
-    const Floats biased = in_plane + splat(stations.route.window_bias[stations.first + station]);
-    const Ints place = hn::BitCast(kInts, hn::MulAdd(spot.cell[2], splat(kLanes), biased));
-    const __mmask16 in_third_plane = hn::TestBit(place, splat_int(2 * kLanes)).raw;
-    const auto corner = [&](int offset, int z) {
-      const __m512i index = (place + splat_int(offset)).raw;
-      const __m512 near = _mm512_permutex2var_ps(planes[z], index, planes[z + 1]);
-      return Floats{kDeep ? _mm512_mask_permutexvar_ps(near, in_third_plane, index, planes[z + 2]) : near};
-    };
-    const auto pair = [&](int y, int z) { return Pair{corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}; };
-    store_sample<kCentred>(pair, spot, centre, station, batch);
+    const auto row = [&](int y, int z) { return mix_row<kCentred>(pairs[y + 2 * z], spot, centre); };
+    store_sample(mix_rows(row, spot), spot, station, batch);
   });
-}
-#endif
-
-template <bool kCentred>
-HWY_INLINE void sample_stations(const Grid& grid, float centre, const Stations& stations, Batch& batch) {
-  uint64_t scattered = stations.all;
-#if HWY_TARGET <= HWY_AVX3
-  const auto flagged = [&](int32_t flag) {
-    return stations_where(
-        [&](int n) { return hn::TestBit(load(stations.route.window + stations.first + n), splat_int(flag)); });
-  };
-  scattered &= flagged(Route::kScattered);
-  const uint64_t near = stations.all & ~scattered, deep = near & flagged(Route::kDeep);
-  if (near != deep) sample_through_windows<kCentred, false>(grid, centre, stations, near & ~deep, batch);
-  if (deep) sample_through_windows<kCentred, true>(grid, centre, stations, deep, batch);
-
-#endif
-  if (scattered) sample_lane_by_lane<kCentred>(grid, centre, stations, scattered, batch);
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

@@ -8,6 +8,7 @@
 
 #include <hwy/highway.h>
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -111,6 +112,32 @@ HWY_INLINE Mask mask_of(uint64_t bits) {
   return hn::LoadMaskBits(kFloats, bytes);
 #endif
 }
+
+// Moves the lanes that `bits` names to the front of a vector.
+class Compressor {
+ public:
+  HWY_INLINE explicit Compressor(uint64_t bits) : bits_(bits) {}
+
+  HWY_INLINE Floats operator()(Floats values) const {
+#if HWY_TARGET == HWY_AVX2
+    // Highway 1.0 would copy its table to the stack for each call.
+    static constexpr auto kOrders = [] {
+      std::array<uint64_t, 256> orders{};
+      for (int bits = 0; bits < 256; ++bits) {
+        for (int lane = 7; lane >= 0; --lane) orders[bits] = bits >> lane & 1 ? orders[bits] << 8 | lane : orders[bits];
+      }
+      return orders;
+    }();
+    return Floats{_mm256_permutevar8x32_ps(values.raw, _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(kOrders[bits_])))};
+#else
+    return hn::Compress(values, mask_of(bits_));
+#endif
+  }
+  HWY_INLINE Ints operator()(Ints values) const { return hn::BitCast(kInts, (*this)(hn::BitCast(kFloats, values))); }
+
+ private:
+  uint64_t bits_;
+};
 
 template <class Visit>
 HWY_INLINE void for_each_bit(uint64_t bits, Visit visit) {
