@@ -1,1 +1,1 @@
-dlvr_folder(schedule USES plan LINKS Boost::headers)
+dlvr_folder(schedule USES plan TEST_USES verify LINKS Boost::headers)

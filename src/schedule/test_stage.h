@@ -1,0 +1,184 @@
+// For tests: a scheduler whose holders, client and clock do only what the test tells them to.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "plan/test_fleet.h"
+#include "schedule/scheduler.h"
+#include "verify/manifest_checks.h"
+
+namespace dlvr {
+
+struct SentTask {
+  HolderId holder = 0;
+  FrameId frame = 0;
+  Task task;
+  size_t index = 0;  // Among all that were sent. It stands for the packed stripes.
+  bool answered = false, cancelled = false;
+
+  bool is_open() const { return !answered && !cancelled; }
+  Level finest() const {
+    const LevelCounts counts = count_levels(*task.levels);
+    return std::ranges::find_if(counts, std::identity()) - counts.begin();
+  }
+};
+
+// What the client got, and when.
+struct Delivery {
+  enum Kind { preview, final, refusal, superseded };
+  Kind kind = preview;
+  std::optional<int64_t> seq;
+  Time at;
+  Manifest manifest;
+  int retry_limit_ms = 0;
+};
+
+class ScriptedScheduler : public testing::Test, public SchedulerHost, public FrameSink {
+ protected:
+  // How a holder answers an open task at this moment, if it does.
+  using Script = std::function<std::optional<ResultKind>(const SentTask&)>;
+
+  static std::optional<ResultKind> all_draw(const SentTask&) { return ResultKind::drawn; }
+  static std::optional<ResultKind> none_answers(const SentTask&) { return std::nullopt; }
+  static Script only_draw(const std::function<bool(const SentTask&)>& draws) {
+    return [draws](const SentTask& sent) { return draws(sent) ? all_draw(sent) : std::nullopt; };
+  }
+
+  ScriptedScheduler() { add_test_holders(scheduler.fleet()); }
+
+  void request(std::optional<int64_t> seq, int limit_ms = 2000) {
+    const FrameRequest request{.limit_ms = limit_ms, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
+    scheduler.request(stream, request, timestep, seq, now, now);
+    settle();
+  }
+
+  void answer(const SentTask& task, ResultKind kind = ResultKind::drawn) {
+    sent[task.index].answered = true;
+    TaskResult result{task.frame, task.task.id, kind};
+    if (kind == ResultKind::drawn) {
+      result.stripes = task.task.stripes;
+      result.packed = std::to_string(task.index);
+      result.effort = task.task.effort;
+    }
+    scheduler.take(task.holder, std::move(result), now);
+  }
+
+  void kill(HolderId holder) {
+    set_standing(scheduler.fleet(), holder, Standing::failed);
+    scheduler.lose(holder, now);
+  }
+
+  void run_for(Duration duration, const Script& script) {
+    for (const Time end = now + duration; now < end;) {
+      now += Scheduler::kTick;
+      for (const SentTask& task : open_tasks()) {
+        if (const auto kind = script(task); kind && sent[task.index].is_open()) answer(task, *kind);
+      }
+      scheduler.tick(now);
+      settle();
+    }
+  }
+
+  // Runs until the frames have had their time, and gives the last final frame.
+  const Manifest& run_to_end(const Script& script) {
+    run_for(std::chrono::milliseconds(2000 + kGraceMs), script);
+    EXPECT_EQ(scheduler.frame_count(), 0);
+    EXPECT_THAT(open_tasks(), testing::IsEmpty());
+    EXPECT_EQ(delivered.at(delivered.size() - 1).kind, Delivery::final);
+    return delivered.back().manifest;
+  }
+
+  std::vector<SentTask> open_tasks() const {
+    std::vector<SentTask> open;
+    std::ranges::copy_if(sent, std::back_inserter(open), &SentTask::is_open);
+    return open;
+  }
+
+  std::vector<Delivery::Kind> kinds_for(std::optional<int64_t> seq) const {
+    std::vector<Delivery::Kind> kinds;
+    for (const Delivery& delivery : delivered) {
+      if (delivery.seq == seq) kinds.push_back(delivery.kind);
+    }
+    return kinds;
+  }
+
+  bool is_home(HolderId holder, BlockId block) const { return std::ranges::count((*timestep.homes)[block], holder); }
+
+  Level level_in(const SentTask& task, BlockId block) const {
+    const Index3 at = timestep.facts->geometry.block_at(block);
+    const IndexBox& box = task.task.blocks;
+    return box.contains(IndexBox::of(at)) ? (*task.task.levels)[box.offset(at)] : kMissing;
+  }
+
+  const ReadyTimestep timestep = test_timestep();
+  std::shared_ptr<const Lineup> lineup = std::make_shared<const Lineup>(test_lineup(timestep));
+  Scheduler scheduler{*this, {.preview_worth = 1e15}, 1};
+  const StreamId stream = scheduler.open("", *this);
+  Time now = kTestStart;
+  Duration send_time{};
+  std::vector<SentTask> sent;
+  std::vector<Delivery> delivered;
+
+ private:
+  // Gives the scheduler the answers that a host may give only after its call has returned.
+  void settle() {
+    for (; !pending_.empty(); pending_.pop_front()) pending_.front()();
+  }
+
+  void line_up(FrameId frame, const View&, const ReadyTimestep&) override {
+    pending_.emplace_back([this, frame] { scheduler.lined_up(frame, lineup, now); });
+  }
+
+  void order(HolderId holder, const Order& order) override {
+    for (const Task& task : order.tasks) sent.push_back({holder, order.frame, task, sent.size()});
+  }
+
+  void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override {
+    for (SentTask& task : sent) {
+      task.cancelled |= task.holder == holder && task.frame == frame && std::ranges::count(tasks, task.task.id);
+    }
+  }
+
+  void compose(FrameId frame, Picture picture) override {
+    for (Rank rank = 0; rank < picture.manifest.ids.size(); ++rank) expect_drawn_as_listed(frame, picture, rank);
+    Violations violations;
+    check_order_rule(picture.manifest, violations);
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+    pending_.emplace_back([this, frame, manifest = std::move(picture.manifest)] {
+      composed_ = manifest;
+      scheduler.composed(frame, manifest.final, "", now);
+    });
+  }
+
+  // Each stripe of a drawn block is blended once, from this frame's work at the listed level.
+  void expect_drawn_as_listed(FrameId frame, const Picture& picture, Rank rank) const {
+    const RankedBlock& block = lineup->ranking()[rank];
+    const Level listed = picture.manifest.levels[rank];
+    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe) {
+      int times_blended = 0;
+      for (const PackedPart& part : picture.parts) {
+        const SentTask& task = sent[std::stoul(*part.packed)];
+        if (level_in(task, block.id) == kMissing || !(part.stripes & stripe_bit(stripe))) continue;
+        ++times_blended;
+        ASSERT_TRUE(task.frame == frame && level_in(task, block.id) == listed) << "block " << block.id;
+      }
+      ASSERT_EQ(times_blended, listed == kMissing ? 0 : 1) << "block " << block.id << ", stripe " << stripe;
+    }
+  }
+
+  void frame(std::optional<int64_t> seq, bool final, std::string) override {
+    delivered.push_back({final ? Delivery::final : Delivery::preview, seq, now, composed_});
+  }
+  void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
+    delivered.push_back({Delivery::refusal, seq, now, {}, retry_limit_ms});
+  }
+  void superseded(int64_t seq) override { delivered.push_back({Delivery::superseded, seq, now}); }
+  Duration time_to_send(size_t) const override { return send_time; }
+
+  std::deque<std::function<void()>> pending_;
+  Manifest composed_;
+};
+
+}  // namespace dlvr

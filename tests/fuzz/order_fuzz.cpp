@@ -1,0 +1,41 @@
+// Any bytes give a Fault, or an order that a holder can index by and that survives being sent on.
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/fault.h"
+#include "protocol/work_wire.h"
+
+namespace dlvr {
+namespace {
+
+std::optional<Order> decode(const wire::Order& message) {
+  try {
+    return OrderDecoder().decode(message);
+  } catch (const Fault&) {
+    return std::nullopt;
+  }
+}
+
+void check_task(const Subject& subject, const Task& task) {
+  DLVR_CHECK(subject.geometry.grid().contains(task.blocks) && std::ssize(*task.levels) == task.blocks.count());
+  const size_t drawn = task.levels->size() - std::ranges::count(*task.levels, kMissing);
+  DLVR_CHECK(task.region || task.fingerprints.size() == drawn);
+  DLVR_CHECK(task.first_stripe >= 0 && task.end_stripe <= stripe_count(subject.view.height));
+  DLVR_CHECK(bytes_drawn_from(subject.geometry, task.blocks, count_levels(*task.levels), task.region) >= 0);
+}
+
+void check_order(const Order& order) {
+  for (const Task& task : order.tasks) check_task(*order.subject, task);
+  const wire::Order message = OrderEncoder().encode(order);
+  DLVR_CHECK(OrderEncoder().encode(OrderDecoder().decode(message)).SerializeAsString() == message.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace dlvr
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  dlvr::wire::Order message;
+  if (!message.ParseFromArray(data, size)) return 0;
+  if (const auto order = dlvr::decode(message)) dlvr::check_order(*order);
+  return 0;
+}
