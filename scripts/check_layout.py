@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the rules of src/ that the compiler cannot: includes run one way, names are unique, decisions read no clock."""
+"""Checks what the compiler cannot in src/: includes run one way, names are unique, decisions read no clock."""
 
 from __future__ import annotations
 
@@ -11,7 +11,9 @@ from pathlib import Path
 
 SRC = Path(__file__).parents[1] / "src"
 CLOCKLESS = {"picture", "volume", "render", "composite", "score", "plan", "queue", "schedule", "sim"}
-TYPE_DEFINITION = re.compile(r"^(?:struct|class|enum class) (?:alignas\(\d+\) )?(\w+)(?: final)?(?: : [^{;]+)? \{", re.M)
+TYPE_DEFINITION = re.compile(
+    r"^(?:struct|class|enum class) (?:alignas\(\d+\) )?(\w+)(?: final)?(?: : [^{;]+)? \{", re.M
+)
 OWN_NAMESPACE = re.compile(r"^namespace dlvr \{", re.M)
 INNER_NAMESPACE = re.compile(r"^namespace (?!dlvr \{).*?^\}  // namespace", re.M | re.S)
 

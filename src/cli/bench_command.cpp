@@ -28,7 +28,8 @@ struct BenchOptions {
 void choose_pixel_counts(const Geometry& geometry, JudgeOptions& judging) {
   const double thinning = std::max(1.0, std::ranges::max(geometry.shape) / 1024.0);
   if (judging.quality_pixels == 0) judging.quality_pixels = static_cast<size_t>(std::max(256.0, 2048 / thinning));
-  if (judging.checked_pixels == 0) judging.checked_pixels = static_cast<size_t>(std::max(8.0, 512 / thinning / thinning));
+  if (judging.checked_pixels == 0)
+    judging.checked_pixels = static_cast<size_t>(std::max(8.0, 512 / thinning / thinning));
 }
 
 void bench(BenchOptions& options) {
@@ -41,7 +42,8 @@ void bench(BenchOptions& options) {
     fmt::print(stderr, "Checking the frames of timestep {}\n", timestep);
     return options.truth.open(access, dataset.description, timestep, rays);
   };
-  for (const uint32_t timestep : dataset.ready) options.truth.open(access, dataset.description, timestep, 0);  // Fails early.
+  for (const uint32_t timestep : dataset.ready)
+    options.truth.open(access, dataset.description, timestep, 0);  // Fails early.
 
   fmt::print(stderr, "Sending requests for {} s\n", options.benchmark.traffic.seconds);
   Violations found;
@@ -54,33 +56,47 @@ void add_traffic_options(CLI::App& group, TrafficOptions& traffic) {
   group.add_option("--users", traffic.users, "Each has one stream")->check(CLI::Range(1, 10'000));
   group.add_option("--rate", traffic.rate, "Settled requests a second, over all users")->check(CLI::Range(1e-3, 1e4));
   group.add_option("--seconds", traffic.seconds, "For how long")->check(CLI::Range(0.1, 86'400.0));
-  group.add_option("--drags", traffic.drag_share, "The share of settled requests that end a drag")->check(CLI::Range(0.0, 1.0));
+  group.add_option("--drags", traffic.drag_share, "The share of settled requests that end a drag")
+      ->check(CLI::Range(0.0, 1.0));
   group.add_option("--size", traffic.image_side, "The pictures' width and height")->check(CLI::Range(1, kMaxImageSide));
   group.add_option("--limit-ms", traffic.limit_ms, "Each request's limit")->check(CLI::Range(kMinLimitMs, kMaxLimitMs));
   group.add_option("--seed", traffic.seed, "Chooses the traffic and the trouble");
 }
 
 void add_judging_options(CLI::App& group, JudgeOptions& judging) {
-  group.add_option("--pixels", judging.quality_pixels, "For a settled request's quality (default: 2048, fewer above 1024^3)")->check(CLI::PositiveNumber);
-  group.add_option("--check-pixels", judging.checked_pixels, "Held to each frame's manifest (default: 512, fewer above 1024^3)")->check(CLI::PositiveNumber);
-  group.add_option("--rtt-ms", judging.round_trip_ms, "The round trip to the gateways, which a refusal may add")->check(CLI::NonNegativeNumber);
-  group.add_flag("--gateways-may-fail", judging.gateways_may_fail, "Count requests that a broken stream takes with it as lost");
+  group
+      .add_option("--pixels", judging.quality_pixels,
+                  "For a settled request's quality (default: 2048, fewer above 1024^3)")
+      ->check(CLI::PositiveNumber);
+  group
+      .add_option("--check-pixels", judging.checked_pixels,
+                  "Held to each frame's manifest (default: 512, fewer above 1024^3)")
+      ->check(CLI::PositiveNumber);
+  group.add_option("--rtt-ms", judging.round_trip_ms, "The round trip to the gateways, which a refusal may add")
+      ->check(CLI::NonNegativeNumber);
+  group.add_flag("--gateways-may-fail", judging.gateways_may_fail,
+                 "Count requests that a broken stream takes with it as lost");
   group.add_option("--evidence", judging.evidence_dir, "Save frames that break a promise in this folder");
 }
 
 const Command kBench([](CLI::App& program) {
   const auto options = std::make_shared<BenchOptions>();
   Benchmark& benchmark = options->benchmark;
-  CLI::App& command = *program.add_subcommand("bench", "Put a cluster under load, check every answer, and measure the pictures");
+  CLI::App& command =
+      *program.add_subcommand("bench", "Put a cluster under load, check every answer, and measure the pictures");
   options->access.add_to(command);
   command.add_option("--dataset", options->dataset, "Which one to look at")->required();
   command.add_flag("--json", options->json, "Print the result as JSON");
   add_traffic_options(*command.add_option_group("Traffic"), benchmark.traffic);
   CLI::Option* dir = command.get_option("--dir");
-  auto& trouble = *command.add_option_group("Trouble", "The first two need a local cluster that was started with --faults");
-  trouble.add_option("--stragglers", benchmark.troubles.stragglers, "So many holders are ten times slower at any moment")->needs(dir);
+  auto& trouble =
+      *command.add_option_group("Trouble", "The first two need a local cluster that was started with --faults");
+  trouble
+      .add_option("--stragglers", benchmark.troubles.stragglers, "So many holders are ten times slower at any moment")
+      ->needs(dir);
   trouble.add_flag("--churn", benchmark.troubles.churn, "Kill and restart holders, two at most at once")->needs(dir);
-  trouble.add_option("--flood", benchmark.flood_streams, "One more user, on a new token, keeps so many streams busy")->check(CLI::Range(0, 10'000));
+  trouble.add_option("--flood", benchmark.flood_streams, "One more user, on a new token, keeps so many streams busy")
+      ->check(CLI::Range(0, 10'000));
   add_judging_options(*command.add_option_group("Checking"), benchmark.judging);
   options->truth.add_to(command);
   command.footer(kExamples);

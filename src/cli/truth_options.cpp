@@ -17,10 +17,13 @@ constexpr int kShownOfEachKind = 5;
 }  // namespace
 
 void TruthOptions::add_to(CLI::App& command) {
-  auto& group = *command.add_option_group("True voxels", "Unless one of the first two is given, they are read back from the cluster");
-  auto* files = group.add_option("--volume", files_, "The file that was ingested; repeat it for each timestep")->allow_extra_args(false);
+  auto& group = *command.add_option_group("True voxels",
+                                          "Unless one of the first two is given, they are read back from the cluster");
+  auto* files = group.add_option("--volume", files_, "The file that was ingested; repeat it for each timestep")
+                    ->allow_extra_args(false);
   auto* kind = group.add_option("--synth", synthetic_kind_, "The --kind that `dlvr synth` made")
-                   ->check(CLI::IsMember(synthetic_kinds()))->excludes(files);
+                   ->check(CLI::IsMember(synthetic_kinds()))
+                   ->excludes(files);
   group.add_option("--synth-seed", synthetic_seed_, "The --seed that it had")->needs(kind)->capture_default_str();
   group.add_option("--memory-mb", memory_mb_, "For keeping voxels")->check(CLI::PositiveNumber)->capture_default_str();
   group.add_option("--threads", threads_, "For checking (default: one a core)")->check(CLI::Range(1, 4096));
@@ -28,7 +31,8 @@ void TruthOptions::add_to(CLI::App& command) {
 
 // A single file stands for whichever timestep is asked for.
 std::unique_ptr<VolumeSource> TruthOptions::open_file(uint32_t timestep) const {
-  if (files_.size() > 1 && timestep >= files_.size()) refuse(fmt::format("no --volume is given for timestep {}", timestep));
+  if (files_.size() > 1 && timestep >= files_.size())
+    refuse(fmt::format("no --volume is given for timestep {}", timestep));
   return open_volume_file(files_[files_.size() > 1 ? timestep : 0], {}).array;
 }
 
@@ -36,7 +40,8 @@ std::optional<Index3> TruthOptions::shape_of_file(uint32_t timestep) const {
   return files_.empty() ? std::nullopt : std::optional(open_file(timestep)->shape());
 }
 
-std::unique_ptr<VoxelSource> TruthOptions::open(const std::optional<Access>& access, const Dataset& dataset, uint32_t timestep, double rays) const {
+std::unique_ptr<VoxelSource> TruthOptions::open(const std::optional<Access>& access, const Dataset& dataset,
+                                                uint32_t timestep, double rays) const {
   const double memory_bytes = 1e6 * memory_mb_;
   std::unique_ptr<VolumeSource> source;
   if (!files_.empty()) {

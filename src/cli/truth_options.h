@@ -23,7 +23,8 @@ class TruthOptions {
   std::optional<Index3> shape_of_file(uint32_t timestep) const;
 
   // From the files, the formula, or else the cluster.
-  std::unique_ptr<VoxelSource> open(const std::optional<Access>& access, const Dataset& dataset, uint32_t timestep, double rays) const;
+  std::unique_ptr<VoxelSource> open(const std::optional<Access>& access, const Dataset& dataset, uint32_t timestep,
+                                    double rays) const;
 
   unsigned threads() const { return threads_; }
 

@@ -35,7 +35,8 @@ Geometry stated_geometry(const VerifyOptions& options, uint32_t timestep) {
   std::optional<Index3> shape = options.truth.shape_of_file(timestep);
   if (const auto& sides = options.shape; !sides.empty()) shape = {sides.front(), sides[sides.size() / 2], sides.back()};
   if (!shape || !options.block || options.shape.size() == 2) {
-    throw Fault(FaultKind::bad_input, "no_geometry", "give --dir or --url; or --block, with --volume or with --synth and --shape");
+    throw Fault(FaultKind::bad_input, "no_geometry",
+                "give --dir or --url; or --block, with --volume or with --synth and --shape");
   }
   const Geometry geometry{*shape, *options.block, {options.origin}, {options.spacing}};
   validate(geometry);
@@ -66,16 +67,20 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   if (!frame) return give_verdict(Json::object(), "", found, options.json);
   const size_t blocks = frame->manifest.ids.size();
   const double quality_db = picture.quality_db(frame->image, frame->manifest);
-  give_verdict({{"pixels", pixels}, {"blocks", blocks}, {"excused", frame->excused}, {"quality_db", quality_db}},
-               fmt::format("{} pixels, {} blocks, {} excused, quality {:.1f} dB\n", pixels, blocks, frame->excused, quality_db), found, options.json);
+  give_verdict(
+      {{"pixels", pixels}, {"blocks", blocks}, {"excused", frame->excused}, {"quality_db", quality_db}},
+      fmt::format("{} pixels, {} blocks, {} excused, quality {:.1f} dB\n", pixels, blocks, frame->excused, quality_db),
+      found, options.json);
 }
 
 const Command kVerify([](CLI::App& program) {
   const auto options = std::make_shared<VerifyOptions>();
-  CLI::App& command = *program.add_subcommand("verify", "Redraw a saved frame from its manifest, and check its promises");
+  CLI::App& command =
+      *program.add_subcommand("verify", "Redraw a saved frame from its manifest, and check its promises");
   command.add_option("frame", options->frame, "A PNG that dlvr drew")->required();
   options->access.add_to(command);
-  command.add_option("--pixels", options->pixels, "Check so many random pixels (default: all)")->check(CLI::PositiveNumber);
+  command.add_option("--pixels", options->pixels, "Check so many random pixels (default: all)")
+      ->check(CLI::PositiveNumber);
   command.add_option("--seed", options->seed, "Chooses those pixels")->capture_default_str();
   command.add_flag("--json", options->json, "Print the result as JSON");
   options->truth.add_to(command);

@@ -32,7 +32,8 @@ using WordCount = uint16_t;
 
 // The most that the writer or the reader touches for one patch, whatever the input.
 constexpr size_t kPatchWordBytes = kChannels * plane_code::kMostWordBytes;
-constexpr size_t kPatchBitBytes = (1 + kWidthBits + 3 * (1 << kWidthBits)) / 8 + 1 + kChannels * plane_code::kMostBitBytes + kBitStreamSlack;
+constexpr size_t kPatchBitBytes =
+    (1 + kWidthBits + 3 * (1 << kWidthBits)) / 8 + 1 + kChannels * plane_code::kMostBitBytes + kBitStreamSlack;
 constexpr size_t kPatchBytes = kPatchWordBytes + kPatchBitBytes;
 
 // The change from the last base: the width of its three numbers, and then those, folded to be positive.
@@ -74,7 +75,8 @@ HWY_INLINE bool is_clear(std::span<const Tile> column, const Steps& steps) {
 
 HWY_INLINE std::span<const Tile> without_clear_ends(std::span<const Tile> tiles, const Steps& steps) {
   while (!tiles.empty() && is_clear(tiles.first(kTilesPerColumn), steps)) tiles = tiles.subspan(kTilesPerColumn);
-  while (!tiles.empty() && is_clear(tiles.last(kTilesPerColumn), steps)) tiles = tiles.first(tiles.size() - kTilesPerColumn);
+  while (!tiles.empty() && is_clear(tiles.last(kTilesPerColumn), steps))
+    tiles = tiles.first(tiles.size() - kTilesPerColumn);
   return tiles;
 }
 

@@ -77,7 +77,9 @@ class CodecTest : public testing::TestWithParam<int64_t> {
     const float roughness = std::pow(uniform(), 4.F), depth = std::pow(uniform(), 3.F);
     bool clear = false;
     return paint(columns, [&](int pixel) {
-      const auto wave = [&](float pace) { return std::clamp(0.5F + 0.6F * std::sin(pace * pixel) + roughness * (2 * uniform() - 1), 0.F, 1.F); };
+      const auto wave = [&](float pace) {
+        return std::clamp(0.5F + 0.6F * std::sin(pace * pixel) + roughness * (2 * uniform() - 1), 0.F, 1.F);
+      };
       clear ^= uniform() < 0.01F;
       return Tint{{wave(0.001F), wave(0.01F), 1}, clear ? 0 : std::min(1.F, 2 * depth * wave(0.003F))};
     });
@@ -97,9 +99,8 @@ TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
 // The worst case: every layer rounds the same values, and they are as unlike the background as can be.
 TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
   for (const int count : {10, 46, 190, 3000}) {
-    const Stripe fog = paint(4, [&](int pixel) {
-      return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)};
-    });
+    const Stripe fog = paint(
+        4, [&](int pixel) { return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)}; });
     double worst = 0;
     std::vector<double> squares(fog.tiles.size() * kTilePixels * 6);
     const int rounds = 30'000 / count;
@@ -109,7 +110,9 @@ TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
       for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
     }
     EXPECT_LT(worst, kShare) << count << " layers";
-    if (rounds > 500) { EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers"; }
+    if (rounds > 500) {
+      EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers";
+    }
   }
 }
 
@@ -117,7 +120,8 @@ TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
   EXPECT_EQ(pack({}), "");
   EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; })), "");
   for (uint32_t seed = 0; seed < 100; ++seed) {
-    const std::string packed = pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), 4, seed);
+    const std::string packed =
+        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), 4, seed);
     EXPECT_LT(packed.size(), 64);
     std::vector<Tile> canvas(2000);
     unpack(packed, canvas);
@@ -135,7 +139,8 @@ TEST_P(CodecTest, TheWidestNoisiestStripeFitsAtTheFinestPrecision) {
   ASSERT_TRUE(is_well_formed(packed, 4096, 8));
   std::vector<Tile> canvas(noise.tiles.size());
   unpack(packed, canvas);
-  for (size_t n = 0; n < canvas.size(); ++n) ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 6e-4);
+  for (size_t n = 0; n < canvas.size(); ++n)
+    ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 6e-4);
 }
 
 TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {
@@ -154,11 +159,13 @@ TEST_P(CodecTest, DamagedBodiesTouchOnlyTheirOwnColumns) {
     Stripe stripe = ragged(1 + round % 9);
     stripe.first_column = 1;
     std::string packed = pack(stripe);
-    for (size_t n = sizeof(StripeHeader) + round % 7; n < packed.size(); ++n) packed[n] = static_cast<char>(round % 2 ? 255 : random_());
+    for (size_t n = sizeof(StripeHeader) + round % 7; n < packed.size(); ++n)
+      packed[n] = static_cast<char>(round % 2 ? 255 : random_());
     std::vector<Tile> canvas(stripe.tiles.size() + 2 * kTilesPerColumn);
     unpack(packed, canvas);
     EXPECT_EQ(std::ranges::max(canvas[1].alpha) + std::ranges::max(canvas[canvas.size() - 2].alpha), 0);
-    for (const Tile& tile : canvas) EXPECT_TRUE(std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= 0 && alpha <= 1; }));
+    for (const Tile& tile : canvas)
+      EXPECT_TRUE(std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= 0 && alpha <= 1; }));
   }
 }
 

@@ -58,7 +58,9 @@ Image draw(const VoxelSource& volume, const View& view, const std::vector<Level>
   return image;
 }
 
-Image draw(const VoxelSource& volume, const View& view, Level level) { return draw(volume, view, uniform_levels(volume.geometry(), level)); }
+Image draw(const VoxelSource& volume, const View& view, Level level) {
+  return draw(volume, view, uniform_levels(volume.geometry(), level));
+}
 
 std::vector<Level> random_levels(const Geometry& geometry, std::mt19937& random) {
   std::vector<Level> levels(geometry.block_count());
@@ -68,7 +70,8 @@ std::vector<Level> random_levels(const Geometry& geometry, std::mt19937& random)
 
 TEST(Frames, OfNothingAreTheBackgroundAtAnySizeAndCarryTheirManifest) {
   for (const auto& [width, height] : {std::pair{1, 1}, {5, 33}, {4096, 3}, {2, 4096}}) {
-    const std::string png = compose_png({.width = width, .height = height, .background = {0, 0.5, 1}}, {}, "[1]", in_reverse);
+    const std::string png =
+        compose_png({.width = width, .height = height, .background = {0, 0.5, 1}}, {}, "[1]", in_reverse);
     const Image image = decode_png(png);
     EXPECT_EQ(image.width, width);
     EXPECT_EQ(std::ranges::count(image.pixels, Pixel{0, 128, 255}), width * height);
@@ -80,18 +83,22 @@ TEST(Frames, TakeOnlyTheStripesInALayersMask) {
   const WholeVolume fog({kFog.shape, 32}, one);
   const View view = face_on(kFog, 0, 1, white(32));
   const std::string packed = pack_blocks(fog, view, {0})[0];
-  const auto compose = [&](const std::vector<Layer>& layers) { return decode_png(compose_png(view, layers, "{}", in_reverse)); };
+  const auto compose = [&](const std::vector<Layer>& layers) {
+    return decode_png(compose_png(view, layers, "{}", in_reverse));
+  };
   const Image part = compose({{packed, stripe_bit(4)}});
   EXPECT_EQ(part.at(32, 31)[0], 0);
   EXPECT_NEAR(part.at(32, 32)[0], 161, 1);
-  EXPECT_EQ(compose({{packed, stripe_bit(4)}, {packed, ~stripe_bit(4)}}).pixels, compose({{packed, kAllStripes}}).pixels);
+  EXPECT_EQ(compose({{packed, stripe_bit(4)}, {packed, ~stripe_bit(4)}}).pixels,
+            compose({{packed, kAllStripes}}).pixels);
 }
 
 TEST(Frames, OfFogAreEvenFromEverySideAtAnyMixOfLevels) {
   const WholeVolume fog(kFog, one);
   std::mt19937 random(1);
   for (int direction = 0; direction < 6; ++direction) {
-    const Image image = draw(fog, face_on(kFog, direction / 2, direction % 2 ? 1 : -1, white(32)), random_levels(kFog, random));
+    const Image image =
+        draw(fog, face_on(kFog, direction / 2, direction % 2 ? 1 : -1, white(32)), random_levels(kFog, random));
     for (int x = 12; x <= 52; ++x) EXPECT_NEAR(image.at(x, 32)[0], 161, 1);
   }
 }
@@ -109,7 +116,8 @@ TEST(Frames, OfAwkwardSizesFollowTheTrueThicknessAtEveryLevel) {
 TEST(Frames, OfACentredCubeAreSymmetricAtEveryLevel) {
   const WholeVolume cube(kFog, centred_cube);
   for (Level level = 0; level < kLevels; ++level) {
-    const Image image = draw(cube, face_on(kFog, 2, 1, {Scale::linear, 16, {{0, {1, 1, 1}, 0}, {1, {1, 1, 1}, 1}}}), level);
+    const Image image =
+        draw(cube, face_on(kFog, 2, 1, {Scale::linear, 16, {{0, {1, 1, 1}, 0}, {1, {1, 1, 1}, 1}}}), level);
     EXPECT_GT(image.at(32, 32)[0], 50);
     for (size_t n = 0; n < image.pixels.size(); ++n) ASSERT_NEAR(image.pixels[n][0], image.pixels.rbegin()[n][0], 1);
   }
@@ -141,9 +149,12 @@ TEST(Frames, OfASupernovaMatchFromOutsideAndInside) {
   const WholeVolume nova(geometry, read_voxels(Nova(geometry.shape), {{}, geometry.shape}).values);
   std::mt19937 random(1);
   for (const double unit_length : {0.3, 6.0, 100.0}) {
-    const Transfer transfer{Scale::log, unit_length, {{0.002, {0, 0, 1}, 0.01}, {0.1, {0, 1, 0}, 0.5}, {1, {1, 0, 0}, 0}, {20, {1, 1, 1}, 9}}};
+    const Transfer transfer{Scale::log,
+                            unit_length,
+                            {{0.002, {0, 0, 1}, 0.01}, {0.1, {0, 1, 0}, 0.5}, {1, {1, 0, 0}, 0}, {20, {1, 1, 1}, 9}}};
     for (const Vec3& position : {Vec3{{200, 130, 120}}, Vec3{{30, 40, 52}}}) {
-      draw(nova, {101, 75, {position, {{48, 48, 48}}, {{0, 0, 1}}}, transfer, {}, {1, 0.5, 0}}, random_levels(geometry, random));
+      draw(nova, {101, 75, {position, {{48, 48, 48}}, {{0, 0, 1}}}, transfer, {}, {1, 0.5, 0}},
+           random_levels(geometry, random));
     }
   }
 }
@@ -156,7 +167,8 @@ TEST(Png, KeepsEveryByteOfFlatSmoothAndNoisyBands) {
     // Steps that are ever rarer as they grow give the longest Huffman codes.
     std::geometric_distribution<int> step(round % 4 == 0 ? 0.01 : 0.5);
     std::ranges::generate(rgb, [&] { return random(); });
- for (size_t n = 3; round % 5 > 0 && n < rgb.size(); ++n) rgb[n] = rgb[n - 3] + (random() % (1 << round % 13) == 0 ? step(random) : 0);
+    for (size_t n = 3; round % 5 > 0 && n < rgb.size(); ++n)
+      rgb[n] = rgb[n - 3] + (random() % (1 << round % 13) == 0 ? step(random) : 0);
     const std::vector<PngBand> bands(2, encode_band(rgb, width));
     const Image image = decode_png(assemble_png(width, 2 * rows, "", bands));
     for (size_t n = 0; n < 2 * rgb.size(); ++n) ASSERT_EQ(image.pixels[n / 3][n % 3], rgb[n % rgb.size()]) << round;

@@ -37,8 +37,10 @@ struct LengthCode {
 };
 
 LengthCode code_of_match(size_t length) {
-  const auto above_least = static_cast<unsigned>(length - 3), extra_bits = static_cast<unsigned>(std::bit_width(above_least)) - 3;
-  return {static_cast<int>(kFirstLength + 4 * extra_bits + (above_least >> extra_bits)), above_least % (1 << extra_bits), extra_bits};
+  const auto above_least = static_cast<unsigned>(length - 3),
+             extra_bits = static_cast<unsigned>(std::bit_width(above_least)) - 3;
+  return {static_cast<int>(kFirstLength + 4 * extra_bits + (above_least >> extra_bits)),
+          above_least % (1 << extra_bits), extra_bits};
 }
 
 bool is_zero(const uint8_t* bytes, size_t count) {
@@ -55,7 +57,8 @@ std::vector<Sequence> find_runs(std::span<const uint8_t> bytes) {
       continue;
     }
     size_t match = kShortestMatch;
-    while (match < kLongestMatch && at + match + kWord <= bytes.size() && is_zero(&bytes[at + match], kWord)) match += kWord;
+    while (match < kLongestMatch && at + match + kWord <= bytes.size() && is_zero(&bytes[at + match], kWord))
+      match += kWord;
     sequences.push_back({bytes.subspan(written, at - written), match});
     written = at += match;
   }

@@ -174,7 +174,8 @@ HWY_INLINE void prepare(const Folded& folded, Code& code) {
   const PixelSet pairs = nonzero | nonzero >> 1, quad_starts = (pairs | pairs >> 2) & kQuadStarts;
   const unsigned sparse = (size_of(quad_starts) <= kQuads * 3 / 4) & (plain == 0), all_zero = nonzero == 0;
   code.coded = (quad_starts | (kQuadStarts & (sparse - PixelSet{1}))) * 15;
-  code.head = plain + sparse * (kSparse | extract(quad_starts, kQuadStarts) << kHeadBits) + all_zero * (kAllZero - kSparse);
+  code.head =
+      plain + sparse * (kSparse | extract(quad_starts, kQuadStarts) << kHeadBits) + all_zero * (kAllZero - kSparse);
   code.head_bits = kHeadBits + kQuads * (sparse - all_zero);
 }
 
@@ -186,7 +187,8 @@ HWY_INLINE void write(const Code& code, Output& out) {
   out.bits.put(extract(code.reaching[code.plain], code.coded), size_of(code.coded));
   for (unsigned b = code.plain; code.reaching[b] != 0; ++b) {
     const PixelSet reaching = code.reaching[b], beyond = code.reaching[b + 1];
-    out.bits.put(extract(beyond, reaching) | extract(code.planes[b], beyond) << size_of(reaching) % 64, size_of(reaching) + size_of(beyond));
+    out.bits.put(extract(beyond, reaching) | extract(code.planes[b], beyond) << size_of(reaching) % 64,
+                 size_of(reaching) + size_of(beyond));
   }
 }
 

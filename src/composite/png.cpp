@@ -61,7 +61,8 @@ size_t subtract_paeth_from(size_t n, const uint8_t* row, const uint8_t* above, s
     return value;
   };
   for (; n + sizeof(T) <= bytes; n += sizeof(T)) {
-    const T residual = load(row + n) - paeth(load(row + n - kPixelBytes), load(above + n), load(above + n - kPixelBytes));
+    const T residual =
+        load(row + n) - paeth(load(row + n - kPixelBytes), load(above + n), load(above + n - kPixelBytes));
     std::memcpy(out + n, &residual, sizeof residual);
   }
   return n;

@@ -93,7 +93,8 @@ HWY_INLINE std::array<float, 3> base_colour(const Patch& patch) {
 // The mean colour, weighted by alpha. The pixels are not clear.
 HWY_INLINE std::array<int, 3> base_of(Totals totals) {
   const Totals mean = totals * (kBaseWhite / totals[3]) + 0.5F;
-  const Totals white = Totals{} + kBaseWhite, positive = mean > 0 ? mean : 0, bounded = positive < white ? positive : white;
+  const Totals white = Totals{} + kBaseWhite, positive = mean > 0 ? mean : 0,
+               bounded = positive < white ? positive : white;
   return {static_cast<int>(bounded[0]), static_cast<int>(bounded[1]), static_cast<int>(bounded[2])};
 }
 

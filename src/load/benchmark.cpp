@@ -19,10 +19,13 @@ namespace {
 constexpr Duration kHeadStart = std::chrono::seconds(1);
 
 std::vector<Transfer> transfers_for(const Access& access, const DatasetState& dataset) {
-  if (dataset.ready.empty()) throw Fault(FaultKind::conflict, "not_ready", "the dataset has no timestep that is wholly saved");
-  const Json histogram = Client(access).call_json("GET", fmt::format("/v1/datasets/{}/timesteps/{}/histogram", dataset.description.name, dataset.ready.front()));
+  if (dataset.ready.empty())
+    throw Fault(FaultKind::conflict, "not_ready", "the dataset has no timestep that is wholly saved");
+  const Json histogram = Client(access).call_json(
+      "GET", fmt::format("/v1/datasets/{}/timesteps/{}/histogram", dataset.description.name, dataset.ready.front()));
   const Json& range = histogram.at("range");
-  return usual_transfers(dataset.description.geometry, histogram.at("scale") == "log" ? Scale::log : Scale::linear, range.at(0), range.at(1));
+  return usual_transfers(dataset.description.geometry, histogram.at("scale") == "log" ? Scale::log : Scale::linear,
+                         range.at(0), range.at(1));
 }
 
 // Every stream asks again as soon as its last request has settled, and drags often.
@@ -36,7 +39,8 @@ TrafficOptions flood_of(const Benchmark& benchmark) {
 }
 
 // The flooding user's token exists only while this runs.
-std::vector<StreamLog> replay_flood(const Access& access, std::span<const PlannedRequest> plan, Time start, Spool& spool) {
+std::vector<StreamLog> replay_flood(const Access& access, std::span<const PlannedRequest> plan, Time start,
+                                    Spool& spool) {
   if (plan.empty()) return {};
   const std::string name = fmt::format("bench-flood-{:x}", std::random_device()());
   Access own = access;

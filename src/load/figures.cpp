@@ -16,7 +16,8 @@ Json percentiles(std::vector<double> values, std::initializer_list<size_t> perce
   std::ranges::sort(values);
   Json json;
   for (const size_t percent : percents) {
-    json[percent == 100 ? "max" : fmt::format("p{}", percent)] = values.empty() ? Json() : Json(values[(percent * values.size() + 99) / 100 - 1]);
+    json[percent == 100 ? "max" : fmt::format("p{}", percent)] =
+        values.empty() ? Json() : Json(values[(percent * values.size() + 99) / 100 - 1]);
   }
   return json;
 }
@@ -31,9 +32,11 @@ double mean_of_worst_twentieth(std::vector<double> values) {
 void add_gaps(std::span<const Verdict* const> drag, int limit_ms, std::vector<double>& gaps) {
   if (drag.size() < kShortestDrag || std::ranges::count(drag, Outcome::lost, &Verdict::outcome) > 0) return;
   std::vector<double> marks{drag.front()->sent_ms, drag.back()->sent_ms + limit_ms + kGraceMs};
-  for (const Verdict* verdict : drag) marks.insert(marks.end(), verdict->pictures_ms.begin(), verdict->pictures_ms.end());
+  for (const Verdict* verdict : drag)
+    marks.insert(marks.end(), verdict->pictures_ms.begin(), verdict->pictures_ms.end());
   std::ranges::sort(marks);
-  for (size_t n = 1; n < marks.size() && marks[n - 1] <= drag.back()->sent_ms; ++n) gaps.push_back(marks[n] - marks[n - 1]);
+  for (size_t n = 1; n < marks.size() && marks[n - 1] <= drag.back()->sent_ms; ++n)
+    gaps.push_back(marks[n] - marks[n - 1]);
 }
 
 std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
@@ -63,7 +66,8 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
   }
   const double listed = std::max(std::reduce(blocks.begin(), blocks.end()), 1.0);
   Json level_share;
-  for (int level = 0; level <= kLevels; ++level) level_share[level == kLevels ? "missing" : std::to_string(level)] = blocks[level] / listed;
+  for (int level = 0; level <= kLevels; ++level)
+    level_share[level == kLevels ? "missing" : std::to_string(level)] = blocks[level] / listed;
   return {{"settled", quality.size()},
           {"refused_share", refused / std::max<double>(quality.size(), 1)},
           {"excused_share", excused / listed},
@@ -77,7 +81,8 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
 std::string listing(const Json& numbers, int decimals, double scale = 1) {
   std::vector<std::string> parts;
   for (const auto& [name, number] : numbers.items()) {
-    parts.push_back(number.is_null() ? name + ": -" : fmt::format("{}: {:.{}f}", name, scale * number.get<double>(), decimals));
+    parts.push_back(number.is_null() ? name + ": -"
+                                     : fmt::format("{}: {:.{}f}", name, scale * number.get<double>(), decimals));
   }
   if (numbers.contains("max")) std::ranges::rotate(parts, parts.begin() + 1);  // It sorts before the percentiles.
   return fmt::to_string(fmt::join(parts, ", "));
@@ -88,8 +93,11 @@ std::string listing(const Json& numbers, int decimals, double scale = 1) {
 Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
   Json figures = settled_figures(plan, verdicts);
   figures["requests"] = plan.size();
-  for (const auto& [name, outcome] : {std::pair{"final", Outcome::final_frame}, {"refused", Outcome::refused},
-                                      {"superseded", Outcome::superseded}, {"late", Outcome::late}, {"lost", Outcome::lost}}) {
+  for (const auto& [name, outcome] : {std::pair{"final", Outcome::final_frame},
+                                      {"refused", Outcome::refused},
+                                      {"superseded", Outcome::superseded},
+                                      {"late", Outcome::late},
+                                      {"lost", Outcome::lost}}) {
     figures["outcomes"][name] = std::ranges::count(verdicts, outcome, &Verdict::outcome);
   }
   figures["drag_gap_ms"] = percentiles(drag_gaps(plan, verdicts), {50, 95, 100});

@@ -33,7 +33,8 @@ struct ReadStream {
 };
 
 void report(const Violations& some, std::string_view where, Violations& all) {
-  for (const Violation& violation : some) all.push_back({violation.kind, fmt::format("{}: {}", where, violation.detail)});
+  for (const Violation& violation : some)
+    all.push_back({violation.kind, fmt::format("{}: {}", where, violation.detail)});
 }
 
 ReadStream read_stream(const StreamLog& log, const Spool& spool, bool may_break) {
@@ -47,7 +48,8 @@ ReadStream read_stream(const StreamLog& log, const Spool& spool, bool may_break)
     }
   }
   if (log.broke_ms && may_break) stream.record.gateway_lost_ms = *log.broke_ms;
-  if (log.broke_ms && !may_break) stream.found.push_back({"stream.broke", fmt::format("at {:.0f} ms: {}", *log.broke_ms, log.cause)});
+  if (log.broke_ms && !may_break)
+    stream.found.push_back({"stream.broke", fmt::format("at {:.0f} ms: {}", *log.broke_ms, log.cause)});
   return stream;
 }
 
@@ -80,7 +82,8 @@ size_t spots_for(const PlannedRequest& planned, const JudgeOptions& options) {
   return std::max(options.checked_pixels, planned.settled ? options.quality_pixels : 0);
 }
 
-void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, const Spool& spool, const JudgeOptions& options, Case& of) {
+void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, const Spool& spool,
+                  const JudgeOptions& options, Case& of) {
   const View& view = planned.request.view;
   const int64_t seq = of.frames.front().request.seq;
   const PictureCheck picture(voxels, view, choose_spots(view, spots_for(planned, options), seq), 1);
@@ -93,7 +96,8 @@ void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, cons
     const size_t found_before = of.found.size();
     if (std::optional<CheckedFrame> frame = check_frame(png, context, picture, of.found)) {
       if (earlier) check_same_ranking(*earlier, frame->manifest, of.found);
-      if (received.final && planned.settled && of.verdict->outcome == Outcome::final_frame) grade(*frame, picture, *of.verdict);
+      if (received.final && planned.settled && of.verdict->outcome == Outcome::final_frame)
+        grade(*frame, picture, *of.verdict);
       earlier = std::move(frame->manifest);
     }
     if (of.found.size() > found_before && !options.evidence_dir.empty()) {
@@ -104,7 +108,8 @@ void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, cons
 }
 
 // One timestep at a time, since each may fill the memory.
-void check_all_frames(std::span<const PlannedRequest> plan, const Spool& spool, const JudgeOptions& options, std::vector<Case>& cases) {
+void check_all_frames(std::span<const PlannedRequest> plan, const Spool& spool, const JudgeOptions& options,
+                      std::vector<Case>& cases) {
   std::map<uint32_t, std::vector<size_t>> by_timestep;
   for (size_t seq = 0; seq < plan.size(); ++seq) {
     if (!cases[seq].frames.empty()) by_timestep[plan[seq].request.timestep].push_back(seq);
@@ -112,9 +117,11 @@ void check_all_frames(std::span<const PlannedRequest> plan, const Spool& spool, 
   for (const auto& entry : by_timestep) {
     const std::vector<size_t>& seqs = entry.second;
     double rays = 0;
-    for (const size_t seq : seqs) rays += spots_for(plan[seq], options) + options.checked_pixels * cases[seq].frames.size();
+    for (const size_t seq : seqs)
+      rays += spots_for(plan[seq], options) + options.checked_pixels * cases[seq].frames.size();
     const std::unique_ptr<VoxelSource> voxels = options.open_voxels(entry.first, rays);
-    for_each_in_parallel(seqs.size(), options.threads, [&](size_t n) { check_frames(plan[seqs[n]], *voxels, spool, options, cases[seqs[n]]); });
+    for_each_in_parallel(seqs.size(), options.threads,
+                         [&](size_t n) { check_frames(plan[seqs[n]], *voxels, spool, options, cases[seqs[n]]); });
   }
 }
 
@@ -123,7 +130,8 @@ void check_all_frames(std::span<const PlannedRequest> plan, const Spool& spool, 
 std::vector<Verdict> judge(std::span<const PlannedRequest> plan, std::span<const StreamLog> logs, const Spool& spool,
                            const JudgeOptions& options, Violations& found) {
   std::vector<ReadStream> streams(logs.size());
-  for_each_in_parallel(logs.size(), options.threads, [&](size_t n) { streams[n] = read_stream(logs[n], spool, options.gateways_may_fail); });
+  for_each_in_parallel(logs.size(), options.threads,
+                       [&](size_t n) { streams[n] = read_stream(logs[n], spool, options.gateways_may_fail); });
   std::vector<Case> cases(plan.size());
   for (size_t n = 0; n < logs.size(); ++n) {
     file_stream(streams[n], check_stream(streams[n].record, options.round_trip_ms, streams[n].found), cases);

@@ -12,7 +12,8 @@ namespace dlvr {
 namespace {
 
 std::vector<PlannedRequest> traffic(const TrafficOptions& options, const Geometry& geometry = {{1024, 1024, 1024}}) {
-  return plan_traffic(options, {.description = {"nova", geometry}, .ready = {3, 5}}, usual_transfers(geometry, Scale::log, 1e-3, 50));
+  return plan_traffic(options, {.description = {"nova", geometry}, .ready = {3, 5}},
+                      usual_transfers(geometry, Scale::log, 1e-3, 50));
 }
 
 TEST(Traffic, KeepsItsRateAndSettlesWhatItSaysItDoes) {
@@ -75,7 +76,8 @@ TEST(Figures, TheHeadlineCountsRefusalsAsNothingAndLeavesOutLostRequests) {
 TEST(Figures, ADragsGapsEndWithTheFirstPictureAfterItsLastRequest) {
   const FrameRequest request{.limit_ms = 2000};
   const std::vector<PlannedRequest> plan{{0, 0, false, request}, {100, 0, false, request}, {200, 0, true, request}};
-  const std::vector<Verdict> verdicts{{Outcome::superseded, 0, {150}}, {Outcome::superseded, 100}, {Outcome::final_frame, 200, {500, 2100}}};
+  const std::vector<Verdict> verdicts{
+      {Outcome::superseded, 0, {150}}, {Outcome::superseded, 100}, {Outcome::final_frame, 200, {500, 2100}}};
   EXPECT_EQ(figures_of(plan, verdicts)["drag_gap_ms"], (Json{{"p50", 150}, {"p95", 350}, {"max", 350}}));
 }
 

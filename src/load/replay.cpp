@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <thread>
 #include <mutex>
+#include <thread>
 
 #include "base/parallel.h"
 #include "client/stream.h"

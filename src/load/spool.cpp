@@ -17,13 +17,15 @@ Spool::Spool() : file_(std::tmpfile(), std::fclose) { require(file_ != nullptr);
 
 Spool::Ticket Spool::put(std::string_view bytes) {
   const Ticket ticket{end_.fetch_add(bytes.size()), bytes.size()};
-  require(pwrite(fileno(file_.get()), bytes.data(), bytes.size(), static_cast<off_t>(ticket.offset)) == std::ssize(bytes));
+  require(pwrite(fileno(file_.get()), bytes.data(), bytes.size(), static_cast<off_t>(ticket.offset)) ==
+          std::ssize(bytes));
   return ticket;
 }
 
 std::string Spool::get(const Ticket& ticket) const {
   std::string bytes(ticket.size, '\0');
-  require(pread(fileno(file_.get()), bytes.data(), bytes.size(), static_cast<off_t>(ticket.offset)) == std::ssize(bytes));
+  require(pread(fileno(file_.get()), bytes.data(), bytes.size(), static_cast<off_t>(ticket.offset)) ==
+          std::ssize(bytes));
   return bytes;
 }
 

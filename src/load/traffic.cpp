@@ -20,12 +20,20 @@ constexpr double kPauseMs = 100;
 
 // A point's `value` is its place in the range, from 0 to 1.
 std::vector<std::vector<TransferPoint>> transfer_shapes() {
-  const std::vector<TransferPoint> layers{{0.15, {0.15, 0.25, 0.85}, 0}, {0.3, {0.25, 0.55, 0.95}, 0.8}, {0.42, {0.25, 0.85, 0.7}, 0.06},
-                                          {0.6, {0.85, 0.35, 0.15}, 0.2}, {0.78, {1, 0.65, 0.15}, 2},    {1, {1, 1, 0.85}, 9}};
-  const std::vector<TransferPoint> opaque{{0.58, {0.45, 0.1, 0.15}, 0}, {0.68, {0.85, 0.25, 0.1}, 9}, {0.82, {1, 0.7, 0.25}, 24}, {1, {1, 1, 0.95}, 40}};
-  const std::vector<TransferPoint> fog{{0, {0.1, 0.1, 0.35}, 0.015}, {0.3, {0.15, 0.45, 0.85}, 0.1}, {0.6, {0.85, 0.35, 0.55}, 0.35}, {1, {1, 0.95, 0.7}, 2}};
+  const std::vector<TransferPoint> layers{{0.15, {0.15, 0.25, 0.85}, 0},   {0.3, {0.25, 0.55, 0.95}, 0.8},
+                                          {0.42, {0.25, 0.85, 0.7}, 0.06}, {0.6, {0.85, 0.35, 0.15}, 0.2},
+                                          {0.78, {1, 0.65, 0.15}, 2},      {1, {1, 1, 0.85}, 9}};
+  const std::vector<TransferPoint> opaque{
+      {0.58, {0.45, 0.1, 0.15}, 0}, {0.68, {0.85, 0.25, 0.1}, 9}, {0.82, {1, 0.7, 0.25}, 24}, {1, {1, 1, 0.95}, 40}};
+  const std::vector<TransferPoint> fog{{0, {0.1, 0.1, 0.35}, 0.015},
+                                       {0.3, {0.15, 0.45, 0.85}, 0.1},
+                                       {0.6, {0.85, 0.35, 0.55}, 0.35},
+                                       {1, {1, 0.95, 0.7}, 2}};
   std::vector<TransferPoint> shells;
-  for (const TransferPoint& peak : {TransferPoint{0.25, {0.25, 0.45, 1}, 3}, {0.48, {0.25, 0.85, 0.45}, 6}, {0.72, {1, 0.55, 0.15}, 13}, {0.95, {1, 1, 0.85}, 28}}) {
+  for (const TransferPoint& peak : {TransferPoint{0.25, {0.25, 0.45, 1}, 3},
+                                    {0.48, {0.25, 0.85, 0.45}, 6},
+                                    {0.72, {1, 0.55, 0.15}, 13},
+                                    {0.95, {1, 1, 0.85}, 28}}) {
     shells.insert(shells.end(), {{peak.value - 0.015, peak.colour, 0}, peak, {peak.value + 0.015, peak.colour, 0}});
   }
   return {layers, opaque, fog, shells};
@@ -50,8 +58,11 @@ struct Orbit {
 class OrbitPicker {
  public:
   OrbitPicker(const Geometry& geometry, Dice& dice)
-      : dice_(dice), bounds_(geometry.bounds_of(geometry.grid())), size_(bounds_.max - bounds_.min),
-        centre_(bounds_.min + 0.5 * size_), side_(length(size_) / std::numbers::sqrt3) {
+      : dice_(dice),
+        bounds_(geometry.bounds_of(geometry.grid())),
+        size_(bounds_.max - bounds_.min),
+        centre_(bounds_.min + 0.5 * size_),
+        side_(length(size_) / std::numbers::sqrt3) {
     for (Vec3& place : places_) {
       for (int axis = 0; axis < 3; ++axis) place[axis] = centre_[axis] + size_[axis] * dice.between(-0.19, 0.19);
     }
@@ -59,8 +70,10 @@ class OrbitPicker {
 
   Orbit pick() {
     const Vec3 place = places_[dice_.favourite(kPlaces)];
-    Orbit orbit{{.camera = {.target = place, .up = {{0, 0, 1}}}}, side_ * dice_.between(1.6, 2),
-                dice_.between(0, 2 * std::numbers::pi), dice_.between(-0.7, 0.9)};
+    Orbit orbit{{.camera = {.target = place, .up = {{0, 0, 1}}}},
+                side_ * dice_.between(1.6, 2),
+                dice_.between(0, 2 * std::numbers::pi),
+                dice_.between(-0.7, 0.9)};
     const double kind = dice_.between(0, 1);
     if (kind < 0.35) {
       orbit.view.camera.target = centre_;
@@ -131,11 +144,13 @@ double seconds_per_request(const TrafficOptions& options) {
   return (rest_ms(options) + options.drag_share * kDragStepMs * (kShortestDrag + kLongestDrag) / 2) / 1000;
 }
 
-std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const DatasetState& dataset, std::span<const Transfer> transfers) {
+std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const DatasetState& dataset,
+                                         std::span<const Transfer> transfers) {
   const double users_needed = options.rate * seconds_per_request(options);
   if (options.users < users_needed) {
-    throw Fault(FaultKind::bad_input, "too_few_users",
-                fmt::format("{} settled requests a second take at least {} users", options.rate, std::ceil(users_needed)));
+    throw Fault(
+        FaultKind::bad_input, "too_few_users",
+        fmt::format("{} settled requests a second take at least {} users", options.rate, std::ceil(users_needed)));
   }
 
   Dice dice(options.seed);
@@ -150,10 +165,14 @@ std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const Da
     orbit.view.width = orbit.view.height = options.image_side;
     orbit.view.transfer = transfers[dice.below(transfers.size())];
     const uint32_t timestep = dataset.ready[dice.favourite(dataset.ready.size())];
-    const int changes = dice.chance(options.drag_share) ? static_cast<int>(dice.between(kShortestDrag, kLongestDrag + 1)) : 1;
+    const int changes =
+        dice.chance(options.drag_share) ? static_cast<int>(dice.between(kShortestDrag, kLongestDrag + 1)) : 1;
     const double turn = dice.chance(0.5) ? kDragStepRadians : -kDragStepRadians;
     for (int n = 0; n < changes; ++n) {
-      plan.push_back({at_ms + n * kDragStepMs, user, n + 1 == changes, {dataset.description.name, timestep, options.limit_ms, orbit.turned(n * turn)}});
+      plan.push_back({at_ms + n * kDragStepMs,
+                      user,
+                      n + 1 == changes,
+                      {dataset.description.name, timestep, options.limit_ms, orbit.turned(n * turn)}});
     }
     free_from_ms[user] = plan.back().at_ms + rest_ms(options);
   }

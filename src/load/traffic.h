@@ -34,8 +34,10 @@ std::vector<Transfer> usual_transfers(const Geometry& geometry, Scale scale, dou
 // How long one settled request keeps its user, on average.
 double seconds_per_request(const TrafficOptions& options);
 
-// Overviews, zooms, views from inside and clipped views of the ready timesteps (at least one), in the order of time. Some users,
-// places and timesteps are far more popular than others. Throws a Fault if so few users cannot keep up the rate.
-std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const DatasetState& dataset, std::span<const Transfer> transfers);
+// Overviews, zooms, views from inside and clipped views of the ready timesteps (at least one), in the order of time.
+// Some users, places and timesteps are far more popular than others. Throws a Fault if so few users cannot keep up the
+// rate.
+std::vector<PlannedRequest> plan_traffic(const TrafficOptions& options, const DatasetState& dataset,
+                                         std::span<const Transfer> transfers);
 
 }  // namespace dlvr

@@ -11,7 +11,9 @@
 
 namespace dlvr {
 
-Troublemaker::Troublemaker(const std::filesystem::path& dir, const TroubleOptions& options, double seconds, uint64_t seed) : folder_(dir) {
+Troublemaker::Troublemaker(const std::filesystem::path& dir, const TroubleOptions& options, double seconds,
+                           uint64_t seed)
+    : folder_(dir) {
   const Json cluster = parse_json(read_text(folder_.description()), "cluster.json");
   for (const Json& node : cluster.at("nodes")) {
     if (node.at("role") != "holder" || !running_pid(folder_.pid_file(node.at("id")))) continue;

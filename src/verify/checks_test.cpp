@@ -46,7 +46,8 @@ TEST(OrderRule, UnsentWorkNeedsTheFailureOfThreeHolders) {
 
 TEST(Events, MustBePlausible) {
   const auto passes = [](const Event& event) {
-    return kinds([&](Violations& found) { check_events({.ids = {7}, .events = {event}}, {"h1"}, 1000, found); }).empty();
+    return kinds([&](Violations& found) { check_events({.ids = {7}, .events = {event}}, {"h1"}, 1000, found); })
+        .empty();
   };
   EXPECT_TRUE(passes(timeout(0)));
   EXPECT_TRUE(passes(unsent("h1")));
@@ -58,7 +59,9 @@ TEST(Events, MustBePlausible) {
 }
 
 TEST(Listing, HasEachBlockOnceByFallingScore) {
-  const auto check = [](const Manifest& manifest) { return kinds([&](Violations& found) { check_listing(manifest, 8, found); }); };
+  const auto check = [](const Manifest& manifest) {
+    return kinds([&](Violations& found) { check_listing(manifest, 8, found); });
+  };
   EXPECT_THAT(check({.ids = {3, 1, 2}, .scores = {2, 2, 1}}), IsEmpty());
   EXPECT_THAT(check({.ids = {3, 3}, .scores = {2, 1}}), ElementsAre("manifest.blocks"));
   EXPECT_THAT(check({.ids = {8}, .scores = {1}}), ElementsAre("manifest.blocks"));
@@ -76,7 +79,8 @@ TEST(Streams, EndEachRequestOnceAndInTime) {
   EXPECT_THAT(stream_kinds({{1, 241, refused}, {2, 900, final_frame}}), ElementsAre("time.late_refusal"));
   EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {2, 400, preview}}), ElementsAre("time.no_ending"));
   EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {2, 400, superseded}}), ElementsAre("time.false_superseded"));
-  EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {1, 95, preview}, {2, 900, final_frame}}), ElementsAre("stream.after_ending"));
+  EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {1, 95, preview}, {2, 900, final_frame}}),
+              ElementsAre("stream.after_ending"));
   EXPECT_THAT(stream_kinds({{1, 9, refused}, {2, 50, refused}, {2, 150, refused}}), ElementsAre("stream.unknown_seq"));
 }
 

@@ -106,7 +106,8 @@ std::set<std::string> holder_names(const Access& access) {
   return names;
 }
 
-std::unique_ptr<VolumeSource> read_back(const Access& access, const Dataset& dataset, uint32_t timestep, double memory_bytes) {
+std::unique_ptr<VolumeSource> read_back(const Access& access, const Dataset& dataset, uint32_t timestep,
+                                        double memory_bytes) {
   return std::make_unique<ClusterSource>(access, dataset, timestep, memory_bytes);
 }
 

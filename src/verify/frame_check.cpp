@@ -4,7 +4,8 @@
 
 namespace dlvr {
 
-std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext& context, const PictureCheck& picture, Violations& found) {
+std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext& context, const PictureCheck& picture,
+                                        Violations& found) {
   const size_t found_before = found.size();
   CheckedFrame frame;
   try {

@@ -25,6 +25,7 @@ struct CheckedFrame {
 };
 
 // Returns nothing if the frame is too broken to be looked at further.
-std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext& context, const PictureCheck& picture, Violations& found);
+std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext& context, const PictureCheck& picture,
+                                        Violations& found);
 
 }  // namespace dlvr

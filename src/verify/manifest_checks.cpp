@@ -13,7 +13,8 @@ namespace {
 // Covers the rounding of an event's times, and two clocks that tick at slightly different rates.
 constexpr double kClockSlackMs = 5;
 
-const char* problem_of(const Event& event, const std::unordered_set<BlockId>& listed, const std::set<std::string>& holders, double age_ms) {
+const char* problem_of(const Event& event, const std::unordered_set<BlockId>& listed,
+                       const std::set<std::string>& holders, double age_ms) {
   if (!holders.empty() && !holders.contains(event.holder)) return "names no holder of the cluster";
   if (!std::ranges::all_of(event.blocks, [&](BlockId block) { return listed.contains(block); })) {
     return "names a block that is not listed";
@@ -46,7 +47,8 @@ void check_listing(const Manifest& manifest, BlockId block_count, Violations& fo
   std::vector<bool> seen(block_count);
   for (const BlockId block : manifest.ids) {
     if (block >= block_count || seen[block]) {
-      return found.push_back({"manifest.blocks", fmt::format("block {} is listed twice, or is not in the grid", block)});
+      return found.push_back(
+          {"manifest.blocks", fmt::format("block {} is listed twice, or is not in the grid", block)});
     }
     seen[block] = true;
   }
@@ -57,7 +59,8 @@ void check_listing(const Manifest& manifest, BlockId block_count, Violations& fo
 
 void check_echo(const Manifest& manifest, const FrameRequest& sent, Violations& found) {
   const FrameRequest& echo = manifest.request;
-  if (echo.dataset != sent.dataset || echo.timestep != sent.timestep || echo.limit_ms != sent.limit_ms || echo.view != sent.view) {
+  if (echo.dataset != sent.dataset || echo.timestep != sent.timestep || echo.limit_ms != sent.limit_ms ||
+      echo.view != sent.view) {
     found.push_back({"manifest.echo", "the manifest's request is not the one that was sent"});
   }
 }
@@ -81,14 +84,17 @@ size_t check_order_rule(const Manifest& manifest, Violations& found) {
     const int level = manifest.levels[n] == kMissing ? kLevels : manifest.levels[n];
     if (level <= finest_later) {
       finest_later = static_cast<Level>(level);
-    } else if (const auto excuse = excuses.find(manifest.ids[n]); excuse != excuses.end() && excuse->second <= finest_later) {
+    } else if (const auto excuse = excuses.find(manifest.ids[n]);
+               excuse != excuses.end() && excuse->second <= finest_later) {
       ++excused;
     } else {
       ++breaches;
-      first_breach = fmt::format("block {} has level {} and a later one has {}", manifest.ids[n], int{manifest.levels[n]}, int{finest_later});
+      first_breach = fmt::format("block {} has level {} and a later one has {}", manifest.ids[n],
+                                 int{manifest.levels[n]}, int{finest_later});
     }
   }
-  if (breaches > 0) found.push_back({"order.inversion", fmt::format("{}, with no event ({} such)", first_breach, breaches)});
+  if (breaches > 0)
+    found.push_back({"order.inversion", fmt::format("{}, with no event ({} such)", first_breach, breaches)});
   return excused;
 }
 

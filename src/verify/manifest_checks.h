@@ -14,8 +14,6 @@ void check_listing(const Manifest& manifest, BlockId block_count, Violations& fo
 // The manifest describes the request that was sent.
 void check_echo(const Manifest& manifest, const FrameRequest& sent, Violations& found);
 
-
-
 // Events name listed blocks, and times within the `age_ms` from sending the request to getting the frame.
 // They name only `holders`, unless that is empty.
 void check_events(const Manifest& manifest, const std::set<std::string>& holders, double age_ms, Violations& found);

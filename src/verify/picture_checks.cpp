@@ -67,7 +67,11 @@ std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed) {
 }
 
 PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads)
-    : reference_(source, view), spots_(std::move(spots)), threads_(threads), finest_(spots_.size()), adds_(source.geometry().block_count()) {
+    : reference_(source, view),
+      spots_(std::move(spots)),
+      threads_(threads),
+      finest_(spots_.size()),
+      adds_(source.geometry().block_count()) {
   std::mutex mutex;
   for_each_spot(spots_.size(), threads_, [&](size_t n) {
     const auto [x, y] = spots_[n];
@@ -96,7 +100,8 @@ double PictureCheck::quality_db(const Image& image, const Manifest& manifest) co
   std::ranges::transform(spots_, pixels.begin(), [&](Spot spot) { return image.at(spot.x, spot.y); });
   const double quality = psnr_db(pixels);
   if (!has_holes(manifest) || quality >= kBestQualityDb - kHolesSlackDb) return quality;
-  std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(), rounded);
+  std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(),
+                         rounded);
   return quality < psnr_db(pixels) - kHolesSlackDb ? 0 : quality;
 }
 
@@ -121,7 +126,8 @@ bool PictureCheck::is_near_a_jump(const Pixel& pixel, std::span<const Level> lev
   return false;
 }
 
-void PictureCheck::check_pixels(const Image& image, std::span<const Level> levels, size_t count, Violations& found) const {
+void PictureCheck::check_pixels(const Image& image, std::span<const Level> levels, size_t count,
+                                Violations& found) const {
   const std::vector<Rgb> wanted = draw(levels, count);
   std::vector<size_t> off;
   for (size_t n = 0; n < count; ++n) {
@@ -130,8 +136,10 @@ void PictureCheck::check_pixels(const Image& image, std::span<const Level> level
   for (const size_t n : off) {
     const auto [x, y] = spots_[n];
     if (is_near_a_jump(image.at(x, y), levels, spots_[n])) continue;
-    return found.push_back({"picture.pixels", fmt::format("pixel ({}, {}) is {:d} and the reference {:.2f} ({} of {} pixels are off)", x, y,
-                                          fmt::join(image.at(x, y), ", "), fmt::join(wanted[n], ", "), off.size(), count)});
+    return found.push_back(
+        {"picture.pixels",
+         fmt::format("pixel ({}, {}) is {:d} and the reference {:.2f} ({} of {} pixels are off)", x, y,
+                     fmt::join(image.at(x, y), ", "), fmt::join(wanted[n], ", "), off.size(), count)});
   }
 }
 
@@ -139,8 +147,9 @@ void PictureCheck::check_unlisted(const Manifest& manifest, Violations& found) c
   std::vector<bool> unlisted = adds_;
   for (const BlockId block : manifest.ids) unlisted[block] = false;
   if (const auto first = std::find(unlisted.begin(), unlisted.end(), true); first != unlisted.end()) {
-    found.push_back({"picture.unlisted", fmt::format("block {} adds to the picture and is not listed ({} such)",
-                                                     first - unlisted.begin(), std::count(first, unlisted.end(), true))});
+    found.push_back(
+        {"picture.unlisted", fmt::format("block {} adds to the picture and is not listed ({} such)",
+                                         first - unlisted.begin(), std::count(first, unlisted.end(), true))});
   }
 }
 
@@ -158,7 +167,8 @@ void PictureCheck::check_holes(const Manifest& manifest, size_t count, Violation
   double squares = 0;
   for (size_t n = 0; n < count; ++n) squares += squared_distance(with[n], without[n]);
   if (const double rms = std::sqrt(squares / (3.0 * count)); rms > kUnseenRms) {
-    found.push_back({"picture.holes", fmt::format("blocks that are missing with no event would show (RMS {:.1f})", rms)});
+    found.push_back(
+        {"picture.holes", fmt::format("blocks that are missing with no event would show (RMS {:.1f})", rms)});
   }
 }
 

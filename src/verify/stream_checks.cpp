@@ -21,11 +21,13 @@ std::vector<const ReceivedAnswer*> find_endings(const StreamRecord& record, Viol
       continue;
     }
     const ReceivedAnswer*& ending = endings[request - record.requests.begin()];
-    if (ending) found.push_back({"stream.after_ending", fmt::format("seq {} was answered after its ending", answer.seq)});
+    if (ending)
+      found.push_back({"stream.after_ending", fmt::format("seq {} was answered after its ending", answer.seq)});
     if (!ending && answer.kind != AnswerKind::preview) ending = &answer;
     if (!is_frame(answer.kind)) continue;
     if (answer.seq < newest_frame) {
-      found.push_back({"stream.backwards", fmt::format("a frame for seq {} came after one for {}", answer.seq, newest_frame)});
+      found.push_back(
+          {"stream.backwards", fmt::format("a frame for seq {} came after one for {}", answer.seq, newest_frame)});
     }
     newest_frame = std::max(newest_frame, answer.seq);
   }
@@ -38,16 +40,20 @@ bool gets_picture_or_refusal(const StreamRecord& record, const SentRequest& requ
   return answer != record.answers.end() && answer->at_ms <= request.deadline_ms();
 }
 
-std::optional<Violation> broken_promise(const StreamRecord& record, size_t n, const ReceivedAnswer* ending, double round_trip_ms) {
+std::optional<Violation> broken_promise(const StreamRecord& record, size_t n, const ReceivedAnswer* ending,
+                                        double round_trip_ms) {
   const SentRequest& request = record.requests[n];
   if (!ending) return Violation{"time.no_ending", fmt::format("seq {} never ended", request.seq)};
   const bool refused = ending->kind == AnswerKind::refused;
-  const double took_ms = ending->at_ms - request.at_ms, allowed_ms = kGraceMs + (refused ? round_trip_ms : request.limit_ms);
+  const double took_ms = ending->at_ms - request.at_ms,
+               allowed_ms = kGraceMs + (refused ? round_trip_ms : request.limit_ms);
   if (took_ms > allowed_ms) {
-    return Violation{refused ? "time.late_refusal" : "time.late",
-                     fmt::format("seq {} ended after {:.0f} ms, and {:.0f} are allowed", request.seq, took_ms, allowed_ms)};
+    return Violation{
+        refused ? "time.late_refusal" : "time.late",
+        fmt::format("seq {} ended after {:.0f} ms, and {:.0f} are allowed", request.seq, took_ms, allowed_ms)};
   }
-  if (ending->kind == AnswerKind::superseded && (n + 1 == record.requests.size() || record.requests[n + 1].at_ms > ending->at_ms)) {
+  if (ending->kind == AnswerKind::superseded &&
+      (n + 1 == record.requests.size() || record.requests[n + 1].at_ms > ending->at_ms)) {
     return Violation{"time.false_superseded", fmt::format("seq {} was superseded by nothing", request.seq)};
   }
   return std::nullopt;

@@ -12,7 +12,7 @@ constexpr Geometry kFog{{32, 32, 32}, 16};
 
 inline float one(const Index3& /*voxel*/) { return 1; }
 inline float centred_cube(const Index3& voxel) {
- return static_cast<float>(std::ranges::all_of(voxel, [](int index) { return index >= 10 && index < 22; }));
+  return static_cast<float>(std::ranges::all_of(voxel, [](int index) { return index >= 10 && index < 22; }));
 }
 inline Transfer white(double unit_length) { return {Scale::linear, unit_length, {{0, {1, 1, 1}, 1}}}; }
 

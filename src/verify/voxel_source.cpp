@@ -19,7 +19,8 @@ float cube_mean(const Voxels& finest, Level level, const Index3& at) {
   int count = 0;
   for (int z = first(2); z < end(2); ++z) {
     for (int y = first(1); y < end(1); ++y) {
-      for (const float value : std::span(finest.values).subspan(finest.box.offset({first(0), y, z}), end(0) - first(0))) {
+      for (const float value :
+           std::span(finest.values).subspan(finest.box.offset({first(0), y, z}), end(0) - first(0))) {
         total += std::isfinite(value) ? value : 0;
         count += std::isfinite(value);
       }
@@ -73,7 +74,8 @@ std::atomic<uint64_t> last_serial = 0;
 WholeVolume::WholeVolume(const Geometry& geometry, std::vector<float> values)
     : VoxelSource(geometry), levels_{Voxels{0, {{}, geometry.shape}, std::move(values)}} {
   DLVR_CHECK(std::ssize(levels_[0].values) == levels_[0].box.count());
-  for_each_in_parallel(kCoarsest, kCoarsest, [&](size_t n) { levels_[n + 1] = reduce(levels_[0], static_cast<Level>(n + 1)); });
+  for_each_in_parallel(kCoarsest, kCoarsest,
+                       [&](size_t n) { levels_[n + 1] = reduce(levels_[0], static_cast<Level>(n + 1)); });
 }
 
 WholeVolume::WholeVolume(const Geometry& geometry, const std::function<float(const Index3&)>& value_at)
