@@ -137,13 +137,10 @@ Async<void> DrawService::beat() {
     co_await sleep_for(kHeartbeat);
     workshop_.with_queue([](DrawQueue& queue) { queue.decline_late(Clock::now()); });
     send_answers();
-    co_await asio::post(node_.loop(), asio::use_awaitable);  // Connections write in the loop's next turn.
-    const Throttle::Exemption exemption(throttle_);
     const wire::Load message = to_wire(load());
     for (const auto& [requester, gateway] : gateways_) {
       if (Clock::now() > gateway.last_told + kHeartbeat / 2) gateway.connection->send(message);
     }
-    co_await asio::post(node_.loop(), asio::use_awaitable);
   }
 }
 

@@ -14,9 +14,12 @@ namespace {
 constexpr std::array<double, kPriorities> kGrainSeconds{0.07, 0.15, 0.2};
 
 // Work that comes later but is more urgent will stretch a wait by about this much.
-constexpr std::array<double, kPriorities> kStretch{1, 1.15, 1.5};
+constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
 
 constexpr double kDoubtSeconds = 10;
+
+// Urgent work may meet a cold cache or a long turn. Either costs about this much effort, which is long on a slow holder.
+constexpr double kSurpriseEffort = 300'000;
 
 // Gateways see the same reports. So that they do not all pick the same holder, each misjudges speeds a little.
 constexpr double kJitter = 0.15;
@@ -119,7 +122,7 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
          .wait_s = to_seconds(holder.free_for(priority, now) - now),
          .set_up_s = kEffortPerTask / holder.speed + bytes * holder.read_s_per_byte,
          .whole_s = effort(sketch) / holder.speed,
-         .reluctance_s = to_seconds(holder.round_trip) / 2 + (holder.standing == Standing::well ? 0 : kDoubtSeconds),
+         .reluctance_s = to_seconds(holder.round_trip) / 2 + (priority == Priority::urgent ? kSurpriseEffort / holder.speed : 0) + (holder.standing == Standing::well ? 0 : kDoubtSeconds),
          .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
     wholes_per_s += 1 / offers.back().whole_s;
   }

@@ -14,7 +14,8 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 constexpr double kFullHolders = 0.8, kFullLink = 0.7;
 
 // The present backlog is noisy, and a price that followed it alone would make some frames needlessly bad.
-constexpr double kWeightOfNow = 0.3;
+// But a surge must not wait for the mean to catch up.
+constexpr double kWeightOfNow = 0.3, kWeightOfSurge = 0.7;
 
 // Below this usual pressure nobody else seems to be about, so a frame need not leave room.
 constexpr double kBusyPressure = 0.05;
@@ -54,7 +55,8 @@ class Shop {
   // Whether `price` covers what taking `own` of a resource does to other frames.
   bool is_fair(double price, const Pressure& pressure, double own, double full) const {
     const double company = std::min(pressure.usually / kBusyPressure, 1.0);
-    const double felt = kWeightOfNow * (pressure.now + company * own) + (1 - kWeightOfNow) * pressure.usually;
+    const double soon = pressure.now + company * own;
+    const double felt = std::max(kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually, kWeightOfSurge * pressure.now);
     return pressure.now + own <= full && price >= std::expm1(market_.steepness * felt);
   }
 

@@ -13,7 +13,7 @@ constexpr double kSafeShare = 0.6;
 
 // A finer pass that takes at most this many times the floor's effort stands in for it, and is as urgent.
 constexpr double kFloorLike = 1.25;
-constexpr Duration kShortestRescue = std::chrono::milliseconds(250);
+constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 
 constexpr double kHedgeShare = 0.04;
 
@@ -153,7 +153,7 @@ void FrameWork::attend(DrawingId id, Time now) {
   if (!places_[place].open || dispatcher_.drawing(id).abandoned) return;
   if (dispatcher_.unclaimed(id)) retry(id, now);
   if (!places_[place].open) return;
-  if (dispatcher_.drawing(places_[place].drawings.back()).abandoned) fall_back(place, now);
+  if (dispatcher_.drawing(places_[place].drawings.back()).abandoned) fall_back(place, 0, now);
   for (const DrawingId other : places_[place].drawings) {
     const Drawing& drawing = dispatcher_.drawing(other);
     if (drawing.is_complete()) break;
@@ -195,12 +195,12 @@ void FrameWork::regroup(size_t place, Time now) {
 }
 
 // Adds the finest coarser drawing that is safe to count on.
-void FrameWork::fall_back(size_t place, Time now) {
+void FrameWork::fall_back(size_t place, Level least, Time now) {
   Assigner& assigner = dispatcher_.assigner();
   const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
   const Priority planned = last.priority;
   const Time safe = now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
-  for (Level level = last.sketch.finest + 1; level < kLevels; ++level) {
+  for (Level level = std::max<Level>(last.sketch.finest + 1, least); level < kLevels; ++level) {
     const Sketch sketch = assigner.sketch(last.sketch.piece, last.sketch.cuts.no_finer_than(level));
     const std::vector<Drawer> candidates = assigner.candidates(sketch.piece, level);
     if (candidates.empty()) continue;
@@ -218,6 +218,7 @@ void FrameWork::fall_back(size_t place, Time now) {
 void FrameWork::tick(Time now) {
   if (policy_.hedging != HedgeRule::none) hedge_stragglers(now);
   if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
+  if (refining_ && now >= times_.rescue + (times_.finish - times_.rescue) / 2 && !std::exchange(insured_, true)) insure(now);
 }
 
 // A holder hands back refinement by itself once it has measured that it is too slow. That leaves the holders that have
@@ -251,6 +252,7 @@ void FrameWork::hedge(TaskId task, Priority priority, Time deadline, Time now) {
   if (others.empty()) return;
   const Sharing sharing = dispatcher_.assigner().share(drawing.sketch, stripes, others, priority, now);
   if (sharing.finish > deadline) return;
+  deadline = std::min(deadline, times_.finish);
   const double ordered_before = totals_.ordered;
   send(attempt.drawing, sharing, priority, deadline, now);
   totals_.hedged += totals_.ordered - ordered_before;
@@ -262,13 +264,24 @@ void FrameWork::rescue(Time now) {
   const size_t attempts_before = dispatcher_.attempts().size();
   for (size_t place = 0; place < places_.size(); ++place) {
     const Drawing& last = dispatcher_.drawing(places_[place].drawings.back());
-    if (places_[place].open && last.deadline < times_.finish && !last.is_complete()) fall_back(place, now);
+    if (places_[place].open && last.deadline < times_.finish && !last.is_complete()) fall_back(place, 0, now);
   }
   for (TaskId task = 0; task < attempts_before && policy_.hedging != HedgeRule::none; ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
     if (!attempt.owed || dispatcher_.drawing(attempt.drawing).deadline == times_.finish) continue;
     if (totals_.hedge_budget > 0 || dispatcher_.drawing(attempt.drawing).sketch.finest == kCoarsest) {
       hedge(task, Priority::urgent, times_.finish, now);
+    }
+  }
+}
+
+// The last chance: whatever has no picture at all yet is drawn at the coarsest level, by two holders if need be.
+void FrameWork::insure(Time now) {
+  for (size_t place = 0; place < places_.size(); ++place) {
+    if (!places_[place].open || !places_[place].in_pass[kFine] || best_drawing(places_[place])) continue;
+    if (dispatcher_.drawing(places_[place].drawings.back()).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
+    for (const TaskId task : std::vector(dispatcher_.drawing(places_[place].drawings.back()).tasks)) {
+      if (dispatcher_.attempts()[task].owed && policy_.hedging != HedgeRule::none) hedge(task, Priority::urgent, Time::max(), now);
     }
   }
 }

@@ -83,11 +83,12 @@ class FrameWork {
   void attend(DrawingId id, Time now);
   void retry(DrawingId id, Time now);
   void regroup(size_t place, Time now);
-  void fall_back(size_t place, Time now);
+  void fall_back(size_t place, Level least, Time now);
   void close(size_t place);
   void hedge_stragglers(Time now);
   void hedge(TaskId task, Priority priority, Time deadline, Time now);
   void rescue(Time now);
+  void insure(Time now);
 
   const Drawing* best_drawing(const Place& place) const;
   size_t missing_blocks(Pass pass) const;
@@ -104,7 +105,7 @@ class FrameWork {
   std::vector<Place> places_;
   std::vector<size_t> place_of_;  // By DrawingId.
   std::array<size_t, 2> open_{};
-  bool has_floor_ = false, refining_ = false, rescued_ = false;
+  bool has_floor_ = false, refining_ = false, rescued_ = false, insured_ = false;
 };
 
 }  // namespace dlvr

@@ -18,7 +18,7 @@ struct SchedulePolicy {
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
   // A floor is drawn first, as a preview, if it adds no more than this to other frames' mean squared errors.
   double preview_worth = 4;
-  double price_steepness = 25;  // See Market.
+  double price_steepness = 60;  // See Market.
 };
 
 // From the config key policy.schedule, such as "no-hedging+steepness:40". Throws a Fault on an unknown word.

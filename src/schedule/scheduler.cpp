@@ -8,11 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
-constexpr Duration kSafety = 120ms;
+constexpr Duration kSafety = 100ms;
 constexpr double kPngBytesPerPixel = 1.5;
 constexpr Duration kSharedSendTime = 150ms;
 
-constexpr Duration kRescueTime = 300ms;
+constexpr Duration kRescueTime = 380ms;
 
 // A refusal must leave within this, or the frame has to be drawn as well as it can be.
 constexpr Duration kLatestRefusal = 140ms;
