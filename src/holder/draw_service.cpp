@@ -1,6 +1,7 @@
 #include "holder/draw_service.h"
 
 #include <boost/asio/post.hpp>
+#include <spdlog/spdlog.h>
 
 #include "protocol/convert.h"
 
@@ -17,6 +18,20 @@ SendTag tag_of(FrameId frame, TaskId task) { return (frame << 24) + task + 1; }
 
 int thread_count(const NodeConfig& config) {
   return config.injected.slowdown > 0 ? 1 : static_cast<int>(std::thread::hardware_concurrency());
+}
+
+// The holder's own record, which manifests' events can be held against.
+void log_tasks(const std::string& gateway, const Order& order) {
+  for (const Task& task : order.tasks) {
+    std::string blocks;
+    for (int64_t n = 0; n < task.blocks.count(); ++n) {
+      const int level = (*task.levels)[n];
+      if (level != kMissing)
+        blocks += fmt::format(" {}@{}", order.subject->geometry.block_id(task.blocks.at(n)), level);
+    }
+    spdlog::debug("asked {} frame {} task {} timestep {}:{}", gateway, order.frame, task.id,
+                  order.subject->timestep.timestep, blocks);
+  }
 }
 
 wire::Regions to_message(std::span<const RegionKey> added, std::span<const RegionKey> removed) {
@@ -88,6 +103,7 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   const auto gateway = gateways_.find(requester_of(from));
   if (gateway == gateways_.end()) return;
   Order order = gateway->second.decoder.decode(message);
+  if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order);
   const auto cold_bytes = [this](const Subject& subject, const Task& task) {
     return bricks_.cold_bytes(subject, task);
   };
@@ -123,6 +139,10 @@ void DrawService::send_answers() {
   for (QueueAnswer& answer : answers) {
     const auto gateway = gateways_.find(answer.requester);
     if (gateway == gateways_.end()) continue;
+    if (answer.result.kind == ResultKind::declined || answer.result.kind == ResultKind::absent) {
+      spdlog::debug("{} {} frame {} task {}", answer.result.kind == ResultKind::declined ? "declined" : "absent",
+                    gateway->second.connection->peer().name, answer.result.frame, answer.result.task);
+    }
     const SendTag tag = tag_of(answer.result.frame, answer.result.task);
     wire::Report report;
     *report.mutable_load() = load_now;
@@ -137,10 +157,13 @@ Async<void> DrawService::beat() {
     co_await sleep_for(kHeartbeat);
     workshop_.with_queue([](DrawQueue& queue) { queue.decline_late(Clock::now()); });
     send_answers();
+    co_await asio::post(node_.loop(), asio::use_awaitable);  // Connections write in the loop's next turn.
+    const Throttle::Exemption exemption(throttle_);
     const wire::Load message = to_wire(load());
     for (const auto& [requester, gateway] : gateways_) {
       if (Clock::now() > gateway.last_told + kHeartbeat / 2) gateway.connection->send(message);
     }
+    co_await asio::post(node_.loop(), asio::use_awaitable);
   }
 }
 

@@ -7,9 +7,9 @@
 namespace dlvr {
 namespace {
 
-Duration process_cpu_time() {
+Duration cpu_time(clockid_t clock) {
   timespec used{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  clock_gettime(clock, &used);
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
@@ -18,13 +18,21 @@ Duration process_cpu_time() {
 Time Throttle::charge(bool rested) {
   const double further = further_;
   const std::scoped_lock lock(mutex_);
-  const Duration used = process_cpu_time() - charged_cpu_;
+  const Duration used = std::max(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - charged_cpu_, Duration::zero());
   charged_cpu_ += used;
   const Time now = Clock::now();
   if (slowdown_ == 0 && further == 1) return paid_until_ = now;
   paid_until_ += from_seconds(to_seconds(used) * std::max(slowdown_, 1.0) * further);
   if (rested) paid_until_ = std::max(paid_until_, now);
   return paid_until_;
+}
+
+Throttle::Exemption::Exemption(Throttle& throttle) : throttle_(throttle), start_(cpu_time(CLOCK_THREAD_CPUTIME_ID)) {}
+
+Throttle::Exemption::~Exemption() {
+  const Duration used = cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_;
+  const std::scoped_lock lock(throttle_.mutex_);
+  throttle_.charged_cpu_ += used;
 }
 
 void Throttle::resume() { charge(true); }

@@ -20,6 +20,18 @@ class Throttle {
   // Sleeps until all the CPU time used so far has been paid for.
   void pace();
 
+  // While one lives, its thread's CPU time is not charged. For heartbeats, which are not to be slowed.
+  class Exemption {
+   public:
+    explicit Exemption(Throttle& throttle);
+    ~Exemption();
+    Exemption(const Exemption&) = delete;
+
+   private:
+    Throttle& throttle_;
+    const Duration start_;
+  };
+
  private:
   Time charge(bool rested);
 

@@ -17,8 +17,11 @@ constexpr double kFullHolders = 0.8, kFullLink = 0.7;
 // But a surge must not wait for the mean to catch up.
 constexpr double kWeightOfNow = 0.3, kWeightOfSurge = 0.7;
 
-// Below this usual pressure nobody else seems to be about, so a frame need not leave room.
-constexpr double kBusyPressure = 0.05;
+constexpr double kUnfeltPressure = 0.005;
+
+// A frame with this mean squared error (35 dB) pays the price as it stands. Worse frames pay less, and better ones
+// more.
+constexpr double kParError = 20;
 
 class Shop {
  public:
@@ -43,9 +46,11 @@ class Shop {
     }
     Basket basket{
         {}, holders_share(marks_.back(), kCoarsest), link_share(marks_.back(), kCoarsest), holders_price, link_price};
+    basket.error = marks_.back().error[kCoarsest];
     for (Level level = 0; level < kCoarsest; ++level) {
       const Lineup::Mark& mark = marks_[chosen.back()[level]];
       basket.cuts.ends[level] = mark.rank;
+      basket.error += mark.error[level] - mark.error[level + 1];
       basket.holders += holders_share(mark, level) - holders_share(mark, level + 1);
       basket.link += link_share(mark, level) - link_share(mark, level + 1);
     }
@@ -53,11 +58,11 @@ class Shop {
   }
 
   // Whether `price` covers what taking `own` of a resource does to other frames.
-  bool is_fair(double price, const Pressure& pressure, double own, double full) const {
-    const double company = std::min(pressure.usually / kBusyPressure, 1.0);
-    const double soon = pressure.now + company * own;
-    const double felt = std::max(kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually, kWeightOfSurge * pressure.now);
-    return pressure.now + own <= full && price >= std::expm1(market_.steepness * felt);
+  bool is_fair(double price, const Pressure& pressure, double own, double error, double full) const {
+    const double usual_felt = kWeightOfNow * (pressure.now + own) + (1 - kWeightOfNow) * pressure.usually;
+    const double felt = market_.company * std::max(usual_felt, kWeightOfSurge * pressure.now) - kUnfeltPressure;
+    const double need = std::pow((error + 1) / kParError, market_.favour);
+    return pressure.now + own <= full && price * need >= std::expm1(market_.steepness * felt);
   }
 
  private:
@@ -99,13 +104,16 @@ Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& 
   const Shop shop(lineup, fleet, market);
   const auto holders_price_given = [&](double link_price) {
     return lowest_price([&](double price) {
-      const double own = shop.buy(price, link_price).holders;
-      return own <= market.most_holders_share && shop.is_fair(price, market.holders, own, kFullHolders);
+      const Basket basket = shop.buy(price, link_price);
+      return basket.holders <= market.most_holders_share &&
+             shop.is_fair(price, market.holders, basket.holders, std::max(basket.error, 0.0), kFullHolders);
     });
   };
   const auto link_price_given = [&](double holders_price) {
-    return lowest_price(
-        [&](double price) { return shop.is_fair(price, market.link, shop.buy(holders_price, price).link, kFullLink); });
+    return lowest_price([&](double price) {
+      const Basket basket = shop.buy(holders_price, price);
+      return shop.is_fair(price, market.link, basket.link, std::max(basket.error, 0.0), kFullLink);
+    });
   };
   // Each price lowers the demand for the other resource too, so they are found in turn.
   const double link_price = link_price_given(holders_price_given(0));

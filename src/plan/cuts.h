@@ -27,6 +27,9 @@ struct Pressure {
 struct Market {
   Pressure holders, link;
   double steepness = 0;  // How fast the price rises with pressure. At 0, detail is free until something is full.
+  double favour = 0;     // The power of its error by which a frame pays less.
+  double company =
+      1;  // 1 if this frame found other work under way, and less the more frames have not. A lone user pays nothing.
   double most_holders_share = 1;
   Cuts most = Cuts::all_at(0);
 };
@@ -36,6 +39,7 @@ struct Basket {
   Cuts cuts;
   double holders = 0, link = 0;
   double holders_price = 0, link_price = 0;  // In mean squared error, for all of either.
+  double error = 0;                          // The mean squared error that it leaves.
 };
 
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same

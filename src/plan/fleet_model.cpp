@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kUsualSeconds = 2.5;
 constexpr double kLongestUsualWait = 2;
+constexpr double kCompanySeconds = 0.003;
 constexpr double kKeptPerObservation = 0.9995;
 
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
@@ -88,6 +89,12 @@ double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
     effort_waiting += holder.speed * std::min(to_seconds(holder.free_for(priority, now) - now), most_s);
   }
   return effort_waiting / capacity();
+}
+
+void FleetModel::note_arrival(double pending_bytes, Time now) {
+  const bool has_company =
+      backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
+  company_ = has_company ? 1 : company_ / 2;
 }
 
 void FleetModel::sample(double pending_bytes, Time now) {

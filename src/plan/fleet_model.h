@@ -62,6 +62,9 @@ class FleetModel {
 
   // Keeps the running means below. Call it several times a second.
   void sample(double pending_bytes, Time now);
+  // Call it as a frame begins, before any of its work is booked.
+  void note_arrival(double pending_bytes, Time now);
+  double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
   double usual_link_backlog_s() const { return usual_link_backlog_s_; }
 
@@ -79,7 +82,7 @@ class FleetModel {
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
   Time sampled_;
-  double usual_backlog_s_ = 0, usual_link_backlog_s_ = 0;
+  double usual_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
 };
 
 }  // namespace dlvr

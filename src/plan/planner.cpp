@@ -9,8 +9,9 @@ namespace {
 // A piece that would keep all its holders busy for longer is split, since smaller pieces have more holders.
 constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.2, 0.5, 5};
 
-// The share of a frame's blocks that may be tried though they are not expected in time.
-constexpr double kHopefulShare = 0.025;
+// So many of a frame's blocks may be tried though they are not expected in time: a small share, or in a close view,
+// which has few blocks, those of a few hot pieces.
+size_t most_hopeful_of(size_t blocks) { return std::max({0.025 * blocks, std::min(0.1 * blocks, 120.0), 1.0}); }
 
 // With more of the effort late than this, the plan is too big as a whole, and not only in a few hot spots.
 constexpr double kWidelyLate = 0.25;
@@ -39,7 +40,9 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
       .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / seconds, link_bytes},
-      .steepness = terms.steepness};
+      .steepness = terms.steepness,
+      .favour = terms.favour,
+      .company = fleet.company()};
 }
 
 // The blocks that a plan would leave coarser than it says.
@@ -101,16 +104,20 @@ Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementT
 PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
                          const RefinementTerms& terms) {
   if (terms.pass.deadline <= terms.pass.now) return {};
-  const size_t most_hopeful = std::max(kHopefulShare * lineup.ranking().size(), 1.0);
+  const size_t most_hopeful = most_hopeful_of(lineup.ranking().size());
   Market market = market_for(fleet, terms);
   for (int trial = 1; trial <= kMostTrials; ++trial) {
-    const Cuts cuts = choose_cuts(lineup, fleet, market).cuts;
+    const Basket basket = choose_cuts(lineup, fleet, market);
+    const Cuts& cuts = basket.cuts;
     if (cuts.is_floor()) break;
     std::vector<HolderModel> holders = fleet.holders();
     Assigner assigner(lineup, timestep, fleet, holders, terms.seed);
     PassPlan plan = cover(assigner, lineup.whole(), cuts, terms.pass);
     const Shortfall shortfall = shortfall_of(plan, assigner);
-    if (shortfall.ranks.size() <= most_hopeful) return plan;
+    plan.basket = basket;
+    plan.trials = trial;
+    plan.hopeful = shortfall.ranks.size();
+    if (plan.hopeful <= (trial < kMostTrials ? most_hopeful : 2 * most_hopeful)) return plan;
 
     // A lower cut also lightens the pieces before it, so the first trials go only part of the way to the first late
     // block.

@@ -16,6 +16,11 @@ struct PassPlan {
   std::vector<Allotment> allotments;  // The finest and most important first.
   Time finish;
   double effort = 0, bytes = 0;
+
+  // How a refinement was arrived at.
+  Basket basket;
+  int trials = 0;
+  size_t hopeful = 0;
 };
 
 struct PassTerms {
@@ -31,6 +36,7 @@ struct RefinementTerms {
   double steepness = 0;      // See Market.
   double pending_bytes = 0;  // What the gateway's frames already expect on its link.
   uint64_t seed = 0;
+  double favour = 0;  // See Market.
 };
 
 struct Quote {

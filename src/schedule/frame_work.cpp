@@ -58,11 +58,8 @@ bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, Refine
     const double floor_cost = quote.error_per_effort * floor.effort + quote.error_per_byte * floor.bytes;
     if (!can_rescue || (wants_preview && floor_cost <= policy_.preview_worth)) return false;
   }
-  const PassPlan plan = plan_refinement(*lineup_, timestep_, fleet_, terms);
-  if (plan.cuts.is_floor()) return false;
-  refining_ = true;
-  start(plan, {false, true}, terms.pass.priority, times_.rescue, now);
-  return true;
+  start_refinement(terms);
+  return refining_;
 }
 
 void FrameWork::start_refinement(const RefinementTerms& terms) {
@@ -85,6 +82,8 @@ void FrameWork::start_refinement(const RefinementTerms& terms) {
     return true;
   });
   start(plan, {false, true}, terms.pass.priority, times_.rescue, terms.pass.now);
+  plan.allotments = {};
+  refinement_ = std::move(plan);
 }
 
 void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Priority priority, Time deadline, Time now) {
@@ -218,7 +217,8 @@ void FrameWork::fall_back(size_t place, Level least, Time now) {
 void FrameWork::tick(Time now) {
   if (policy_.hedging != HedgeRule::none) hedge_stragglers(now);
   if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
-  if (refining_ && now >= times_.rescue + (times_.finish - times_.rescue) / 2 && !std::exchange(insured_, true)) insure(now);
+  if (refining_ && now >= times_.rescue + (times_.finish - times_.rescue) / 2 && !std::exchange(insured_, true))
+    insure(now);
 }
 
 // A holder hands back refinement by itself once it has measured that it is too slow. That leaves the holders that have
@@ -281,7 +281,8 @@ void FrameWork::insure(Time now) {
     if (!places_[place].open || !places_[place].in_pass[kFine] || best_drawing(places_[place])) continue;
     if (dispatcher_.drawing(places_[place].drawings.back()).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
     for (const TaskId task : std::vector(dispatcher_.drawing(places_[place].drawings.back()).tasks)) {
-      if (dispatcher_.attempts()[task].owed && policy_.hedging != HedgeRule::none) hedge(task, Priority::urgent, Time::max(), now);
+      if (dispatcher_.attempts()[task].owed && policy_.hedging != HedgeRule::none)
+        hedge(task, Priority::urgent, Time::max(), now);
     }
   }
 }
@@ -309,6 +310,7 @@ Picture FrameWork::best_picture(Time now) const {
 
 Picture FrameWork::picture(Pass pass, Time now) const {
   Picture picture{.drawn_ms = static_cast<int>((now - times_.arrived) / std::chrono::milliseconds(1))};
+  picture.refinement = refinement_;
   for (const Attempt& attempt : dispatcher_.attempts()) {
     TaskFigures& figures = attempt.priority == Priority::urgent ? picture.urgent : picture.other;
     ++figures.sent;

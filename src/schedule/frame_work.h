@@ -18,6 +18,7 @@ struct TaskFigures {
 struct Picture {
   int drawn_ms = 0;  // From the request's arrival.
   TaskFigures urgent, other;
+  PassPlan refinement;  // Without its allotments.
   Manifest manifest;
   std::vector<PackedPart> parts;  // The nearest first.
 };
@@ -102,6 +103,7 @@ class FrameWork {
   WorkTotals& totals_;
   const uint64_t seed_;
   Dispatcher dispatcher_;
+  PassPlan refinement_;
   std::vector<Place> places_;
   std::vector<size_t> place_of_;  // By DrawingId.
   std::array<size_t, 2> open_{};

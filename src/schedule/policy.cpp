@@ -24,7 +24,7 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
     policy.hedging = word == "no-hedging" ? HedgeRule::none : HedgeRule::all;
     return true;
   }
-  return word == "default" || is("steepness:", 500, policy.price_steepness) ||
+  return word == "default" || is("steepness:", 500, policy.price_steepness) || is("favour:", 10, policy.favour) ||
          is("preview:", 1e15, policy.preview_worth);
 }
 
@@ -36,9 +36,9 @@ SchedulePolicy parse_policy(const std::string& text) {
   SchedulePolicy policy;
   for (const std::string& word : words) {
     if (!apply(word, policy)) {
-      throw Fault(
-          FaultKind::bad_input, "bad_config",
-          "policy.schedule: '" + word + "' is not default, no-hedging, resend-all, level:N, steepness:N or preview:N");
+      throw Fault(FaultKind::bad_input, "bad_config",
+                  "policy.schedule: '" + word +
+                      "' is not default, no-hedging, resend-all, level:N, steepness:N, favour:N or preview:N");
     }
   }
   return policy;

@@ -19,6 +19,7 @@ struct SchedulePolicy {
   // A floor is drawn first, as a preview, if it adds no more than this to other frames' mean squared errors.
   double preview_worth = 4;
   double price_steepness = 60;  // See Market.
+  double favour = 1.5;          // See Market.
 };
 
 // From the config key policy.schedule, such as "no-hedging+steepness:40". Throws a Fault on an unknown word.

@@ -27,6 +27,8 @@ constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
 constexpr int kLongestInteractiveMs = 5000;
 constexpr int kInteractiveFramesPerUser = 2;
 
+double png_bytes(const View& view) { return kPngBytesPerPixel * view.width * view.height; }
+
 double megapixels(const View& view) { return std::max(view.width * view.height / 1e6, 0.25); }
 
 }  // namespace
@@ -55,13 +57,14 @@ void Scheduler::close(StreamId id) {
 // Works back from the client's deadline, through its link and the making of the PNG. Frames that fall due together
 // share the gateway's link.
 Time Scheduler::latest_finish(const Frame& frame) const {
-  double bytes = 0;
+  double others_bytes = 0;
   for (const auto& [id, other] : frames_) {
     const bool is_near = std::chrono::abs(due(other) - due(frame)) < kSharedSendTime;
-    if (is_near || other.final_begun) bytes += kPngBytesPerPixel * other.request.view.width * other.request.view.height;
+    if (id != frame.id && (is_near || other.final_begun)) others_bytes += png_bytes(other.request.view);
   }
-  return due(frame) - kSafety - from_seconds(compose_s_per_megapixel_ * megapixels(frame.request.view)) -
-         streams_.at(frame.stream).sink->time_to_send(bytes);
+  const View& view = frame.request.view;
+  return due(frame) - kSafety - streams_.at(frame.stream).sink->time_to_send(png_bytes(view)) -
+         from_seconds(compose_s_per_megapixel_ * megapixels(view) + others_bytes / fleet_.link_bytes_per_s);
 }
 
 FrameTimes Scheduler::times_for(const Frame& frame) const {
@@ -122,6 +125,7 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view);
   frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
                                             seed_ + (id << 16));
+  fleet_.note_arrival(pending_bytes(), now);
   const PassPlan floor = frame->work->plan_floor(now);
   if (!admit(*frame, floor, now)) return;
   const bool may_refine = frame->refine_at && now >= *frame->refine_at;
@@ -160,7 +164,8 @@ RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const 
   return {{is_background ? Priority::background : Priority::normal, now, frame.times.rescue},
           request.full_detail ? 0 : policy_.price_steepness,
           pending_bytes(),
-          seed_ + (frame.id << 16)};
+          seed_ + (frame.id << 16),
+          policy_.favour};
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
