@@ -31,15 +31,11 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
     throw boost::system::system_error(asio::error::no_descriptors);
   }
   user_share_ = api.quotas.open_stranger(socket().remote_endpoint().address().to_string());
-  boost::system::error_code ignored;
-  socket().set_option(asio::ip::tcp::no_delay(true), ignored);
+  socket().set_option(asio::ip::tcp::no_delay(true));
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));
 }
 
-void Caller::close() {
-  boost::system::error_code ignored;
-  socket().close(ignored);
-}
+void Caller::close() { socket().close(); }
 
 void Caller::close_after(Duration timeout) {
   watchdog_.expires_after(timeout);

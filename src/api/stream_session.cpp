@@ -107,7 +107,9 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   }
 
   void flush() {
-    if (writing_ || closed_ || !(writing_ = outbox_.take())) return;
+    if (writing_ || closed_) return;
+    writing_ = outbox_.take();
+    if (!writing_) return;
     socket_.binary(writing_->kind != Outbox::Kind::notice);
     caller_->begin_send(writing_->bytes.size());
     socket_.async_write(asio::buffer(writing_->bytes),

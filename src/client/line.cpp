@@ -42,8 +42,7 @@ asio::awaitable<void> Line::open() {
 
 void Line::close() {
   closed_ = true;
-  boost::system::error_code ignored;
-  stream_.next_layer().close(ignored);
+  stream_.next_layer().close();
 }
 
 void Line::run(asio::awaitable<void> task, Time deadline) {

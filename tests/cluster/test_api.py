@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import select
 import socket
 from collections.abc import Iterator
 from urllib.parse import urlsplit
@@ -278,3 +279,24 @@ def test_hanging_up_ends_a_posted_frame(cluster: Cluster) -> None:
     finally:
         for holder in cluster.holders:
             cluster.fault("slow", holder, 1)
+
+
+def test_streams_that_vanish_in_mid_frame_or_during_a_cut_leave_nothing_behind(cluster: Cluster) -> None:
+    gateway = cluster.gateways[0]
+    streams = [Stream(cluster, cluster.token) for _ in range(30)]
+    for number, stream in enumerate(streams):
+        for seq in range(number):
+            stream.send(seq, width=300, timestep=seq % 3)
+        if number % 2:
+            stream.close()
+    cluster.fault("cut", gateway)
+    try:
+        for stream in streams[2::2]:
+            stream.close()
+        streams[0].send(1)
+        assert select.select([streams[0].socket], [], [], 0.5)[0] == []
+    finally:
+        cluster.fault("heal", gateway)
+    assert streams[0].until_ended(1)[-1]["seq"] == 1
+    streams[0].close()
+    wait_for(lambda: gateway.metrics()["dlvr_client_connections"] == 0, "every connection to be let go")
