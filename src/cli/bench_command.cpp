@@ -87,6 +87,12 @@ const Command kBench([](CLI::App& program) {
   options->access.add_to(command);
   command.add_option("--dataset", options->dataset, "Which one to look at")->required();
   command.add_flag("--json", options->json, "Print the result as JSON");
+  command.add_option("--log", benchmark.log_file, "Write what became of each request to this file, as lines of JSON");
+  command
+      .add_option_function<std::string>(
+          "--part", [&benchmark](const std::string& text) { benchmark.share = parse_share(text); },
+          "Play only share I (from 0) of N of the users, so that N machines can share the checking")
+      ->type_name("I/N");
   add_traffic_options(*command.add_option_group("Traffic"), benchmark.traffic);
   CLI::Option* dir = command.get_option("--dir");
   auto& trouble =

@@ -4,8 +4,6 @@
 #include <sched.h>
 #include <unistd.h>
 
-#include <sstream>
-
 #include "ingest/progress_line.h"
 #include "ingest/uploader.h"
 #include "protocol/dataset_json.h"
@@ -27,17 +25,6 @@ int usual_block(Geometry geometry) {
   geometry.block = 32;
   while (geometry.block < 256 && geometry.grid().count() > kUsualMostBlocks) geometry.block *= 2;
   return geometry.block;
-}
-
-WriterShare parse_share(const std::string& text) {
-  std::istringstream words(text);
-  WriterShare share;
-  char slash = 0;
-  words >> share.index >> slash >> share.count;
-  if (!words || !words.eof() || slash != '/' || share.index < 0 || share.index >= share.count) {
-    throw Fault(FaultKind::bad_input, "bad_part", fmt::format("--part {} is not I/N with I from 0 to N-1", text));
-  }
-  return share;
 }
 
 }  // namespace
@@ -98,7 +85,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
 void UploadOptions::upload(Dataset found, size_t count,
                            const std::function<std::unique_ptr<VolumeSource>(size_t)>& open) const {
   const Time started = Clock::now();
-  const WriterShare share = parse_share(part_);
+  const Share share = parse_share(part_);
   GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
   gateway.create_dataset();
 

@@ -5,17 +5,13 @@
 #include <span>
 #include <vector>
 
+#include "base/share.h"
 #include "volume/geometry.h"
 
 namespace dlvr {
 
-// One writer's share: number `index`, from 0, of `count`.
-struct WriterShare {
-  int index = 0, count = 1;
-};
-
 // The shares are runs of whole placement cubes, of nearly equal length, and cover every block once.
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, WriterShare share);
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, Share share);
 
 // Neighbouring blocks that are read from the source as one box, since their margins overlap.
 using Clump = std::vector<BlockId>;

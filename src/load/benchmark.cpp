@@ -7,6 +7,7 @@
 
 #include "base/fault.h"
 #include "client/client.h"
+#include "client/files.h"
 #include "load/figures.h"
 #include "load/replay.h"
 #include "load/troublemaker.h"
@@ -54,7 +55,10 @@ std::vector<StreamLog> replay_flood(const Access& access, std::span<const Planne
 
 Json run_benchmark(const Benchmark& benchmark, const Access& access, const DatasetState& dataset, Violations& found) {
   const std::vector<Transfer> transfers = transfers_for(access, dataset);
-  const std::vector<PlannedRequest> plan = plan_traffic(benchmark.traffic, dataset, transfers);
+  std::vector<PlannedRequest> plan = plan_traffic(benchmark.traffic, dataset, transfers);
+  std::erase_if(plan, [&](const PlannedRequest& planned) {
+    return planned.user % benchmark.share.count != benchmark.share.index;
+  });
   const std::vector<PlannedRequest> flood = plan_traffic(flood_of(benchmark), dataset, transfers);
   std::optional<Troublemaker> troublemaker;
   if (benchmark.troubles.stragglers > 0 || benchmark.troubles.churn) {
@@ -72,7 +76,9 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
 
   JudgeOptions judging = benchmark.judging;
   judging.holders = holder_names(access);
-  Json figures = figures_of(plan, judge(plan, logs, spool, judging, found));
+  const std::vector<Verdict> verdicts = judge(plan, logs, spool, judging, found);
+  if (!benchmark.log_file.empty()) write_output(benchmark.log_file, request_log(plan, verdicts));
+  Json figures = figures_of(plan, verdicts);
   judging.gateways_may_fail = true;  // Its streams past the limit are turned away.
   if (!flood.empty()) figures["flood"] = figures_of(flood, judge(flood, flood_logs, spool, judging, found));
   return figures;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/share.h"
 #include "client/access.h"
 #include "load/judge.h"
 #include "load/troubles.h"
@@ -12,7 +13,9 @@ struct Benchmark {
   TroubleOptions troubles;
   std::filesystem::path cluster_dir;  // Needed for troubles.
   int flood_streams = 0;
-  JudgeOptions judging;  // Its holders are filled in from the cluster.
+  Share share;                     // Of the users, who are dealt out in turn.
+  std::filesystem::path log_file;  // If not empty, what became of each request is written there.
+  JudgeOptions judging;            // Its holders are filled in from the cluster.
 };
 
 // Plays the traffic and the troubles, then checks every answer. Returns the figures (load/figures.h), with the

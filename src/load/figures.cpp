@@ -11,6 +11,12 @@ namespace {
 
 constexpr size_t kShortestDrag = 3;
 
+const std::map<Outcome, const char*> kOutcomeNames = {{Outcome::final_frame, "final"},
+                                                      {Outcome::refused, "refused"},
+                                                      {Outcome::superseded, "superseded"},
+                                                      {Outcome::late, "late"},
+                                                      {Outcome::lost, "lost"}};
+
 // By nearest rank. Each is null if there are no values.
 Json percentiles(std::vector<double> values, std::initializer_list<size_t> percents) {
   std::ranges::sort(values);
@@ -93,11 +99,7 @@ std::string listing(const Json& numbers, int decimals, double scale = 1) {
 Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
   Json figures = settled_figures(plan, verdicts);
   figures["requests"] = plan.size();
-  for (const auto& [name, outcome] : {std::pair{"final", Outcome::final_frame},
-                                      {"refused", Outcome::refused},
-                                      {"superseded", Outcome::superseded},
-                                      {"late", Outcome::late},
-                                      {"lost", Outcome::lost}}) {
+  for (const auto& [outcome, name] : kOutcomeNames) {
     figures["outcomes"][name] = std::ranges::count(verdicts, outcome, &Verdict::outcome);
   }
   figures["drag_gap_ms"] = percentiles(drag_gaps(plan, verdicts), {50, 95, 100});
@@ -130,6 +132,22 @@ std::string figures_text(const Json& figures) {
       {"headline dB", fmt::format("{:.2f} (the mean of the worst 5% of settled requests)", number("headline_db"))}};
   std::string text;
   for (const auto& [name, line] : lines) text += fmt::format("{:<19}{}\n", name, line);
+  return text;
+}
+
+std::string request_log(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
+  std::string text;
+  for (size_t n = 0; n < plan.size(); ++n) {
+    const Verdict& verdict = verdicts[n];
+    Json line = {{"user", plan[n].user},
+                 {"settled", plan[n].settled},
+                 {"sent_ms", verdict.sent_ms},
+                 {"outcome", kOutcomeNames.at(verdict.outcome)},
+                 {"pictures_ms", verdict.pictures_ms}};
+    if (plan[n].settled)
+      line.update({{"quality_db", verdict.quality_db}, {"blocks", verdict.blocks}, {"excused", verdict.excused}});
+    text += dump(line) + '\n';
+  }
   return text;
 }
 

@@ -13,4 +13,7 @@ Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> v
 
 std::string figures_text(const Json& figures);
 
+// One line of JSON for each request.
+std::string request_log(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
 }  // namespace dlvr

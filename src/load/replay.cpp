@@ -150,6 +150,7 @@ std::vector<StreamLog> replay(const Access& access, std::span<const PlannedReque
   }
   std::vector<std::vector<StreamLog>> logs_by_user(seqs_by_user.size());
   for_each_in_parallel(seqs_by_user.size(), seqs_by_user.size(), [&](size_t user) {
+    if (seqs_by_user[user].empty()) return;
     logs_by_user[user] = Player(access, static_cast<int>(user), plan, start, spool).play(seqs_by_user[user]);
   });
   std::vector<StreamLog> logs;

@@ -56,6 +56,18 @@ def test_bench_passes_with_stragglers_churn_and_a_flood(cluster: Cluster) -> Non
     assert "bench-flood" not in cluster.call("GET", "/v1/tokens").body.decode()
 
 
+def test_bench_parts_share_out_the_users(cluster: Cluster, tmp_path: Path) -> None:
+    settled = 0
+    for part in range(2):
+        log = tmp_path / f"part-{part}.jsonl"
+        result = result_of(cluster.run("bench", *TRAFFIC, "--part", f"{part}/2", "--log", log))
+        requests = [json.loads(line) for line in log.read_text().splitlines()]
+        assert len(requests) == result["requests"]
+        assert {request["user"] % 2 for request in requests} == {part}
+        settled += sum("quality_db" in request for request in requests)
+    assert settled == 16
+
+
 def test_bench_catches_pictures_of_other_voxels(cluster: Cluster, tmp_path: Path) -> None:
     done = cluster.run("bench", *TRAFFIC, "--synth", "nova", "--synth-seed", 2, "--evidence", tmp_path, check=False)
     assert "picture.pixels" in kinds_in(result_of(done))
