@@ -168,6 +168,7 @@ struct Endpoint::State {
   asio::ssl::context tls;
   TlsConnection::Shared shared;
   std::set<std::string> revoked;
+  GrantClocks grant_clocks;
   std::vector<std::function<void(const ConnectionPtr&)>> accept_observers;
   std::list<std::shared_ptr<TlsConnection>> connections;
   size_t anonymous_connections = 0;
@@ -179,9 +180,14 @@ struct Endpoint::State {
 
 Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
     : state_(std::make_unique<State>(loop, credentials, link)) {
-  router().serve<wire::Ping, wire::Ping>(
-      {Role::holder, Role::gateway, Role::admin},
-      [](auto /*ping*/) -> Async<Parcel<wire::Ping>> { co_return Parcel<wire::Ping>(); });
+  router().serve<wire::Ping, wire::Ping>({Role::holder, Role::gateway, Role::admin},
+                                         [this](Incoming<wire::Ping> ping) -> Async<Parcel<wire::Ping>> {
+                                           const Identity& peer = ping.from->peer();
+                                           const int64_t clock_s = ping.message.grant_clock_s();
+                                           if (peer.role == Role::gateway && clock_s != 0)
+                                             state_->grant_clocks.note(peer.name, clock_s);
+                                           co_return Parcel<wire::Ping>();
+                                         });
 }
 
 Endpoint::~Endpoint() {
@@ -224,6 +230,8 @@ void Endpoint::revoke(const std::string& name) {
     if (connection->peer().name == name) connection->close();
   }
 }
+
+const GrantClocks& Endpoint::grant_clocks() const { return state_->grant_clocks; }
 
 bool Endpoint::is_revoked(const std::string& name) const { return state_->revoked.contains(name); }
 

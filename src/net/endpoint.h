@@ -5,6 +5,7 @@
 #include <string>
 
 #include "net/credentials.h"
+#include "net/grant_clocks.h"
 #include "net/link.h"
 #include "net/router.h"
 
@@ -29,6 +30,7 @@ class Endpoint {
   Router& router();
   Link& link();
   size_t connection_count() const;
+  const GrantClocks& grant_clocks() const;
 
   // Accepts peers of these roles. Gives the address that it listens on, which tells the port if 0 was asked for.
   std::string listen(const std::string& address, Roles allowed, ConnectionLimits limits = {});

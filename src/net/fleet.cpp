@@ -86,8 +86,9 @@ struct Fleet::State {
 
   // Queues only ever add to a round trip, so the estimate falls at once and rises slowly.
   static Async<> measure_round_trips(MemberPtr member, ConnectionPtr connection) {
-    const wire::Ping ping;
+    wire::Ping ping;
     for (int pings = 0; connection->is_open(); ++pings) {
+      ping.set_grant_clock_s(grant_clock_s());
       const Time sent = Clock::now();
       try {
         co_await connection->call<wire::Ping>(ping, Lane::control, kPingTimeout);

@@ -14,14 +14,7 @@ using Digest = Owned<EVP_MD_CTX, EVP_MD_CTX_free>;
 
 // Keeps a grant's signature from standing for anything else that the same key signs.
 constexpr std::string_view kSignedPrefix = "dlvr grant 1\n";
-// Machines' clocks differ.
-constexpr int64_t kClockSlackS = 60;
 constexpr size_t kRememberedGrants = 64;
-
-int64_t unix_s(Duration from_now = {}) {
-  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now().time_since_epoch() + from_now)
-      .count();
-}
 
 const unsigned char* raw(const std::string& text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
@@ -80,7 +73,7 @@ std::string sign_grant(const Credentials& gateway, const Protobuf& payload, Dura
   wire::GrantTerms terms;
   terms.set_payload_type(payload.GetTypeName());
   terms.set_payload(payload.SerializeAsString());
-  terms.set_expires_unix_s(unix_s(lifetime));
+  terms.set_expires_unix_s(grant_clock_s() + std::chrono::floor<std::chrono::seconds>(lifetime).count());
   wire::SignedGrant grant;
   grant.set_terms(terms.SerializeAsString());
   grant.set_certificate(gateway.certificate);
@@ -101,7 +94,7 @@ void GrantChecker::open_into(const std::string& grant, Protobuf& payload) {
   require_grant(terms.ParseFromString(parsed.terms()) && terms.payload_type() == payload.GetTypeName() &&
                     payload.ParseFromString(terms.payload()),
                 "the grant is for something else");
-  if (unix_s() - kClockSlackS > terms.expires_unix_s()) {
+  if (endpoint_.grant_clocks().has_passed(signer->second, terms.expires_unix_s())) {
     throw Fault(FaultKind::forbidden, "expired_grant", "the grant has expired");
   }
 }

@@ -2,6 +2,7 @@
 
 #include "net/test_network.h"
 #include "protocol/common.pb.h"
+#include "protocol/net.pb.h"
 
 namespace dlvr {
 namespace {
@@ -18,6 +19,12 @@ class GrantTest : public TestNetwork {
 
   std::string refusal(const std::string& grant) {
     return reason_of([&] { checker_.open<wire::TimestepKey>(grant); });
+  }
+
+  void tell_clock(const Credentials& sender, int64_t ahead_s) {
+    wire::Ping ping;
+    ping.set_grant_clock_s(grant_clock_s() + ahead_s);
+    run(connect(add(sender), holder_)->call<wire::Ping>(ping, Lane::control, kPatience));
   }
 
   Credentials gateway_ = authority_.issue({"gw", Role::gateway});
@@ -44,6 +51,20 @@ TEST_F(GrantTest, ItsTermsCannotBeChanged) {
   std::string grant = grant_by(gateway_);
   grant[grant.find("\x10\x2A") + 1] = 43;
   EXPECT_EQ(refusal(grant), "bad_grant");
+}
+
+TEST_F(GrantTest, ExpiresByItsOwnGatewaysClock) {
+  tell_clock(gateway_, -5 * 3600);
+  EXPECT_EQ(refusal(grant_by(gateway_, -4h)), "no fault");
+  EXPECT_EQ(refusal(grant_by(gateway_, -6h)), "expired_grant");
+  tell_clock(gateway_, 5 * 3600);
+  EXPECT_EQ(refusal(grant_by(gateway_, 4h)), "expired_grant");
+  EXPECT_EQ(refusal(grant_by(authority_.issue({"other", Role::gateway}), 4h)), "no fault");
+}
+
+TEST_F(GrantTest, OnlyAGatewayCanTellItsClock) {
+  tell_clock(authority_.issue({"gw", Role::holder}), -5 * 3600);
+  EXPECT_EQ(refusal(grant_by(gateway_, -4h)), "expired_grant");
 }
 
 TEST_F(GrantTest, EndsWithItsLifetimeOrItsGateway) {
