@@ -58,7 +58,7 @@ Sample load(const VolumeSource& source, const Geometry& geometry, Level level, i
     sample.brick_ms += thread_ms() - start;
     return brick;
   };
-  for (size_t n = 0; n < cubes.size(); n += cubes.size() > 100 ? every : 1) {
+  for (size_t n = 0; n < cubes.size(); n += cubes.size() > 1000 ? every : 1) {
     Scene scene{cubes[n], {}};
     if (level > 0) scene.bricks.assign(scene.blocks.count(), brick_of(scene.blocks));
     while (std::ssize(scene.bricks) < scene.blocks.count()) {
@@ -113,7 +113,8 @@ int main(int argc, char** argv) {
   int block = 32, every = 13, runs = 3;
   app.add_option("--levels", levels)->check(CLI::Range(0, 3));
   app.add_option("--block", block);
-  app.add_option("--every", every, "Where there are over 100 scenes, draw one in so many")->check(CLI::PositiveNumber);
+  app.add_option("--every", every, "Where there are over 1,000 scenes, draw one in so many")
+      ->check(CLI::PositiveNumber);
   app.add_option("--runs", runs, "The fastest counts")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 

@@ -6,8 +6,10 @@
 #include <ospray/ospray_util.h>
 
 #include <chrono>
+#include <fstream>
 #include <thread>
 
+#include "protocol/frame_json.h"
 #include "render/caster.h"
 #include "render/march.h"
 #include "workbench.h"
@@ -174,6 +176,8 @@ int main(int argc, char** argv) {
   bench.transfers = {"fog", "shells"};
   bench.add_options(app);
   int block = 256, threads = 1, runs = 3;
+  std::string requests_file;
+  app.add_option("--requests", requests_file, "Where to write each row's view, as a line with a request in JSON");
   app.add_option("--block", block);
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   app.add_option("--runs", runs)->check(CLI::PositiveNumber);
@@ -193,13 +197,16 @@ int main(int argc, char** argv) {
   const Scene scene = whole_scene(geometry, volume);
   Peer peer(volume, threads);
 
+  std::ofstream requests(requests_file);
   fmt::print("threads view     transfer ospray_ms  dlvr_ms  ratio  worst  psnr_db\n");
   for (const std::string& view_name : bench.views) {
     for (const std::string& transfer : bench.transfers) {
       View view = bench.view(view_name, transfer, geometry.shape[0]);
+      if (view.clip) continue;
+      requests << to_json(FrameRequest{.dataset = bench.volume, .limit_ms = 60'000, .view = view}) << '\n';
       view.transfer.scale = Scale::linear;
       for (TransferPoint& point : view.transfer.points) point.value = std::log(point.value);
-      if (view.clip) continue;
+
       peer.set_view(view);
       std::vector<Stripe> stripes(stripe_count(view.height));
       std::vector<double> theirs, ours;

@@ -27,8 +27,8 @@ IndexBox cells_of(const Geometry& geometry, const Index3& block, const Brick& br
 
 bool is_clear(const Tile& tile) {
   static constexpr Tile kClear{};
-  return std::memcmp(tile.alpha, kClear.alpha, sizeof tile.alpha) ==
-         0;  // NOLINT(bugprone-suspicious-memory-comparison)
+  // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison): a negative zero would only be kept.
+  return std::memcmp(tile.alpha, kClear.alpha, sizeof tile.alpha) == 0;
 }
 
 void crop_to_light(Stripe& stripe) {

@@ -183,6 +183,30 @@ TEST_P(CasterTest, DrawsFromVeryFarAndThroughVeryWideLenses) {
   expect_right(nova_, {1, 1, looking_at(middle, {{90, 3, 1}}, 60), smooth()}, finest_);
 }
 
+TEST_P(CasterTest, GivesSaneLightForAbsurdViews) {
+  const Vec3 middle{{30, 24, 16}}, away{{0.6, -0.7, 0.3}};
+  const Scene scene = make_scene(nova_, geometry_.grid(), finest_);
+  const auto expect_sane = [&](const View& view) {
+    const Caster caster(geometry_, view, make_optics(view.transfer), scene);
+    Stripe stripe;
+    EXPECT_TRUE(std::isfinite(caster.draw(0, false, stripe)));
+    for (const Tile& tile : stripe.tiles) {
+      for (int n = 0; n < kTilePixels; ++n)
+        ASSERT_TRUE(tile.red[n] >= 0 && tile.alpha[n] >= 0 && tile.red[n] <= 1 && tile.alpha[n] <= 1);
+    }
+  };
+  for (const double distance : {1e-6, 1e2, 1e12, 1e17, 1e25, 1e45, 1e300}) {
+    for (const double size : {1e-310, 1e-40, 1e-12, 1.0, 1e12, 1e40, 1e300}) {
+      SCOPED_TRACE(testing::Message() << distance << ", " << size);
+      Transfer transfer = shells(1e-4, 1e4);
+      transfer.unit_length = size;
+      expect_sane({9, 7, looking_at(middle, distance * away, std::min(size, 179.9999999)), transfer});
+      expect_sane({9, 7, {middle + distance * away, middle, {{0, 0, 1}}, Lens::orthographic, size}, transfer});
+      expect_sane({9, 7, looking_at(middle, 99 * away, 30), transfer, Box{-size * middle, distance * middle}});
+    }
+  }
+}
+
 TEST_P(CasterTest, Clips) {
   const Vec3 middle{{30, 24, 16}};
   const Box clip{{{7.3, -5, 16}}, {{40.1, 29.9, 100}}};

@@ -54,9 +54,10 @@ MeanOptics exact_step(const Stage& stage, const Curve& curve, const BlockToDraw&
     from = std::max(from, (low - ray.start[axis]) / ray.direction[axis]);
     to = std::min(to, (high - ray.start[axis]) / ray.direction[axis]);
   }
+  if (!(from < to) || !std::isfinite(dot(ray.start, ray.direction))) return {};
   const double front = sample(block, ray.start + from * ray.direction) - curve.centre;
   const double back = sample(block, ray.start + to * ray.direction) - curve.centre;
-  if (!(from < to) || std::isnan(front + back)) return {};
+  if (std::isnan(front + back)) return {};
   return curve.mean(std::min(front, back), std::max(front, back));
 }
 

@@ -16,7 +16,7 @@
 
 // A loop that gets the registers to itself.
 #undef DLVR_PASS
-#define DLVR_PASS HWY_NOINLINE HWY_FLATTEN
+#define DLVR_PASS [[maybe_unused]] static HWY_NOINLINE HWY_FLATTEN
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
