@@ -16,6 +16,9 @@ from .frame import Frame, Json, vetted
 from .gateways import USUAL_TIMEOUT_S, Gateways, to_json
 from .race import Race, complete_request
 
+# With a timeout, the listening thread waits outside OpenSSL, which another thread enters to send.
+_LONGEST_SILENCE_S = 3600
+
 
 class _Line:
     """The socket to one gateway, opened when it is needed. Its lock keeps requests in the order of their seq."""
@@ -96,7 +99,7 @@ class Stream:
             http_no_proxy=[urlsplit(url).hostname],
             skip_utf8_validation=True,
         )
-        socket.settimeout(None)
+        socket.settimeout(_LONGEST_SILENCE_S)
         threading.Thread(target=self._listen, args=(url, line, socket), daemon=True).start()
         return socket
 

@@ -84,6 +84,29 @@ def test_a_token_leaves_the_machine_only_in_tls() -> None:
         dlvr.Client("http://gateway.invalid", "token")
 
 
+def test_https_needs_the_right_authority(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(holders=3)
+    (gateway,) = cluster.gateways
+    certificate, key = tmp_path / "gateway.pem", tmp_path / "gateway.key"
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*command.split(), "-keyout", key, "-out", certificate], check=True)
+    keys = f'[gateway]\ntls_certificate = "{certificate}"\ntls_key = "{key}"'
+    gateway.config_file.write_text(gateway.config_file.read_text().replace("[gateway]", keys))
+    gateway.restart()
+    cluster.wait_until_serving()
+
+    url = gateway.url.replace("http", "https")
+    with dlvr.Client(url, cluster.token, ca_file=certificate) as client:
+        client.upload("d", noise(40, 40, 40))
+        assert client.render("d", **UNHURRIED).image.any()
+        assert list(client.progressive("d", **UNHURRIED))[-1].final
+    trusting_others = dlvr.Client(url, cluster.token)
+    with pytest.raises(dlvr.Unreachable, match="certificate"):
+        trusting_others.datasets()
+    with pytest.raises(dlvr.Late, match="certificate"):
+        list(trusting_others.progressive("d"))
+
+
 def test_a_stream_shows_only_the_newest_request(client: dlvr.Client) -> None:
     with client.stream() as stream:
         views = [stream.render("nova", timestep=step % 2, **UNHURRIED) for step in range(10)]
