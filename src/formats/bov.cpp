@@ -48,6 +48,7 @@ class Header {
     const auto found = meanings.find(boost::to_upper_copy(text(key)));
     if (found != meanings.end()) return found->second;
     std::vector<std::string> names;
+    names.reserve(meanings.size());
     for (const auto& [name, meaning] : meanings) names.push_back(name);
     refuse(key, fmt::format("one of {}", fmt::join(names, ", ")));
   }

@@ -33,6 +33,7 @@ TEST(Batches, CarryEveryBlockOnceToItsOwnHomesWithTheBytesOfASingleUpload) {
     return std::array<HolderId, kCopies>{0, 1, block % 5 == 0 ? HolderId{2} : HolderId{3}};
   };
   std::vector<Destination> destinations;
+  destinations.reserve(kGeometry.block_count());
   for (BlockId block = 0; block < kGeometry.block_count(); ++block) destinations.push_back({block, homes_of(block)});
 
   const Nova nova(kGeometry.shape);
