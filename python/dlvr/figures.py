@@ -67,6 +67,7 @@ def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> No
     bar.set(xticks=[], ylim=(low, high))
     if linear_width:
         bar.set_yscale("asinh", linear_width=linear_width)
+        bar.set_yticks([t for t in bar.get_yticks() if low <= t <= high and not 0 < abs(t) < linear_width])
     else:
         bar.set_yscale(transfer["scale"])
     axis = bar.yaxis.get_transform()

@@ -1,6 +1,7 @@
 #include "cli/upload_options.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -33,6 +34,8 @@ UploadOptions::UploadOptions()
     : threads_(usable_cores()), memory_mb_(std::min(kUsualMemoryMb, machine_memory_mb() / 4)) {}
 
 void UploadOptions::add_to(CLI::App& command) {
+  // With an arena for each thread, each keeps what its largest batch took: three times --memory-mb on 32 cores.
+  command.preparse_callback([](size_t) { mallopt(M_ARENA_MAX, 2); });
   access_.add_to(command);
   command.add_option("--dataset", name_, "The dataset's name")->required();
   command.add_option("--block", block_, "Block edge in voxels (default: the least from 32 that gives at most 32,768)")

@@ -191,6 +191,10 @@ def test_a_figure_has_units_time_and_the_frames_own_colours(client: dlvr.Client)
     greys = bar.images[0].get_array()[:, 0, 0]
     np.testing.assert_allclose(greys, np.linspace(0, 1, len(greys)), atol=0.02)
 
+    signed = {"scale": "symlog", "range": [-2, 2], "linear_width": 0.05}
+    ticks = client.figure("nova", transfer=signed, **UNHURRIED).axes[1].get_yticks()
+    np.testing.assert_allclose(ticks, [-1, -0.1, 0, 0.1, 1])
+
 
 def test_movies_keep_one_look(client: dlvr.Client, tmp_path: Path) -> None:
     sweep = list(dlvr.time_sweep(client, "nova", **UNHURRIED))
