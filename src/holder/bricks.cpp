@@ -1,8 +1,15 @@
 #include "holder/bricks.h"
 
 namespace dlvr {
+namespace {
 
-BrickCache::BrickCache(Store& store, size_t limit_bytes) : store_(store), limit_bytes_(limit_bytes) {
+constexpr size_t kSmallBytes = 4 << 20;
+constexpr size_t kMostCounted = 1 << 14;
+
+}  // namespace
+
+BrickCache::BrickCache(Store& store, size_t limit_bytes, int reads_to_keep)
+    : store_(store), limit_bytes_(limit_bytes), reads_to_keep_(reads_to_keep) {
   store.listen([this](const StoreChange& change) {
     const std::scoped_lock lock(mutex_);
     for (const BlockKey& block : change.blocks_removed) forget_item(block);
@@ -51,6 +58,11 @@ double BrickCache::cold_bytes(const Subject& subject, const Task& task) const {
   return bytes_drawn_from(subject.geometry, task.blocks, cold, task.region);
 }
 
+void BrickCache::warm(const RegionKey& region) {
+  const std::optional<Geometry> geometry = store_.geometry_of(region);
+  if (geometry && used_bytes() < limit_bytes_ / 2) get(*geometry, {region, kCoarsest});
+}
+
 size_t BrickCache::used_bytes() const {
   const std::scoped_lock lock(mutex_);
   return used_bytes_;
@@ -66,6 +78,11 @@ std::shared_ptr<const Brick> BrickCache::get(const Geometry& geometry, const Key
   lock.unlock();
   std::shared_ptr<const Brick> brick = make_brick(geometry, store_.read(key.item, key.level));
   lock.lock();
+  if (key.level < kCoarsest && memory_bytes(*brick) < kSmallBytes) {
+    if (reads_.size() >= kMostCounted) reads_.clear();
+    if (++reads_[key] < reads_to_keep_) return brick;
+    reads_.erase(key);
+  }
   forget(key);  // Another thread may have read it too.
   kept_[key] = {brick, ages.insert(ages.end(), key)};
   used_bytes_ += memory_bytes(*brick);

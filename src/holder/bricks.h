@@ -14,13 +14,18 @@ namespace dlvr {
 // since every frame's floor needs it. Thread-safe.
 class BrickCache {
  public:
-  BrickCache(Store& store, size_t limit_bytes);
+  // Memory that a process has never touched can cost ten times as much as reading a small brick again, from the
+  // system's cache into memory that is reused. So a small, fine brick is kept only at its `reads_to_keep`-th read.
+  BrickCache(Store& store, size_t limit_bytes, int reads_to_keep = 1);
 
   // Throws a Fault if a copy is absent or damaged.
   Scene scene_for(const Subject& subject, const Task& task);
 
   // How much scene_for would have to read.
   double cold_bytes(const Subject& subject, const Task& task) const;
+
+  // Reads a region's coarsest level ahead of its first frame, if there is room. Throws a Fault if it is gone.
+  void warm(const RegionKey& region);
 
   size_t used_bytes() const;
 
@@ -44,9 +49,11 @@ class BrickCache {
 
   Store& store_;
   const size_t limit_bytes_;
+  const int reads_to_keep_;
   mutable std::mutex mutex_;
   std::map<Key, Kept> kept_;
   std::list<Key> fine_ages_, coarse_ages_;  // The least recently used first.
+  std::map<Key, int> reads_;                // Of bricks that are not kept yet.
   size_t used_bytes_ = 0;
 };
 

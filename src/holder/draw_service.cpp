@@ -3,11 +3,13 @@
 #include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
 
+#include "base/fault.h"
 #include "protocol/convert.h"
 
 namespace dlvr {
 namespace {
 
+constexpr int kReadsToKeep = 10;
 constexpr uint32_t kMostFillerBytes = 1 << 20;
 
 // A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
@@ -46,7 +48,7 @@ wire::Regions to_message(std::span<const RegionKey> added, std::span<const Regio
 DrawService::DrawService(Node& node, Store& store)
     : node_(node),
       store_(store),
-      bricks_(store, node.config().holder.cache_mb << 20),
+      bricks_(store, node.config().holder.cache_mb << 20, kReadsToKeep),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
       workshop_(thread_count(node.config()), painter_, throttle_, [this] { send_answers_soon(); }) {
   add_routes(node.router());
@@ -58,6 +60,7 @@ DrawService::DrawService(Node& node, Store& store)
     if (change.regions_added.empty() && change.regions_removed.empty()) return;
     asio::post(node_.loop(), [this, change] { announce(change); });
   });
+  warm(store.regions());
   spawn(node.loop(), beat());
 }
 
@@ -119,7 +122,21 @@ void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message)
   for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
 }
 
+void DrawService::warm(std::vector<RegionKey> regions) {
+  asio::post(warmer_, [this, regions = std::move(regions)] {
+    for (const RegionKey& region : regions) {
+      give_way();
+      try {
+        bricks_.warm(region);
+      } catch (const Fault& fault) {
+        spdlog::debug("a region was not read ahead: {}", fault.what());
+      }
+    }
+  });
+}
+
 void DrawService::announce(const StoreChange& change) {
+  warm(change.regions_added);
   const wire::Regions message = to_message(change.regions_added, change.regions_removed);
   for (const auto& [requester, gateway] : gateways_) gateway.connection->send(message);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
+
 #include <map>
 
 #include "holder/workshop.h"
@@ -31,6 +33,7 @@ class DrawService {
   void take_order(const ConnectionPtr& from, const wire::Order& message);
   void cancel(const ConnectionPtr& from, const wire::Cancel& message);
   void announce(const StoreChange& change);
+  void warm(std::vector<RegionKey> regions);
   void send_answers_soon();
   void send_answers();
   Async<void> beat();
@@ -43,6 +46,7 @@ class DrawService {
   Painter painter_{bricks_};
   Throttle throttle_;
   Workshop workshop_;
+  asio::thread_pool warmer_{1};
 };
 
 }  // namespace dlvr

@@ -94,6 +94,8 @@ void Painter::draw(Slice& slice) {
   for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
     if (slice.stripes & stripe_bit(index)) slice.effort += draw_and_pack(caster, index, job, slice.packed);
   }
+  // The next slice of the turn can then read into the same memory.
+  if (slice.stripes == job.task.stripes) job.workspace.reset();
 }
 
 double Painter::probe() {

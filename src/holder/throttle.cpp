@@ -5,15 +5,12 @@
 #include <thread>
 
 namespace dlvr {
-namespace {
 
 Duration cpu_time(clockid_t clock) {
   timespec used{};
   clock_gettime(clock, &used);
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
-
-}  // namespace
 
 Time Throttle::charge(bool rested) {
   const double further = further_;

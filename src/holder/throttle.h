@@ -1,11 +1,15 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <mutex>
 
 #include "base/time.h"
 
 namespace dlvr {
+
+// Of the process or of this thread.
+Duration cpu_time(clockid_t clock);
 
 // Injected slowness: holds the whole process to a fraction of one core, by sleeping in proportion to the CPU time that
 // it has used. Idle time earns no credit. Thread-safe.

@@ -11,6 +11,23 @@ constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
 // Other work gets a piece done at least this often.
 constexpr Duration kLongestWait = 250ms;
 
+class Stopwatch {
+ public:
+  struct Lap {
+    double wall_s = 0, cpu_s = 0;
+  };
+
+  void add_lap_to(Lap& lap) {
+    const Stopwatch before = std::exchange(*this, {});
+    lap.wall_s += to_seconds(wall_ - before.wall_);
+    lap.cpu_s += to_seconds(cpu_ - before.cpu_);
+  }
+
+ private:
+  Time wall_ = Clock::now();
+  Duration cpu_ = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+};
+
 }  // namespace
 
 Workshop::Workshop(int threads, Painter& painter, Throttle& throttle, std::function<void()> answers_ready)
@@ -56,15 +73,21 @@ void Workshop::work(const std::stop_token& stop, bool probes) {
 }
 
 void Workshop::take_turn(Turn& turn) {
-  const Time start = Clock::now();
-  for (Slice& slice : turn.slices) painter_.prepare(slice);
-  const Time prepared = Clock::now();
-  for (Slice& slice : turn.slices) painter_.draw(slice);
-  const double read_share = to_seconds(prepared - start) / to_seconds(Clock::now() - start + 1ns);
+  Stopwatch watch;
+  Stopwatch::Lap reading, drawing;
+  for (Slice& slice : turn.slices) {
+    painter_.prepare(slice);
+    watch.add_lap_to(reading);
+    painter_.draw(slice);
+    watch.add_lap_to(drawing);
+  }
+  Stopwatch::Lap sleeping;
   throttle_.pace();
-  const double seconds = to_seconds(Clock::now() - start);
-  turn.read_seconds = read_share * seconds;
-  turn.draw_seconds = seconds - turn.read_seconds;
+  watch.add_lap_to(sleeping);
+  // A slowed holder's sleep stands for processor time, and is shared out as that was.
+  const double read_share = reading.cpu_s / (reading.cpu_s + drawing.cpu_s + 1e-9);
+  turn.read_seconds = reading.wall_s + read_share * sleeping.wall_s;
+  turn.draw_seconds = drawing.wall_s + (1 - read_share) * sleeping.wall_s;
 }
 
 void Workshop::probe() {

@@ -18,7 +18,8 @@ constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
 
 constexpr double kDoubtSeconds = 10;
 
-// Urgent work may meet a cold cache or a long turn. Either costs about this much effort, which is long on a slow holder.
+// Urgent work may meet a cold cache or a long turn. Either costs about this much effort, which is long on a slow
+// holder.
 constexpr double kSurpriseEffort = 300'000;
 
 // Gateways see the same reports. So that they do not all pick the same holder, each misjudges speeds a little.
@@ -26,6 +27,13 @@ constexpr double kJitter = 0.15;
 
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
+}
+
+// Urgent work passes the queue, but should not push out work that only this holder can do.
+constexpr double kWeightOfPassed = 0.3;
+
+double urgent_reluctance_s(const HolderModel& holder, Time now) {
+  return kSurpriseEffort / holder.speed + kWeightOfPassed * to_seconds(holder.free_for(Priority::normal, now) - now);
 }
 
 // A candidate's terms.
@@ -117,13 +125,14 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
   for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
     const double bytes = bytes_drawn_from(timestep_.facts->geometry, sketch.piece.box, sketch.counts, candidate.region);
-    offers.push_back(
-        {.share = {candidate},
-         .wait_s = to_seconds(holder.free_for(priority, now) - now),
-         .set_up_s = kEffortPerTask / holder.speed + bytes * holder.read_s_per_byte,
-         .whole_s = effort(sketch) / holder.speed,
-         .reluctance_s = to_seconds(holder.round_trip) / 2 + (priority == Priority::urgent ? kSurpriseEffort / holder.speed : 0) + (holder.standing == Standing::well ? 0 : kDoubtSeconds),
-         .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+    offers.push_back({.share = {candidate},
+                      .wait_s = to_seconds(holder.free_for(priority, now) - now),
+                      .set_up_s = kEffortPerTask / holder.speed + bytes * holder.read_s_per_byte,
+                      .whole_s = effort(sketch) / holder.speed,
+                      .reluctance_s = to_seconds(holder.round_trip) / 2 +
+                                      (priority == Priority::urgent ? urgent_reluctance_s(holder, now) : 0) +
+                                      (holder.standing == Standing::well ? 0 : kDoubtSeconds),
+                      .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
     wholes_per_s += 1 / offers.back().whole_s;
   }
   const auto best_for = [&](double part) -> Offer& {

@@ -13,9 +13,9 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 
 constexpr double kFullHolders = 0.8, kFullLink = 0.7;
 
-// The present backlog is noisy, and a price that followed it alone would make some frames needlessly bad.
-// But a surge must not wait for the mean to catch up.
-constexpr double kWeightOfNow = 0.3, kWeightOfSurge = 0.7;
+// Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
+// it will pass, and the frames that meet it should not be the ones to pay for it.
+constexpr double kWeightOfNow = 0.1, kSurgePrice = 1e5;
 
 constexpr double kUnfeltPressure = 0.005;
 
@@ -59,10 +59,12 @@ class Shop {
 
   // Whether `price` covers what taking `own` of a resource does to other frames.
   bool is_fair(double price, const Pressure& pressure, double own, double error, double full) const {
-    const double usual_felt = kWeightOfNow * (pressure.now + own) + (1 - kWeightOfNow) * pressure.usually;
-    const double felt = market_.company * std::max(usual_felt, kWeightOfSurge * pressure.now) - kUnfeltPressure;
+    const double soon = pressure.now + own;
+    const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - kUnfeltPressure;
+    const double going =
+        market_.company * std::max(std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3));
     const double need = std::pow((error + 1) / kParError, market_.favour);
-    return pressure.now + own <= full && price * need >= std::expm1(market_.steepness * felt);
+    return soon <= full && price * need >= going;
   }
 
  private:

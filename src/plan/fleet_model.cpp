@@ -94,7 +94,7 @@ double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
 void FleetModel::note_arrival(double pending_bytes, Time now) {
   const bool has_company =
       backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
-  company_ = has_company ? 1 : company_ / 2;
+  company_ = has_company ? 1 : std::max(company_ - 0.5, 0.0);
 }
 
 void FleetModel::sample(double pending_bytes, Time now) {

@@ -20,6 +20,12 @@ constexpr double kHedgeShare = 0.04;
 // The budget saves up for a burst, but only so much: this many seconds of the whole fleet.
 constexpr double kMostSavedSeconds = 0.05;
 
+double part_of(const Sharing& sharing) {
+  double part = 0;
+  for (const Share& share : sharing.shares) part += share.part;
+  return part;
+}
+
 }  // namespace
 
 FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times,
@@ -115,11 +121,9 @@ DrawingId FrameWork::add_drawing(size_t place, const Sketch& sketch, Priority pr
 void FrameWork::send(DrawingId id, const Sharing& sharing, Priority priority, Time deadline, Time now) {
   dispatcher_.assigner().book(sharing, priority, now);
   dispatcher_.send(id, sharing, priority, deadline, now);
-  for (const Share& share : sharing.shares) {
-    const double effort = share.part * dispatcher_.assigner().effort(dispatcher_.drawing(id).sketch);
-    totals_.ordered += effort;
-    totals_.hedge_budget += kHedgeShare * effort;
-  }
+  const double effort = part_of(sharing) * dispatcher_.assigner().effort(dispatcher_.drawing(id).sketch);
+  totals_.ordered += effort;
+  totals_.hedge_budget += kHedgeShare * effort;
 }
 
 void FrameWork::drop_refinement() {
@@ -171,13 +175,23 @@ void FrameWork::retry(DrawingId id, Time now) {
     if (sketch.piece.size() == 1) dispatcher_.blame_homes(id, now);
     return dispatcher_.abandon(id);
   }
-  const Sharing sharing =
-      dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, drawing.priority, now);
+  const auto share = [&](Priority priority) {
+    return dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, priority, now);
+  };
   const size_t timeouts = std::ranges::count(drawing.setbacks, EventKind::timeout, &Setback::kind);
-  // A prediction alone is no excuse, and the coarsest level has nothing behind it.
-  const bool is_hopeless = sharing.finish > drawing.deadline && !drawing.setbacks.empty() && sketch.finest < kCoarsest;
-  if (is_hopeless || timeouts > kMostTimeouts + candidates.size()) return dispatcher_.abandon(id);
-  send(id, sharing, drawing.priority, drawing.deadline, now);
+  if (timeouts > kMostTimeouts + candidates.size()) return dispatcher_.abandon(id);
+  const Sharing sharing = share(drawing.priority);
+  // A prediction alone is no excuse.
+  if (sharing.finish <= drawing.deadline || drawing.setbacks.empty())
+    return send(id, sharing, drawing.priority, drawing.deadline, now);
+
+  // It may still be done by passing the queues, and taking some of the time that is kept for backups.
+  const Sharing hurried = share(Priority::urgent);
+  const bool may_hurry =
+      drawing.priority != Priority::background && hurried.finish <= times_.finish && totals_.hedge_budget > 0;
+  if (!may_hurry && sketch.finest < kCoarsest) return dispatcher_.abandon(id);
+  if (may_hurry) totals_.hedge_budget -= dispatcher_.assigner().effort(sketch) * part_of(hurried);
+  send(id, hurried, Priority::urgent, times_.finish, now);
 }
 
 // No one holder has all of the place's piece any more, so its parts become places of their own.

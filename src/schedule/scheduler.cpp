@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
-constexpr Duration kSafety = 100ms;
+constexpr Duration kSafety = 125ms;
 constexpr double kPngBytesPerPixel = 1.5;
 constexpr Duration kSharedSendTime = 150ms;
 

@@ -46,6 +46,11 @@ Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
   for (const auto& pack : folder_.load(usage_.damaged_copies)) admit(pack, now);
 }
 
+std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
+  const std::optional<Place> place = find(key);
+  return place ? std::optional(place->pack->table.geometry) : std::nullopt;
+}
+
 bool Store::has(const ItemKey& key) const {
   const std::lock_guard lock(mutex_);
   return index_.contains(key);

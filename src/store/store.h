@@ -62,6 +62,7 @@ class Store {
   bool has(const ItemKey& key) const;
   std::vector<BlockKey> blocks() const;
   std::vector<RegionKey> regions() const;
+  std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
   StoreUsage usage() const;
   uint64_t store_id() const { return folder_.store_id(); }
   uint64_t boot_id() const { return folder_.boot_id(); }
