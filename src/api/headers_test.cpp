@@ -22,7 +22,8 @@ TEST(Headers, OnlyGatewaysAreOrigins) {
   for (const char* origin : {"https://a.example.org", "http://127.0.0.1:4000", "http://localhost:5000"}) {
     EXPECT_TRUE(is_gateway_origin(origin, "localhost:5000", gateways)) << origin;
   }
-  for (const char* origin : {"null", "http://a.example.org:443", "https://a.example.org.test", "http://127.0.0.1:400"}) {
+  for (const char* origin :
+       {"null", "http://a.example.org:443", "https://a.example.org.test", "http://127.0.0.1:400"}) {
     EXPECT_FALSE(is_gateway_origin(origin, "localhost:5000", gateways)) << origin;
   }
 }
