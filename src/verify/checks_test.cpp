@@ -154,5 +154,14 @@ TEST(LazyVolume, GivesTheSameVoxelsAsAWholeOne) {
   }
 }
 
+TEST(Streams, SilenceCountsFromTheFirstDeadlineThatNothingFollows) {
+  StreamRecord record{{{1, 0, 1000}, {2, 3000, 1000}}, {{1, 50, AnswerKind::preview}}};
+  EXPECT_EQ(silent_from_ms(record), 1200) << "it stalled after a preview";
+  record.answers.push_back({2, 3050, AnswerKind::preview});
+  EXPECT_EQ(silent_from_ms(record), 4200) << "it spoke again, so it still owes the first an ending";
+  record.answers.push_back({2, 3100, AnswerKind::final_frame});
+  EXPECT_EQ(silent_from_ms(record), INFINITY);
+}
+
 }  // namespace
 }  // namespace dlvr

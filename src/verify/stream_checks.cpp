@@ -68,6 +68,18 @@ Outcome outcome_of(AnswerKind ending) {
 
 double SentRequest::deadline_ms() const { return at_ms + limit_ms + kGraceMs; }
 
+double silent_from_ms(const StreamRecord& record) {
+  Violations reported_by_check_stream;
+  const std::vector<const ReceivedAnswer*> endings = find_endings(record, reported_by_check_stream);
+  const double last_heard_ms = record.answers.empty() ? 0 : record.answers.back().at_ms;
+  double silent_ms = std::numeric_limits<double>::infinity();
+  for (size_t n = 0; n < endings.size(); ++n) {
+    const double deadline_ms = record.requests[n].deadline_ms();
+    if (!endings[n] && deadline_ms > last_heard_ms) silent_ms = std::min(silent_ms, deadline_ms);
+  }
+  return silent_ms;
+}
+
 std::vector<Outcome> check_stream(const StreamRecord& record, double round_trip_ms, Violations& found) {
   const std::vector<const ReceivedAnswer*> endings = find_endings(record, found);
   std::vector<Outcome> outcomes;

@@ -38,6 +38,10 @@ struct StreamRecord {
 // `late` stands for any broken promise of time, and `lost` for a request that went down with its gateway.
 enum class Outcome { final_frame, refused, superseded, late, lost };
 
+// The first deadline that passed with no ending and with nothing heard afterwards, or infinity. From then on, the
+// gateway may have been stalled.
+double silent_from_ms(const StreamRecord& record);
+
 // Each request ends once and in time, frames never go backwards, and superseding never starves the stream.
 // Returns the outcome of each request.
 std::vector<Outcome> check_stream(const StreamRecord& record, double round_trip_ms, Violations& found);
