@@ -33,6 +33,7 @@ std::vector<size_t> places_met(const Lineup& lineup, const Vec3& start, const Ve
     if (const auto distance = entry_distance(box, start, direction)) met[*distance] = place;
   }
   std::vector<size_t> places;
+  places.reserve(met.size());
   for (const auto& [distance, place] : met) places.push_back(place);
   return places;
 }
