@@ -7,8 +7,8 @@
 #include <list>
 #include <mutex>
 #include <numeric>
-#include <thread>
 
+#include "base/machine.h"
 #include "render/caster.h"
 #include "volume/keys.h"
 #include "workbench.h"
@@ -34,7 +34,7 @@ Voxels read_level(const VolumeSource& source, const Geometry& geometry, const In
   if (level == 0) return read_voxels(source, voxels.box);
   voxels.values.resize(voxels.box.count());
   std::mutex mutex;
-  in_parallel(blocks.count(), std::thread::hardware_concurrency(), [&](int n) {
+  in_parallel(blocks.count(), usable_cores(), [&](int n) {
     const Voxels part = read_levels(source, geometry, geometry.block_id(blocks.at(n)))[level];
     const std::scoped_lock lock(mutex);
     copy_overlap(part.box, part.values, voxels.box, voxels.values);

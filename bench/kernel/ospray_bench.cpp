@@ -7,8 +7,8 @@
 
 #include <chrono>
 #include <fstream>
-#include <thread>
 
+#include "base/machine.h"
 #include "protocol/frame_json.h"
 #include "render/caster.h"
 #include "render/march.h"
@@ -126,7 +126,7 @@ class Peer {
 Scene whole_scene(const Geometry& geometry, const Voxels& volume) {
   Scene scene{geometry.grid(), {}};
   scene.bricks.resize(geometry.block_count());
-  in_parallel(geometry.block_count(), std::thread::hardware_concurrency(), [&](int id) {
+  in_parallel(geometry.block_count(), usable_cores(), [&](int id) {
     Voxels voxels{0, geometry.voxels_of(IndexBox::of(geometry.block_at(id)), 0, kBorder), {}};
     voxels.values.resize(voxels.box.count());
     copy_overlap(volume.box, volume.values, voxels.box, voxels.values);
@@ -188,7 +188,7 @@ int main(int argc, char** argv) {
   validate(geometry);
   Voxels volume{0, {{}, geometry.shape}, {}};
   volume.values.resize(volume.box.count());
-  in_parallel(geometry.shape[2], std::thread::hardware_concurrency(), [&](int z) {
+  in_parallel(geometry.shape[2], usable_cores(), [&](int z) {
     const IndexBox plane{{0, 0, z}, {geometry.shape[0], geometry.shape[1], z + 1}};
     const auto values = std::span(volume.values).subspan(volume.box.offset(plane.low), plane.count());
     source->read(plane, values);

@@ -7,9 +7,8 @@
 #include <map>
 #include <thread>
 
-#include "source/nova.h"
 #include "source/npy.h"
-#include "source/web.h"
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {

@@ -4,8 +4,8 @@
 #include <hwy/targets.h>
 
 #include <ctime>
-#include <thread>
 
+#include "base/machine.h"
 #include "base/parallel.h"
 #include "base/time.h"
 #include "composite/blend.h"
@@ -13,7 +13,7 @@
 #include "composite/compose.h"
 #include "load/traffic.h"
 #include "render/test_picture.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {
@@ -22,7 +22,7 @@ constexpr int kSide = 1024, kRepeats = 5, kComposeThreads = 4;
 
 struct Options {
   int volume_side = 1024, edge = 2, level = 0;
-  unsigned threads = std::thread::hardware_concurrency();
+  unsigned threads = usable_cores();
   bool avx2 = false;
 };
 

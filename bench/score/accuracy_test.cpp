@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "plans.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 #include "truth.h"
 #include "views.h"
 

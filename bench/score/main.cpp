@@ -5,9 +5,7 @@
 #include <chrono>
 
 #include "plans.h"
-#include "source/jet.h"
-#include "source/nova.h"
-#include "source/web.h"
+#include "source/synthetic.h"
 #include "truth.h"
 #include "views.h"
 
@@ -59,12 +57,6 @@ double judge(const LoadedVolume& volume, const NamedView& named, double share_of
   return psnr(best) - psnr(scored);
 }
 
-std::unique_ptr<VolumeSource> make_source(const std::string& kind, const Index3& shape, uint32_t seed) {
-  if (kind == "web") return std::make_unique<Web>(shape, 0, seed);
-  if (kind == "jet") return std::make_unique<Jet>(shape, 0, seed);
-  return std::make_unique<Nova>(shape, 0, seed);
-}
-
 }  // namespace
 }  // namespace dlvr
 
@@ -75,7 +67,7 @@ int main(int argc, char** argv) {
   double share_of_effort = 0.5;
   CLI::App app("Compares the score's order with the order by true error, at equal effort");
   app.option_defaults()->always_capture_default();
-  app.add_option("--volume", kind)->check(CLI::IsMember({"nova", "web", "jet"}));
+  app.add_option("--volume", kind)->check(CLI::IsMember(dlvr::synthetic_kinds()));
   app.add_option("--side", side, "Of the volume")->check(CLI::Range(16, 2048));
   app.add_option("--seed", seed, "Of the volume");
   app.add_option("--block", block)->check(CLI::IsMember({16, 32, 64, 128, 256}));
@@ -85,7 +77,8 @@ int main(int argc, char** argv) {
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
-  const dlvr::LoadedVolume volume(*dlvr::make_source(kind, {side, side, side}, seed), block, threads);
+  const dlvr::LoadedVolume volume(*dlvr::synthetic_kinds().at(kind).make_source({side, side, side}, 0, seed), block,
+                                  threads);
   fmt::print("{} {}, blocks of {}: {:.2f} ms to summarize one\n", kind, side, block, volume.summarize_ms);
   fmt::print(
       "| view            | blocks | level 1 | score | truth | bias 1 | bias 3 |   bias | work 0 | work 3 | pixels |  "

@@ -15,4 +15,10 @@ std::string random_secret() {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
+uint64_t random_id() {
+  uint64_t id = 0;
+  while (id == 0) DLVR_CHECK(getentropy(&id, sizeof id) == 0);
+  return id;
+}
+
 }  // namespace dlvr

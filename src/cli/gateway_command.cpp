@@ -1,6 +1,6 @@
-#include <thread>
 
 #include "api/server.h"
+#include "base/machine.h"
 #include "cli/command.h"
 #include "gateway/frame_service.h"
 
@@ -9,7 +9,7 @@ namespace {
 
 [[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
   Node node(NodeConfig::load(config_file, Role::gateway));
-  asio::thread_pool workers(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
+  asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);
   Keeper keeper(node, workers);
   const ApiServer api(node, workers, keeper, frames);

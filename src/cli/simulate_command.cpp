@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include <mutex>
-#include <thread>
 
+#include "base/machine.h"
 #include "base/parallel.h"
 #include "cli/command.h"
 #include "sim/simulation.h"
@@ -32,7 +32,7 @@ void print_violations(const Violations& violations) {
 bool run_random(uint64_t first_seed, size_t count) {
   std::mutex mutex;
   size_t failed = 0;
-  for_each_in_parallel(count, std::thread::hardware_concurrency(), [&](size_t n) {
+  for_each_in_parallel(count, usable_cores(), [&](size_t n) {
     const SimReport report = simulate(random_scenario(first_seed + n));
     const std::scoped_lock lock(mutex);
     if (report.violations.empty()) return;

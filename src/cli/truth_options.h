@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 
 #include <optional>
-#include <thread>
 
+#include "base/machine.h"
 #include "client/access.h"
 #include "protocol/dataset.h"
 #include "protocol/json.h"
@@ -35,7 +35,7 @@ class TruthOptions {
   std::string synthetic_kind_;
   uint32_t synthetic_seed_ = 1;
   double memory_mb_ = 5000;
-  unsigned threads_ = std::thread::hardware_concurrency();
+  unsigned threads_ = usable_cores();
 };
 
 // Prints the figures and the violations, as JSON or as text, and ends the command with status 1 if there are any.

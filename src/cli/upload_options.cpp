@@ -2,9 +2,8 @@
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <sched.h>
-#include <unistd.h>
 
+#include "base/machine.h"
 #include "ingest/progress_line.h"
 #include "ingest/uploader.h"
 #include "protocol/dataset_json.h"
@@ -12,15 +11,8 @@
 namespace dlvr {
 namespace {
 
-constexpr uint64_t kUsualMemoryMb = 2048;
+constexpr int64_t kUsualMemoryMb = 2048;
 constexpr int64_t kUsualMostBlocks = 32768;
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-uint64_t machine_memory_mb() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) >> 20; }
 
 int usual_block(Geometry geometry) {
   geometry.block = 32;

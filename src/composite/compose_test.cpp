@@ -11,7 +11,7 @@
 #include "composite/png.h"
 #include "protocol/frame_json.h"
 #include "render/test_picture.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 #include "verify/picture_checks.h"
 #include "verify/test_views.h"
 

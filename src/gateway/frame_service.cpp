@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/machine.h"
 #include "base/parallel.h"
 #include "composite/compose.h"
 #include "protocol/convert.h"
@@ -20,7 +21,7 @@ constexpr Duration kIdleTick = 100ms;
 // A gateway that has just started waits this long, at most, to reach the holders before it plans without them.
 constexpr Duration kDialPatience = 400ms;
 
-int thread_count(int most) { return std::clamp<int>(std::thread::hardware_concurrency(), 2, most); }
+int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
 std::string describe(const TaskFigures& tasks) {
   return fmt::format("{} tasks ({} open), effort {:.0f}M of {:.0f}M expected, {:.1f} MB", tasks.sent, tasks.open,

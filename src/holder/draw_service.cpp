@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fault.h"
+#include "base/machine.h"
 #include "protocol/convert.h"
 
 namespace dlvr {
@@ -19,7 +20,7 @@ Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cas
 SendTag tag_of(FrameId frame, TaskId task) { return (frame << 24) + task + 1; }
 
 int thread_count(const NodeConfig& config) {
-  return config.injected.slowdown > 0 ? 1 : static_cast<int>(std::thread::hardware_concurrency());
+  return config.injected.slowdown > 0 ? 1 : static_cast<int>(usable_cores());
 }
 
 // The holder's own record, which manifests' events can be held against.

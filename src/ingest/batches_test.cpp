@@ -6,7 +6,7 @@
 #include <set>
 
 #include "ingest/packing.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 #include "store/copy.h"
 
 namespace dlvr {

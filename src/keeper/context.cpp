@@ -1,9 +1,7 @@
 #include "keeper/context.h"
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
-#include "base/check.h"
 #include "net/grant.h"
 #include "protocol/convert.h"
 
@@ -65,12 +63,6 @@ void require_block(const Geometry& geometry, BlockId block) {
 Duration transfer_time(uint64_t bytes) {
   constexpr double kSlowestBytesPerSecond = 250e3;
   return std::chrono::seconds(30) + from_seconds(static_cast<double>(bytes) / kSlowestBytesPerSecond);
-}
-
-uint64_t random_id() {
-  uint64_t id = 0;
-  DLVR_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&id), sizeof id) == 1);
-  return id;
 }
 
 }  // namespace dlvr

@@ -47,6 +47,4 @@ void require_block(const Geometry& geometry, BlockId block);
 // How long to allow for moving so many bytes over the slowest link that a holder may have, shared with frames.
 Duration transfer_time(uint64_t bytes);
 
-uint64_t random_id();
-
 }  // namespace dlvr

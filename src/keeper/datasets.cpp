@@ -1,5 +1,6 @@
 #include "keeper/datasets.h"
 
+#include "base/secret.h"
 #include "catalog/keys.h"
 
 namespace dlvr {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/secret.h"
 #include "catalog/keys.h"
 #include "keeper/election.h"
 #include "keeper/rebalance.h"

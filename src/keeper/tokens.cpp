@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/secret.h"
 #include "catalog/keys.h"
 
 namespace dlvr {

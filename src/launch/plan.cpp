@@ -1,7 +1,6 @@
 #include "launch/plan.h"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -9,6 +8,7 @@
 #include <set>
 
 #include "base/fault.h"
+#include "base/machine.h"
 #include "base/secret.h"
 #include "base/text_file.h"
 #include "launch/keyring.h"
@@ -29,9 +29,7 @@ std::string node_name(Role role, int number) {
   return fmt::format("{}{}", role == Role::holder ? "h" : role == Role::gateway ? "gw" : "cat", number);
 }
 
-int64_t cache_share_mb(int holders) {
-  return std::max<int64_t>(16, (sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) >> 20) / 2 / holders);
-}
+int64_t cache_share_mb(int holders) { return std::max<int64_t>(16, machine_memory_mb() / 2 / holders); }
 
 void introduce(std::vector<NodeConfig>& nodes, PortPicker& ports) {
   NodeConfig::Catalog catalog;

@@ -8,7 +8,7 @@
 #include <random>
 
 #include "render/test_picture.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {

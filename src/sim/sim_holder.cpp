@@ -104,8 +104,8 @@ void SimHolder::take_order(Requester gateway, Order order, double bytes) {
 }
 
 void SimHolder::take_cancel(Requester gateway, FrameId frame, std::vector<TaskId> tasks) {
-  at(in_.carry(4.0 * tasks.size(), world_.timeline.now()),
-     [this, gateway, frame, tasks = std::move(tasks)] { queue_.cancel(gateway, frame, tasks); });
+  const Time arrives = in_.carry(4.0 * tasks.size(), world_.timeline.now());
+  at(arrives, [this, gateway, frame, tasks = std::move(tasks)] { queue_.cancel(gateway, frame, tasks); });
 }
 
 double SimHolder::cold_bytes(const Subject& subject, const Task& task, bool keep) {
@@ -120,7 +120,8 @@ double SimHolder::cold_bytes(const Subject& subject, const Task& task, bool keep
     cold[level] += keep ? cached_.insert(key).second : !cached_.contains(key);
   }
   const double bytes = bytes_drawn_from(geometry, task.blocks, cold, task.region);
-  if (keep && (cached_bytes_ += bytes) > 2e6 * world_.scenario.cache_mb) {  // So it holds its limit on average.
+  if (keep) cached_bytes_ += bytes;
+  if (cached_bytes_ > 2e6 * world_.scenario.cache_mb) {  // So it holds its limit on average.
     cached_.clear();
     cached_bytes_ = 0;
   }

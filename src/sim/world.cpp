@@ -2,12 +2,12 @@
 
 #include <cmath>
 #include <mutex>
-#include <thread>
 
+#include "base/machine.h"
 #include "base/parallel.h"
 #include "keeper/placement.h"
 #include "keeper/region_plan.h"
-#include "source/nova.h"
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {
@@ -23,7 +23,7 @@ const std::vector<Summary>& supernova_summaries(int grid, int block) {
   const Geometry geometry = cube_of(grid, block);
   const Nova nova(geometry.shape, 0, 1);
   summaries.resize(geometry.block_count());
-  for_each_in_parallel(summaries.size(), std::thread::hardware_concurrency(),
+  for_each_in_parallel(summaries.size(), usable_cores(),
                        [&](size_t id) { summaries[id] = summarize(geometry, id, read_levels(nova, geometry, id)); });
   return summaries;
 }

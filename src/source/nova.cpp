@@ -1,6 +1,5 @@
-#include "source/nova.h"
-
 #include "base/check.h"
+#include "source/synthetic.h"
 
 // clang-format off
 #undef HWY_TARGET_INCLUDE

@@ -1,9 +1,9 @@
-#include "source/nova.h"
-
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
 #include <algorithm>
+
+#include "source/synthetic.h"
 
 namespace dlvr {
 namespace {

@@ -1,9 +1,5 @@
 #include "source/synthetic.h"
 
-#include "source/jet.h"
-#include "source/nova.h"
-#include "source/web.h"
-
 namespace dlvr {
 namespace {
 

@@ -1,6 +1,5 @@
-#include "source/web.h"
-
 #include "base/check.h"
+#include "source/synthetic.h"
 
 // clang-format off
 #undef HWY_TARGET_INCLUDE

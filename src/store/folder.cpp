@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <random>
 #include <system_error>
 
 #include "base/fault.h"
+#include "base/secret.h"
 
 namespace dlvr {
 namespace {
@@ -22,11 +22,6 @@ struct Identity {
 
   uint64_t right_sum() const { return checksum(std::as_bytes(std::span(this, 1)).first(offsetof(Identity, sum))); }
 };
-
-uint64_t random_id() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
-}
 
 // Runs a read. Errors that mean lost data give false. Others, such as a lack of descriptors, say nothing of the data.
 template <class Read>

@@ -1,7 +1,7 @@
 // Each check passes what keeps a promise, and catches what breaks it.
 #include <gmock/gmock.h>
 
-#include "source/nova.h"
+#include "source/synthetic.h"
 #include "verify/manifest_checks.h"
 #include "verify/picture_checks.h"
 #include "verify/stream_checks.h"

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "base/machine.h"
 #include "base/parallel.h"
 
 namespace dlvr {
@@ -51,7 +51,7 @@ std::vector<float> tabulate(const IndexBox& box, const std::function<float(const
 std::vector<float> read_all(const Geometry& geometry, const VolumeSource& source) {
   const IndexBox whole{{}, geometry.shape};
   std::vector<float> values(whole.count());
-  for_each_in_parallel(geometry.block_count(), std::thread::hardware_concurrency(), [&](size_t block) {
+  for_each_in_parallel(geometry.block_count(), usable_cores(), [&](size_t block) {
     const Voxels own = read_voxels(source, geometry.voxels_of(IndexBox::of(geometry.block_at(block))));
     copy_overlap(own.box, own.values, whole, values);
   });
