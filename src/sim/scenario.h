@@ -24,8 +24,8 @@ struct Scenario {
 
   TrafficOptions traffic;
   TroubleOptions troubles{.stragglers = 30, .churn = true};
-  double stalls_per_s = 0;  // Holders that go silent for up to 4 s, and then carry on.
-  double losses_per_s = 0;  // Holders that come back without some of their copies.
+  double stalls_per_s = 0;   // Holders that go silent for up to 4 s, and then carry on.
+  double losses_per_s = 0;   // Holders that come back without some of their copies.
   int flooding_streams = 0;  // Of one more user, each with a request under way at all times.
   SchedulePolicy policy;
 };

@@ -45,7 +45,8 @@ void SimGateway::connected(HolderId holder) {
 
 void SimGateway::set_standing(HolderId holder, Standing standing) {
   const SimMachine& machine = world_.machines[holder];
-  scheduler_.fleet().set_holder(holder, machine.name, standing, from_seconds(2 * world_.one_way_s(group(), machine.group)));
+  scheduler_.fleet().set_holder(holder, machine.name, standing,
+                                from_seconds(2 * world_.one_way_s(group(), machine.group)));
   if (standing == Standing::failed) scheduler_.lose(holder, world_.timeline.now());
 }
 
@@ -73,7 +74,8 @@ Expense SimGateway::expense(const Job& job) const {
     const Rank rank = truth->second.rank_of[world_.geometry.block_id(task.blocks.at(n))];
     const RankedBlock& block = truth->second.lineup->ranking()[rank];
     int stripes = 0;
-    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe) stripes += (task.stripes & stripe_bit(stripe)) != 0;
+    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe)
+      stripes += (task.stripes & stripe_bit(stripe)) != 0;
     const double part = static_cast<double>(stripes) / std::max(block.end_stripe - block.first_stripe, 1);
     expense.effort += part * block.effort[(*task.levels)[n]];
     expense.pixels += part * block.pixels;
@@ -88,13 +90,16 @@ void SimGateway::line_up(FrameId frame, const View& view, const ReadyTimestep& t
   Truth& truth = truths_[frame];
   truth.lineup = std::make_shared<const Lineup>(world_.geometry, view.camera, timestep.facts->ranker.rank(view));
   truth.rank_of.assign(world_.geometry.block_count(), kUnlisted);
-  for (Rank rank = 0; rank < truth.lineup->ranking().size(); ++rank) truth.rank_of[truth.lineup->ranking()[rank].id] = rank;
-  world_.timeline.after(1e-3 + kRankSecondsPerBlock * world_.geometry.block_count(),
-                        [this, frame, lineup = truth.lineup] { scheduler_.lined_up(frame, lineup, world_.timeline.now()); });
+  for (Rank rank = 0; rank < truth.lineup->ranking().size(); ++rank)
+    truth.rank_of[truth.lineup->ranking()[rank].id] = rank;
+  world_.timeline.after(
+      1e-3 + kRankSecondsPerBlock * world_.geometry.block_count(),
+      [this, frame, lineup = truth.lineup] { scheduler_.lined_up(frame, lineup, world_.timeline.now()); });
 }
 
 Time SimGateway::arrival_at(HolderId holder, double bytes) {
-  return out_.carry(bytes, world_.timeline.now()) + from_seconds(world_.one_way_s(group(), world_.machines[holder].group));
+  return out_.carry(bytes, world_.timeline.now()) +
+         from_seconds(world_.one_way_s(group(), world_.machines[holder].group));
 }
 
 void SimGateway::order(HolderId holder, const Order& order) {
@@ -136,13 +141,16 @@ void SimGateway::compose(FrameId frame, Picture picture) {
 // Every stripe of every drawn block is in the picture once, from this view, at the manifest's level.
 void SimGateway::check_parts(FrameId frame, const Picture& picture, const Truth& truth) {
   const Manifest& manifest = picture.manifest;
-  const auto fail = [&](const char* what) { world_.violations.push_back({"picture", fmt::format("frame {}: {}", frame, what)}); };
+  const auto fail = [&](const char* what) {
+    world_.violations.push_back({"picture", fmt::format("frame {}: {}", frame, what)});
+  };
   std::map<IndexBox, std::pair<uint64_t, StripeMask>> drawn;
   for (const PackedPart& part : picture.parts) {
     for (const Receipt& receipt : Receipt::all_in(*part.packed)) {
       auto& [levels, stripes] = drawn.try_emplace(receipt.blocks, receipt.levels_checksum, 0).first->second;
       if (receipt.frame != frame || receipt.timestep != manifest.request.timestep) fail("a part of another view");
-      if (levels != receipt.levels_checksum || (stripes & receipt.stripes & part.stripes)) fail("a part is drawn twice");
+      if (levels != receipt.levels_checksum || (stripes & receipt.stripes & part.stripes))
+        fail("a part is drawn twice");
       stripes |= receipt.stripes & part.stripes;
     }
   }
@@ -176,7 +184,8 @@ void SimGateway::check_truth_of(const Event& event, uint32_t timestep, const Tru
     const bool is_true = world_.holds(holder, timestep, block, event.level) &&
                          (event.sent_ms ? std::any_of(first, last, asked_for_it) : event.kind == EventKind::failure) &&
                          (event.kind == EventKind::timeout || world_.machines[holder].ever_failed);
-    if (!is_true) world_.violations.push_back({"order.event", fmt::format("{} is blamed for block {}", event.holder, block)});
+    if (!is_true)
+      world_.violations.push_back({"order.event", fmt::format("{} is blamed for block {}", event.holder, block)});
   }
 }
 

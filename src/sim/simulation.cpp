@@ -50,8 +50,10 @@ class Simulation {
     const Scenario& scenario = world_.scenario;
     DatasetState dataset{{"nova", world_.geometry, scenario.timesteps}, 1, std::vector<uint32_t>(scenario.timesteps)};
     std::iota(dataset.ready.begin(), dataset.ready.end(), 0);
-    plan_ = plan_traffic(scenario.traffic, dataset, usual_transfers(world_.geometry, Scale::log, kLowValue, kHighValue));
-    for (int user = 0; user < scenario.traffic.users; ++user) users_.emplace_back(world_, gateways_[user % gateways_.size()], "");
+    plan_ =
+        plan_traffic(scenario.traffic, dataset, usual_transfers(world_.geometry, Scale::log, kLowValue, kHighValue));
+    for (int user = 0; user < scenario.traffic.users; ++user)
+      users_.emplace_back(world_, gateways_[user % gateways_.size()], "");
     for (const PlannedRequest& planned : plan_) {
       world_.timestep(planned.request.timestep);
       world_.timeline.at(at_ms(planned.at_ms), [&] { users_[planned.user].ask(planned.request, planned.settled); });
@@ -82,7 +84,8 @@ class Simulation {
                            [this, act] { act(holders_[world_.dice.below(holders_.size())], world_.dice); });
       }
     };
-    at_random(scenario.stalls_per_s, [](SimHolder& holder, Dice& dice) { holder.stall(dice.between(0, kLongestStallSeconds)); });
+    at_random(scenario.stalls_per_s,
+              [](SimHolder& holder, Dice& dice) { holder.stall(dice.between(0, kLongestStallSeconds)); });
     at_random(scenario.losses_per_s, [](SimHolder& holder, Dice&) { holder.lose_copies(); });
   }
 

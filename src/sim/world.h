@@ -25,7 +25,9 @@ struct SimWorld {
 
   // Placed by the real placement code, the first time that it is asked for.
   const ReadyTimestep& timestep(uint32_t index);
-  double one_way_s(int group, int other_group) const { return group == other_group ? 0 : scenario.round_trip_ms / 2000; }
+  double one_way_s(int group, int other_group) const {
+    return group == other_group ? 0 : scenario.round_trip_ms / 2000;
+  }
   bool holds(HolderId holder, uint32_t timestep, BlockId block, Level level) const;
 
   const Scenario scenario;
