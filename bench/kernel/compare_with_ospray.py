@@ -29,9 +29,9 @@ def build(ospray: Path) -> None:
 
 def compare_cores(runs: int) -> None:
     """One block of 64 MB."""
-    for options in (["--threads=1"], ["--avx2"], ["--volume=web"], ["--threads=16"]):
-        print(*options, flush=True)
-        print(run(OSPRAY_BENCH, "--image=512", f"--runs={runs}", *options))
+    for options in ("--image=512", "--image=512 --avx2", "--image=512 --volume=web", "--threads=1", "--threads=16"):
+        print(options, flush=True)
+        print(run(OSPRAY_BENCH, f"--runs={runs}", *options.split()))
 
 
 def frame_ms(cluster: Path, request: str) -> float:

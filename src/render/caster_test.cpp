@@ -168,6 +168,17 @@ TEST_P(CasterTest, CopesWithAnyUnitsAndUnequalSpacing) {
   }
 }
 
+TEST_P(CasterTest, DrawsAlongTheLargestBlocks) {
+  const Geometry geometry{{300, 40, 40}, 256};
+  const WholeVolume volume(geometry, nova(geometry.shape));
+  for (const Transfer& transfer : {smooth(), shells(0.15, 10), shells(0.02, 100), shells(1e-3, 2e3)}) {
+    for (const double x : {-400, 400}) {
+      expect_right(volume, {40, 30, looking_at({{150, 20, 20}}, {{x, 21, 13}}, 3), transfer},
+                   uniform_levels(geometry, 0));
+    }
+  }
+}
+
 TEST_P(CasterTest, DrawsAwkwardSizes) {
   for (const Index3& shape : {Index3{1, 1, 1}, Index3{33, 17, 9}, Index3{2, 40, 3}}) {
     const WholeVolume volume({shape, 16}, [](const Index3& at) { return 0.3f + 0.1f * at[0] + 0.2f * at[2]; });

@@ -101,7 +101,7 @@ HWY_INLINE Floats with_pair(Floats pairs, int place, const float* from) {
 }
 #endif
 
-// The pairs at each lane's offset from each of `rows`. On x86, 64-bit loads are three times as fast as gathers.
+// The pairs at each lane's offset from each of `rows`. On x86, 64-bit loads are twice as fast as gathers.
 HWY_INLINE void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pair (&pairs)[4]) {
 #if HWY_TARGET <= HWY_AVX2
   Floats halves[4][2] =

@@ -18,7 +18,7 @@ constexpr std::array<float, kLevels> kEffortPerRay{5, 3, 2.2f, 1.6f};
 constexpr double kEffortPerClearStep = 0.5;
 
 // What a sample costs besides, where neighbouring rays are this many of its level's voxels apart and so share few.
-constexpr double effort_per_spread_sample(double pitch) { return 1.5 * std::clamp((pitch - 0.5) / 0.4, 0.0, 1.0); }
+constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pitch - 0.5) / 0.4, 0.0, 1.0); }
 
 // A step that is done again in double precision.
 constexpr double kEffortPerExactStep = 150;
