@@ -16,7 +16,9 @@ DLVR, OSPRAY_BENCH = ROOT / "build/bin/dlvr", ROOT / "build/bin/ospray_bench"
 
 
 def run(*command: object) -> str:
-    return subprocess.run([str(word) for word in command], cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(
+        [str(word) for word in command], cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
 
 
 def build(ospray: Path) -> None:
@@ -43,7 +45,7 @@ def frame_ms(cluster: Path, request: str) -> float:
 
 
 def compare_cluster(runs: int, side: int, block: int, holders: int) -> None:
-    """Both sides get every core, in turn. The cluster's first frame of each view warms its caches and is not counted."""
+    """Both sides get every core, in turn. The cluster's first frame of each view only warms its caches."""
     with tempfile.TemporaryDirectory() as folder:
         cluster, requests = Path(folder, "cluster"), Path(folder, "requests")
         options = [f"--side={side}", f"--threads={os.cpu_count()}", f"--runs={runs}", f"--requests={requests}"]
@@ -52,7 +54,7 @@ def compare_cluster(runs: int, side: int, block: int, holders: int) -> None:
             run(DLVR, "up", "--dir", cluster, "--holders", holders)
             run(DLVR, "synth", "--dir", cluster, "--dataset", "nova", "--shape", side, "--block", block)
             print(header, "cluster_ms  ratio  worst")
-            for row, request in zip(rows, requests.read_text().splitlines()):
+            for row, request in zip(rows, requests.read_text().splitlines(), strict=True):
                 times = [frame_ms(cluster, request) for _ in range(runs + 1)][1:]
                 median, ospray_ms = statistics.median(times), float(row.split()[3])
                 print(row, f"{median:10.0f} {ospray_ms / median:6.1f} {ospray_ms / max(times):6.1f}", flush=True)
