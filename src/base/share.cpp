@@ -8,9 +8,9 @@
 
 namespace dlvr {
 
-Share parse_share(const std::string& text) {
+JobShare parse_share(const std::string& text) {
   std::istringstream words(text);
-  Share share;
+  JobShare share;
   char slash = 0;
   words >> share.index >> slash >> share.count;
   if (!words || !words.eof() || slash != '/' || share.index < 0 || share.index >= share.count) {

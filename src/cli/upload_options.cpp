@@ -80,7 +80,7 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
 void UploadOptions::upload(Dataset found, size_t count,
                            const std::function<std::unique_ptr<VolumeSource>(size_t)>& open) const {
   const Time started = Clock::now();
-  const Share share = parse_share(part_);
+  const JobShare share = parse_share(part_);
   GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
   gateway.create_dataset();
 

@@ -26,7 +26,7 @@ IndexBox blocks_around(const Geometry& geometry, std::span<const BlockId> blocks
 
 }  // namespace
 
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, Share share) {
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, JobShare share) {
   IndexBox cubes = geometry.grid();
   for (int32_t& size : cubes.high) size = (size + cube_edge - 1) / cube_edge;
   std::vector<BlockId> blocks;

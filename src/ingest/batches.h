@@ -11,7 +11,7 @@
 namespace dlvr {
 
 // The shares are runs of whole placement cubes, of nearly equal length, and cover every block once.
-std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, Share share);
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, JobShare share);
 
 // Neighbouring blocks that are read from the source as one box, since their margins overlap.
 using Clump = std::vector<BlockId>;

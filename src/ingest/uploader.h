@@ -25,7 +25,7 @@ struct UploadObserver {
 // Loads timesteps straight onto the holders. A gateway only says where blocks go, and records them afterwards.
 class Uploader {
  public:
-  Uploader(GatewayCalls& gateway, Share share, WriterLimits limits, UploadObserver observer)
+  Uploader(GatewayCalls& gateway, JobShare share, WriterLimits limits, UploadObserver observer)
       : gateway_(gateway), share_(share), limits_(limits), observer_(std::move(observer)) {}
 
   // Returns only when every block of the share is saved, and otherwise throws a Fault. Blocks that are saved already
@@ -40,7 +40,7 @@ class Uploader {
   Fault differs(BlockId block) const;
 
   GatewayCalls& gateway_;
-  Share share_;
+  JobShare share_;
   WriterLimits limits_;
   UploadObserver observer_;
 

@@ -13,7 +13,7 @@ struct Benchmark {
   TroubleOptions troubles;
   std::filesystem::path cluster_dir;  // Needed for troubles.
   int flood_streams = 0;
-  Share share;                     // Of the users, who are dealt out in turn.
+  JobShare share;                  // Of the users, who are dealt out in turn.
   std::filesystem::path log_file;  // If not empty, what became of each request is written there.
   JudgeOptions judging;            // Its holders are filled in from the cluster.
 };

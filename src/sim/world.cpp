@@ -44,6 +44,7 @@ const ReadyTimestep& SimWorld::timestep(uint32_t index) {
   const Cubes cubes(geometry,
                     scenario.cluster_edge ? scenario.cluster_edge : automatic_cluster_edge(geometry, machines.size()));
   std::vector<Candidate> candidates;
+  candidates.reserve(machines.size());
   for (const SimMachine& machine : machines) {
     candidates.push_back({static_cast<HolderId>(candidates.size()), machine.group, 1 / machine.slowdown, 1e9});
   }
@@ -59,6 +60,7 @@ const ReadyTimestep& SimWorld::timestep(uint32_t index) {
 
 void SimWorld::add_regions(const TimestepKey& key) {
   std::vector<RegionHost> hosts;
+  hosts.reserve(machines.size());
   for (const SimMachine& machine : machines) {
     hosts.push_back({static_cast<HolderId>(hosts.size()), machine.group, 1 / machine.slowdown, true});
   }
