@@ -11,7 +11,7 @@ namespace dlvr {
 namespace {
 
 // Another holder is brought in only if that ends the work this much sooner.
-constexpr std::array<double, kPriorities> kGrainSeconds{0.07, 0.15, 0.2};
+constexpr std::array<double, kPriorities> kGrainSeconds{0.05, 0.15, 0.2};
 
 // Work that comes later but is more urgent will stretch a wait by about this much.
 constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
