@@ -1,0 +1,169 @@
+"""Judges a record against docs/promises.md. Each check yields one line for each broken promise."""
+
+from __future__ import annotations
+
+import itertools
+import json
+import re
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import datetime
+
+from harness import Json, Node, dlvr
+from recording import Exchange, Message, Record, User
+from uploads import in_parallel
+
+REFUSAL_S = 0.2
+COMEBACK_S = 3.0  # A node that is back needs a moment to be dialled and heard again.
+TRANSIT_S = 1.0  # From a client to a holder's log, at most.
+ROUNDING_S = 0.005
+OUT_OF_TIME_MS = 250  # A frame's time may run out this long before its limit, and as much again for each megapixel.
+
+
+@dataclass
+class Task:
+    """As its holder logged it."""
+
+    gateway: str
+    timestep: int
+    blocks: set[str]  # "ID@LEVEL"
+    asked_at: float
+    answer: str = ""  # "declined" or "absent"
+    answered_at: float = 0
+
+
+def tasks_logged_by(holder: Node) -> list[Task]:
+    """Needs log_level=debug."""
+    tasks: list[Task] = []
+    latest: dict[tuple[str, str], Task] = {}
+    line = r"(\S+) \S+ debug: (asked|declined|absent) (\S+) (frame \d+ task \d+)(?: timestep (\d+):(.*))?"
+    for stamp, verb, gateway, name, timestep, blocks in re.findall(line, holder.log.read_text()):
+        at = datetime.fromisoformat(stamp).timestamp()
+        if verb == "asked":
+            tasks.append(Task(gateway, int(timestep), set(blocks.split()), at))
+            latest[gateway, name] = tasks[-1]
+        else:
+            latest[gateway, name].answer, latest[gateway, name].answered_at = verb, at
+    return tasks
+
+
+def was_out(record: Record, node: Node, began: float, ended: float) -> bool:
+    return any(
+        outage.node is node and outage.kind != "slow" and outage.began <= ended and began <= outage.ended + COMEBACK_S
+        for outage in record.outages
+    )
+
+
+def lost_with_gateway(record: Record, exchange: Exchange) -> bool:
+    return any(
+        outage.node is exchange.gateway and outage.began <= exchange.due and exchange.sent_at <= outage.ended + 1
+        for outage in record.outages
+    )
+
+
+def describe(exchange: Exchange) -> str:
+    request = exchange.request
+    stamp = datetime.fromtimestamp(exchange.sent_at).time()
+    return f"{stamp} {exchange.gateway} {request['width']}x{request['height']} in {request['limit_ms']} ms"
+
+
+def check_time(record: Record) -> Iterator[str]:
+    for exchange in record.exchanges:
+        ending = exchange.ending
+        if ending and ending is not exchange.answers[-1]:
+            yield f"{describe(exchange)}: something followed its ending"
+        if lost_with_gateway(record, exchange):
+            continue
+        if not ending:
+            yield f"{describe(exchange)}: no ending"
+        elif ending.at > (exchange.sent_at + REFUSAL_S if ending.status == "refused" else exchange.due):
+            yield f"{describe(exchange)}: {ending.status} after {1000 * (ending.at - exchange.sent_at):.0f} ms"
+        elif ending.status == "refused" and ending.fields.get("retry_limit_ms", 0) <= exchange.request["limit_ms"]:
+            yield f"{describe(exchange)}: refused with no better limit: {ending.fields}"
+
+
+def check_stream(record: Record, user: User) -> Iterator[str]:
+    shown = [message.fields["seq"] for message in user.messages if isinstance(message.body, bytes)]
+    if shown != sorted(shown):
+        yield f"frames went backwards: {shown}"
+    relief = [message.at for message in user.messages if message.status != "superseded"]
+    for exchange, newer in itertools.zip_longest(user.exchanges, user.exchanges[1:]):
+        if not exchange.ending or exchange.ending.status != "superseded":
+            continue
+        if not newer or newer.sent_at > exchange.ending.at:
+            yield f"{describe(exchange)}: superseded by nothing"
+        if not any(exchange.sent_at <= at <= exchange.due for at in relief) and not lost_with_gateway(record, exchange):
+            yield f"{describe(exchange)}: its stream got no picture in its time"
+
+
+def check_manifests(record: Record) -> Iterator[str]:
+    rankings: dict[str, tuple[list[int], list[float]]] = {}
+    for exchange in record.exchanges:
+        for frame in exchange.frames:
+            echo, blocks = frame.fields["request"], frame.fields["blocks"]
+            if any(echo[key] != exchange.request[key] for key in ("dataset", "timestep", "limit_ms", "width")):
+                yield f"{describe(exchange)}: the manifest is of another request"
+            ranking = blocks["id"], blocks["score"]
+            if rankings.setdefault(json.dumps({**echo, "limit_ms": 0}), ranking) != ranking:
+                yield f"{describe(exchange)}: another frame of this view has other scores"
+
+
+def check_pictures(record: Record, *truth: object) -> Iterator[str]:
+    """The pixels, the listing, the holes and the order rule. `truth` is what `dlvr verify` needs to know the voxels."""
+    frames = [(exchange, frame) for exchange in record.exchanges for frame in exchange.frames]
+
+    def verify(number: int) -> list[str]:
+        exchange, frame = frames[number]
+        with tempfile.NamedTemporaryFile(suffix=".png") as file:
+            assert isinstance(frame.body, bytes)
+            file.write(frame.body)
+            file.flush()
+            done = dlvr("verify", file.name, "--json", "--pixels", 16, "--seed", number, *truth, check=False)
+        assert done.stdout, done.stderr
+        return [f"{describe(exchange)}: {violation}" for violation in json.loads(done.stdout)["violations"]]
+
+    return itertools.chain.from_iterable(in_parallel(verify, range(len(frames))))
+
+
+def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, logged: list[Task]) -> str:
+    holder, request = record.cluster.node(event["holder"]), exchange.request
+    sent_at = exchange.sent_at + (event["sent_ms"] or 0) / 1000 - ROUNDING_S
+    blocks = {f"{block}@{event['level']}" for block in event["blocks"]}
+    tasks = [
+        task
+        for task in logged
+        if sent_at <= task.asked_at <= sent_at + TRANSIT_S
+        and (task.gateway, task.timestep) == (exchange.gateway.id, request["timestep"])
+        and blocks <= task.blocks
+    ]
+    answers = {task.answer for task in tasks if task.answered_at <= frame.at}
+    is_out = was_out(record, holder, exchange.sent_at, frame.at)
+    if event["kind"] == "failure":
+        is_cut_off = was_out(record, exchange.gateway, exchange.sent_at, frame.at)
+        return "" if is_out or is_cut_off or "absent" in answers else "its holder was well"
+    if not tasks and not is_out:
+        return "its holder was never asked"
+    reserve_ms = OUT_OF_TIME_MS * (1 + request["width"] * request["height"] / 1e6)
+    ran_out = frame.status == "final" and event["ended_ms"] >= request["limit_ms"] - reserve_ms
+    return "" if ran_out or "declined" in answers else "there was time left, and its holder did not decline"
+
+
+def check_events(record: Record) -> Iterator[str]:
+    logs = {holder.id: tasks_logged_by(holder) for holder in record.cluster.holders}
+    for exchange in record.exchanges:
+        if lost_with_gateway(record, exchange):
+            continue
+        for frame in exchange.frames:
+            for event in frame.fields["events"]:
+                logged = logs.get(event["holder"])
+                flaw = "it names no holder" if logged is None else flaw_of(record, exchange, frame, event, logged)
+                if flaw:
+                    yield f"{describe(exchange)}: {flaw}: { {**event, 'blocks': event['blocks'][:3]} }"
+                    break
+
+
+def broken_promises(record: Record, *truth: object) -> list[str]:
+    streams = (line for user in record.users for line in check_stream(record, user))
+    checks = check_time(record), streams, check_manifests(record), check_events(record), check_pictures(record, *truth)
+    return list(itertools.chain(*checks))
