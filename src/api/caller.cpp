@@ -67,12 +67,21 @@ void Caller::end_send() {
   sending_bytes_ = 0;
 }
 
+// Other clients can only raise the guess for a new one. If slow ones lowered it, new clients would be refused, and no
+// further sample would put that right.
+double Caller::bytes_per_s() const {
+  const double guess = std::max(api_.sends.usual_bytes_per_s().value_or(0), kUnmeasuredBytesPerS);
+  return sends_.cautious_bytes_per_s(Clock::now()).value_or(guess);
+}
+
+Duration Caller::time_to_drain() const {
+  if (sending_bytes_ == 0) return {};
+  const Time drained = sending_since_ + from_seconds(static_cast<double>(sending_bytes_) / bytes_per_s());
+  return std::max(drained - Clock::now(), Duration());
+}
+
 Duration Caller::time_to_send(size_t bytes) {
-  const Time now = Clock::now();
-  const double bytes_per_s =
-      sends_.cautious_bytes_per_s(now).value_or(api_.sends.usual_bytes_per_s().value_or(kUnmeasuredBytesPerS));
-  const double unsent = static_cast<double>(sending_bytes_) - bytes_per_s * to_seconds(now - sending_since_);
-  return delivery_time(bytes + static_cast<size_t>(std::max(unsent, 0.0)), bytes_per_s, path_of(socket()));
+  return time_to_drain() + delivery_time(bytes, bytes_per_s(), path_of(socket()));
 }
 
 }  // namespace dlvr

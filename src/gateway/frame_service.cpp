@@ -50,7 +50,9 @@ std::string to_png(const Picture& picture) {
   return png;
 }
 
-bool is_being_dialled(const FleetMember* member) { return !member->connection && member->liveness == Liveness::quiet; }
+bool is_being_dialled(const FleetMember* member) {
+  return !member->connection && member->liveness == Liveness::quiet && Clock::now() < member->since + kDialPatience;
+}
 
 }  // namespace
 
@@ -158,6 +160,10 @@ Async<> FrameService::line_up_when_connected(FrameId frame, View view, std::shar
   std::shared_ptr<const Lineup> lineup = co_await run_on(workers_, rank);
   while (Clock::now() < patience_ends && std::ranges::any_of(fleet_.members(), is_being_dialled)) {
     co_await sleep_for(10ms);
+  }
+  // Events may have to name a holder that has never answered.
+  for (const FleetMember* member : fleet_.members()) {
+    if (!member->connection) note_standing(*member);
   }
   scheduler_.lined_up(frame, std::move(lineup), Clock::now());
 }

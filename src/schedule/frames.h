@@ -22,6 +22,8 @@ class FrameSink {
 
   // How long `bytes` more would take to reach the client, as measured, counting what is still waiting to go.
   virtual Duration time_to_send(size_t bytes) const = 0;
+  // How long a notice would wait here, behind this client's unsent frame. The way to the client is not counted.
+  virtual Duration time_to_drain() const = 0;
 };
 
 // One WebSocket, or one POST. Destroying it cancels its work, and its sink is never called again.

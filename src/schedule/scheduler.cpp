@@ -16,6 +16,11 @@ constexpr Duration kRescueTime = 380ms;
 
 // A refusal must leave within this, or the frame has to be drawn as well as it can be.
 constexpr Duration kLatestRefusal = 140ms;
+// A view that is still being ranked at about that time is refused, unless this much would be left to draw it.
+constexpr Duration kShortestDrawing = 300ms;
+
+// A longer gap between ticks means that this gateway itself stood still.
+constexpr Duration kStall = 250ms;
 
 // Other gateways admit floors at the same time, which this one cannot see yet.
 constexpr double kAdmissionMargin = 1.3;
@@ -63,7 +68,9 @@ Time Scheduler::latest_finish(const Frame& frame) const {
     if (id != frame.id && (is_near || other.final_begun)) others_bytes += png_bytes(other.request.view);
   }
   const View& view = frame.request.view;
-  return due(frame) - kSafety - streams_.at(frame.stream).sink->time_to_send(png_bytes(view)) -
+  const Duration sending = std::max(streams_.at(frame.stream).sink->time_to_send(png_bytes(view)),
+                                    from_seconds(png_bytes(view) / fleet_.link_bytes_per_s));
+  return due(frame) - kSafety - sending -
          from_seconds(compose_s_per_megapixel_ * megapixels(view) + others_bytes / fleet_.link_bytes_per_s);
 }
 
@@ -108,9 +115,10 @@ void Scheduler::outdate(Frame& frame) {
 
 void Scheduler::start_if_due(Frame& frame, Time now) {
   Stream& stream = streams_.at(frame.stream);
-  // Waiting is safe only behind a picture that will come in time to stand in for this one.
+  // Waiting is safe only behind a picture that will come in time to stand in for this one. It also passes the
+  // moment to refuse, so it is for streams whose last view was well within what the fleet can do.
   const Frame& oldest = frames_.at(stream.frames.front());
-  const bool can_wait = oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
+  const bool can_wait = !stream.is_tight && oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
                         now - frame.times.arrived < (frame.times.finish - frame.times.arrived) / 4;
   if (can_wait && (now < *stream.last_start + kDragPictureStep || stream.frames.size() > 3)) return;
   frame.started = true;
@@ -141,14 +149,28 @@ bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
   const double link_s = (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s;
   const Duration needed = from_seconds(kAdmissionMargin * std::max(to_seconds(floor.finish - now), link_s));
   const Duration lacking = now + needed - frame.times.finish;
+  streams_.at(frame.stream).is_tight = lacking + needed > 0s;
+  return lacking <= 0s || !refuse(frame, lacking + needed / 2, now);
+}
+
+// Gives false, and does nothing, if a refusal would be late.
+bool Scheduler::refuse(Frame& frame, Duration lacking, Time now) {
   FrameSink& sink = *streams_.at(frame.stream).sink;
-  if (lacking <= 0s || policy_.one_level) return true;
-  if (now + sink.time_to_send(0) > frame.times.arrived + kLatestRefusal) return true;
-  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed / 2) / 1ms + 50;
+  if (policy_.one_level || now + sink.time_to_drain() > frame.times.arrived + kLatestRefusal) return false;
+  const int64_t retry_limit_ms = frame.request.limit_ms + lacking / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   end(frame);
   sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
-  return false;
+  return true;
+}
+
+void Scheduler::refuse_unranked(Time now) {
+  for (auto next = frames_.begin(); next != frames_.end();) {
+    Frame& frame = next++->second;
+    const Duration lacking = now + kShortestDrawing - frame.times.finish;
+    const bool is_last_chance = now >= frame.times.arrived + kLatestRefusal - 4 * kTick;
+    if (frame.started && !frame.work && is_last_chance && lacking > 0s) refuse(frame, lacking, now);
+  }
 }
 
 RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const {
@@ -182,9 +204,13 @@ void Scheduler::lose(HolderId holder, Time now) {
 }
 
 void Scheduler::tick(Time now) {
+  if (now > std::exchange(ticked_, now) + kStall) woke_ = now;
+  refuse_unranked(now);
   if (now >= sampled_ + 90ms) {
     sampled_ = now;
     fleet_.sample(pending_bytes(), now);
+    // Refused frames teach nothing, so an estimate that refuses them all has to fade by itself.
+    compose_s_per_megapixel_ -= 0.01 * std::max(compose_s_per_megapixel_ - kUsualComposeSPerMegapixel, 0.0);
   }
   for (auto& [id, frame] : frames_) {
     if (!frame.started) start_if_due(frame, now);
@@ -223,12 +249,16 @@ void Scheduler::compose(Frame& frame, Picture picture, bool final) {
   host_.compose(frame.id, std::move(picture));
 }
 
+void Scheduler::learn_compose_time(const View& view, Time begun, Time now) {
+  if (begun < woke_ || now > ticked_ + kStall) return;
+  const double sample = 1.3 * to_seconds(now - begun) / megapixels(view);
+  compose_s_per_megapixel_ += (sample > compose_s_per_megapixel_ ? 0.5 : 0.02) * (sample - compose_s_per_megapixel_);
+}
+
 void Scheduler::composed(FrameId id, bool final, std::string png, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
-  const double took = to_seconds(now - *(final ? frame->final_begun : frame->preview_begun));
-  const double sample = 1.3 * took / megapixels(frame->request.view);
-  compose_s_per_megapixel_ += (sample > compose_s_per_megapixel_ ? 0.5 : 0.02) * (sample - compose_s_per_megapixel_);
+  learn_compose_time(frame->request.view, *(final ? frame->final_begun : frame->preview_begun), now);
 
   Stream& stream = streams_.at(frame->stream);
   while (stream.frames.front() != id) supersede(frames_.at(stream.frames.front()));

@@ -53,6 +53,8 @@ class Scheduler {
   void tick(Time now);
 
  private:
+  static constexpr double kUsualComposeSPerMegapixel = 0.04;
+
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -74,6 +76,7 @@ class Scheduler {
     FrameSink* sink = nullptr;
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
+    bool is_tight = false;  // Its last floor needed over half of its time.
   };
 
   Frame* find(FrameId frame);
@@ -83,9 +86,12 @@ class Scheduler {
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   bool admit(Frame& frame, const PassPlan& floor, Time now);
+  bool refuse(Frame& frame, Duration lacking, Time now);
+  void refuse_unranked(Time now);
   RefinementTerms refinement_terms(const Frame& frame, Time now) const;
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, bool final);
+  void learn_compose_time(const View& view, Time begun, Time now);
   void post(Frame& frame);
   void supersede(Frame& frame);
   void end(Frame& frame);
@@ -99,8 +105,8 @@ class Scheduler {
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;
-  Time sampled_;
-  double compose_s_per_megapixel_ = 0.04;  // Nearer the worst of late than the mean.
+  Time sampled_, ticked_, woke_;
+  double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
 };
 
 }  // namespace dlvr

@@ -57,6 +57,38 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Delivery::final));
 }
 
+TEST_F(Endings, AClientFarAwayIsRefusedToo) {
+  send_time = 250ms;
+  request(1, 100);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Delivery::refusal));
+}
+
+TEST_F(Endings, AViewThatIsNotRankedInTimeIsRefusedWhileThatIsAllowed) {
+  ranks = false;
+  request(1, 100);
+  run_for(200ms, all_draw);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Delivery::refusal));
+}
+
+TEST_F(Endings, ADragIsRefusedOnceTheFleetCannotKeepUp) {
+  request(1, 1000);
+  add_test_holders(scheduler.fleet(), 1e3);
+  for (int seq = 2; seq <= 8; ++seq) {
+    run_for(100ms, none_answers);
+    request(seq, 1000);
+  }
+  EXPECT_THAT(kinds_for(8), ElementsAre(Delivery::refusal));
+}
+
+TEST_F(Endings, AStallOfTheGatewayDoesNotRefuseLaterFrames) {
+  next_compose_time = 30s;
+  request(std::nullopt);
+  run_for(100ms, all_draw);
+  ASSERT_GT(now, kTestStart + 30s);
+  request(1);
+  EXPECT_EQ(run_to_end(all_draw).seq, 1);
+}
+
 TEST_F(Endings, ANewViewSupersedesOneThatHasBeenShownAndCancelsItsWork) {
   request(1);
   run_for(400ms, only_draw(is_floor));

@@ -118,6 +118,8 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   const StreamId stream = scheduler.open("", *this);
   Time now = kTestStart;
   Duration send_time{};
+  Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
+  bool ranks = true;
   std::vector<SentTask> sent;
   std::vector<Delivery> delivered;
 
@@ -128,7 +130,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   }
 
   void line_up(FrameId frame, const View&, const ReadyTimestep&) override {
-    pending_.emplace_back([this, frame] { scheduler.lined_up(frame, lineup, now); });
+    if (ranks) pending_.emplace_back([this, frame] { scheduler.lined_up(frame, lineup, now); });
   }
 
   void order(HolderId holder, const Order& order) override {
@@ -148,6 +150,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
     pending_.emplace_back([this, frame, manifest = std::move(picture.manifest)] {
       composed_ = manifest;
+      now += std::exchange(next_compose_time, {});
       scheduler.composed(frame, manifest.final, "", now);
     });
   }
@@ -176,6 +179,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   }
   void superseded(int64_t seq) override { delivered.push_back({Delivery::superseded, seq, now}); }
   Duration time_to_send(size_t) const override { return send_time; }
+  Duration time_to_drain() const override { return {}; }
 
   std::deque<std::function<void()>> pending_;
   Manifest composed_;

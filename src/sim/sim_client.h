@@ -30,6 +30,7 @@ class SimClient : private FrameSink {
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override;
   void superseded(int64_t seq) override;
   Duration time_to_send(size_t bytes) const override;
+  Duration time_to_drain() const override { return std::max(last_arrival_ - world_.timeline.now(), Duration()); }
   void receive(int64_t seq, AnswerKind kind, size_t bytes, const SimFrame& frame = {});
 
   SimWorld& world_;
