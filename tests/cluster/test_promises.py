@@ -1,0 +1,100 @@
+"""Frames keep every promise while holders and gateways fail, and the holders' own logs bear out their events."""
+
+from __future__ import annotations
+
+import json
+import socket
+import time
+from functools import partial
+from urllib.parse import urlsplit
+
+import pytest
+import websocket
+
+from harness import Cluster, Json, StartCluster, manifest_of, wait_for
+from promises import broken_promises, check_events
+from recording import Exchange, Record
+from traffic import Traffic, run, trouble
+
+VOLUME = "--shape", 64, "--block", 16
+TRUTH = "--synth", "nova", *VOLUME
+NO_REGIONS = "--set", "region_copies=0,0,0"
+VIEW = {"dataset": "nova", "timestep": 0, "limit_ms": 2000, "width": 128, "height": 128}
+
+
+def start(start_cluster: StartCluster, *options: object) -> Record:
+    cluster = start_cluster("--set", "log_level=debug", *options, holders=9)
+    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *VOLUME)
+    return Record(cluster)
+
+
+def homes_of(cluster: Cluster, block: int) -> list[str]:
+    return [
+        home["holder"] for home in cluster.call("GET", f"/v1/datasets/nova/timesteps/0/blocks/{block}/holders").json()
+    ]
+
+
+def events_of(exchange: Exchange) -> list[Json]:
+    assert exchange.ending
+    return list(exchange.ending.fields["events"])
+
+
+@pytest.mark.parametrize(
+    ("kinds", "most", "options"),
+    [(["pause", "kill", "cut", "slow"], 2, ()), (["kill", "pause", "cut"], 8, NO_REGIONS)],
+    ids=["two holders", "most holders"],
+)
+def test_frames_keep_their_promises_while_holders_fail(
+    start_cluster: StartCluster, kinds: list[str], most: int, options: tuple[str, ...]
+) -> None:
+    record = start(start_cluster, "--slowdown", "4:40", "--rtt-ms", 20, *options)
+    run(record, Traffic(), 15, 1, partial(trouble, record, kinds, most))
+    assert broken_promises(record, *TRUTH) == []
+    assert {"final", "preview", "superseded"} <= {answer.status for one in record.exchanges for answer in one.answers}
+
+
+def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: StartCluster) -> None:
+    record = start(start_cluster, "--slowdown", "5:5", *NO_REGIONS)
+    homes = [record.cluster.node(name) for name in homes_of(record.cluster, 21)]
+    well = next(holder for holder in record.cluster.holders if holder not in homes)
+    record.post(VIEW)
+    with record.outage("pause", *homes):
+        timed_out = record.post({**VIEW, "limit_ms": 1000})
+    record.cluster.wait_until_serving()
+    with record.outage("kill", *homes):
+        failed = record.post(VIEW)
+    assert "timeout" in {event["kind"] for event in events_of(timed_out)}
+    assert {event["holder"] for event in events_of(failed)} == {home.id for home in homes}
+    assert broken_promises(record, *TRUTH) == []
+
+    events_of(failed)[0]["holder"] = well.id
+    events_of(timed_out)[0] |= {"kind": "timeout", "holder": well.id, "blocks": [21]}
+    flaws = [line.split(": ")[1] for line in check_events(record)]
+    assert flaws == ["its holder was never asked", "its holder was well"]
+
+
+def test_a_gateway_that_starts_while_holders_stall_is_on_time_and_names_them(start_cluster: StartCluster) -> None:
+    record = start(start_cluster, *NO_REGIONS)
+    cluster, homes = record.cluster, homes_of(record.cluster, 21)
+    with record.outage("pause", *map(cluster.node, homes)):
+        cluster.gateways[0].restart()
+        wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "the gateway")
+        record.post({**VIEW, "limit_ms": 100})
+        assert {event["holder"] for event in events_of(record.post(VIEW))} == set(homes)
+    assert broken_promises(record, *TRUTH) == []
+
+
+def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) -> None:
+    record = start(start_cluster)
+    url, large = urlsplit(record.cluster.gateways[0].url), {**VIEW, "width": 1024, "height": 1024}
+    with socket.socket() as narrow:
+        narrow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        narrow.connect((url.hostname, url.port))
+        protocols = ["dlvr", record.cluster.token]
+        slow = websocket.create_connection(f"ws://{url.netloc}/v1/stream", socket=narrow, subprotocols=protocols)
+        for seq in range(3):
+            slow.send(json.dumps({**large, "limit_ms": 60_000, "seq": seq}))
+            time.sleep(1.5)
+            while not manifest_of(slow.recv())["final"]:
+                time.sleep(1.5)
+    assert record.cluster.call("POST", "/v1/frames", large).status == 200
