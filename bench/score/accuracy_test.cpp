@@ -20,8 +20,8 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
           ratio_of_sums(predicted, measured, [&](const RankedBlock& block) { return block.effort[level]; });
       EXPECT_GT(effort, 1 / 1.5);
       EXPECT_LT(effort, 2);
-      // Errors at level 3 saturate, which the score leaves out, and a few blocks are too few to average over.
-      if (level == 0 || level == kCoarsest || predicted.size() < 50) continue;
+      // A few blocks are too few to average over.
+      if (level == 0 || predicted.size() < 50) continue;
       const double error =
           ratio_of_sums(predicted, measured, [&](const RankedBlock& block) { return block.error[level]; });
       EXPECT_NEAR(10 * std::log10(error), 0, 6);

@@ -139,8 +139,9 @@ TEST_P(CodecTest, TheWidestNoisiestStripeFitsAtTheFinestPrecision) {
   ASSERT_TRUE(is_well_formed(packed, 4096, 8));
   std::vector<Tile> canvas(noise.tiles.size());
   unpack(packed, canvas);
+  // Half a step of the tint is 2.63e-4, and half a step of an opaque pixel's alpha is 1.93e-4.
   for (size_t n = 0; n < canvas.size(); ++n)
-    ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 6e-4);
+    ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 4.6e-4);
 }
 
 TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {

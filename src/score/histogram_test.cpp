@@ -26,7 +26,7 @@ void expect_true_quantiles(const Field& field) {
   EXPECT_EQ(histogram.least_positive(), *std::ranges::upper_bound(values, 0));
   for (const double share : {0.01, 0.1, 0.5, 0.9, 0.99}) {
     const double below = std::ranges::lower_bound(values, histogram.quantile(share)) - values.begin();
-    EXPECT_NEAR(below / values.size(), share, 0.02);
+    EXPECT_NEAR(below / values.size(), share, std::min({0.02, share / 2, (1 - share) / 2}));
   }
 }
 

@@ -70,7 +70,9 @@ def test_a_drag_over_the_pole_asks_for_small_pictures_and_then_a_whole_one(page:
 
 
 def test_an_old_frame_that_comes_last_is_not_shown(page: Browser) -> None:
-    first = page.wait_for_frame()
+    opening = page.wait_for_frame()
+    page.set("limit", 60)  # So that the old frame is not dropped merely for being late.
+    first = page.wait_for_frame(opening["seq"])
     page.run("tap.keeping = true")
     page.set("time", 1)
     wait_for(lambda: page.run("return tap.kept.length"), "a frame to keep back")
