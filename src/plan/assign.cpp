@@ -17,6 +17,7 @@ constexpr std::array<double, kPriorities> kGrainSeconds{0.05, 0.15, 0.2};
 constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
 
 constexpr double kDoubtSeconds = 10;
+constexpr int kLargeBrickSide = 128;
 
 // Urgent work may meet a cold cache or a long turn. Either costs about this much effort, which is long on a slow
 // holder.
@@ -116,6 +117,21 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const Sketch& sketch) co
   return parts;
 }
 
+std::optional<uint64_t> Assigner::large_brick(const Sketch& sketch, Level region) const {
+  const TimestepFacts& facts = *timestep_.facts;
+  const int edge = region ? region_edge(facts.geometry.block, region) : 1;
+  if (edge * (facts.geometry.block >> sketch.finest) < kLargeBrickSide) return std::nullopt;
+  const uint64_t corner = facts.geometry.block_id(facts.geometry.cell_around(sketch.piece.box.low, edge).low);
+  return facts.key.dataset + scramble(uint64_t{facts.key.timestep} << 32 | corner << 4 | region << 2 | sketch.finest);
+}
+
+double Assigner::read_seconds(const Sketch& sketch, const Drawer& drawer) const {
+  const HolderModel& holder = holders_[drawer.holder];
+  const double bytes = bytes_drawn_from(timestep_.facts->geometry, sketch.piece.box, sketch.counts, drawer.region);
+  const std::optional<uint64_t> brick = large_brick(sketch, drawer.region);
+  return bytes * (!brick ? holder.read_s_per_byte : fleet_.is_warm(drawer.holder, *brick) ? 0 : holder.cold_s_per_byte);
+}
+
 Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
   const double grain_s = kGrainSeconds[static_cast<int>(priority)], stretch = kStretch[static_cast<int>(priority)];
@@ -124,10 +140,9 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
   double wholes_per_s = 0;
   for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
-    const double bytes = bytes_drawn_from(timestep_.facts->geometry, sketch.piece.box, sketch.counts, candidate.region);
     offers.push_back({.share = {candidate},
                       .wait_s = to_seconds(holder.free_for(priority, now) - now),
-                      .set_up_s = kEffortPerTask / holder.speed + bytes * holder.read_s_per_byte,
+                      .set_up_s = kEffortPerTask / holder.speed + read_seconds(sketch, candidate),
                       .whole_s = effort(sketch) / holder.speed,
                       .reluctance_s = to_seconds(holder.round_trip) / 2 +
                                       (priority == Priority::urgent ? urgent_reluctance_s(holder, now) : 0) +

@@ -58,9 +58,13 @@ class Assigner {
                 Time now) const;
   void book(const Sharing& sharing, Priority priority, Time now);
 
+  // Names the largest brick that a sketch is drawn from, for FleetModel::is_warm. Nothing if it is small.
+  std::optional<uint64_t> large_brick(const Sketch& sketch, Level region) const;
+
   const Lineup& lineup() const { return lineup_; }
 
  private:
+  double read_seconds(const Sketch& sketch, const Drawer& drawer) const;
   std::array<double, kStripePeriod> part_by_bit(const Sketch& sketch) const;
 
   const Lineup& lineup_;

@@ -11,7 +11,7 @@ namespace {
 // About how many blocks deep a piece is whose finest level is this.
 constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 
-constexpr double kFullHolders = 0.8, kFullLink = 0.7;
+constexpr double kFullHolders = 0.8, kFullLink = 0.55;
 
 // Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
 // it will pass, and the frames that meet it should not be the ones to pay for it.

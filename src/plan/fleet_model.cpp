@@ -9,6 +9,7 @@ namespace {
 constexpr double kUsualSeconds = 2.5;
 constexpr double kLongestUsualWait = 2;
 constexpr double kCompanySeconds = 0.003;
+constexpr Duration kWarmTime = std::chrono::seconds(60);
 constexpr double kKeptPerObservation = 0.9995;
 
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
@@ -47,6 +48,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
   HolderModel& holder = holders_[id];
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
   holder.read_s_per_byte = load.read_s_per_byte;
+  holder.cold_s_per_byte = load.cold_s_per_byte;
   const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
   for (int priority = 0; priority < kPriorities; ++priority) {
     const Time reported = now + from_seconds(load.backlog_s[priority]) - holder.round_trip;
@@ -100,6 +102,11 @@ void FleetModel::note_arrival(double pending_bytes, Time now) {
 void FleetModel::sample(double pending_bytes, Time now) {
   const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
+  if (now > uses_pruned_ + kWarmTime / 8) {
+    uses_pruned_ = now;
+    std::erase_if(uses_, [&](const auto& use) { return use.second < now - kWarmTime; });
+  }
+  usual_urgent_backlog_s_ += weight * (backlog_s(Priority::urgent, kLongestUsualWait, now) - usual_urgent_backlog_s_);
   usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
 }
 

@@ -19,7 +19,7 @@ enum class Standing : uint8_t {
 struct HolderModel {
   Standing standing = Standing::failed;
   double speed = 1e7;  // Effort a second.
-  double read_s_per_byte = 0;
+  double read_s_per_byte = 0, cold_s_per_byte = 0;  // See HolderLoad.
   Duration round_trip{};
   std::array<Time, kPriorities> free_at{};  // When it will be done with the work up to each priority.
   Time last_booked;
@@ -55,6 +55,11 @@ class FleetModel {
   void remove_regions(HolderId id);
   const std::vector<HolderId>& region_holders(const RegionKey& region) const;
 
+  // Reading a large brick takes so long that it matters whether this very holder has it in memory. It is taken to,
+  // if this gateway has lately had it draw from that brick. `brick` is any number that names it.
+  void note_use(HolderId id, uint64_t brick, Time now) { uses_[{id, brick}] = now; }
+  bool is_warm(HolderId id, uint64_t brick) const { return uses_.contains({id, brick}); }
+
   // The effort a second of all holders that are well.
   double capacity() const;
   // The mean wait at this priority, weighted by speed, counting no holder's as more than `most_s`.
@@ -66,6 +71,7 @@ class FleetModel {
   void note_arrival(double pending_bytes, Time now);
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
+  double usual_urgent_backlog_s() const { return usual_urgent_backlog_s_; }
   double usual_link_backlog_s() const { return usual_link_backlog_s_; }
 
   // What the gateway can take in, until it has been measured.
@@ -81,8 +87,9 @@ class FleetModel {
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
-  Time sampled_;
-  double usual_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
+  std::map<std::pair<HolderId, uint64_t>, Time> uses_;
+  Time sampled_, uses_pruned_;
+  double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
 };
 
 }  // namespace dlvr

@@ -84,7 +84,7 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
       for (const Piece& part : assigner.lineup().split(sketch.piece)) waiting.push(assigner.sketch(part, cuts));
       continue;
     }
-    if (!allotment.late || terms.priority == Priority::urgent)
+    if (!allotment.late || terms.priority == Priority::urgent || cuts.is_floor())
       assigner.book(allotment.sharing, terms.priority, terms.now);
     plan.finish = std::max(plan.finish, allotment.sharing.finish);
     plan.effort += assigner.effort(sketch);
@@ -97,7 +97,7 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
 Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
   const Market market = market_for(fleet, terms);
   const Basket basket = choose_cuts(lineup, fleet, market);
-  return {basket.holders * market.holders.size, basket.holders_price / market.holders.size,
+  return {basket.holders * market.holders.size, basket.link * market.link.size, basket.holders_price / market.holders.size,
           basket.link_price / market.link.size};
 }
 

@@ -40,7 +40,7 @@ struct RefinementTerms {
 };
 
 struct Quote {
-  double effort = 0;                                // About what the cuts that the price allows would take.
+  double effort = 0, bytes = 0;  // About what the cuts that the price allows would take.
   double error_per_effort = 0, error_per_byte = 0;  // What other frames would lose by more work.
 };
 

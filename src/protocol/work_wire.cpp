@@ -173,6 +173,7 @@ wire::Load to_wire(const HolderLoad& load) {
   message.set_speed(load.speed);
   message.set_usual_speed(load.usual_speed);
   message.set_read_s_per_byte(load.read_s_per_byte);
+  message.set_cold_s_per_byte(load.cold_s_per_byte);
   message.set_urgent_backlog_s(load.backlog_s[0]);
   message.set_backlog_s(load.backlog_s[1]);
   message.set_total_backlog_s(load.backlog_s[2]);
@@ -185,7 +186,7 @@ HolderLoad from_wire(const wire::Load& message) {
           bounded(message.usual_speed(), kMostSpeed),
           bounded(message.read_s_per_byte(), 1e-3),
           {bounded(message.urgent_backlog_s(), kMostBacklogSeconds), bounded(message.backlog_s(), kMostBacklogSeconds),
-           bounded(message.total_backlog_s(), kMostBacklogSeconds)}};
+           bounded(message.total_backlog_s(), kMostBacklogSeconds)}, bounded(message.cold_s_per_byte(), 1e-3)};
 }
 
 wire::TaskResult to_wire(TaskResult result) {

@@ -13,6 +13,8 @@ constexpr double kTurnSeconds = 0.05, kSharedTurnSeconds = 0.002;
 // A long task sends its stripes as it goes, so that its link works while it draws.
 constexpr size_t kProgressBytes = 48 << 10;
 
+constexpr double kUntimedDiskSecondsPerByte = 1 / 400e6;
+
 // The gateway's estimate weighs as much as this many bits of the stripe mask that were really drawn.
 constexpr double kEstimateWeight = 1.5;
 
@@ -164,6 +166,7 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
 
 HolderLoad DrawQueue::load() const {
   HolderLoad load{threads_ * meter_.speed(), threads_ * meter_.usual_speed(), meter_.read_s_per_byte() / threads_};
+  load.cold_s_per_byte = disk_.speed() > 0 ? 1 / disk_.speed() : kUntimedDiskSecondsPerByte;
   for (const Entry& entry : entries_) {
     const double seconds = seconds_left(entry);
     for (int later = static_cast<int>(entry.job->task.priority); later < kPriorities; ++later) {

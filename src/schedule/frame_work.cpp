@@ -5,8 +5,9 @@
 namespace dlvr {
 namespace {
 
-// After this many timeouts for each task first sent, a drawing is given up.
-constexpr size_t kMostTimeouts = 8;
+// After this many timeouts for each of its holders, a drawing is given up.
+constexpr size_t kMostTimeouts = 6;
+constexpr Duration kShortestTask = std::chrono::milliseconds(20);
 
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
 constexpr double kSafeShare = 0.6;
@@ -14,6 +15,9 @@ constexpr double kSafeShare = 0.6;
 // A finer pass that takes at most this many times the floor's effort stands in for it, and is as urgent.
 constexpr double kFloorLike = 1.25;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
+
+// Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed back.
+constexpr double kCrowdedSeconds = 0.12, kSwampedSeconds = 0.2;
 
 constexpr double kHedgeShare = 0.04;
 
@@ -29,7 +33,7 @@ double part_of(const Sharing& sharing) {
 }  // namespace
 
 FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times,
-                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed)
+                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed, Priority floor_priority)
     : lineup_(std::move(lineup)),
       timestep_(std::move(timestep)),
       times_(times),
@@ -37,39 +41,44 @@ FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timeste
       policy_(policy),
       totals_(totals),
       seed_(seed),
+      floor_priority_(floor_priority),
       dispatcher_(*lineup_, timestep_, fleet, seed) {}
 
 PassPlan FrameWork::plan_floor(Time now) const {
   std::vector<HolderModel> holders = fleet_.holders();
   Assigner assigner(*lineup_, timestep_, fleet_, holders, seed_);
   const Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
-  return cover(assigner, lineup_->whole(), cuts, {Priority::urgent, now, times_.finish});
+  return cover(assigner, lineup_->whole(), cuts, {floor_priority_, now, times_.finish});
 }
 
 void FrameWork::start_floor(const PassPlan& plan, Time now) {
   has_floor_ = true;
-  start(plan, {true, false}, Priority::urgent, times_.finish, now);
+  start(plan, {true, false}, floor_priority_, times_.finish, now);
 }
 
 bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, RefinementTerms terms) {
   const Time now = terms.pass.now;
   if (policy_.one_level || terms.pass.priority != Priority::normal || now >= times_.rescue) return false;
+  // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues.
   const Quote quote = get_quote(*lineup_, fleet_, terms);
+  const double left_s = to_seconds(times_.finish - now);
+  if (times_.finish - times_.rescue < kShortestRescue || to_seconds(floor.finish - now) > left_s / 2 ||
+      fleet_.usual_urgent_backlog_s() > kCrowdedSeconds || (terms.pending_bytes + quote.bytes) / fleet_.link_bytes_per_s > left_s / 2) {
+    return false;
+  }
   if (quote.effort < kFloorLike * floor.effort) {
     terms.pass.priority = Priority::urgent;
   } else {
-    // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short urgent queues.
-    const bool can_rescue =
-        times_.finish - times_.rescue >= kShortestRescue && floor.finish < now + (times_.finish - now) / 2;
     const double floor_cost = quote.error_per_effort * floor.effort + quote.error_per_byte * floor.bytes;
-    if (!can_rescue || (wants_preview && floor_cost <= policy_.preview_worth)) return false;
+    if (wants_preview && floor_cost <= policy_.preview_worth) return false;
   }
   start_refinement(terms);
   return refining_;
 }
 
 void FrameWork::start_refinement(const RefinementTerms& terms) {
-  if (policy_.one_level) return;
+  const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.usual_urgent_backlog_s() > kSwampedSeconds;
+  if (policy_.one_level || is_swamped) return;
   PassPlan plan = plan_refinement(*lineup_, timestep_, fleet_, terms);
   if (plan.cuts.is_floor()) return;
   refining_ = true;
@@ -119,6 +128,7 @@ DrawingId FrameWork::add_drawing(size_t place, const Sketch& sketch, Priority pr
 }
 
 void FrameWork::send(DrawingId id, const Sharing& sharing, Priority priority, Time deadline, Time now) {
+  priority = std::max(priority, floor_priority_);
   dispatcher_.assigner().book(sharing, priority, now);
   dispatcher_.send(id, sharing, priority, deadline, now);
   const double effort = part_of(sharing) * dispatcher_.assigner().effort(dispatcher_.drawing(id).sketch);
@@ -179,7 +189,10 @@ void FrameWork::retry(DrawingId id, Time now) {
     return dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, priority, now);
   };
   const size_t timeouts = std::ranges::count(drawing.setbacks, EventKind::timeout, &Setback::kind);
-  if (timeouts > kMostTimeouts + candidates.size()) return dispatcher_.abandon(id);
+  if (timeouts > kMostTimeouts * candidates.size()) return dispatcher_.abandon(id);
+  const auto round_trip = [&](const Drawer& drawer) { return fleet_.holders()[drawer.holder].round_trip; };
+  const Duration soonest = round_trip(std::ranges::max(candidates, {}, round_trip)) + kShortestTask;
+  if (!drawing.setbacks.empty() && now + soonest >= times_.finish) return;  // There is no hope of a result.
   const Sharing sharing = share(drawing.priority);
   // A prediction alone is no excuse.
   if (sharing.finish <= drawing.deadline || drawing.setbacks.empty())
@@ -228,10 +241,10 @@ void FrameWork::fall_back(size_t place, Level least, Time now) {
   }
 }
 
-void FrameWork::tick(Time now) {
+void FrameWork::tick(Time now, Time finish) {
   if (policy_.hedging != HedgeRule::none) hedge_stragglers(now);
   if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
-  if (refining_ && now >= times_.rescue + (times_.finish - times_.rescue) / 2 && !std::exchange(insured_, true))
+  if (refining_ && now >= times_.rescue + (finish - times_.rescue) / 2 && !std::exchange(insured_, true))
     insure(now);
 }
 

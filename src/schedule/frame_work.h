@@ -39,7 +39,10 @@ struct FrameTimes {
 class FrameWork {
  public:
   FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times, FleetModel& fleet,
-            const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed);
+            const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed, Priority floor_priority);
+
+  // No work of this frame is more urgent.
+  Priority floor_priority() const { return floor_priority_; }
 
   // Planning books and sends nothing, so that the frame can still be refused.
   PassPlan plan_floor(Time now) const;
@@ -52,7 +55,8 @@ class FrameWork {
 
   void take(HolderId holder, TaskResult result, Time now);
   void lose(HolderId holder, Time now);
-  void tick(Time now);
+  // `finish` may have come forward since the start.
+  void tick(Time now, Time finish);
 
   // A pass is over when nothing more can come of it.
   bool has_floor() const { return has_floor_; }
@@ -102,6 +106,7 @@ class FrameWork {
   const SchedulePolicy& policy_;
   WorkTotals& totals_;
   const uint64_t seed_;
+  const Priority floor_priority_;
   Dispatcher dispatcher_;
   PassPlan refinement_;
   std::vector<Place> places_;

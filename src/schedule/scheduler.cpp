@@ -22,13 +22,13 @@ constexpr Duration kShortestDrawing = 300ms;
 // A longer gap between ticks means that this gateway itself stood still.
 constexpr Duration kStall = 250ms;
 
-// Other gateways admit floors at the same time, which this one cannot see yet.
-constexpr double kAdmissionMargin = 1.3;
+// Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
+constexpr double kIdleMargin = 1.25, kBusyMargin = 2.2, kBusyShareOfTime = 0.2, kLinkMargin = 1.25;
 
 // Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
 constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
 
-// Refinement goes to the background with a longer limit, or for a user with more frames under way.
+// Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
 constexpr int kInteractiveFramesPerUser = 2;
 
@@ -70,6 +70,7 @@ Time Scheduler::latest_finish(const Frame& frame) const {
   const View& view = frame.request.view;
   const Duration sending = std::max(streams_.at(frame.stream).sink->time_to_send(png_bytes(view)),
                                     from_seconds(png_bytes(view) / fleet_.link_bytes_per_s));
+  others_bytes += std::max(to_seconds(sent_by_ - (due(frame) - kSafety - kRescueTime)), 0.0) * fleet_.link_bytes_per_s;
   return due(frame) - kSafety - sending -
          from_seconds(compose_s_per_megapixel_ * megapixels(view) + others_bytes / fleet_.link_bytes_per_s);
 }
@@ -120,7 +121,10 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   const Frame& oldest = frames_.at(stream.frames.front());
   const bool can_wait = !stream.is_tight && oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
                         now - frame.times.arrived < (frame.times.finish - frame.times.arrived) / 4;
-  if (can_wait && (now < *stream.last_start + kDragPictureStep || stream.frames.size() > 3)) return;
+  // On a slow link a drag's pictures would crowd out everyone else's.
+  const Duration step = std::max(kDragPictureStep, from_seconds(3 * fleet_.usual_link_backlog_s()));
+  const bool is_slow_picture = oldest.work && !oldest.work->has_floor() && stream.frames.size() == 2;
+  if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
   frame.started = true;
   stream.last_start = now;
   host_.line_up(frame.id, frame.request.view, frame.timestep);
@@ -132,7 +136,7 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   const TimestepFacts& facts = *frame->timestep.facts;
   frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view);
   frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            seed_ + (id << 16));
+                                            seed_ + (id << 16), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
   fleet_.note_arrival(pending_bytes(), now);
   const PassPlan floor = frame->work->plan_floor(now);
   if (!admit(*frame, floor, now)) return;
@@ -145,9 +149,21 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   post(*frame);
 }
 
+// The floor must get through the holders and the link in, and its PNG, behind all the others, through the link out.
+Duration Scheduler::time_needed(const Frame& frame, const PassPlan& floor, Time now) const {
+  const double left_s = std::max(to_seconds(frame.times.finish - now), 1e-3);
+  const double busy = fleet_.backlog_s(frame.work->floor_priority(), left_s, now) / (kBusyShareOfTime * left_s);
+  double bytes_out = 0;
+  for (const auto& [id, other] : frames_) bytes_out += other.work && due(other) <= due(frame) ? png_bytes(other.request.view) : 0;
+  return from_seconds(std::max({std::lerp(kIdleMargin, kBusyMargin, std::min(busy, 1.0)) * to_seconds(floor.finish - now),
+                                kLinkMargin * (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s,
+                                to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
+}
+
+Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now) - now; }
+
 bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
-  const double link_s = (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s;
-  const Duration needed = from_seconds(kAdmissionMargin * std::max(to_seconds(floor.finish - now), link_s));
+  const Duration needed = time_needed(frame, floor, now);
   const Duration lacking = now + needed - frame.times.finish;
   streams_.at(frame.stream).is_tight = lacking + needed > 0s;
   return lacking <= 0s || !refuse(frame, lacking + needed / 2, now);
@@ -173,16 +189,20 @@ void Scheduler::refuse_unranked(Time now) {
   }
 }
 
-RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const {
+bool Scheduler::is_beyond_share(const Frame& frame) const {
   const std::string& user = streams_.at(frame.stream).user;
   const auto competes = [&](const auto& entry) {
     const Frame& other = entry.second;
-    return other.id != frame.id && other.started && !other.outdated && streams_.at(other.stream).user == user;
+    return other.stream != frame.stream && other.work && other.work->floor_priority() == Priority::urgent &&
+           streams_.at(other.stream).user == user;
   };
-  const int others = user.empty() ? 0 : std::ranges::count_if(frames_, competes);
+  return !user.empty() && std::ranges::count_if(frames_, competes) >= kInteractiveFramesPerUser;
+}
+
+RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const {
   const FrameRequest& request = frame.request;
-  const bool is_background =
-      request.full_detail || request.limit_ms > kLongestInteractiveMs || others >= kInteractiveFramesPerUser;
+  const bool is_background = request.full_detail || request.limit_ms > kLongestInteractiveMs ||
+                             frame.work->floor_priority() == Priority::background;
   return {{is_background ? Priority::background : Priority::normal, now, frame.times.rescue},
           request.full_detail ? 0 : policy_.price_steepness,
           pending_bytes(),
@@ -220,7 +240,7 @@ void Scheduler::tick(Time now) {
       frame.work->start_refinement(refinement_terms(frame, now));
     }
     if (now > frame.times.rescue) frame.times.finish = std::min(frame.times.finish, latest_finish(frame));
-    if (now < frame.times.finish) frame.work->tick(now);
+    if (now < frame.times.finish) frame.work->tick(now, frame.times.finish);
     advance(frame, now);
   }
 }
@@ -236,7 +256,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     compose(frame, work.best_picture(now), true);
     work.drop_all();
     post(frame);
-  } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun) {
+  } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun && (frame.outdated || sending_for(now) < kSharedSendTime)) {
     frame.preview_begun = now;
     compose(frame, work.floor_picture(now), false);
   }
@@ -263,6 +283,7 @@ void Scheduler::composed(FrameId id, bool final, std::string png, Time now) {
   Stream& stream = streams_.at(frame->stream);
   while (stream.frames.front() != id) supersede(frames_.at(stream.frames.front()));
   frame->shown = true;
+  sent_by_ = std::max(sent_by_, now) + from_seconds(png.size() / fleet_.link_bytes_per_s);
   stream.sink->frame(frame->seq, final, std::move(png));
   if (final) {
     end(*frame);

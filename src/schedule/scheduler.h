@@ -85,6 +85,9 @@ class Scheduler {
   FrameTimes times_for(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
+  bool is_beyond_share(const Frame& frame) const;
+  Duration time_needed(const Frame& frame, const PassPlan& floor, Time now) const;
+  Duration sending_for(Time now) const;
   bool admit(Frame& frame, const PassPlan& floor, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
   void refuse_unranked(Time now);
@@ -107,6 +110,7 @@ class Scheduler {
   uint64_t last_id_ = 0;
   Time sampled_, ticked_, woke_;
   double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
+  Time sent_by_;  // When the link will have carried all the PNGs so far, if it is as fast outwards as inwards.
 };
 
 }  // namespace dlvr

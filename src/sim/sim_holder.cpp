@@ -51,9 +51,21 @@ void SimHolder::start() {
     if (life != life_ || life_ % 2) return;
     ++life_;
     queue_.probed(speed(), 1);
+    warm();
     tell_gateways(0, [this](SimGateway& gateway) { gateway.connected(id_); });
     at(world_.timeline.now() + from_seconds(world_.dice.between(0, kHeartbeatSeconds)), [this] { beat(); });
   });
+}
+
+void SimHolder::warm() {
+  const Geometry& geometry = world_.geometry;
+  for (const RegionKey& region : world_.machines[id_].regions) {
+    if (cached_bytes_ > 1e6 * world_.scenario.cache_mb / 2) return;
+    const Task task{.blocks = IndexBox::of(geometry.block_at(region.corner)),
+                    .levels = std::make_shared<const std::vector<Level>>(1, kCoarsest),
+                    .region = region.finest};
+    cold_bytes({region.of, geometry}, task, true);
+  }
 }
 
 void SimHolder::kill() {
@@ -64,6 +76,7 @@ void SimHolder::kill() {
   working_ = false;
   stalled_until_ = {};
   cached_.clear();
+  cached_bytes_ = 0;
   tell_gateways(0, [this](SimGateway& gateway) { gateway.set_standing(id_, Standing::failed); });
 }
 

@@ -31,6 +31,7 @@ class SimHolder {
   void at(Time when, std::function<void()> action);
   void tell_gateways(double delay_s, const std::function<void(SimGateway&)>& tell);
   double speed() const;
+  void warm();
   void beat();
   void work();
   double draw(Slice& slice);
