@@ -23,7 +23,7 @@ constexpr Duration kShortestDrawing = 300ms;
 constexpr Duration kStall = 250ms;
 
 // Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-constexpr double kIdleMargin = 1.25, kBusyMargin = 2.2, kBusyShareOfTime = 0.2, kLinkMargin = 1.25;
+constexpr double kIdleMargin = 1.15, kBusyMargin = 2.5, kBusyShareOfTime = 0.25, kLinkMargin = 1.25;
 
 // Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
 constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
@@ -136,7 +136,8 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   const TimestepFacts& facts = *frame->timestep.facts;
   frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view);
   frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            seed_ + (id << 16), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
+                                            seed_ + (id << 16),
+                                            is_beyond_share(*frame) ? Priority::background : Priority::urgent);
   fleet_.note_arrival(pending_bytes(), now);
   const PassPlan floor = frame->work->plan_floor(now);
   if (!admit(*frame, floor, now)) return;
@@ -152,12 +153,17 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
 // The floor must get through the holders and the link in, and its PNG, behind all the others, through the link out.
 Duration Scheduler::time_needed(const Frame& frame, const PassPlan& floor, Time now) const {
   const double left_s = std::max(to_seconds(frame.times.finish - now), 1e-3);
-  const double busy = fleet_.backlog_s(frame.work->floor_priority(), left_s, now) / (kBusyShareOfTime * left_s);
+  const bool is_urgent = frame.work->floor_priority() == Priority::urgent;
+  const double wait_s =
+      is_urgent ? fleet_.usual_urgent_backlog_s() : fleet_.backlog_s(Priority::background, left_s, now);
+  const double busy = wait_s / (kBusyShareOfTime * left_s);
   double bytes_out = 0;
-  for (const auto& [id, other] : frames_) bytes_out += other.work && due(other) <= due(frame) ? png_bytes(other.request.view) : 0;
-  return from_seconds(std::max({std::lerp(kIdleMargin, kBusyMargin, std::min(busy, 1.0)) * to_seconds(floor.finish - now),
-                                kLinkMargin * (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s,
-                                to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
+  for (const auto& [id, other] : frames_)
+    bytes_out += other.work && due(other) <= due(frame) ? png_bytes(other.request.view) : 0;
+  return from_seconds(
+      std::max({std::lerp(kIdleMargin, kBusyMargin, std::min(busy, 1.0)) * to_seconds(floor.finish - now),
+                kLinkMargin * (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s,
+                to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
 }
 
 Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now) - now; }
@@ -256,7 +262,8 @@ void Scheduler::advance(Frame& frame, Time now) {
     compose(frame, work.best_picture(now), true);
     work.drop_all();
     post(frame);
-  } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun && (frame.outdated || sending_for(now) < kSharedSendTime)) {
+  } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun &&
+             (frame.outdated || sending_for(now) < kSharedSendTime)) {
     frame.preview_begun = now;
     compose(frame, work.floor_picture(now), false);
   }
