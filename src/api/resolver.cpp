@@ -8,25 +8,20 @@ constexpr size_t kMaxKeptHistograms = 512;
 
 Async<ResolvedRequest> Resolver::resolve(Json request) {
   const std::string dataset = JsonField(request)["dataset"].text();
-  const uint32_t timestep = co_await timestep_of(request);
-  request["timestep"] = timestep;
+  std::optional<uint32_t> timestep;
+  if (const auto stated = JsonField(request).find("timestep")) timestep = stated->integer(0, UINT32_MAX);
 
   // A request in full is checked first, so that its mistakes are named even while its dataset is absent.
   std::optional<Expansion> expansion;
-  if (!needs_geometry(request)) expansion = expand(request, {}, {});
+  if (timestep && !needs_geometry(request)) expansion = expand(request, {}, {});
   ReadyTimestep ready = co_await keeper_.ready_timestep(dataset, timestep);
   if (!expansion) {
+    request["timestep"] = ready.facts->key.timestep;
     std::shared_ptr<const ValueHistogram> values;
     if (needs_values(request)) values = co_await values_of(ready.facts);
     expansion = expand(std::move(request), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
   }
   co_return ResolvedRequest{std::move(*expansion), std::move(ready)};
-}
-
-Async<uint32_t> Resolver::timestep_of(const Json& request) {
-  if (const auto stated = JsonField(request).find("timestep")) co_return stated->integer(0, UINT32_MAX);
-  const DatasetState dataset = co_await keeper_.dataset(JsonField(request)["dataset"].text());
-  co_return dataset.ready.empty() ? 0 : dataset.ready.front();
 }
 
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {

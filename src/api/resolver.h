@@ -26,8 +26,6 @@ class Resolver {
   Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
 
  private:
-  Async<uint32_t> timestep_of(const Json& request);
-
   Keeper& keeper_;
   asio::thread_pool& workers_;
   std::map<TimestepKey, std::shared_ptr<const ValueHistogram>> values_;

@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kWriteTimeout = 20s;
-constexpr Duration kReadPatience = 1500ms;  // Before a reader makes do with the replica.
 constexpr Duration kStartPatience = 5s;
 constexpr Duration kLoadPatience = 30s;
 constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
@@ -124,9 +123,9 @@ Async<> Catalog::catch_up() {
   if (!caught_up) throw catalog_down();
 }
 
-Async<> Catalog::try_catch_up() {
+Async<> Catalog::try_catch_up(Duration patience) {
   if (started() && !up_) co_return;
-  co_await await_probe(Clock::now() + (started() ? kReadPatience : kStartPatience));
+  co_await await_probe(Clock::now() + (started() ? patience : kStartPatience));
   if (!started()) throw catalog_down();
 }
 

@@ -32,7 +32,7 @@ class Catalog {
   // Returns once the replica has everything that was acknowledged before the call. Callers share the work.
   Async<> catch_up();
   // The same, but makes do with the replica as it is if the catalog is down or slow. Throws only before started().
-  Async<> try_catch_up();
+  Async<> try_catch_up(Duration patience = std::chrono::milliseconds(1500));
 
   // Returns once the replica has got as far as this revision of a live key.
   Async<> reach(Revision revision);

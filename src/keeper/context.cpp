@@ -17,20 +17,21 @@ Context::Context(Node& node, asio::thread_pool& workers)
       writer(node.loop(), catalog),
       roster(node, catalog) {}
 
-Async<DatasetPtr> Context::find_dataset(std::string name) {
-  if (!catalog.directory().datasets.contains(name)) co_await catalog.try_catch_up();
-  const auto found = catalog.directory().datasets.find(name);
-  if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
-  co_return found->second;
-}
+Async<DatasetPtr> Context::find_dataset(std::string name) { return find_dataset(std::move(name), 0); }
 
 Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
-  DatasetPtr dataset = co_await find_dataset(std::move(name));
-  if (timestep >= dataset->description.timesteps) {
+  if (!catalog.directory().datasets.contains(name)) co_await catalog.try_catch_up();
+  co_return known_dataset(name, timestep);
+}
+
+DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
+  const auto found = catalog.directory().datasets.find(name);
+  if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
+  if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw Fault(FaultKind::not_found, "no_such_timestep",
-                fmt::format("timestep: this dataset has 0 to {}", dataset->description.timesteps - 1));
+                fmt::format("timestep: this dataset has 0 to {}", timesteps - 1));
   }
-  co_return dataset;
+  return found->second;
 }
 
 Async<Ledger> Context::ledger(DatasetPtr dataset, uint32_t timestep) {

@@ -18,6 +18,8 @@ struct Context {
   Async<DatasetPtr> find_dataset(std::string name);
   // The same, and the dataset must have this timestep.
   Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
+  // The same, from the replica as it is.
+  DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
   // Loads the timestep first, if need be.
   Async<Ledger> ledger(DatasetPtr dataset, uint32_t timestep);
 

@@ -17,6 +17,9 @@
 namespace dlvr {
 namespace {
 
+// A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
+constexpr Duration kFramePatience = std::chrono::milliseconds(130);
+
 Async<> record_own_url(Context& context) {
   const NodeConfig& config = context.node.config();
   const std::function plan = [&](const Directory& directory, Txn& txn) {
@@ -58,6 +61,23 @@ struct Keeper::Parts {
     co_return co_await context.find_dataset(path.dataset, path.timestep);
   }
 
+  Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep) {
+    const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
+    if (!timestep) {
+      const DatasetState state = co_await state_of(context, dataset);
+      timestep = state.ready.empty() ? 0 : state.ready.front();
+    }
+    const Ledger ledger = co_await context.ledger(dataset, *timestep);
+    if (!ledger.is_complete()) {
+      throw Fault(FaultKind::conflict, "not_ready",
+                  fmt::format("timestep: only {} of its {} blocks are saved", ledger.saved_count(),
+                              ledger.geometry().block_count()));
+    }
+    ReadyTimestep ready{.homes = ledger.shared_homes()};
+    ready.facts = co_await facts.get(ledger);
+    co_return ready;
+  }
+
   Context context;
   FactsCache facts;
   Layouts layouts;
@@ -77,23 +97,14 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique
 
 Keeper::~Keeper() = default;
 
-Async<ReadyTimestep> Keeper::ready_timestep(std::string name, uint32_t timestep) {
-  Context& context = parts_->context;
-  for (bool caught_up = false;; caught_up = true) {
-    const DatasetPtr dataset = co_await context.find_dataset(name, timestep);
-    const Ledger ledger = co_await context.ledger(dataset, timestep);
-    if (ledger.is_complete()) {
-      ReadyTimestep ready{.homes = ledger.shared_homes()};
-      ready.facts = co_await parts_->facts.get(ledger);
-      co_return ready;
-    }
-    if (caught_up) {
-      throw Fault(FaultKind::conflict, "not_ready",
-                  fmt::format("timestep: only {} of its {} blocks are saved", ledger.saved_count(),
-                              ledger.geometry().block_count()));
-    }
-    co_await context.catalog.try_catch_up();
+Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
+  try {
+    co_return co_await parts_->known_timestep(name, timestep);
+  } catch (const Fault& fault) {
+    if (fault.kind == FaultKind::unavailable) throw;
   }
+  co_await parts_->context.catalog.try_catch_up(kFramePatience);
+  co_return co_await parts_->known_timestep(name, timestep);
 }
 
 Async<DatasetState> Keeper::create_dataset(Dataset description) {

@@ -37,7 +37,8 @@ class Keeper {
 
   // These two do no I/O when warm.
   Async<User> authenticate(std::string token);
-  Async<ReadyTimestep> ready_timestep(std::string dataset, uint32_t timestep);
+  // Without a timestep, the first that is ready. A stalled catalog does not make its refusal late.
+  Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep);
 
   Async<DatasetState> create_dataset(Dataset description);
   Async<DatasetState> dataset(std::string name);

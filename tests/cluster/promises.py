@@ -79,8 +79,16 @@ def check_time(record: Record) -> Iterator[str]:
             yield f"{describe(exchange)}: no ending"
         elif ending.at > (exchange.sent_at + REFUSAL_S if ending.status == "refused" else exchange.due):
             yield f"{describe(exchange)}: {ending.status} after {1000 * (ending.at - exchange.sent_at):.0f} ms"
-        elif ending.status == "refused" and ending.fields.get("retry_limit_ms", 0) <= exchange.request["limit_ms"]:
+        elif ending.fields.get("reason") == "no_time" and ending.fields["retry_limit_ms"] <= exchange.request["limit_ms"]:
             yield f"{describe(exchange)}: refused with no better limit: {ending.fields}"
+
+
+def check_refusals(record: Record) -> Iterator[str]:
+    """For traffic that is valid, and within its user's limits."""
+    for exchange in record.exchanges:
+        ending = exchange.ending
+        if ending and ending.status == "refused" and ending.fields["reason"] != "no_time":
+            yield f"{describe(exchange)}: {ending.fields}"
 
 
 def check_stream(record: Record, user: User) -> Iterator[str]:
@@ -165,5 +173,5 @@ def check_events(record: Record) -> Iterator[str]:
 
 def broken_promises(record: Record, *truth: object) -> list[str]:
     streams = (line for user in record.users for line in check_stream(record, user))
-    checks = check_time(record), streams, check_manifests(record), check_events(record), check_pictures(record, *truth)
-    return list(itertools.chain(*checks))
+    checks = check_time, check_refusals, check_manifests, check_events
+    return [*streams, *(line for check in checks for line in check(record)), *check_pictures(record, *truth)]

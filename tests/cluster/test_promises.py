@@ -12,7 +12,7 @@ import pytest
 import websocket
 
 from harness import Cluster, Json, StartCluster, manifest_of, wait_for
-from promises import broken_promises, check_events
+from promises import broken_promises, check_events, check_time
 from recording import Exchange, Record
 from traffic import Traffic, run, trouble
 
@@ -82,6 +82,19 @@ def test_a_gateway_that_starts_while_holders_stall_is_on_time_and_names_them(sta
         record.post({**VIEW, "limit_ms": 100})
         assert {event["holder"] for event in events_of(record.post(VIEW))} == set(homes)
     assert broken_promises(record, *TRUTH) == []
+
+
+def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: StartCluster) -> None:
+    record = start(start_cluster)
+    cluster, brief = record.cluster, {**VIEW, "limit_ms": 500}
+    cluster.call("PUT", "/v1/datasets/empty", {"shape": [16, 16, 16], "block": 16, "timesteps": 1})
+    record.post(VIEW)
+    with record.outage("pause", *cluster.catalog), record.user() as user:
+        first_ready = user.send({key: value for key, value in brief.items() if key != "timestep"})
+        refused = [user.send({**brief, "dataset": name}) for name in ("empty", "absent")]
+    assert list(check_time(record)) == []
+    assert [one.ending.fields.get("reason") for one in refused if one.ending] == ["not_ready", "no_such_dataset"]
+    assert first_ready.frames
 
 
 def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) -> None:
