@@ -1,5 +1,7 @@
 #include "holder/workshop.h"
 
+#include <malloc.h>
+
 namespace dlvr {
 namespace {
 
@@ -91,6 +93,7 @@ void Workshop::take_turn(Turn& turn) {
 }
 
 void Workshop::probe() {
+  malloc_trim(0);                      // All is quiet, so the memory that uploads and frames have freed goes back.
   if (probes_ == 0) painter_.probe();  // The first one builds the scene.
   throttle_.pace();
   throttle_.resume();
