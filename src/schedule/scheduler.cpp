@@ -141,7 +141,7 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   fleet_.note_arrival(pending_bytes(), now);
   const PassPlan floor = frame->work->plan_floor(now);
   if (!admit(*frame, floor, now)) return;
-  const bool may_refine = !frame->seq && frame->refine_at && now >= *frame->refine_at;
+  const bool may_refine = frame->refine_at && now >= *frame->refine_at;
   if (may_refine && frame->work->start_one_pass(floor, frame->seq.has_value(), refinement_terms(*frame, now))) {
     frame->refine_at.reset();
   } else {
@@ -241,7 +241,7 @@ void Scheduler::tick(Time now) {
   for (auto& [id, frame] : frames_) {
     if (!frame.started) start_if_due(frame, now);
     if (!frame.work || frame.final_begun) continue;
-    if (frame.refine_at && now >= *frame.refine_at && frame.work->is_floor_over()) {
+    if (frame.refine_at && now >= *frame.refine_at) {
       frame.refine_at.reset();
       frame.work->start_refinement(refinement_terms(frame, now));
     }
