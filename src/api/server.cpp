@@ -27,8 +27,10 @@ ApiServer::ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, Fra
     : api_{node, keeper, frames, Resolver(keeper, workers)}, tls_(tls_context(node.config().gateway)) {
   node.metrics().gauge("dlvr_client_connections", "Open connections of users.", [this] { return api_.connections; });
   node.metrics().gauge("dlvr_client_streams", "Open WebSockets.", [this] { return api_.streams; });
-  listen_tcp(node.loop(), node.config().gateway.http_listen,
-             [this](asio::ip::tcp::socket socket) { return serve_http(api_, std::move(socket), tls_.get()); });
+  listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) -> Async<> {
+    // Without the catalog it could only keep a frame waiting. Hanging up sends the client to another gateway.
+    if (api_.keeper.started()) co_await serve_http(api_, std::move(socket), tls_.get());
+  });
 }
 
 }  // namespace dlvr

@@ -97,6 +97,8 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique
 
 Keeper::~Keeper() = default;
 
+bool Keeper::started() const { return parts_->context.catalog.started(); }
+
 Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
   try {
     co_return co_await parts_->known_timestep(name, timestep);

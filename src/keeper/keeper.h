@@ -68,6 +68,9 @@ class Keeper {
   // The public URLs, from memory.
   std::vector<std::string> gateways() const;
 
+  // Whether this gateway has read the catalog since it started.
+  bool started() const;
+
   Async<ClusterStatus> status();
 
   // Starts moving every copy off the holder, or calls that off. status() shows how many are left.

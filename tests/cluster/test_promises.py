@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import pytest
 import websocket
 
-from harness import Cluster, Json, StartCluster, manifest_of, wait_for
+from harness import Cluster, Json, StartCluster, http_call, manifest_of, wait_for
 from promises import broken_promises, check_events, check_time
 from recording import Exchange, Record
 from traffic import Traffic, run, trouble
@@ -95,6 +95,19 @@ def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: Sta
     assert list(check_time(record)) == []
     assert [one.ending.fields.get("reason") for one in refused if one.ending] == ["not_ready", "no_such_dataset"]
     assert first_ready.frames
+
+
+def test_a_gateway_that_starts_without_the_catalog_hangs_up_on_users(start_cluster: StartCluster) -> None:
+    cluster = start(start_cluster, *NO_REGIONS).cluster
+    for member in cluster.catalog:
+        member.pause()
+    cluster.gateways[0].restart()
+    wait_for(lambda: http_call(cluster.gateways[0].status_url, "GET", "/healthz").status == 503, "the gateway")
+    with pytest.raises(OSError, match=r"reset|closed|Broken pipe"):
+        cluster.call("POST", "/v1/frames", VIEW)
+    for member in cluster.catalog:
+        member.resume()
+    wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "a frame")
 
 
 def test_a_slow_client_does_not_get_others_refused(start_cluster: StartCluster) -> None:
