@@ -1,0 +1,67 @@
+# The audit: where the promises broke
+
+The audit was done by someone who wrote none of the system. [docs/promises.md](../docs/promises.md) lists what was checked. All figures
+are from one 32-core machine that was busy with other work, at a load average of 20 to 50.
+
+## Random traffic found nothing, and reading found six faults
+
+`bench/audit.py` runs seven scenarios of harsh traffic and faults, and judges every answer. Its first round had 4,560 requests and over
+130,000 events. No picture was wrong, no event lacked its line in a holder's log, and one refusal came 7 ms late.
+
+That was not evidence enough. Each fault below needs a rare moment or an odd client, and random schedules had not met one. The question
+that found most of them was: *which estimates are corrected only by the work that they admit?*
+
+| fault | seen | fix |
+|---|---|---|
+| New connections borrowed the gateway's median sending rate. Slow readers lowered it, and refusals add no sample. | After one client read four frames slowly, an idle cluster refused every new 1024² frame, and asked for 14 s. | Others can only raise the guess. The gateway's own link, which it probes, bounds it. |
+| A stall of the gateway counted as time spent composing, and only composed frames brought that estimate down. | By reading. Real pauses gave one needlessly coarse frame, and no lock-out. A unit test makes the stall. | Samples that span a stall are dropped, and the estimate fades by itself. |
+| Every frame waited 400 ms while any holder was being dialled, and a paused holder is dialled for 5 s. Until then it had no name. | After a restart, a 100 ms frame came after 420 ms, all black. Failure events named the holder `""`. | The wait counts from when the holder became known. A view that is not ranked in time is refused. |
+| A request without a timestep asked the catalog each time, and so did each 404 and 409. | With members paused, a 500 ms frame came after 1,504 ms. | Frames use the replica first, and wait 130 ms for the catalog at most. |
+| The client's round trip counted against the 140 ms in which a refusal must leave. | By reading: a client that far away could only be late. | Only the wait behind its own unsent frame counts. |
+| In a drag a view waits its turn, and so passes the moment for refusing it. | By reading, after most admitted frames had holes in overload. | A stream whose last floor was tight does not wait. |
+
+The catalog's fix is a trade. A frame may now be refused for a timestep that another gateway saved a moment ago, if the catalog stalls
+just then. The time promise is the one that users were given first.
+
+Racing uploads through two gateways (756 pairs), and datasets deleted and made again under streams (18 times, 772 frames), broke nothing
+while holders and catalog members failed.
+
+## A flood got in through the link
+
+The goal is that a flooding user costs the others at most 1 dB. On 30 real holders it cost 3 to 4 dB. The simulator made it plain
+(`dlvr simulate --grid 12 --holders 60 --gateways 2 --slowdown 2:20 --users 16 --rate 4 --flood N`, the others' headline in dB for seeds 1 and 2):
+
+| | no flood | 4 streams | 16 streams |
+|---|---|---|---|
+| further frames in the holders' background (`651e105`) | 41.7, 44.4 | 40.1, 42.1 | 26.5, 27.9 |
+| the same, with a 20 Gbit/s link | 42.2, 44.5 | 41.6, 43.5 | 41.5, 43.7 |
+| they also price the link as 5% as wide | 41.7, 44.4 | 40.0, 42.6 | 40.0, 41.2 |
+| they are also refused once the link is 3% full | | 41.4, 42.5 | 40.1, 42.4 |
+
+Holders have a background class, and the link has none, so the flood set its price for everyone. The last row gains little, and would
+refuse frames that can be drawn. The goal is missed either way.
+
+## The soak
+
+`bench/soak.py`, 30 minutes, on the code of before these fixes: 12 slowed holders, 5,400 settled requests, a new dataset and a deletion
+every few seconds, and a holder killed, paused or wiped every 12 s. No promise was broken, and nothing was refused.
+
+| medians, first and last five minutes | memory, MB | descriptors |
+|---|---|---|
+| two gateways | 26 to 40, and 39 to 46 | 43 to 44, and 45 to 48 |
+| four holders | 21–27 to 20–31 | 29–32 to 27–29 |
+| a catalog member | 102 to 225 | 54 to 54 |
+
+Threads and queues were flat. One gateway was level for the last ten minutes, and the other still gained 1.3 MB in the last five, so a
+slow leak is not ruled out. The member's folder grew steadily to 471 MB. etcd trims its log only at a snapshot, every 10,000 entries, and
+the run did not show that happening.
+
+## Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| The codec's finest precision, loosened from 3e-4 to 6e-4 | 3e-4 was wrong, but the steps give a bound of 4.6e-4. It is now that. |
+| The histogram's quantiles, within 0.02 | At the 1% quantile that would pass the minimum. The tails now get half their share. |
+| The score's error, no longer checked at level 3 | A weakening, and not needed. The check is back. |
+| The viewer's old frame, with another way to provoke a refusal | As strict as before. But on a slow machine the frame would be dropped merely for being late, so its limit is now 60 s. |
+| Two upload tests: a larger array, and no wait for regions | As strict as before. |
