@@ -35,11 +35,12 @@ bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& cand
 
 Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   const double seconds = to_seconds(terms.pass.deadline - terms.pass.now);
-  const double link_bytes = fleet.link_bytes_per_s * seconds;
+  const double link_bytes = terms.link_part * fleet.link_bytes_per_s * seconds;
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
-      .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / seconds, link_bytes},
+      .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
+               link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
       .company = fleet.company()};
@@ -97,8 +98,8 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
 Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
   const Market market = market_for(fleet, terms);
   const Basket basket = choose_cuts(lineup, fleet, market);
-  return {basket.holders * market.holders.size, basket.link * market.link.size, basket.holders_price / market.holders.size,
-          basket.link_price / market.link.size};
+  return {basket.holders * market.holders.size, basket.link * market.link.size,
+          basket.holders_price / market.holders.size, basket.link_price / market.link.size};
 }
 
 PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,

@@ -36,11 +36,12 @@ struct RefinementTerms {
   double steepness = 0;      // See Market.
   double pending_bytes = 0;  // What the gateway's frames already expect on its link.
   uint64_t seed = 0;
-  double favour = 0;  // See Market.
+  double favour = 0;     // See Market.
+  double link_part = 1;  // It is priced as if the gateway's link were only this wide.
 };
 
 struct Quote {
-  double effort = 0, bytes = 0;  // About what the cuts that the price allows would take.
+  double effort = 0, bytes = 0;                     // About what the cuts that the price allows would take.
   double error_per_effort = 0, error_per_byte = 0;  // What other frames would lose by more work.
 };
 

@@ -31,6 +31,8 @@ constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
 constexpr int kInteractiveFramesPerUser = 2;
+// The link has no background, so those further frames buy detail as if it were this narrow.
+constexpr double kSpareLinkPart = 0.05;
 
 double png_bytes(const View& view) { return kPngBytesPerPixel * view.width * view.height; }
 
@@ -213,7 +215,8 @@ RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const 
           request.full_detail ? 0 : policy_.price_steepness,
           pending_bytes(),
           seed_ + (frame.id << 16),
-          policy_.favour};
+          policy_.favour,
+          frame.work->floor_priority() == Priority::background ? kSpareLinkPart : 1};
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
