@@ -133,10 +133,10 @@ TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
 }
 
 TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
-  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}})),
-              testing::FieldsAre(8, 16, 0x1p-20, testing::ElementsAre(1, 2, 3)));
-  const HolderLoad load = from_wire(to_wire(HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}}));
-  for (const double value : {load.speed, load.usual_speed, load.read_s_per_byte}) {
+  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}, 0x1p-18})),
+              testing::FieldsAre(8, 16, 0x1p-20, testing::ElementsAre(1, 2, 3), 0x1p-18));
+  const HolderLoad load = from_wire(to_wire(HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}, NAN}));
+  for (const double value : {load.speed, load.usual_speed, load.read_s_per_byte, load.cold_s_per_byte}) {
     EXPECT_TRUE(value >= 0 && std::isfinite(value)) << value;
   }
   EXPECT_THAT(load.backlog_s, testing::ElementsAre(0, 0, testing::Lt(to_seconds(Duration::max()) / 1000)));
