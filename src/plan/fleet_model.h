@@ -18,7 +18,7 @@ enum class Standing : uint8_t {
 
 struct HolderModel {
   Standing standing = Standing::failed;
-  double speed = 1e7;  // Effort a second.
+  double speed = 1e7;                               // Effort a second.
   double read_s_per_byte = 0, cold_s_per_byte = 0;  // See HolderLoad.
   Duration round_trip{};
   std::array<Time, kPriorities> free_at{};  // When it will be done with the work up to each priority.

@@ -80,10 +80,10 @@ struct TaskResult {
 
 // A holder's measurements of itself.
 struct HolderLoad {
-  double speed = 0, usual_speed = 0;  // Effort a second.
-  double read_s_per_byte = 0;  // Over all the bytes that it has drawn from, in memory or not.
+  double speed = 0, usual_speed = 0;            // Effort a second.
+  double read_s_per_byte = 0;                   // Over all the bytes that it has drawn from, in memory or not.
   std::array<double, kPriorities> backlog_s{};  // Each counts the earlier priorities too.
-  double cold_s_per_byte = 0;  // Over those that it had to read.
+  double cold_s_per_byte = 0;                   // Over those that it had to read.
 };
 
 }  // namespace dlvr

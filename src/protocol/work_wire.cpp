@@ -186,7 +186,8 @@ HolderLoad from_wire(const wire::Load& message) {
           bounded(message.usual_speed(), kMostSpeed),
           bounded(message.read_s_per_byte(), 1e-3),
           {bounded(message.urgent_backlog_s(), kMostBacklogSeconds), bounded(message.backlog_s(), kMostBacklogSeconds),
-           bounded(message.total_backlog_s(), kMostBacklogSeconds)}, bounded(message.cold_s_per_byte(), 1e-3)};
+           bounded(message.total_backlog_s(), kMostBacklogSeconds)},
+          bounded(message.cold_s_per_byte(), 1e-3)};
 }
 
 wire::TaskResult to_wire(TaskResult result) {

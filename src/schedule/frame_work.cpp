@@ -16,7 +16,8 @@ constexpr double kSafeShare = 0.6;
 constexpr double kFloorLike = 1.25;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 
-// Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed back.
+// Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed
+// back.
 constexpr double kCrowdedSeconds = 0.12, kSwampedSeconds = 0.2;
 
 constexpr double kHedgeShare = 0.04;
@@ -33,7 +34,8 @@ double part_of(const Sharing& sharing) {
 }  // namespace
 
 FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times,
-                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed, Priority floor_priority)
+                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, uint64_t seed,
+                     Priority floor_priority)
     : lineup_(std::move(lineup)),
       timestep_(std::move(timestep)),
       times_(times),
@@ -63,7 +65,8 @@ bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, Refine
   const Quote quote = get_quote(*lineup_, fleet_, terms);
   const double left_s = to_seconds(times_.finish - now);
   if (times_.finish - times_.rescue < kShortestRescue || to_seconds(floor.finish - now) > left_s / 2 ||
-      fleet_.usual_urgent_backlog_s() > kCrowdedSeconds || (terms.pending_bytes + quote.bytes) / fleet_.link_bytes_per_s > left_s / 2) {
+      fleet_.usual_urgent_backlog_s() > kCrowdedSeconds ||
+      (terms.pending_bytes + quote.bytes) / fleet_.link_bytes_per_s > left_s / 2) {
     return false;
   }
   if (quote.effort < kFloorLike * floor.effort) {
@@ -244,8 +247,7 @@ void FrameWork::fall_back(size_t place, Level least, Time now) {
 void FrameWork::tick(Time now, Time finish) {
   if (policy_.hedging != HedgeRule::none) hedge_stragglers(now);
   if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
-  if (refining_ && now >= times_.rescue + (finish - times_.rescue) / 2 && !std::exchange(insured_, true))
-    insure(now);
+  if (refining_ && now >= times_.rescue + (finish - times_.rescue) / 2 && !std::exchange(insured_, true)) insure(now);
 }
 
 // A holder hands back refinement by itself once it has measured that it is too slow. That leaves the holders that have

@@ -79,7 +79,9 @@ def check_time(record: Record) -> Iterator[str]:
             yield f"{describe(exchange)}: no ending"
         elif ending.at > (exchange.sent_at + REFUSAL_S if ending.status == "refused" else exchange.due):
             yield f"{describe(exchange)}: {ending.status} after {1000 * (ending.at - exchange.sent_at):.0f} ms"
-        elif ending.fields.get("reason") == "no_time" and ending.fields["retry_limit_ms"] <= exchange.request["limit_ms"]:
+        elif (
+            ending.fields.get("reason") == "no_time" and ending.fields["retry_limit_ms"] <= exchange.request["limit_ms"]
+        ):
             yield f"{describe(exchange)}: refused with no better limit: {ending.fields}"
 
 
