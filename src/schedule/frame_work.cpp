@@ -14,6 +14,8 @@ constexpr double kSafeShare = 0.6;
 
 // A finer pass that takes at most this many times the floor's effort stands in for it, and is as urgent.
 constexpr double kFloorLike = 1.25;
+// A floor that takes less than this share of the finer pass is cheap insurance at any price.
+constexpr double kCheapFloor = 0.22;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 
 // Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed
@@ -73,7 +75,8 @@ bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, Refine
     terms.pass.priority = Priority::urgent;
   } else {
     const double floor_cost = quote.error_per_effort * floor.effort + quote.error_per_byte * floor.bytes;
-    if (wants_preview && floor_cost <= policy_.preview_worth) return false;
+    if (floor.effort < kCheapFloor * quote.effort || (wants_preview && floor_cost <= policy_.preview_worth))
+      return false;
   }
   start_refinement(terms);
   return refining_;
