@@ -151,7 +151,7 @@ void write_header(const Codes& codes, BitWriter& out) {
 }
 
 // Returns the end of what it wrote. Variable shifts are much quicker with BMI2.
-#ifdef __x86_64__
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)  // A clone is chosen before ThreadSanitizer has started.
 [[gnu::target_clones("bmi2", "default")]]
 #endif
 char* write_sequences(std::span<const Sequence> sequences, const Codes& codes, BitWriter out) {
