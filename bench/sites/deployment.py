@@ -1,0 +1,86 @@
+"""Six sites, deployed by the steps of docs/operating.md. This process is the users' machine, at a seventh."""
+
+from __future__ import annotations
+
+import ctypes
+import json
+import os
+import random
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from machine import Machine, run
+from wires import Wires
+
+SITES, HOLDERS_A_SITE, CATALOG_MEMBERS = 6, 3, 5
+USERS_SITE = SITES
+SLOWDOWNS = (3, 30)
+DAMAGE = ("blocks_short", "blocks_unreadable")
+
+
+class Deployment:
+    def __init__(self, root: Path, dlvr: Path) -> None:
+        self.root, self.dlvr, self.site = root, dlvr, root / "site"
+        run("mount", "-t", "tmpfs", "none", "/run")
+        self.gateways = [Machine(root, dlvr, site, 1, 1000) for site in range(SITES)]
+        self.holders = [Machine(root, dlvr, site, 2 + n, 100) for site in range(SITES) for n in range(HOLDERS_A_SITE)]
+        self.machines = self.gateways + self.holders
+        users = Machine(root, dlvr, USERS_SITE, 1, 1000)
+        self.wires = Wires({machine.address: machine.device for machine in (*self.machines, users)})
+        if ctypes.CDLL(None).setns(os.open(f"/run/netns/{users.address}", os.O_RDONLY), 0) != 0:
+            raise OSError("cannot enter the users' network namespace")
+        self.access = [f"--url=https://{gateway.address}:7443" for gateway in self.gateways]
+        self.access += [f"--token-file={self.site}/admin-token", f"--ca-file={self.site}/cluster-ca.pem"]
+
+    def install(self) -> None:
+        hosts = [gateway.address for gateway in self.gateways]
+        members = self.gateways[:CATALOG_MEMBERS]
+        lists = f"--catalog={','.join(hosts[:CATALOG_MEMBERS])}", f"--gateways={','.join(hosts)}"
+        run(self.dlvr, "keys", "init", "--site", self.site, *lists, "--set=policy.repair_grace_s=20")
+        for n, machine in enumerate(self.gateways):
+            self.issue(machine, "gateway", f"gw{n}")
+        least, most = SLOWDOWNS
+        ranks = random.Random(1).sample(range(len(self.holders)), len(self.holders))
+        for n, (machine, rank) in enumerate(zip(self.holders, ranks, strict=True)):
+            slowdown = least * (most / least) ** ((rank + 0.5) / len(ranks))
+            self.issue(machine, "holder", f"h{n}", f"--set=injected.slowdown={slowdown}")
+        for n, machine in enumerate(members):
+            self.issue(machine, "catalog", f"cat{n}")
+            machine.start("catalog", "--new")
+        time.sleep(10)
+        for machine in members:
+            machine.halt()
+        self.boot()
+
+    def issue(self, machine: Machine, role: str, name: str, *options: str) -> None:
+        machine.nodes[role] = name
+        identity = f"--role={role}", f"--name={name}", f"--group=s{machine.site}", f"--host={machine.address}"
+        folders = f"--site={self.site}", f"--set=data_dir={machine.disk / role}", f"--out={machine.folder / role}"
+        run(self.dlvr, "keys", "issue", *identity, *folders, *options)
+
+    def boot(self) -> None:
+        for machine in self.machines:
+            machine.boot()
+
+    def halt(self) -> None:
+        for machine in self.machines:
+            machine.halt()
+
+    def ask(self, command: str, *options: object) -> dict[str, Any]:
+        """What a command prints as JSON, or nothing if it failed without a result."""
+        words = [str(word) for word in (self.dlvr, command, *self.access, "--json", *options)]
+        done = subprocess.run(words, capture_output=True, text=True, check=False)
+        return dict(json.loads(done.stdout)) if done.stdout else {"error": done.stderr.strip()}
+
+    def wait_until_whole(self, patience_s: float = 120) -> float:
+        """Gives the seconds until every holder is up, the catalog serves, and every block has three copies."""
+        began = time.monotonic()
+        while time.monotonic() < began + patience_s:
+            status = self.ask("status")
+            up = sum(holder["state"] != "down" for holder in status.get("holders", []))
+            if up == len(self.holders) and status["catalog_up"] and not any(map(status["repair"].get, DAMAGE)):
+                return time.monotonic() - began
+            time.sleep(1)
+        raise TimeoutError(f"the cluster is not whole: {status | {'holders': up}}")
