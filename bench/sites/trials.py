@@ -132,15 +132,17 @@ def main() -> int:
     arguments = parser.parse_args()
     if any(device["ifname"] != "lo" and "UP" in device["flags"] for device in json.loads(run("ip", "-j", "link"))):
         parser.error("run this under `unshare --net --mount`")
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     cluster = Deployment(Path(tempfile.mkdtemp(prefix="dlvr-sites-")), arguments.dlvr.resolve())
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         cluster.install()
         cluster.wait_until_whole()
         print(json.dumps({"folder": str(cluster.root), "load": cluster.ask("synth", *VOLUME)}), flush=True)
         uploads = Uploads([gateway.address for gateway in cluster.gateways], cluster.site)
         kept = [hold_trial(name, cluster, uploads) for name in arguments.trials]
-        return 0 if all(kept) and not uploads.unreadable(uploads.acknowledged) else 1
+        unreadable = uploads.unreadable(uploads.acknowledged)
+        print(json.dumps({"acknowledged": len(uploads.acknowledged), "unreadable": unreadable}))
+        return 0 if all(kept) and not unreadable else 1
     finally:
         cluster.halt()
         for image in cluster.root.glob("*/disk.img"):
