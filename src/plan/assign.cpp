@@ -17,7 +17,6 @@ constexpr std::array<double, kPriorities> kGrainSeconds{0.05, 0.15, 0.2};
 constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
 
 constexpr double kDoubtSeconds = 10;
-constexpr int kLargeBrickSide = 128;
 
 // Urgent work may meet a cold cache or a long turn. Either costs about this much effort, which is long on a slow
 // holder.

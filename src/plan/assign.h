@@ -6,6 +6,9 @@
 
 namespace dlvr {
 
+// A brick with this many voxels to a side takes long to read.
+constexpr int kLargeBrickSide = 128;
+
 // One partial image: a piece with a level for each block, and what it is expected to cost.
 struct Sketch {
   Piece piece;

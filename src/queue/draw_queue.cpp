@@ -105,6 +105,7 @@ Turn DrawQueue::start_turn() {
     entry.waiting ^= stripes;
     entry.running |= stripes;
     room -= per_bit * std::popcount(stripes) + kEffortPerTask;
+    if (disk_.speed() > 0) room -= meter_.speed() * entry.cold_bytes / disk_.speed();
     turn.slices.push_back({entry.job, stripes});
     if (entry.waiting) break;
   }

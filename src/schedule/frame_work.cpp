@@ -13,14 +13,14 @@ constexpr Duration kShortestTask = std::chrono::milliseconds(20);
 constexpr double kSafeShare = 0.6;
 
 // A finer pass that takes at most this many times the floor's effort stands in for it, and is as urgent.
-constexpr double kFloorLike = 1.25;
+constexpr double kFloorLike = 1.35;
 // A floor that takes less than this share of the finer pass is cheap insurance at any price.
 constexpr double kCheapFloor = 0.22;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 
 // Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed
 // back.
-constexpr double kCrowdedSeconds = 0.12, kSwampedSeconds = 0.2;
+constexpr double kCrowdedSeconds = 0.3, kSwampedSeconds = 0.4;
 
 constexpr double kHedgeShare = 0.04;
 
@@ -64,9 +64,10 @@ bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, Refine
   const Time now = terms.pass.now;
   if (policy_.one_level || terms.pass.priority != Priority::normal || now >= times_.rescue) return false;
   // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues.
+  if (timestep_.facts->geometry.block >= kLargeBrickSide) return false;  // A cold read would take all of that moment.
   const Quote quote = get_quote(*lineup_, fleet_, terms);
   const double left_s = to_seconds(times_.finish - now);
-  if (times_.finish - times_.rescue < kShortestRescue || to_seconds(floor.finish - now) > left_s / 2 ||
+  if (times_.finish - times_.rescue < kShortestRescue || to_seconds(floor.finish - now) > 0.7 * left_s ||
       fleet_.usual_urgent_backlog_s() > kCrowdedSeconds ||
       (terms.pending_bytes + quote.bytes) / fleet_.link_bytes_per_s > left_s / 2) {
     return false;

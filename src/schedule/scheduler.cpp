@@ -23,10 +23,13 @@ constexpr Duration kShortestDrawing = 300ms;
 constexpr Duration kStall = 250ms;
 
 // Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-constexpr double kIdleMargin = 1.15, kBusyMargin = 2.5, kBusyShareOfTime = 0.25, kLinkMargin = 1.25;
+constexpr double kIdleMargin = 1.15, kBusyMargin = 2.5, kBusyShareOfTime = 0.25, kLinkMargin = 1.25, kSendingMargin = 3;
 
 // Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
 constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
+constexpr double kDragStepsPerBacklog = 3;
+// Long enough for a drag's next view to take a waiting one's place, and short enough to refuse it after all.
+constexpr Duration kTightWait = 110ms;
 
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
@@ -118,13 +121,16 @@ void Scheduler::outdate(Frame& frame) {
 
 void Scheduler::start_if_due(Frame& frame, Time now) {
   Stream& stream = streams_.at(frame.stream);
-  // Waiting is safe only behind a picture that will come in time to stand in for this one. It also passes the
+  // Waiting is safe only behind a picture that will come in time to stand in for this one. A long wait also passes the
   // moment to refuse, so it is for streams whose last view was well within what the fleet can do.
   const Frame& oldest = frames_.at(stream.frames.front());
-  const bool can_wait = !stream.is_tight && oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
-                        now - frame.times.arrived < (frame.times.finish - frame.times.arrived) / 4;
-  // On a slow link a drag's pictures would crowd out everyone else's.
-  const Duration step = std::max(kDragPictureStep, from_seconds(3 * fleet_.usual_link_backlog_s()));
+  const Duration longest_wait = std::min((frame.times.finish - frame.times.arrived) / 4, stream.patience);
+  const bool can_wait =
+      oldest.id != frame.id && oldest.times.finish <= frame.times.finish && now - frame.times.arrived < longest_wait;
+  // On a busy fleet or a slow link, a drag's pictures would crowd out everyone else's.
+  const double backlog_s =
+      std::max({fleet_.usual_backlog_s(), fleet_.usual_link_backlog_s(), to_seconds(sending_for(now))});
+  const Duration step = std::max(kDragPictureStep, from_seconds(kDragStepsPerBacklog * backlog_s));
   const bool is_slow_picture = oldest.work && !oldest.work->has_floor() && stream.frames.size() == 2;
   if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
   frame.started = true;
@@ -165,7 +171,7 @@ Duration Scheduler::time_needed(const Frame& frame, const PassPlan& floor, Time 
   return from_seconds(
       std::max({std::lerp(kIdleMargin, kBusyMargin, std::min(busy, 1.0)) * to_seconds(floor.finish - now),
                 kLinkMargin * (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s,
-                to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
+                kSendingMargin * to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
 }
 
 Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now) - now; }
@@ -173,7 +179,7 @@ Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now)
 bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
   const Duration needed = time_needed(frame, floor, now);
   const Duration lacking = now + needed - frame.times.finish;
-  streams_.at(frame.stream).is_tight = lacking + needed > 0s;
+  streams_.at(frame.stream).patience = lacking > 0s ? 0s : lacking + needed > 0s ? kTightWait : Duration::max();
   return lacking <= 0s || !refuse(frame, lacking + needed / 2, now);
 }
 

@@ -76,7 +76,7 @@ class Scheduler {
     FrameSink* sink = nullptr;
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
-    bool is_tight = false;  // Its last floor needed over half of its time.
+    Duration patience = Duration::max();  // How long a view may wait: less, the tighter the last one was.
   };
 
   Frame* find(FrameId frame);
