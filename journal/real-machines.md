@@ -43,8 +43,8 @@ forwarder, or the busy machine.
 ## A wrong guess
 
 In simulation, 69% of frames have holes once users spread over 120 timesteps of 64 MB blocks. Slow disks seemed the cause, but ten
-times faster ones leave 55%. Level 3 alone leaves 7%, with holders busy 17% of the time against 87%. So it is the finer work
-that crowds out the floors, and admission refuses nothing meanwhile. Start there.
+times faster ones leave 55%. Level 3 alone leaves 7%, with holders busy 17% of the time against 87%. That suggests that finer work
+crowds out the floors, and admission refuses nothing meanwhile. Start there.
 
 ## Checking at full size
 
