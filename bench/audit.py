@@ -12,6 +12,7 @@ import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 
@@ -54,12 +55,20 @@ def trouble_gateways(record: Record, kinds: list[str], dice: random.Random, _: f
             time.sleep(dice.uniform(0.5, 3))
 
 
+def note_stalls(_: random.Random, end: float) -> None:
+    """Nothing is forgiven for these, but they tell a busy machine from a late gateway."""
+    while (began := time.time()) < end:
+        time.sleep(0.01)
+        if (stall_s := time.time() - began) > 0.1:
+            print(f"(the recorder stalled for {1000 * stall_s:.0f} ms from {datetime.fromtimestamp(began).time()})")
+
+
 def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
     cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *VOLUME.split())
     record = Record(cluster)
     holders = partial(trouble, record, scenario.faults.split(), scenario.most_out)
     gateways = partial(trouble_gateways, record, scenario.gateway_faults.split())
-    run(record, scenario.traffic, SECONDS, seed, holders, gateways)
+    run(record, scenario.traffic, SECONDS, seed, holders, gateways, note_stalls)
     cluster.down()
     answers = [answer for exchange in record.exchanges for answer in exchange.answers]
     frames = [answer.fields for answer in answers if isinstance(answer.body, bytes)]

@@ -35,7 +35,7 @@ The goal is that a flooding user costs the others at most 1 dB. On 30 real holde
 |---|---|---|---|
 | further frames in the holders' background (`651e105`) | 41.7, 44.4 | 40.1, 42.1 | 26.5, 27.9 |
 | the same, with a 20 Gbit/s link | 42.2, 44.5 | 41.6, 43.5 | 41.5, 43.7 |
-| they also price the link as 5% as wide | 41.7, 44.4 | 40.0, 42.6 | 40.0, 41.2 |
+| they also price the link as 5% as wide (kept, `4db9804`) | 41.7, 44.4 | 40.0, 42.6 | 40.0, 41.2 |
 | they are also refused once the link is 3% full | | 41.4, 42.5 | 40.1, 42.4 |
 
 Holders have a background class, and the link has none, so the flood set its price for everyone. The last row gains little, and would
@@ -55,6 +55,16 @@ every few seconds, and a holder killed, paused or wiped every 12 s. No promise w
 Threads and queues were flat. One gateway was level for the last ten minutes, and the other still gained 1.3 MB in the last five, so a
 slow leak is not ruled out. The member's folder grew steadily to 471 MB. etcd trims its log only at a snapshot, every 10,000 entries, and
 the run did not show that happening.
+
+## Sanitizers
+
+The `tsan` preset's program crashed before `main`: `target_clones` in the PNG writer runs its resolver before the sanitizer has started.
+That build now has no clones. At `a1fb0c8` neither build then reported anything:
+
+| build | cluster tests | result |
+|---|---|---|
+| address and undefined behaviour | 144, in api, cases, disks, ingest, keeping_records, promises, repair, saving and security | 143 passed. One had late frames, just as a much larger job of higher priority took the machine. It was not run again. |
+| thread, with the resolver's hooks patched out by hand | 82, in api, disks, ingest, keeping_records, promises and saving | All passed. |
 
 ## Tests that their authors had changed
 
