@@ -32,7 +32,7 @@ floors, and so does every frame on a cluster with time to spare.
 Two other options failed or were set aside:
 
 - **One urgent pass whenever it costs under twice the floor** (`c7044f3`). It filled the urgent queues, and starved the
-  refinement of the hard frames, which then fell back to their floors: a headline of 5.0. The bar is now 1.25 times.
+  refinement of the hard frames, which then fell back to their floors: a headline of 5.0. The bar is now 1.35 times.
 - **Casting every other ray of a floor, and interpolating.** It would cut the cost by three quarters, but no bound keeps it
   within 1 of the reference. Not built.
 - **100 copies of the level-3 regions instead of 40** left the drag gap's 95th percentile where it was (885 against 866 ms),
@@ -44,3 +44,17 @@ A frame with no floor has nothing behind it. So it is allowed only while urgent 
 pieces get two more chances: a coarser backup 380 ms before the end, and level 3 on two holders 190 ms before it. Before the
 second chance existed, one unlucky backup sent 7 of 291 frames back to their floors. On cold disks, in a cluster's first
 seconds, a few frames still end with a cube missing.
+
+## On a slower machine
+
+On a second machine, whose host was short of processors, the same workload ended with a median of 21.7 dB and 7% refused
+(`8d1a730`). The simulator showed the same at half the core speed, and why: crowded queues made every frame draw a floor as
+well, which kept them crowded, and a drag on a tight fleet started a floor for each of its ten views a second.
+
+| simulated at half speed, 20 s | served of 200 | with missing blocks | median |
+|---|---|---|---|
+| as it was | 194 | 7 | 22.7 |
+| a drag's pictures three backlogs apart | 200 | 1 | 27.6 |
+| and one pass allowed up to 0.3 s of urgent backlog, not 0.12 s (chosen) | 200 | 1 to 3 | 28.7 to 29.4 |
+
+Blocks of 128 voxels or more always get a floor, since one cold read outlasts the time kept for backups.
