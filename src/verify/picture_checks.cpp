@@ -12,8 +12,9 @@
 namespace dlvr {
 namespace {
 
-// Where the picture jumps within this much of a pixel, either side counts.
-constexpr double kNudge = 0.01;
+// Where the picture jumps within this much of a pixel, either side counts. The sides of a jump at the pixel's very
+// centre are looked for right beside it too, since in a tiny image a hundredth of a pixel is far off.
+constexpr std::array kNudges{0.01, 1e-7};
 
 // A block that a ray grazes within rounding error has less alpha than this.
 constexpr double kLeastAlpha = 1e-4;
@@ -118,9 +119,11 @@ std::vector<Rgb> PictureCheck::draw(std::span<const Level> levels, size_t count)
 }
 
 bool PictureCheck::is_near_a_jump(const Pixel& pixel, std::span<const Level> levels, Spot spot) const {
-  for (const double dy : {-kNudge, 0.0, kNudge}) {
-    for (const double dx : {-kNudge, 0.0, kNudge}) {
-      if (within_one(pixel, rounded(reference_.pixel(levels, spot.x + dx, spot.y + dy)))) return true;
+  for (const double nudge : kNudges) {
+    for (const double dy : {-nudge, 0.0, nudge}) {
+      for (const double dx : {-nudge, 0.0, nudge}) {
+        if (within_one(pixel, rounded(reference_.pixel(levels, spot.x + dx, spot.y + dy)))) return true;
+      }
     }
   }
   return false;
