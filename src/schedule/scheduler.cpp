@@ -10,7 +10,9 @@ using namespace std::chrono_literals;
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
 constexpr Duration kSafety = 125ms;
 constexpr double kPngBytesPerPixel = 1.5;
+// Frames share the link if they fall due within this time, and the time of so many PNGs.
 constexpr Duration kSharedSendTime = 150ms;
+constexpr double kSharedSends = 3;
 
 constexpr Duration kRescueTime = 380ms;
 
@@ -67,12 +69,13 @@ void Scheduler::close(StreamId id) {
 // Works back from the client's deadline, through its link and the making of the PNG. Frames that fall due together
 // share the gateway's link.
 Time Scheduler::latest_finish(const Frame& frame) const {
+  const View& view = frame.request.view;
+  const Duration near = kSharedSendTime + from_seconds(kSharedSends * png_bytes(view) / fleet_.link_bytes_per_s);
   double others_bytes = 0;
   for (const auto& [id, other] : frames_) {
-    const bool is_near = std::chrono::abs(due(other) - due(frame)) < kSharedSendTime;
+    const bool is_near = std::chrono::abs(due(other) - due(frame)) < near;
     if (id != frame.id && (is_near || other.final_begun)) others_bytes += png_bytes(other.request.view);
   }
-  const View& view = frame.request.view;
   const Duration sending = std::max(streams_.at(frame.stream).sink->time_to_send(png_bytes(view)),
                                     from_seconds(png_bytes(view) / fleet_.link_bytes_per_s));
   others_bytes += std::max(to_seconds(sent_by_ - (due(frame) - kSafety - kRescueTime)), 0.0) * fleet_.link_bytes_per_s;
@@ -179,8 +182,14 @@ Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now)
 bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
   const Duration needed = time_needed(frame, floor, now);
   const Duration lacking = now + needed - frame.times.finish;
-  streams_.at(frame.stream).patience = lacking > 0s ? 0s : lacking + needed > 0s ? kTightWait : Duration::max();
-  return lacking <= 0s || !refuse(frame, lacking + needed / 2, now);
+  Stream& stream = streams_.at(frame.stream);
+  if (lacking > 0s && refuse(frame, lacking + needed / 2, now)) {
+    stream.patience = 0s;
+    return false;
+  }
+  // If it was too late to refuse this view, it will be for the next ones, and they had better wait to be superseded.
+  stream.patience = lacking <= 0s && lacking + needed > 0s ? kTightWait : Duration::max();
+  return true;
 }
 
 // Gives false, and does nothing, if a refusal would be late.

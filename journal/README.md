@@ -1,0 +1,28 @@
+# Journal
+
+One page for each key design decision: the problem, the options with their numbers, the choice, and what failed.
+
+| area | page | the question |
+|---|---|---|
+| frames | [first-version](first-version.md) | What are later gains measured against? |
+| | [layout](layout.md) | Blocks alone, cubes, or coarse regions? |
+| | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
+| | [pricing](pricing.md) | Which frames get the fleet's time? Plan once, or in waves? |
+| | [floors](floors.md) | Does every frame need a coarse pass first? |
+| | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
+| speed | [ray-caster](ray-caster.md) | How are rays cast? |
+| | [partial-images](partial-images.md) | How are they packed, and how precisely? |
+| | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
+| | [network](network.md) | How do nodes talk? |
+| storage | [store](store.md) | How does a holder keep its blocks? |
+| | [placement](placement.md) | Which holders get which blocks? |
+| | [regions](regions.md) | Which get the coarse copies, and who builds them? |
+| | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
+| | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
+| users | [ingest](ingest.md) | How do volumes get in? |
+| | [first-picture](first-picture.md) | What does a dataset's name alone show? |
+| | [clients](clients.md) | How do clients fail over? |
+| | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
+| proof | [checking](checking.md) | How are pictures checked at true size? |
+| | [audit](audit.md) | Which promises were found broken? |
+| | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
