@@ -66,6 +66,20 @@ That build now has no clones. At `a1fb0c8` neither build then reported anything:
 | address and undefined behaviour | 144, in api, cases, disks, ingest, keeping_records, promises, repair, saving and security | 143 passed. One had late frames, just as a much larger job of higher priority took the machine. It was not run again. |
 | thread, with the resolver's hooks patched out by hand | 82, in api, disks, ingest, keeping_records, promises and saving | All passed. |
 
+## The second round
+
+At `5f3207d`, with new seeds (911 and 912), the seven scenarios sent 4,812 requests. None was late or out of order, and no picture was
+wrong. What remains:
+
+- **One `timeout` came early.** On a 30 Mbit/s link a frame stopped drawing 516 ms before its limit, to leave time for sending. The work
+  was really sent, but the judge allows 447 ms. A run in overload just before had one too, and two answers that were late at one
+  instant on both gateways.
+- **Many frames have holes**: 10 to 20% of the pictures in five scenarios, and 35 to 62% in overload or without regions. All have true
+  events. Limits from 100 ms, outages and a starved machine all play a part, but admission is too hopeful.
+- **One request in the deletion scenario showed other voxels than its dataset's**, in both its frames, of 423 frames in all. The frames were not
+  kept, and a rerun did not repeat it. 1,800 frames of that size and volume were right. The likely cause was then shown directly: while
+  two catalog members stall, another gateway draws a deleted dataset for up to 0.8 s after the deletion was acknowledged.
+
 ## Tests that their authors had changed
 
 | test | verdict |
@@ -74,4 +88,6 @@ That build now has no clones. At `a1fb0c8` neither build then reported anything:
 | The histogram's quantiles, within 0.02 | At the 1% quantile that would pass the minimum. The tails now get half their share. |
 | The score's error, no longer checked at level 3 | A weakening, and not needed. The check is back. |
 | The viewer's old frame, with another way to provoke a refusal | As strict as before. But on a slow machine the frame would be dropped merely for being late, so its limit is now 60 s. |
+| `dlvr verify` also looks 1e-7 pixels aside for a jump | Within the hundredth of a pixel that is allowed, and it accepts nothing new away from a jump. |
+| `dlvr bench --gateways-may-fail` counts silence from the first unanswered deadline | Sound: a stream that speaks again still owes its ending. |
 | Two upload tests: a larger array, and no wait for regions | As strict as before. |
