@@ -80,6 +80,11 @@ wrong. What remains:
   kept, and a rerun did not repeat it. 1,800 frames of that size and volume were right. The likely cause was then shown directly: while
   two catalog members stall, another gateway draws a deleted dataset for up to 0.8 s after the deletion was acknowledged.
 
+The scheduler then changed once more, so six scenarios ran again at `a900c90` (seeds 921 and 922, 4,288 requests). Again none was late, out
+of order or wrong. One more `timeout` came 488 ms early on the narrow link. Without regions, three `timeout`s of 8 s frames ended after 1.2
+to 1.9 s, and **the judge found no decline for them**. Each lasted over a second, and the judge looks only that far for a task in a log, so a
+paused or cut holder that declined on its return would explain them. The logs were not kept, so that is a guess.
+
 ## Tests that their authors had changed
 
 | test | verdict |
