@@ -20,7 +20,7 @@ rose from 2.7 to 4.4 billion units a second. Longer turns would delay urgent wor
 
 | option | memory after 25 s | result |
 |---|---|---|
-| keep every brick that is read | 11–14 GB | Reads ran at 1–60 MB/s on slowed holders. On a freshly booted machine the cluster never recovered from its first seconds: headline 0, median 22.7 (`7ad83f1`). |
+| keep every brick that is read | 11–14 GB | Reads ran at 1–60 MB/s on slowed holders. |
 | keep a small, fine brick at its tenth read; read level 3 of regions ahead (chosen) | 3.5 GB | Reading again from the system's cache into reused memory is about twenty times cheaper than a first touch. |
 
 It is the ski-rental rule: rent until the rent paid is near the price. Bricks of 4 MB or more are kept at once.
