@@ -48,7 +48,7 @@ seconds, a few frames still end with a cube missing.
 ## On a slower machine
 
 On a second machine, the same workload ended with a median of 21.7 dB and 7% refused
-(`8d1a730`). The simulator showed the same at half the core speed, and why: crowded queues made every frame draw a floor as
+(about `3562de6`). The simulator showed the same at half the core speed, and why: crowded queues made every frame draw a floor as
 well, which kept them crowded, and a drag on a tight fleet started a floor for each of its ten views a second.
 
 | simulated at half speed, 20 s | served of 200 | with missing blocks | median |
