@@ -142,6 +142,28 @@ TEST_F(PictureChecks, AHoleNeedsAListingAndAnEventAndStillScoresNothing) {
   EXPECT_THAT(check(image), ElementsAre("picture.unlisted"));
 }
 
+// The one ray lies in the face between two layers of blocks, and either may draw it. A hundredth of this pixel is half
+// a voxel, over which the colour changes a lot.
+TEST(ARayInAFace, MayShowEitherSideButNothingElse) {
+  const WholeVolume ramp(kFog, [](const Index3& voxel) { return static_cast<float>(voxel[2]); });
+  View view = face_on(kFog, 0, 1, {Scale::linear, 32, {{15, {0, 0, 0}, 1}, {16, {1, 1, 1}, 1}}});
+  view.width = view.height = 1;
+  const PictureCheck picture(ramp, view, {{0, 0}}, 1);
+  const auto drawn = static_cast<uint8_t>(std::lround(Reference(ramp, view).pixel(uniform_levels(kFog, 0), 0, 0)[0]));
+  ASSERT_GT(drawn, 20);
+  for (const std::vector<BlockId>& absent : {std::vector<BlockId>{0, 1, 2, 3}, {4, 5, 6, 7}}) {
+    Manifest manifest{.ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+    manifest.events = {{EventKind::timeout, "h1", kCoarsest, absent, 10, 900}};
+    for (const BlockId block : absent) manifest.levels[block] = kMissing;
+    const auto check = [&](uint8_t grey) {
+      return kinds([&](Violations& found) { picture.check({1, 1, {{grey, grey, grey}}}, manifest, 1, found); });
+    };
+    EXPECT_THAT(check(drawn), IsEmpty());
+    EXPECT_THAT(check(0), IsEmpty());
+    EXPECT_THAT(check(drawn + 3), ElementsAre("picture.pixels"));
+  }
+}
+
 TEST(LazyVolume, GivesTheSameVoxelsAsAWholeOne) {
   const Geometry geometry{{37, 21, 18}, 16};
   for (const uint32_t timestep : {0, 50}) {
