@@ -20,7 +20,7 @@ struct SimulateOptions {
   std::pair<double, double> slowdown{scenario.least_slowdown, scenario.most_slowdown};
   std::string policy = "default";
   bool calm = false;
-  size_t random_count = 0;
+  size_t random_count = 0, runs = 1;
 };
 
 void print_violations(const Violations& violations) {
@@ -44,16 +44,23 @@ bool run_random(uint64_t first_seed, size_t count) {
   return failed == 0;
 }
 
-bool run_one(const SimulateOptions& options) {
+bool run_scenario(const SimulateOptions& options) {
   Scenario scenario = options.scenario;
   std::tie(scenario.least_slowdown, scenario.most_slowdown) = options.slowdown;
   scenario.troubles = {options.calm ? 0U : scenario.holders / 20U, !options.calm};
   scenario.policy = parse_policy(options.policy);
-  SimReport report = simulate(scenario);
-  print_violations(report.violations);
-  report.figures["violations"] = report.violations.size();
-  fmt::print("{}\n", report.figures.dump(1));
-  return report.violations.empty();
+  std::vector<SimReport> reports(options.runs);
+  for_each_in_parallel(reports.size(), usable_cores(), [&](size_t n) {
+    Scenario seeded = scenario;
+    seeded.traffic.seed += n;
+    reports[n] = simulate(seeded);
+  });
+  for (SimReport& report : reports) {
+    print_violations(report.violations);
+    report.figures["violations"] = report.violations.size();
+    fmt::print("{}\n", report.figures.dump(1));
+  }
+  return std::ranges::all_of(reports, &Violations::empty, &SimReport::violations);
 }
 
 const Command kSimulate([](CLI::App& program) {
@@ -66,6 +73,7 @@ const Command kSimulate([](CLI::App& program) {
   };
   command.add_option("--random", options->random_count, "Run this many small random scenarios instead, from --seed on");
   command.add_option("--seed", scenario.traffic.seed, "Chooses machines, traffic and faults")->capture_default_str();
+  add("--runs", options->runs, "Run it with this many seeds, from --seed on", 1, 1000);
   add("--grid", scenario.grid, "Blocks along each side", 1, 64);
   command.add_option("--block", scenario.block, "Voxels along a block")->check(CLI::IsMember({16, 32, 64, 128, 256}));
   command.add_option("--sample-block", scenario.sample_block, "The block edge that summaries are made at")
@@ -88,11 +96,12 @@ const Command kSimulate([](CLI::App& program) {
   add("--limit-ms", scenario.traffic.limit_ms, "", kMinLimitMs, kMaxLimitMs);
   add("--flood", scenario.flooding_streams, "Streams of one more user, who asks without pause", 0, 1000);
   command.add_flag("--calm", options->calm, "No stragglers and no churn");
+  command.add_flag("--trace", scenario.trace, "Print how each picture was planned and drawn");
   command.add_option("--policy", options->policy, "As the config key policy.schedule");
   command.footer(kExamples);
   command.callback([options] {
     const uint64_t seed = options->scenario.traffic.seed;
-    if (!(options->random_count ? run_random(seed, options->random_count) : run_one(*options)))
+    if (!(options->random_count ? run_random(seed, options->random_count) : run_scenario(*options)))
       throw CLI::RuntimeError(1);
   });
 });

@@ -23,17 +23,6 @@ constexpr Duration kDialPatience = 400ms;
 
 int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
 
-std::string describe(const TaskFigures& tasks) {
-  return fmt::format("{} tasks ({} open), effort {:.0f}M of {:.0f}M expected, {:.1f} MB", tasks.sent, tasks.open,
-                     tasks.effort_seen / 1e6, tasks.effort_expected / 1e6, tasks.bytes / 1e6);
-}
-
-std::string describe(const PassPlan& plan) {
-  return fmt::format("cuts {} for an error of {:.0f}, at prices {:.0f} and {:.0f}, in {} trials, {} hopeful",
-                     fmt::join(plan.cuts.ends, " "), plan.basket.error, plan.basket.holders_price,
-                     plan.basket.link_price, plan.trials, plan.hopeful);
-}
-
 std::string to_png(const Picture& picture) {
   const Time start = Clock::now();
   std::vector<Layer> layers;
@@ -43,10 +32,7 @@ std::string to_png(const Picture& picture) {
     for_each_in_parallel(count, thread_count(6), job);
   };
   std::string png = compose_png(picture.manifest.request.view, layers, to_json_text(picture.manifest), in_parallel);
-  spdlog::debug("{} of {} blocks: drawn by {} ms, composed in {} ms; urgent: {}; other: {}; {}",
-                picture.manifest.final ? "frame" : "preview", picture.manifest.ids.size(), picture.drawn_ms,
-                (Clock::now() - start) / 1ms, describe(picture.urgent), describe(picture.other),
-                describe(picture.refinement));
+  spdlog::debug("{}; composed in {} ms", describe(picture), (Clock::now() - start) / 1ms);
   return png;
 }
 

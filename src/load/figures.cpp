@@ -45,17 +45,6 @@ void add_gaps(std::span<const Verdict* const> drag, int limit_ms, std::vector<do
     gaps.push_back(marks[n] - marks[n - 1]);
 }
 
-std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
-  std::map<int, std::vector<const Verdict*>> drag_of_user;
-  std::vector<double> gaps;
-  for (size_t n = 0; n < plan.size(); ++n) {
-    std::vector<const Verdict*>& drag = drag_of_user[plan[n].user];
-    drag.push_back(&verdicts[n]);
-    if (plan[n].settled) add_gaps(std::exchange(drag, {}), plan[n].request.limit_ms, gaps);
-  }
-  return gaps;
-}
-
 Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
   std::vector<double> quality, first_picture, final_frame;
   std::array<double, kLevels + 1> blocks{};
@@ -95,6 +84,17 @@ std::string listing(const Json& numbers, int decimals, double scale = 1) {
 }
 
 }  // namespace
+
+std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
+  std::map<int, std::vector<const Verdict*>> drag_of_user;
+  std::vector<double> gaps;
+  for (size_t n = 0; n < plan.size(); ++n) {
+    std::vector<const Verdict*>& drag = drag_of_user[plan[n].user];
+    drag.push_back(&verdicts[n]);
+    if (plan[n].settled) add_gaps(std::exchange(drag, {}), plan[n].request.limit_ms, gaps);
+  }
+  return gaps;
+}
 
 Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
   Json figures = settled_figures(plan, verdicts);

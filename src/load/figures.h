@@ -11,6 +11,9 @@ namespace dlvr {
 // The figures of a run, which docs/checking.md defines.
 Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
 
+// The waits for a picture during drags, in milliseconds.
+std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
 std::string figures_text(const Json& figures);
 
 // One line of JSON for each request.

@@ -2,26 +2,10 @@
 // decline it, fail or straggle, and falls back to coarser levels where it must.
 #pragma once
 
-#include "plan/planner.h"
-#include "schedule/dispatcher.h"
+#include "schedule/picture.h"
 #include "schedule/policy.h"
 
 namespace dlvr {
-
-// What a frame's tasks of one priority have come to so far.
-struct TaskFigures {
-  int sent = 0, open = 0;
-  double effort_expected = 0, effort_seen = 0, bytes = 0;
-};
-
-// All that a PNG is made from.
-struct Picture {
-  int drawn_ms = 0;  // From the request's arrival.
-  TaskFigures urgent, other;
-  PassPlan refinement;  // Without its allotments.
-  Manifest manifest;
-  std::vector<PackedPart> parts;  // The nearest first.
-};
 
 // Effort that a gateway has ordered.
 struct WorkTotals {

@@ -16,7 +16,7 @@ struct Scenario {
   std::string region_copies = "4,10,40";
 
   int holders = 600, gateways = 6, groups = 6;
-  double core_effort_per_s = 3e8;
+  double core_effort_per_s = 4.5e8;
   double least_slowdown = 12, most_slowdown = 120;
   double disk_mb_per_s = 5000;
   double cache_mb = 100;
@@ -28,6 +28,7 @@ struct Scenario {
   double losses_per_s = 0;   // Holders that come back without some of their copies.
   int flooding_streams = 0;  // Of one more user, each with a request under way at all times.
   SchedulePolicy policy;
+  bool trace = false;  // Prints a line for each picture.
 };
 
 // A small cluster in which everything, faults included, follows from the seed.

@@ -32,10 +32,9 @@ void SimClient::receive(int64_t seq, AnswerKind kind, size_t bytes, const SimFra
   world_.timeline.at(last_arrival_, [this, seq, kind, frame] {
     record_.answers.push_back({seq, world_.timeline.now_ms(), kind});
     Exchange& exchange = exchanges_[seq];
-    const double took_ms = world_.timeline.now_ms() - exchange.sent_ms;
-    if (is_frame(kind) && !exchange.first_ms) exchange.first_ms = took_ms;
+    if (is_frame(kind)) exchange.pictures_ms.push_back(world_.timeline.now_ms());
     if (kind == AnswerKind::final_frame) {
-      exchange.final_ms = took_ms;
+      exchange.final_ms = world_.timeline.now_ms() - exchange.sent_ms;
       exchange.frame = frame;
     }
     if (kind != AnswerKind::preview) on_ending();

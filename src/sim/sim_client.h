@@ -11,7 +11,8 @@ class SimClient : private FrameSink {
   struct Exchange {
     bool settled = false;
     double sent_ms = 0;
-    std::optional<double> first_ms, final_ms;  // From sending.
+    std::vector<double> pictures_ms;
+    std::optional<double> final_ms;  // From sending.
     SimFrame frame;
   };
 

@@ -128,6 +128,10 @@ void SimGateway::compose(FrameId frame, Picture picture) {
     ++(level == kMissing ? seen.missing : seen.blocks[level]);
     if (level != kMissing) seen.error += truth.lineup->ranking()[rank].error[level];
   }
+  if (world_.scenario.trace) {
+    fmt::print("{:.0f} ms, gateway {}, error {:.1f}, {} missing, {} excused, {}\n", world_.timeline.now_ms(), index_,
+               seen.error, seen.missing, seen.excused, describe(picture));
+  }
   const double pixels = manifest.request.view.width * manifest.request.view.height;
   std::string png(sizeof(seen) + kPngBytesPerPixel * pixels, 0);
   std::memcpy(png.data(), &seen, sizeof(seen));

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "load/figures.h"
 #include "sim/sim_client.h"
 
 namespace dlvr {
@@ -89,6 +90,17 @@ class Simulation {
     at_random(scenario.losses_per_s, [](SimHolder& holder, Dice&) { holder.lose_copies(); });
   }
 
+  // With the times alone.
+  std::vector<Verdict> verdicts() const {
+    std::vector<Verdict> verdicts;
+    std::vector<size_t> asked(users_.size());
+    for (const PlannedRequest& planned : plan_) {
+      const SimClient::Exchange& exchange = users_[planned.user].exchanges()[asked[planned.user]++];
+      verdicts.push_back({Outcome::final_frame, exchange.sent_ms, exchange.pictures_ms});
+    }
+    return verdicts;
+  }
+
   Json user_figures() const {
     std::vector<double> qualities, latencies, firsts;
     std::array<double, kLevels> levels{};
@@ -99,7 +111,7 @@ class Simulation {
         qualities.push_back(decibels(exchange));
         if (!exchange.final_ms) continue;
         latencies.push_back(*exchange.final_ms);
-        firsts.push_back(*exchange.first_ms);
+        firsts.push_back(exchange.pictures_ms.front() - exchange.sent_ms);
         for (Level level = 0; level < kLevels; ++level) levels[level] += exchange.frame.blocks[level];
         blocks += std::reduce(exchange.frame.blocks.begin(), exchange.frame.blocks.end(), exchange.frame.missing);
         excused += exchange.frame.excused;
@@ -118,6 +130,7 @@ class Simulation {
             {"latency_p99_ms", percentile(latencies, 99)},
             {"first_picture_p50_ms", percentile(firsts, 50)},
             {"first_picture_p95_ms", percentile(firsts, 95)},
+            {"drag_gap_p95_ms", percentile(drag_gaps(plan_, verdicts()), 95)},
             {"level_shares", levels},
             {"excused_share", excused / blocks}};
   }

@@ -1,0 +1,29 @@
+// What a frame's work has come to, ready to be blended.
+#pragma once
+
+#include "plan/planner.h"
+#include "schedule/dispatcher.h"
+
+namespace dlvr {
+
+// What a frame's tasks of one priority have come to so far.
+struct TaskFigures {
+  int sent = 0, open = 0;
+  double effort_expected = 0, effort_seen = 0, bytes = 0;
+};
+
+// All that a PNG is made from.
+struct Picture {
+  Manifest manifest;
+  std::vector<PackedPart> parts;  // The nearest first.
+
+  // For the log.
+  int drawn_ms = 0;  // From the request's arrival.
+  TaskFigures urgent, other;
+  PassPlan refinement;  // Without its allotments.
+};
+
+// One line on how it was planned and drawn.
+std::string describe(const Picture& picture);
+
+}  // namespace dlvr
