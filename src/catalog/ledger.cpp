@@ -6,12 +6,13 @@
 namespace dlvr {
 namespace {
 
-// Copies the whole vector first if anybody else holds it.
+// Copies the whole vector first if anybody else holds it. False if nothing changed.
 template <class T>
-void overwrite(std::shared_ptr<std::vector<T>>& whole, size_t offset, const std::vector<T>& part) {
-  if (std::equal(part.begin(), part.end(), whole->begin() + offset)) return;
+bool overwrite(std::shared_ptr<std::vector<T>>& whole, size_t offset, const std::vector<T>& part) {
+  if (std::equal(part.begin(), part.end(), whole->begin() + offset)) return false;
   if (whole.use_count() > 1) whole = std::make_shared<std::vector<T>>(*whole);
   std::ranges::copy(part, whole->begin() + offset);
+  return true;
 }
 
 }  // namespace
@@ -31,7 +32,7 @@ void Ledger::merge(uint32_t page_number, const std::string& bytes, Revision revi
   const size_t first = size_t{page_number} * kPageBlocks;
   saved_count_ += std::ranges::count_if(page.homes, is_saved) -
                   std::ranges::count_if(std::span(*homes_).subspan(first, page.homes.size()), is_saved);
-  overwrite(fingerprints_, first, page.fingerprints);
+  if (overwrite(fingerprints_, first, page.fingerprints) && is_complete()) content_ = content_of(*fingerprints_);
   overwrite(homes_, first, page.homes);
   page_revisions_[page_number] = revision;
   revision_ = std::max(revision_, revision);

@@ -25,6 +25,8 @@ class Ledger {
 
   BlockId saved_count() const { return saved_count_; }
   bool is_complete() const { return saved_count_ == homes_->size(); }
+  // See content_of(). Only once it is complete.
+  Fingerprint content() const { return content_; }
   // Of the newest page.
   Revision revision() const { return revision_; }
 
@@ -39,6 +41,7 @@ class Ledger {
   std::shared_ptr<std::vector<Homes>> homes_;
   std::vector<Revision> page_revisions_;
   BlockId saved_count_ = 0;
+  Fingerprint content_ = 0;
   Revision revision_ = 0;
 };
 

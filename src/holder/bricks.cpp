@@ -24,7 +24,7 @@ void BrickCache::for_each_block(const Subject& subject, const Task& task, Visit 
   const std::vector<Level>& levels = *task.levels;
   if (task.region) {
     const IndexBox cell = geometry.cell_around(task.blocks.low, region_edge(geometry.block, task.region));
-    const RegionKey region{subject.timestep, task.region, geometry.block_id(cell.low)};
+    const RegionKey region{subject.timestep, task.region, geometry.block_id(cell.low), subject.content};
     std::array<bool, kLevels> seen{};
     for (size_t n = 0; n < levels.size(); ++n) {
       if (levels[n] != kMissing) visit(n, Key{region, levels[n]}, !std::exchange(seen[levels[n]], true));

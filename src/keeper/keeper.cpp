@@ -169,7 +169,7 @@ Async<std::string> Keeper::plan_ingest(std::string body) {
   auto request = parse_body<wire::IngestPlanRequest>(body);
   wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->layouts, request);
   if (const Ledger* ledger = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
-    const RegionProgress progress = parts_->regions.progress(ledger->key(), ledger->geometry());
+    const RegionProgress progress = parts_->regions.progress(*ledger);
     plan.set_regions_built(progress.built);
     plan.set_regions_wanted(progress.wanted);
   }

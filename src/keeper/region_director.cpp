@@ -23,6 +23,8 @@ std::vector<RegionKey> keys_from_wire(const google::protobuf::RepeatedPtrField<w
   return keys;
 }
 
+TierKey key_of(const Ledger& ledger, const RegionTier& tier) { return {ledger.key(), tier.finest, ledger.content()}; }
+
 std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
   std::vector<HolderId> kept;
   std::ranges::copy_if(holders, std::back_inserter(kept),
@@ -44,14 +46,14 @@ RegionDirector::RegionDirector(Context& context)
   spawn(node.loop(), run());
 }
 
-RegionProgress RegionDirector::progress(const TimestepKey& of, const Geometry& geometry) {
+RegionProgress RegionDirector::progress(const Ledger& ledger) {
   const std::vector<RegionHost> present = hosts();
   const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
   RegionProgress progress;
-  for (const RegionTier& tier : tiers_of(of.dataset, geometry)) {
+  for (const RegionTier& tier : tiers_of(ledger)) {
     const size_t copies = std::min<size_t>(tier.copies, takers);
     for (const BlockId corner : tier.corners) {
-      progress.built += std::min(copies, only_hosts(map_.holders({of, tier.finest, corner}), present).size());
+      progress.built += std::min(copies, only_hosts(map_.holders(key_of(ledger, tier).region(corner)), present).size());
     }
     progress.wanted += copies * tier.corners.size();
   }
@@ -66,8 +68,8 @@ RegionStatus RegionDirector::status() {
   for (const auto& [of, ledger] : context_.catalog.replica().ledgers()) {
     if (!ledger.is_complete()) continue;
     block_bytes += kCopies * timestep_bytes(ledger.geometry());
-    for (const RegionTier& tier : tiers_of(of.dataset, ledger.geometry())) {
-      const auto found = map_.tiers().find({of, tier.finest});
+    for (const RegionTier& tier : tiers_of(ledger)) {
+      const auto found = map_.tiers().find(key_of(ledger, tier));
       const size_t copies = found == map_.tiers().end() ? 0 : found->second.copies;
       status.copies += copies;
       status.wanted += std::min<size_t>(tier.copies, takers) * tier.corners.size();
@@ -81,7 +83,7 @@ RegionStatus RegionDirector::status() {
 Async<> RegionDirector::run() {
   while (true) {
     co_await sleep_for(kTick);
-    if (context_.catalog.directory().director == context_.node.config().name) {
+    if (context_.directs()) {
       co_await review_due_tiers();
     } else {
       orders_.queue().cancel_waiting();
@@ -116,7 +118,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   std::vector<RegionPlacement> placements;
   placements.reserve(tier.corners.size());
   for (const BlockId corner : tier.corners) {
-    placements.push_back({.have = only_hosts(map_.holders({key.of, key.finest, corner}), hosts)});
+    placements.push_back({.have = only_hosts(map_.holders(key.region(corner)), hosts)});
   }
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const auto place = [&] { place_regions(placements, tier.copies, hosts, salt); };
@@ -126,7 +128,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   size_t missing = 0;
   for (size_t n = 0; n < placements.size(); ++n) {
     auto& [have, add, drop] = placements[n];
-    const RegionKey region{key.of, key.finest, tier.corners[n]};
+    const RegionKey region = key.region(tier.corners[n]);
     for (const HolderId holder : drop) surplus[holder].push_back(region);
     missing += add.size();
     std::erase_if(have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
@@ -150,7 +152,7 @@ void RegionDirector::discard(const TierKey& key) {
   if (tier == map_.tiers().end()) return;
   std::map<HolderId, std::vector<RegionKey>> unwanted;
   for (const auto& [corner, holders] : tier->second.holders) {
-    for (const HolderId holder : holders) unwanted[holder].push_back({key.of, key.finest, corner});
+    for (const HolderId holder : holders) unwanted[holder].push_back(key.region(corner));
   }
   for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions);
 }
@@ -161,8 +163,9 @@ void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) 
     avoided_until_[order.target] = Clock::now() + (fault.reason == "disk_full" ? 60s : 5s);
 }
 
-const std::vector<RegionTier>& RegionDirector::tiers_of(DatasetId dataset, const Geometry& geometry) {
-  if (!tiers_.contains(dataset)) tiers_[dataset] = region_tiers(geometry, copies_);
+const std::vector<RegionTier>& RegionDirector::tiers_of(const Ledger& ledger) {
+  const DatasetId dataset = ledger.key().dataset;
+  if (!tiers_.contains(dataset)) tiers_[dataset] = region_tiers(ledger.geometry(), copies_);
   return tiers_[dataset];
 }
 
@@ -173,8 +176,8 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
   std::map<TierKey, Review> reviews;
   for (const auto& [of, ledger] : replica.ledgers()) {
     if (!ledger.is_complete()) continue;
-    for (const RegionTier& tier : tiers_of(of.dataset, ledger.geometry())) {
-      reviews[{of, tier.finest}] = reviews_[{of, tier.finest}];
+    for (const RegionTier& tier : tiers_of(ledger)) {
+      reviews[key_of(ledger, tier)] = reviews_[key_of(ledger, tier)];
     }
   }
   for (const auto& [key, tier] : map_.tiers()) {
@@ -192,8 +195,8 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
 
 const RegionTier* RegionDirector::wanted(const TierKey& key) {
   const Ledger* ledger = context_.catalog.replica().find(key.of);
-  if (!ledger || !ledger->is_complete()) return nullptr;
-  const std::vector<RegionTier>& tiers = tiers_of(key.of.dataset, ledger->geometry());
+  if (!ledger || !ledger->is_complete() || ledger->content() != key.content) return nullptr;
+  const std::vector<RegionTier>& tiers = tiers_of(*ledger);
   const auto tier = std::ranges::find(tiers, key.finest, &RegionTier::finest);
   return tier == tiers.end() ? nullptr : &*tier;
 }

@@ -19,7 +19,7 @@ class RegionDirector {
   // Throws a Fault if policy.region_copies is malformed.
   explicit RegionDirector(Context& context);
 
-  RegionProgress progress(const TimestepKey& of, const Geometry& geometry);
+  RegionProgress progress(const Ledger& ledger);
   RegionStatus status();
 
  private:
@@ -34,7 +34,7 @@ class RegionDirector {
   void discard(const TierKey& key);
   void note_failure(const RegionOrder& order, const Fault& fault);
 
-  const std::vector<RegionTier>& tiers_of(DatasetId dataset, const Geometry& geometry);
+  const std::vector<RegionTier>& tiers_of(const Ledger& ledger);
   std::vector<TierKey> due_tiers(Time now);
   const RegionTier* wanted(const TierKey& key);
   std::vector<RegionHost> hosts() const;

@@ -7,7 +7,7 @@ void RegionMap::announce(HolderId holder, const std::vector<RegionKey>& added, c
   if (reconnected_.erase(holder) > 0 && !first) forget(holder);
   for (const RegionKey& region : removed) remove(holder, region);
   for (const RegionKey& region : added) {
-    Tier& tier = tiers_[{region.of, region.finest}];
+    Tier& tier = tiers_[TierKey::around(region)];
     std::vector<HolderId>& holders = tier.holders[region.corner];
     if (std::ranges::find(holders, holder) != holders.end()) continue;
     holders.push_back(holder);
@@ -17,7 +17,7 @@ void RegionMap::announce(HolderId holder, const std::vector<RegionKey>& added, c
 
 const std::vector<HolderId>& RegionMap::holders(const RegionKey& region) const {
   static const std::vector<HolderId> nobody;
-  const auto tier = tiers_.find({region.of, region.finest});
+  const auto tier = tiers_.find(TierKey::around(region));
   if (tier == tiers_.end()) return nobody;
   const auto found = tier->second.holders.find(region.corner);
   return found == tier->second.holders.end() ? nobody : found->second;
@@ -25,7 +25,7 @@ const std::vector<HolderId>& RegionMap::holders(const RegionKey& region) const {
 
 void RegionMap::remove(HolderId holder, const RegionKey& region) {
   if (holders(region).empty()) return;
-  const TierKey key{region.of, region.finest};
+  const TierKey key = TierKey::around(region);
   Tier& tier = tiers_[key];
   tier.copies -= std::erase(tier.holders[region.corner], holder);
   if (tier.holders[region.corner].empty()) tier.holders.erase(region.corner);
@@ -36,7 +36,7 @@ void RegionMap::forget(HolderId holder) {
   std::vector<RegionKey> held;
   for (const auto& [key, tier] : tiers_) {
     for (const auto& [corner, holders] : tier.holders) {
-      if (std::ranges::find(holders, holder) != holders.end()) held.push_back({key.of, key.finest, corner});
+      if (std::ranges::find(holders, holder) != holders.end()) held.push_back(key.region(corner));
     }
   }
   for (const RegionKey& region : held) remove(holder, region);

@@ -10,8 +10,12 @@ namespace dlvr {
 
 // One timestep's regions with one finest level.
 struct TierKey {
+  static TierKey around(const RegionKey& region) { return {region.of, region.finest, region.content}; }
+  RegionKey region(BlockId corner) const { return {of, finest, corner, content}; }
+
   TimestepKey of;
   Level finest = 1;
+  Fingerprint content = 0;
   auto operator<=>(const TierKey&) const = default;
 };
 

@@ -49,7 +49,9 @@ Async<> RegionOrders::run(RegionOrder order) {
 
 Async<> RegionOrders::carry_out(RegionOrder order) {
   const Ledger* ledger = context_.catalog.replica().find(order.region.of);
-  if (!ledger || !ledger->is_complete()) throw Fault(FaultKind::not_found, "no_source", "its dataset is gone");
+  if (!ledger || !ledger->is_complete() || ledger->content() != order.region.content) {
+    throw Fault(FaultKind::not_found, "no_source", "its timestep is gone");
+  }
   const Geometry& geometry = ledger->geometry();
   // Twice, so that the target has time to give up on one source and try another.
   const Duration timeout =

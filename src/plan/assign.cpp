@@ -85,7 +85,7 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const
   for (Level region = finest; region > 0; --region) {
     const IndexBox cell = geometry.cell_around(piece.box.low, region_edge(geometry.block, region));
     if (!cell.contains(piece.box)) continue;
-    const RegionKey key{timestep_.facts->key, region, geometry.block_id(cell.low)};
+    const RegionKey key = timestep_.facts->region(region, geometry.block_id(cell.low));
     for (const HolderId holder : fleet_.region_holders(key)) add(holder, region);
   }
   const auto entries = lineup_.entries(piece);

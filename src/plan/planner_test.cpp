@@ -25,7 +25,7 @@ class PlannerTest : public testing::Test {
 
   RegionKey region_around(const Index3& at, Level finest) const {
     const IndexBox cell = geometry.cell_around(at, region_edge(geometry.block, finest));
-    return {timestep.facts->key, finest, geometry.block_id(cell.low)};
+    return timestep.facts->region(finest, geometry.block_id(cell.low));
   }
 
   bool can_draw(const Drawer& drawer, const Index3& at, Level level) const {

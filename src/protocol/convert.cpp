@@ -41,12 +41,13 @@ wire::RegionKey to_wire(const RegionKey& key) {
   *message.mutable_of() = to_wire(key.of);
   message.set_finest(key.finest);
   message.set_corner(key.corner);
+  message.set_content(key.content);
   return message;
 }
 
 RegionKey from_wire(const wire::RegionKey& message) {
   require_wire(message.finest() >= 1 && message.finest() <= kCoarsest, "region");
-  return {from_wire(message.of()), static_cast<Level>(message.finest()), message.corner()};
+  return {from_wire(message.of()), static_cast<Level>(message.finest()), message.corner(), message.content()};
 }
 
 }  // namespace dlvr

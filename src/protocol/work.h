@@ -29,6 +29,7 @@ struct Subject {
   TimestepKey timestep;
   Geometry geometry;
   View view;
+  Fingerprint content = 0;  // See RegionKey.
 };
 
 // Some stripes of one partial image.

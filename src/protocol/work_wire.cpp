@@ -139,6 +139,7 @@ wire::Order OrderEncoder::encode(const Order& order) {
   message.set_frame(order.frame);
   *message.mutable_timestep() = to_wire(subject.timestep);
   *message.mutable_geometry() = to_wire(subject.geometry);
+  message.set_content(subject.content);
   encode_view(subject.view, *message.mutable_view());
 
   const Transfer& transfer = subject.view.transfer;
@@ -163,7 +164,7 @@ Order OrderDecoder::decode(const wire::Order& message) {
   if (view.has_transfer()) transfers_[view.transfer_slot()] = decode_transfer(view.transfer());
   Order order{message.frame(),
               std::make_shared<const Subject>(from_wire(message.timestep()), from_wire(message.geometry()),
-                                              decode_view(view, transfers_[view.transfer_slot()]))};
+                                              decode_view(view, transfers_[view.transfer_slot()]), message.content())};
   for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
   return order;
 }

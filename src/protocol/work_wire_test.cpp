@@ -35,7 +35,8 @@ Order sample_order(int look = 0) {
   of_region.region = 1;
   of_region.fingerprints = {};
   const Geometry geometry{{200, 40, 21}, 16, {{-1, 0, 1}}, {{0.5, 1, 2}}};
-  return {99, std::make_shared<const Subject>(TimestepKey{~uint64_t{0}, 3}, geometry, view), {of_blocks, of_region}};
+  return {
+      99, std::make_shared<const Subject>(TimestepKey{~uint64_t{0}, 3}, geometry, view, 77), {of_blocks, of_region}};
 }
 
 auto fields_of(const Task& task) {
@@ -49,6 +50,7 @@ TEST(WorkWire, AnOrderArrivesAsItWasSent) {
   EXPECT_EQ(got.subject->timestep, sent.subject->timestep);
   EXPECT_EQ(got.subject->geometry, sent.subject->geometry);
   EXPECT_EQ(got.subject->view, sent.subject->view);
+  EXPECT_EQ(got.subject->content, sent.subject->content);
   ASSERT_EQ(got.tasks.size(), 2);
   for (const size_t n : {0, 1}) EXPECT_EQ(fields_of(got.tasks[n]), fields_of(sent.tasks[n]));
 }

@@ -132,7 +132,7 @@ TEST_P(ThreeDeadHolders, LoseOnlyTheirOwnBlocksAndAreEachBlamed) {
 INSTANTIATE_TEST_SUITE_P(BeforeOrDuring, ThreeDeadHolders, testing::Bool());
 
 TEST_F(HolderFaults, ARegionStandsInForThreeDeadHolders) {
-  scheduler.fleet().add_region({timestep.facts->key, 2, 0}, 8);
+  scheduler.fleet().add_region(timestep.facts->region(2, 0), 8);
   for (const HolderId holder : {0, 1, 2}) kill(holder);
   request(1);
   const Manifest& manifest = run_to_end(all_draw);

@@ -145,7 +145,7 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   Frame* frame = find(id);
   if (!frame) return;
   const TimestepFacts& facts = *frame->timestep.facts;
-  frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view);
+  frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view, facts.content);
   frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
                                             seed_ + (id << 16),
                                             is_beyond_share(*frame) ? Priority::background : Priority::urgent);

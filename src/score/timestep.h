@@ -16,12 +16,16 @@ struct TimestepFacts {
       : key(key),
         geometry(geometry),
         fingerprints(std::move(fingerprints)),
+        content(content_of(this->fingerprints)),
         summaries(std::move(summaries)),
         ranker(geometry, this->summaries) {}
+
+  RegionKey region(Level finest, BlockId corner) const { return {key, finest, corner, content}; }
 
   const TimestepKey key;
   const Geometry geometry;
   const std::vector<Fingerprint> fingerprints;
+  const Fingerprint content;
   const std::vector<Summary> summaries;
   const Ranker ranker;
 };

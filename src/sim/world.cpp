@@ -51,14 +51,13 @@ const ReadyTimestep& SimWorld::timestep(uint32_t index) {
   last_layout_ = make_layout(cubes.grid(), candidates, last_layout_, scenario.traffic.seed + index);
   std::vector<Homes> homes(geometry.block_count());
   for (BlockId id = 0; id < homes.size(); ++id) homes[id] = last_layout_[cubes.of(id) % last_layout_.size()];
-  add_regions(key);
-  return timesteps_[index] = {
-             std::make_shared<const TimestepFacts>(key, geometry, std::vector<Fingerprint>(homes.size()),
-                                                   supernova_summaries(scenario.grid, scenario.sample_block)),
-             std::make_shared<const std::vector<Homes>>(homes)};
+  const auto facts = std::make_shared<const TimestepFacts>(key, geometry, std::vector<Fingerprint>(homes.size()),
+                                                           supernova_summaries(scenario.grid, scenario.sample_block));
+  add_regions(*facts);
+  return timesteps_[index] = {facts, std::make_shared<const std::vector<Homes>>(homes)};
 }
 
-void SimWorld::add_regions(const TimestepKey& key) {
+void SimWorld::add_regions(const TimestepFacts& facts) {
   std::vector<RegionHost> hosts;
   hosts.reserve(machines.size());
   for (const SimMachine& machine : machines) {
@@ -66,10 +65,11 @@ void SimWorld::add_regions(const TimestepKey& key) {
   }
   for (const RegionTier& tier : region_tiers(geometry, parse_region_copies(scenario.region_copies))) {
     std::vector<RegionPlacement> placements(tier.corners.size());
-    place_regions(placements, tier.copies, hosts, key.timestep * kLevels + tier.finest);
+    place_regions(placements, tier.copies, hosts, facts.key.timestep * kLevels + tier.finest);
     for (size_t n = 0; n < placements.size(); ++n) {
       for (const HolderId holder : placements[n].add) {
-        region_copies_.emplace(holder, machines[holder].regions.emplace_back(key, tier.finest, tier.corners[n]));
+        region_copies_.emplace(holder,
+                               machines[holder].regions.emplace_back(facts.region(tier.finest, tier.corners[n])));
       }
     }
   }
@@ -79,7 +79,7 @@ bool SimWorld::holds(HolderId holder, uint32_t timestep, BlockId block, Level le
   const ReadyTimestep& ready = timesteps_.at(timestep);
   for (Level finest = 1; finest <= level; ++finest) {
     const IndexBox cell = geometry.cell_around(geometry.block_at(block), region_edge(geometry.block, finest));
-    if (region_copies_.contains({holder, {ready.facts->key, finest, geometry.block_id(cell.low)}})) return true;
+    if (region_copies_.contains({holder, ready.facts->region(finest, geometry.block_id(cell.low))})) return true;
   }
   return std::ranges::count((*ready.homes)[block], holder) > 0;
 }

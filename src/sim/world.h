@@ -38,7 +38,7 @@ struct SimWorld {
   Violations violations;
 
  private:
-  void add_regions(const TimestepKey& key);
+  void add_regions(const TimestepFacts& facts);
 
   std::map<uint32_t, ReadyTimestep> timesteps_;
   std::set<std::pair<HolderId, RegionKey>> region_copies_;

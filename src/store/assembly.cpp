@@ -40,12 +40,13 @@ void RegionAssembly::add(const NewItem& block) {
 }
 
 NewItem RegionAssembly::finish() const {
-  NewItem region{.item = {.id = region_.corner, .finest = region_.finest}};
+  LevelBytes levels;
+  LevelChecksums checksums{};
   for (Level level = region_.finest; level < kLevels; ++level) {
-    region.levels[level] = levels_[level];
-    region.item.checksums[level] = checksum(levels_[level]);
+    levels[level] = levels_[level];
+    checksums[level] = checksum(levels_[level]);
   }
-  return region;
+  return {PackItem::of_region(region_, checksums), levels};
 }
 
 }  // namespace dlvr

@@ -149,7 +149,7 @@ Async<> Copier::copy(const wire::CopyRegion& order) {
     const auto save = [&] {
       auto voxels = answer->attachment.bytes();
       const LevelChecksums checksums = checksums_from_wire(answer->message.checksums());
-      const NewItem item{{region.corner, region.finest, checksums},
+      const NewItem item{PackItem::of_region(region, checksums),
                          take_verified(geometry, blocks, checksums, region.finest, kCoarsest, voxels)};
       workers_.store.put(region.of, geometry, {&item, 1}, Clock::now(), workers_.pace);
     };

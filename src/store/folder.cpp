@@ -10,6 +10,7 @@
 namespace dlvr {
 namespace {
 
+constexpr uint32_t kStoreVersion = 1;
 constexpr size_t kWriteStepBytes = 1 << 20;
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kUnfinishedSuffix = ".unfinished";

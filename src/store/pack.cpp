@@ -13,10 +13,13 @@ namespace {
 constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'};
 constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
 
+// Version 2 adds a region's content. Blocks are the same in both, and keep the version that every release reads.
+constexpr uint32_t kBlocksVersion = 1, kRegionVersion = 2;
+
 struct Head {
   uint64_t checksum = 0;  // Of the rest of the table.
   std::array<char, 4> magic = kMagic;
-  uint32_t version = kStoreVersion;
+  uint32_t version = 0;
   DatasetId dataset = 0;
   uint32_t timestep = 0;
   uint32_t count = 0;
@@ -33,7 +36,8 @@ std::optional<Head> decode_head(std::span<const std::byte> bytes) {
   Head head;
   if (bytes.size() < sizeof head) return {};
   std::memcpy(&head, bytes.data(), sizeof head);
-  if (head.magic != kMagic || head.version != kStoreVersion || head.count == 0 || head.count > kMaxPackItems) return {};
+  if (head.version != kBlocksVersion && head.version != kRegionVersion) return {};
+  if (head.magic != kMagic || head.count == 0 || head.count > kMaxPackItems) return {};
   return head;
 }
 
@@ -50,15 +54,21 @@ bool makes_sense(const PackTable& table) {
 
 }  // namespace
 
+PackItem PackItem::of_region(const RegionKey& region, LevelChecksums checksums) {
+  checksums[0] = region.content;
+  return {region.corner, region.finest, checksums};
+}
+
 IndexBox PackTable::blocks(const PackItem& item) const {
   if (item.finest == 0) return IndexBox::of(geometry.block_at(item.id));
-  return blocks_of(geometry, {of, static_cast<Level>(item.finest), item.id});
+  return blocks_of(geometry, item.region(of));
 }
 
 uint64_t PackTable::flags_offset() const { return size_for(items.size()); }
 
 std::vector<std::byte> encode(const PackTable& table) {
-  const Head head{.dataset = table.of.dataset,
+  const Head head{.version = table.items.front().finest == 0 ? kBlocksVersion : kRegionVersion,
+                  .dataset = table.of.dataset,
                   .timestep = table.of.timestep,
                   .count = static_cast<uint32_t>(table.items.size()),
                   .shape = table.geometry.shape,

@@ -10,11 +10,14 @@
 
 namespace dlvr {
 
-constexpr uint32_t kStoreVersion = 1;
 constexpr uint32_t kMaxPackItems = 4096;
 
-// A block (finest is 0) or a region (id is its corner).
+// A block (finest is 0) or a region (id is its corner, and its content stands in for the checksum of level 0).
 struct PackItem {
+  // `checksums` are those of the region's levels.
+  static PackItem of_region(const RegionKey& region, LevelChecksums checksums);
+  RegionKey region(const TimestepKey& of) const { return {of, static_cast<Level>(finest), id, checksums[0]}; }
+
   BlockId id = 0;
   int32_t finest = 0;
   LevelChecksums checksums{};

@@ -174,7 +174,8 @@ TEST_F(StorageServiceTest, ABuiltAndCopiedRegionEqualsTheWholeVolumesLevels) {
   for (int64_t n = 0; n < whole.count(); ++n) values[n] = sample_value(whole.at(n), 0);
   const BlockLevels expected = make_levels(one_block, 0, values);
 
-  for (const RegionKey region : {RegionKey{kSampleTimestep, 1, 0}, {kSampleTimestep, 1, 4}, {kSampleTimestep, 3, 0}}) {
+  for (const RegionKey region :
+       {RegionKey{kSampleTimestep, 1, 0, 7}, {kSampleTimestep, 1, 4, 7}, {kSampleTimestep, 3, 0, 7}}) {
     const IndexBox blocks = blocks_of(kSampleGeometry, region);
     auto build = order<wire::BuildRegion>();
     *build.mutable_region() = to_wire(region);
@@ -198,6 +199,7 @@ TEST_F(StorageServiceTest, ABuiltAndCopiedRegionEqualsTheWholeVolumesLevels) {
       for (int64_t n = 0; n < voxels.box.count(); ++n)
         ASSERT_EQ(voxels.values[n], expected[level].at(voxels.box.at(n)));
     }
+    EXPECT_FALSE(c.store.has(RegionKey{region.of, region.finest, region.corner, region.content + 1}));
     EXPECT_THAT([&] { c.store.read(region, 0); }, fails_as(FaultKind::not_found));
   }
 }

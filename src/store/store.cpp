@@ -18,11 +18,11 @@ constexpr double kShareKeptForBlocks = 0.1;
 
 ItemKey key_of(const TimestepKey& of, const PackItem& item) {
   if (item.finest == 0) return BlockKey{of, item.id, fingerprint_of(item.checksums)};
-  return RegionKey{of, static_cast<Level>(item.finest), item.id};
+  return item.region(of);
 }
 
 BlockKey as_block(const ItemKey& key) { return {key.of, key.id, key.fingerprint}; }
-RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id}; }
+RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id, key.fingerprint}; }
 
 uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
 

@@ -36,7 +36,7 @@ struct StoreUsage {
 struct ItemKey {
   ItemKey() = default;
   ItemKey(const BlockKey& key) : of(key.of), id(key.block), fingerprint(key.fingerprint) {}
-  ItemKey(const RegionKey& key) : of(key.of), finest(key.finest), id(key.corner) {}
+  ItemKey(const RegionKey& key) : of(key.of), finest(key.finest), id(key.corner), fingerprint(key.content) {}
   auto operator<=>(const ItemKey&) const = default;
 
   TimestepKey of;

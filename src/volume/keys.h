@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
+#include "base/hash.h"
 #include "volume/geometry.h"
 
 namespace dlvr {
@@ -20,12 +22,16 @@ struct BlockKey {
   auto operator<=>(const BlockKey&) const = default;
 };
 
+// Names all the voxels of a wholly saved timestep, from its blocks' fingerprints in order of id.
+inline Fingerprint content_of(std::span<const Fingerprint> blocks) { return checksum(std::as_bytes(blocks)); }
+
 // Levels `finest` to 3 of an aligned cube of region_edge() blocks, each level as one array. A region is made from
 // saved blocks, which never change. It can be made again, and never counts as a saved copy.
 struct RegionKey {
   TimestepKey of;
   Level finest = 1;
-  BlockId corner = 0;  // Its lowest block.
+  BlockId corner = 0;       // Its lowest block.
+  Fingerprint content = 0;  // Of its timestep, which can be saved again with other voxels after a catalog restore.
   auto operator<=>(const RegionKey&) const = default;
 };
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from harness import Cluster, Json, Node, StartCluster, manifest_of, wait_for
+from harness import Cluster, Json, Node, StartCluster, dlvr, manifest_of, wait_for
 
 Volume = npt.NDArray[np.float32]
 
@@ -38,8 +38,7 @@ def expect_blocks(cluster: Cluster, values: Volume) -> None:
         assert (answer.status, answer.body) == (200, cut(values, block)), f"block {block}"
 
 
-def true_frame(cluster: Cluster) -> Json:
-    """The manifest of a frame that has been checked against the reference."""
+def draw(cluster: Cluster) -> Path:
     request = {
         "dataset": "rot",
         "timestep": 0,
@@ -52,8 +51,14 @@ def true_frame(cluster: Cluster) -> Json:
     answer = cluster.call("POST", "/v1/frames", request)
     assert answer.status == 200, answer.body
     (cluster.dir / "frame.png").write_bytes(answer.body)
-    cluster.run("verify", cluster.dir / "frame.png")
-    return manifest_of(answer.body)
+    return cluster.dir / "frame.png"
+
+
+def true_frame(cluster: Cluster) -> Json:
+    """The manifest of a frame that has been checked against the reference."""
+    frame = draw(cluster)
+    cluster.run("verify", frame)
+    return manifest_of(frame.read_bytes())
 
 
 def expect_whole_frame(cluster: Cluster) -> None:
@@ -197,3 +202,37 @@ def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster
         lambda: (stored(cluster, "blocks"), stored(cluster, "regions")) == one_dataset,
         "the old dataset's space to come back",
     )
+
+
+def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartCluster) -> None:
+    """The back-up has the dataset but not its voxels, so other voxels can be saved under the same id."""
+    cluster, backup = start_cluster(), "catalog.db"
+    description = {"shape": [BLOCK * side for side in GRID], "block": BLOCK, "timesteps": 1}
+    assert cluster.call("PUT", "/v1/datasets/rot", description).status < 300
+    dlvr("backup", "--config", cluster.gateways[0].config_file, cluster.dir / backup)
+    ingest(cluster, volume(8))
+    wait_for_regions(cluster)
+    sleeper = max(cluster.holders, key=lambda holder: len(files([holder], ".region")))
+    stale = files([sleeper], ".region")
+
+    cluster.down()
+    for member in cluster.catalog:
+        member.wipe()
+        dlvr("restore", "--config", member.config_file, cluster.dir / backup)
+    for node in cluster.nodes:
+        if node is not sleeper:
+            node.restart()
+    cluster.wait_until_serving()
+    ingest(cluster, volume(9))
+    others = [holder for holder in cluster.holders if holder is not sleeper]
+    for holder in others:
+        holder.kill()
+    sleeper.restart()
+    cluster.wait_until_serving()
+    frame = draw(cluster)  # Only the sleeper's regions could fill it.
+    for holder in others:
+        holder.restart()
+    cluster.wait_until_serving()
+    cluster.run("verify", frame)
+    wait_for(lambda: not any(path.exists() for path in stale), "the stale regions to be dropped")
+    wait_for_regions(cluster)

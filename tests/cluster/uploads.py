@@ -54,9 +54,9 @@ class Noise:
         answer = self.cluster.call("GET", self.path(block) + "/holders", gateway=gateway)
         return [self.cluster.node(entry["holder"]) for entry in answer.json()] if answer.status == 200 else []
 
-    def frame(self, gateway: int = 0) -> Answer:
+    def request(self) -> Json:
         extent = self.side * self.block
-        request = {
+        return {
             "dataset": self.name,
             "timestep": 0,
             "limit_ms": 10_000,
@@ -65,7 +65,9 @@ class Noise:
             "camera": {"position": [4 * extent] * 3, "target": [extent / 2] * 3, "up": [0, 0, 1], "fov_deg": 30},
             "transfer": {"scale": "linear", "unit_length": extent, "points": [[0, 1, 1, 1, 0.5]]},
         }
-        return self.cluster.call("POST", "/v1/frames", request, gateway=gateway)
+
+    def frame(self, gateway: int = 0) -> Answer:
+        return self.cluster.call("POST", "/v1/frames", self.request(), gateway=gateway)
 
     def draws_whole(self, gateway: int = 0) -> bool:
         answer = self.frame(gateway)
