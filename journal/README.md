@@ -19,6 +19,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
+| | [recalls](recalls.md) | How does a deletion reach a gateway that is cut off? |
 | users | [ingest](ingest.md) | How do volumes get in? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |

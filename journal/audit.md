@@ -79,6 +79,7 @@ wrong. What remains:
 - **One request in the deletion scenario showed other voxels than its dataset's**, in both its frames, of 423 frames in all. The frames were not
   kept, and a rerun did not repeat it. 1,800 frames of that size and volume were right. The likely cause was then shown directly: while
   two catalog members stall, another gateway draws a deleted dataset for up to 0.8 s after the deletion was acknowledged.
+  [recalls.md](recalls.md) has the fix.
 
 The scheduler then changed once more, so six scenarios ran again at `a900c90` (seeds 921 and 922, 4,288 requests). Again none was late, out
 of order or wrong. One more `timeout` came 488 ms early on the narrow link. Without regions, three `timeout`s of 8 s frames ended after 1.2

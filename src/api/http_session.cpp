@@ -48,7 +48,7 @@ class Exchange {
       caller_->close_after(Duration::max());
       answer = co_await respond();
     } catch (const Fault& fault) {
-      answer = refusal_answer(fault);
+      if (fault.reason != kCutOff) answer = refusal_answer(fault);
     } catch (const boost::system::system_error& failure) {
       answer = answer_to_read_error(failure);
     }

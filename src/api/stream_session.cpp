@@ -74,17 +74,18 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       Json request = parse_json(text, "the request");
       seq = JsonField(request)["seq"].integer(INT64_MIN, INT64_MAX);
       request.erase("seq");
-      const std::string user = admit(*seq, text.size(), arrived);
+      const std::string user = co_await admit(*seq, text.size(), arrived);
       ResolvedRequest resolved = co_await api_.resolver.resolve(std::move(request));
       start(std::move(resolved), user, *seq, arrived);
     } catch (const Fault& fault) {
+      if (fault.reason == kCutOff) co_return close();
       outbox_.add_refusal(seq, refusal_json(fault));
       flush();
     }
   }
 
   // Returns the user's name.
-  std::string admit(int64_t seq, size_t bytes, Time arrived) {
+  Async<std::string> admit(int64_t seq, size_t bytes, Time arrived) {
     if (seq <= last_seq_) {
       throw Fault(FaultKind::bad_input, "bad_seq", fmt::format("seq must rise above {}", *last_seq_));
     }
@@ -93,10 +94,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       throw Fault(FaultKind::too_large, "too_large",
                   fmt::format("a request may have up to {} bytes", kMaxRequestBytes));
     }
-    const std::optional<User> user = api_.keeper.user_of(token_);
+    const std::optional<User> user = co_await api_.keeper.user_of(token_);
     if (!user) throw Fault(FaultKind::unauthenticated, "bad_token", "this token has been revoked");
     api_.quotas.count_frame(user->name, arrived);
-    return user->name;
+    co_return user->name;
   }
 
   void start(ResolvedRequest resolved, const std::string& user, int64_t seq, Time arrived) {

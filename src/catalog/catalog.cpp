@@ -82,12 +82,14 @@ Async<> Catalog::probe() {
     const uint64_t number = ++probes_begun_;
     std::string problem;
     try {
+      const Time began = Clock::now();
       const Revision known = replica_.revision();
       const Snapshot snapshot = co_await etcd_.read(beacon);
       outdated_ = outdated_ || snapshot.revision < known;
       if (outdated_) throw Fault(FaultKind::unavailable, "catalog_restored", kRestoredAdvice);
       const auto& found = snapshot.ranges.at(0);
       co_await reach(found.empty() ? 1 : found[0].revision);
+      current_at_ = began;
     } catch (const Fault& fault) {
       problem = fault.what();
     }

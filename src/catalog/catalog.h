@@ -23,6 +23,11 @@ class Catalog {
   bool started() const { return replica_.revision() > 0; }
   // Whether the latest attempt to catch up worked.
   bool is_up() const { return up_; }
+  // The replica has everything that was acknowledged before this time.
+  Time current_at() const { return current_at_; }
+
+  // See Replica::learn.
+  void learn(const record::Recall& recall) { replica_.learn(recall); }
 
   // Adds an observer of changes to the directory's datasets, holders, tokens and gateways.
   void on_edition(std::function<void()> observer) { observers_.push_back(std::move(observer)); }
@@ -64,6 +69,7 @@ class Catalog {
   Revision announced_edition_ = -1;
   uint64_t resets_ = 0;
   uint64_t probes_wanted_ = 0, probes_begun_ = 0, probes_ended_ = 0;
+  Time current_at_;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false;
   bool outdated_ = false;  // etcd has gone back in time, so the replica must not steer any write or drop.

@@ -15,12 +15,13 @@ inline const std::string kBeacon = kLive + "beacon";
 
 // The small records, which a gateway reads in one go at its start.
 inline const std::string kDirectory = kLive + "directory/";
-inline const std::string kEdition = kDirectory + "edition";    // Every change to the next five compares and touches it.
+inline const std::string kEdition = kDirectory + "edition";    // Every change to the next six compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
 inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": empty. Only these are dropped whole.
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
 inline const std::string kTokens = kDirectory + "token/";      // + the token's SHA-256: record::Token
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL
+inline const std::string kRecalls = kDirectory + "recall/";    // + "SUBJECT/ID": record::Recall
 inline const std::string kFence = kDirectory + "fence";        // record::Fence
 inline const std::string kDirector = kDirectory + "director";  // A gateway's name, under a lease.
 inline const std::string kRepair = kDirectory + "repair";      // record::Repair

@@ -75,6 +75,7 @@ void Directory::apply(const KeyValue& change) {
   update(datasets, keys::kDatasets, change, decode_dataset);
   update(users, keys::kTokens, change, decode_user);
   update(holders, keys::kHolders, change, [](auto&, const KeyValue& entry) { return parsed<record::Holder>(entry); });
+  update(recalls, keys::kRecalls, change, [](auto&, const KeyValue& entry) { return parsed<record::Recall>(entry); });
   update(gateway_urls, keys::kGateways, change, [](auto&, const KeyValue& entry) { return entry.value; });
 }
 
@@ -111,6 +112,7 @@ void Replica::reset(const std::vector<KeyValue>& directory, Revision revision) {
   directory_ = std::move(fresh);
   revision_ = revision;
   loaded_early_.clear();
+  forget_recalled();
   for (const auto& [name, dataset] : directory_.datasets) unloaded_.insert(dataset->id);
   forget_deleted();
 }
@@ -120,6 +122,7 @@ void Replica::follow(const std::vector<KeyValue>& changes) {
     if (change.revision <= revision_) continue;
     if (change.key.starts_with(keys::kDirectory)) {
       directory_.apply(change);
+      forget_recalled();
       if (change.deleted) forget_deleted();
     } else if (!change.deleted) {
       merge_page(change);
@@ -134,6 +137,20 @@ void Replica::merge_page(const KeyValue& page) {
   if (!dataset) return;
   ledgers_.try_emplace(place->of, place->of, dataset->description.geometry, dataset->cluster_edge)
       .first->second.merge(place->number, page.value, page.revision);
+}
+
+void Replica::learn(const record::Recall& recall) {
+  recalled_.push_back(recall);
+  forget_recalled();
+  forget_deleted();
+}
+
+void Replica::forget_recalled() {
+  for (const record::Recall& recall : recalled_) {
+    if (recall.has_token_hash()) directory_.users.erase(recall.token_hash());
+    if (!recall.has_dataset()) continue;
+    std::erase_if(directory_.datasets, [&](const auto& entry) { return entry.second->id == recall.dataset(); });
+  }
 }
 
 void Replica::forget_deleted() {

@@ -34,6 +34,7 @@ struct Directory {
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, std::string> gateway_urls;
+  std::map<std::string, record::Recall> recalls;  // Those not yet settled, by "SUBJECT/ID".
   Revision edition = 0;
 
   record::Fence fence;
@@ -64,6 +65,9 @@ class Replica {
   // A page of homes from any revision.
   void merge_page(const KeyValue& page);
 
+  // Takes the dataset or token out of the directory ahead of the change that does so, and keeps it out.
+  void learn(const record::Recall& recall);
+
   // Loaded means that all its pages have been read since the last reset().
   bool is_loaded(DatasetId dataset) const { return !unloaded_.contains(dataset); }
   bool is_loaded(const TimestepKey& key) const { return is_loaded(key.dataset) || loaded_early_.contains(key); }
@@ -72,10 +76,12 @@ class Replica {
   void mark_loaded(const TimestepKey& key) { loaded_early_.insert(key); }
 
  private:
+  void forget_recalled();
   void forget_deleted();
 
   Directory directory_;
   std::map<TimestepKey, Ledger> ledgers_;
+  std::vector<record::Recall> recalled_;
   std::set<DatasetId> unloaded_;
   std::set<TimestepKey> loaded_early_;
   Revision revision_ = 0;

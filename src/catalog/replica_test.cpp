@@ -35,6 +35,19 @@ TEST(Replica, FollowsADatasetFromCreationToDeletion) {
   EXPECT_TRUE(replica.directory().was_deleted(kKey.dataset));
 }
 
+TEST(Replica, KeepsARecalledDatasetOutHoweverLateItsRecordComes) {
+  Replica replica;
+  replica.reset({}, 1);
+  record::Recall recall;
+  recall.set_dataset(kKey.dataset);
+  replica.learn(recall);
+  replica.follow({dataset_record(2), page_record({}, 3)});
+  EXPECT_TRUE(replica.directory().datasets.empty());
+  replica.reset({dataset_record(2)}, 3);
+  EXPECT_TRUE(replica.directory().datasets.empty());
+  EXPECT_EQ(replica.find(kKey), nullptr);
+}
+
 TEST(Replica, KeepsTheNewestPageWhateverTheOrder) {
   Replica replica;
   replica.reset({dataset_record(2)}, 5);

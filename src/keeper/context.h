@@ -26,6 +26,8 @@ struct Context {
   // Whether this gateway directs repair, as far as it knows.
   bool directs() const { return catalog.is_up() && catalog.directory().director == node.config().name; }
 
+  Duration repair_grace() const { return from_seconds(node.config().policy.repair_grace_s); }
+
   // Lets its bearer do this on any holder, for at least kGrantLifetime.
   std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right);
   static constexpr Duration kGrantLifetime = std::chrono::hours(1);

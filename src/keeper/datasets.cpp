@@ -4,21 +4,31 @@
 #include "catalog/keys.h"
 
 namespace dlvr {
+namespace {
 
-Async<> create_dataset(Context& context, Dataset description) {
+std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
+
+}  // namespace
+
+Async<> create_dataset(Context& context, Recalls& recalls, Dataset description) {
   validate(description);
   const DatasetId id = random_id();
+  const std::string subject = subject_of(description.name);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
       if (found->second->description == description) return;
       throw Fault(FaultKind::conflict, "dataset_exists", "a dataset with another description has this name");
     }
+    if (recalls.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
     const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, id, edge}.encode()});
   };
-  co_await context.catalog.edit(plan);
+  do {
+    co_await recalls.settled(subject);
+    co_await context.catalog.edit(plan);
+  } while (!context.catalog.directory().datasets.contains(description.name));
 }
 
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
@@ -32,18 +42,23 @@ Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
 }
 
 // Repair's director has the holders drop the blocks.
-Async<> delete_dataset(Context& context, std::string name) {
+Async<> delete_dataset(Context& context, Recalls& recalls, std::string name) {
   co_await context.catalog.catch_up();
-  const DatasetPtr dataset = co_await context.find_dataset(name);
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    if (!directory.find(dataset->id)) return;
+  const auto found = context.catalog.directory().datasets.find(name);
+  const DatasetPtr dataset = found == context.catalog.directory().datasets.end() ? nullptr : found->second;
+  const Recalls::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Recall> {
+    if (!dataset || !directory.find(dataset->id)) return std::nullopt;
     txn.deletes.push_back({keys::kDatasets + name});
     for (const std::string& table : {keys::kHomes, keys::kSummaries, keys::kLayouts}) {
       txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));
     }
     txn.puts.push_back({keys::of(keys::kDeleted, dataset->id)});
+    record::Recall recall;
+    recall.set_dataset(dataset->id);
+    return recall;
   };
-  co_await context.catalog.edit(plan);
+  co_await recalls.withdraw(subject_of(name), plan);
+  if (!dataset) throw no_such_dataset(name);
 }
 
 }  // namespace dlvr

@@ -1,12 +1,12 @@
 // Creating, describing and deleting datasets. See Keeper for the calls.
 #pragma once
 
-#include "keeper/context.h"
+#include "keeper/recalls.h"
 
 namespace dlvr {
 
-Async<> create_dataset(Context& context, Dataset description);
+Async<> create_dataset(Context& context, Recalls& recalls, Dataset description);
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset);
-Async<> delete_dataset(Context& context, std::string name);
+Async<> delete_dataset(Context& context, Recalls& recalls, std::string name);
 
 }  // namespace dlvr

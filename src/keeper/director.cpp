@@ -48,7 +48,7 @@ RepairView Director::view() const {
                   .findings = auditor_.findings(),
                   .running = {running_.begin(), running_.end()},
                   .seed = random_id()};
-  const Time grace_began = Clock::now() - from_seconds(context_.node.config().policy.repair_grace_s);
+  const Time grace_began = Clock::now() - context_.repair_grace();
   for (const auto& [id, member] : context_.roster.members()) {
     const bool for_long = member.failure_changed < grace_began;
     view.holders.resize(id + 1);

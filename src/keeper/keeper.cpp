@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "catalog/facts_cache.h"
-#include "catalog/keys.h"
 #include "keeper/datasets.h"
 #include "keeper/direct_ingest.h"
 #include "keeper/director.h"
 #include "keeper/reading.h"
 #include "keeper/region_director.h"
+#include "keeper/retiring.h"
 #include "keeper/saving.h"
 #include "keeper/status.h"
 #include "keeper/tokens.h"
@@ -19,23 +19,6 @@ namespace {
 
 // A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
-
-Async<> record_own_url(Context& context) {
-  const NodeConfig& config = context.node.config();
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    const auto known = directory.gateway_urls.find(config.name);
-    if (known != directory.gateway_urls.end() && known->second == config.gateway.url) return;
-    txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
-  };
-  for (bool recorded = config.gateway.url.empty(); !recorded;) {
-    try {
-      co_await context.catalog.edit(plan);
-      recorded = true;
-    } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): the catalog logs its own outages.
-    }
-    if (!recorded) co_await sleep_for(std::chrono::seconds(1));
-  }
-}
 
 template <class Message>
 Message parse_body(const std::string& body) {
@@ -50,18 +33,26 @@ struct Keeper::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
+        lease(context),
+        recalls(context),
         layouts(context),
-        tokens(context),
+        tokens(context, lease, recalls),
         director(context),
         regions(context) {}
 
   // For calls that can afford to ask the catalog every time.
-  Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
+  Async<> refresh() {
     co_await context.catalog.try_catch_up();
+    co_await lease.require();
+  }
+
+  Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
+    co_await refresh();
     co_return co_await context.find_dataset(path.dataset, path.timestep);
   }
 
   Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep) {
+    co_await lease.require();
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
     if (!timestep) {
       const DatasetState state = co_await state_of(context, dataset);
@@ -80,6 +71,8 @@ struct Keeper::Parts {
 
   Context context;
   FactsCache facts;
+  Lease lease;
+  Recalls recalls;
   Layouts layouts;
   Tokens tokens;
   Director director;
@@ -87,17 +80,18 @@ struct Keeper::Parts {
 };
 
 Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
-  Context& context = parts_->context;
-  node.add_health_check([&context] { return context.catalog.started() ? "" : "the catalog has not been read yet"; });
-  add_status_metrics(context);
+  node.add_health_check([this] {
+    if (!started()) return "the catalog has not been read yet";
+    return parts_->lease.is_valid() ? "" : Lease::kLapsedMessage;
+  });
+  add_status_metrics(parts_->context);
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
                        [this] { return parts_->facts.size(); });
-  spawn(node.loop(), record_own_url(context));
 }
 
 Keeper::~Keeper() = default;
 
-bool Keeper::started() const { return parts_->context.catalog.started(); }
+bool Keeper::started() const { return parts_->lease.has_begun(); }
 
 Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
   try {
@@ -110,19 +104,19 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
 }
 
 Async<DatasetState> Keeper::create_dataset(Dataset description) {
-  co_await dlvr::create_dataset(parts_->context, description);
+  co_await dlvr::create_dataset(parts_->context, parts_->recalls, description);
   const DatasetPtr created = co_await parts_->context.find_dataset(description.name);
   co_return co_await state_of(parts_->context, created);
 }
 
 Async<DatasetState> Keeper::dataset(std::string name) {
-  co_await parts_->context.catalog.try_catch_up();
+  co_await parts_->refresh();
   const DatasetPtr found = co_await parts_->context.find_dataset(name);
   co_return co_await state_of(parts_->context, found);
 }
 
 Async<std::vector<DatasetState>> Keeper::datasets() {
-  co_await parts_->context.catalog.try_catch_up();
+  co_await parts_->refresh();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
   states.reserve(by_name.size());
@@ -130,7 +124,9 @@ Async<std::vector<DatasetState>> Keeper::datasets() {
   co_return states;
 }
 
-Async<void> Keeper::delete_dataset(std::string name) { return dlvr::delete_dataset(parts_->context, std::move(name)); }
+Async<void> Keeper::delete_dataset(std::string name) {
+  return dlvr::delete_dataset(parts_->context, parts_->recalls, std::move(name));
+}
 
 Async<std::vector<BlockId>> Keeper::saved_blocks(std::string dataset, uint32_t timestep) {
   const BlockPath path{std::move(dataset), timestep};
@@ -186,12 +182,12 @@ Async<User> Keeper::authenticate(std::string token) { return parts_->tokens.auth
 Async<std::string> Keeper::create_token(User user) { return parts_->tokens.create(std::move(user)); }
 Async<void> Keeper::revoke_token(std::string user) { return parts_->tokens.revoke(std::move(user)); }
 Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
-std::optional<User> Keeper::user_of(const std::string& token) const { return parts_->tokens.user_of(token); }
+Async<std::optional<User>> Keeper::user_of(std::string token) const { return parts_->tokens.user_of(std::move(token)); }
 
 std::vector<std::string> Keeper::gateways() const {
   std::vector<std::string> urls = parts_->context.node.config().gateway.urls;
   for (const auto& [name, url] : parts_->context.catalog.directory().gateway_urls) {
-    if (std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
+    if (!url.empty() && std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
   }
   return urls;
 }
@@ -202,44 +198,11 @@ Async<ClusterStatus> Keeper::status() {
   co_return status;
 }
 
-namespace {
-
-record::Holder record_of(const Directory& directory, const std::string& holder) {
-  const auto found = directory.holders.find(holder);
-  if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
-  return found->second;
-}
-
-}  // namespace
-
 Async<void> Keeper::drain(std::string holder, bool draining) {
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    record::Holder record = record_of(directory, holder);
-    if (record.draining() == draining) return;
-    if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
-    std::set<std::string> groups_left;
-    for (const auto& [name, other] : directory.holders) {
-      if (name != holder && !other.draining()) groups_left.insert(other.group());
-    }
-    if (draining && groups_left.size() < kCopies) {
-      throw Fault(FaultKind::conflict, "too_few_groups",
-                  "that would leave fewer than three groups: add a holder first");
-    }
-    record.set_draining(draining);
-    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
-  };
-  co_await parts_->context.catalog.edit(plan);
+  return set_draining(parts_->context.catalog, std::move(holder), draining);
 }
-
 Async<void> Keeper::revoke_holder(std::string holder) {
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    record::Holder record = record_of(directory, holder);
-    if (record.revoked()) return;
-    record.set_revoked(true);
-    record.set_draining(true);
-    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
-  };
-  co_await parts_->context.catalog.edit(plan);
+  return dlvr::revoke_holder(parts_->recalls, std::move(holder));
 }
 
 }  // namespace dlvr

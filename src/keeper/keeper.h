@@ -2,7 +2,8 @@
 //
 // Everything here runs on the gateway's event loop, and throws a Fault whose kind is the HTTP status to answer with.
 // Before it answers that something is absent or not ready, it catches up with the catalog, so what one gateway has
-// acknowledged holds on all of them. While the catalog is down, whatever only reads answers from memory.
+// acknowledged holds on all of them. While the catalog is down, whatever only reads answers from memory, for
+// as long as the holders vouch that nothing has been recalled (keeper/lease.h).
 #pragma once
 
 #include <boost/asio/thread_pool.hpp>
@@ -20,6 +21,10 @@
 namespace dlvr {
 
 class Node;
+
+// The reason of the Fault that says this gateway may have missed a deletion or a revocation, and cannot find out. Hang
+// up instead of answering, which sends the client to another gateway.
+constexpr const char* kCutOff = "cut_off";
 
 struct BlockPath {
   std::string dataset;
@@ -62,8 +67,8 @@ class Keeper {
   Async<void> revoke_token(std::string user);
   Async<std::vector<User>> users();
 
-  // From memory. Lets a long-lived stream notice that its token was revoked.
-  std::optional<User> user_of(const std::string& token) const;
+  // Never asks the catalog. Lets a long-lived stream notice that its token was revoked.
+  Async<std::optional<User>> user_of(std::string token) const;
 
   // The public URLs, from memory.
   std::vector<std::string> gateways() const;

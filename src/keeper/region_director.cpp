@@ -204,10 +204,9 @@ const RegionTier* RegionDirector::wanted(const TierKey& key) {
 // In order of id: those whose copies count, which an absent holder's do for the grace period.
 std::vector<RegionHost> RegionDirector::hosts() const {
   const Time now = Clock::now();
-  const Duration grace = from_seconds(context_.node.config().policy.repair_grace_s);
   std::vector<RegionHost> hosts;
   for (const auto& [id, member] : context_.roster.members()) {
-    if (member.draining || (member.has_failed() && now - member.link->since > grace)) continue;
+    if (member.draining || member.has_failed_since(now - context_.repair_grace())) continue;
     const auto avoided = avoided_until_.find(id);
     const bool can_take = member.is_live() && (avoided == avoided_until_.end() || avoided->second < now);
     hosts.push_back({id, member.group, member.speed(), can_take});

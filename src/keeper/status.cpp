@@ -29,7 +29,9 @@ Async<ClusterStatus> cluster_status(Context& context) {
                        .repair = {directory.director, repair.blocks_short(), repair.blocks_unreadable(),
                                   repair.copies_to_make(), repair.seconds_left()}};
   for (const Ledger& ledger : ledgers) status.blocks += ledger.saved_count();
-  for (const auto& [name, url] : directory.gateway_urls) status.gateways.push_back(url);
+  for (const auto& [name, url] : directory.gateway_urls) {
+    if (!url.empty()) status.gateways.push_back(url);
+  }
   for (const auto& [id, member] : context.roster.members()) {
     const FleetMember& link = *member.link;
     status.holders.push_back({link.name, link.group, link.address, state_of(member), member.draining, link.load.speed(),

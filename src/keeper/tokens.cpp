@@ -28,7 +28,8 @@ std::optional<std::string> hash_for(const Directory& directory, const std::strin
 
 }  // namespace
 
-Tokens::Tokens(Context& context) : catalog_(context.catalog) {
+Tokens::Tokens(Context& context, const Lease& lease, Recalls& recalls)
+    : catalog_(context.catalog), lease_(lease), recalls_(recalls) {
   const std::filesystem::path& file = context.node.config().gateway.admin_token_file;
   if (file.empty()) return;
   std::string token;
@@ -38,18 +39,19 @@ Tokens::Tokens(Context& context) : catalog_(context.catalog) {
   admin_hash_ = hash_of(token);
 }
 
-std::optional<User> Tokens::user_of(const std::string& token) const {
+Async<std::optional<User>> Tokens::user_of(std::string token) const {
   const std::string hash = hash_of(token);
-  if (hash == admin_hash_) return User{"", Rights::admin};
+  if (hash == admin_hash_) co_return User{"", Rights::admin};
+  co_await lease_.require();
   const auto found = catalog_.directory().users.find(hash);
-  return found == catalog_.directory().users.end() ? std::nullopt : std::optional(found->second);
+  co_return found == catalog_.directory().users.end() ? std::nullopt : std::optional(found->second);
 }
 
 Async<User> Tokens::authenticate(std::string token) {
-  std::optional<User> user = user_of(token);
+  std::optional<User> user = co_await user_of(token);
   if (!user && !token.empty()) {
     co_await catalog_.try_catch_up();
-    user = user_of(token);
+    user = co_await user_of(token);
   }
   if (!user) throw Fault(FaultKind::unauthenticated, "bad_token", "the token is missing, unknown or revoked");
   co_return *user;
@@ -74,15 +76,20 @@ Async<std::string> Tokens::create(User user) {
 Async<> Tokens::revoke(std::string user) {
   co_await catalog_.catch_up();
   const std::optional<std::string> hash = hash_for(catalog_.directory(), user);
-  if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    if (directory.users.contains(*hash)) txn.deletes.push_back({keys::kTokens + *hash});
+  const Recalls::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Recall> {
+    if (!hash || !directory.users.contains(*hash)) return std::nullopt;
+    txn.deletes.push_back({keys::kTokens + *hash});
+    record::Recall recall;
+    recall.set_token_hash(*hash);
+    return recall;
   };
-  co_await catalog_.edit(plan);
+  co_await recalls_.withdraw("user/" + user, plan);
+  if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
 }
 
 Async<std::vector<User>> Tokens::users() {
   co_await catalog_.try_catch_up();
+  co_await lease_.require();
   std::vector<User> users;
   for (const auto& [hash, user] : catalog_.directory().users) users.push_back(user);
   std::ranges::sort(users, {}, &User::name);

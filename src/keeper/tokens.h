@@ -4,16 +4,17 @@
 #include <string>
 #include <vector>
 
-#include "keeper/context.h"
+#include "keeper/lease.h"
+#include "keeper/recalls.h"
 
 namespace dlvr {
 
 // Users' tokens. The catalog has only their hashes. See Keeper for the calls.
 class Tokens {
  public:
-  explicit Tokens(Context& context);
+  Tokens(Context& context, const Lease& lease, Recalls& recalls);
 
-  std::optional<User> user_of(const std::string& token) const;
+  Async<std::optional<User>> user_of(std::string token) const;
   Async<User> authenticate(std::string token);
   Async<std::string> create(User user);
   Async<> revoke(std::string user);
@@ -21,6 +22,8 @@ class Tokens {
 
  private:
   Catalog& catalog_;
+  const Lease& lease_;
+  Recalls& recalls_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
 };
 

@@ -9,6 +9,7 @@
 #include "protocol/convert.h"
 #include "store/answers.h"
 #include "store/copier.h"
+#include "store/recall_board.h"
 #include "store/scrub.h"
 
 namespace dlvr {
@@ -42,6 +43,7 @@ class StorageService::Parts {
     serve(Role::gateway, &Parts::fetch);
     serve(Role::gateway, &Parts::build_region);
     serve(Role::gateway, &Parts::copy_region);
+    serve(Role::gateway, &Parts::trade_recalls);
     report_losses();
     add_metrics();
     spawn(node.loop(), workers_.trim_heaps_forever());
@@ -122,6 +124,10 @@ class StorageService::Parts {
     co_return stored();
   }
 
+  Async<Parcel<wire::RecentRecalls>> trade_recalls(Incoming<wire::TradeRecalls> call) {
+    co_return Parcel<wire::RecentRecalls>{recalls_.trade(call.message, Clock::now())};
+  }
+
   // A gateway that connects later learns of the loss from the inventory.
   void report_losses() {
     node_.endpoint().on_accept([this](const ConnectionPtr& connection) {
@@ -153,6 +159,7 @@ class StorageService::Parts {
   GrantChecker grants_;
   StorageWorkers workers_;
   Copier copier_;
+  RecallBoard recalls_{Clock::now()};
   std::set<ConnectionPtr> gateways_;
   size_t queued_put_bytes_ = 0;
 };

@@ -1,0 +1,83 @@
+#include "keeper/lease.h"
+
+#include "catalog/keys.h"
+#include "keeper/keeper.h"
+#include "keeper/witnesses.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAskHoldersAfter = Lease::kTerm / 3;  // Of silence from the catalog, which is asked twice as often.
+constexpr Duration kAskInterval = 400ms;
+constexpr Duration kTick = 50ms;
+constexpr Duration kLapsedTick = 5ms;
+
+}  // namespace
+
+Lease::Lease(Context& context) : context_(context), grants_(context.node.endpoint()) {
+  spawn(context.node.loop(), register_gateway());
+  spawn(context.node.loop(), keep());
+}
+
+bool Lease::has_begun() const {
+  return context_.catalog.directory().gateway_urls.contains(context_.node.config().name);
+}
+
+Async<> Lease::require() const {
+  // Counted in turns, so that a stall of this process uses up none of the wait.
+  for (int64_t turns_left = kTerm / kLapsedTick; !is_valid(); --turns_left) {
+    if (turns_left == 0) throw Fault(FaultKind::unavailable, kCutOff, kLapsedMessage);
+    co_await sleep_for(kLapsedTick);
+  }
+}
+
+Async<> Lease::register_gateway() {
+  const NodeConfig& config = context_.node.config();
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const auto known = directory.gateway_urls.find(config.name);
+    if (known != directory.gateway_urls.end() && known->second == config.gateway.url) return;
+    txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
+  };
+  while (true) {
+    try {
+      co_await context_.catalog.edit(plan);
+      co_return;
+    } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): the catalog logs its own outages.
+    }
+    co_await sleep_for(kAskInterval);
+  }
+}
+
+// Rounds run side by side, so that one that is held up does not delay the next.
+Async<> Lease::keep() {
+  while (true) {
+    const bool must_ask = has_begun() && Clock::now() > context_.catalog.current_at() + kAskHoldersAfter;
+    if (must_ask) spawn(context_.node.loop(), ask_holders());
+    co_await sleep_for(must_ask ? kAskInterval : kTick);
+  }
+}
+
+Async<> Lease::ask_holders() {
+  const Time began = Clock::now();
+  wire::TradeRecalls request;
+  // The term on top covers the question's journey.
+  request.set_newer_than_s(to_seconds(began - context_.catalog.current_at() + kTerm));
+  const std::function counts = [this](const wire::RecentRecalls& answer) {
+    for (const wire::SignedRecall& recall : answer.recalls()) learn(recall);
+    return answer.complete_for_s() > to_seconds(Clock::now() - renewed_at());
+  };
+  const bool vouched = co_await ask_witnesses(context_, std::move(request), Quorum::half, kTerm, counts);
+  if (vouched) vouched_at_ = std::max(vouched_at_, began);
+}
+
+void Lease::learn(const wire::SignedRecall& signed_recall) {
+  if (learned_.contains(signed_recall.id())) return;
+  const auto recall = grants_.open<record::Recall>(signed_recall.grant());
+  if (!learned_.insert(recall.id()).second) return;
+  if (recall.has_holder()) context_.node.endpoint().revoke(recall.holder());
+  context_.catalog.learn(recall);
+}
+
+}  // namespace dlvr

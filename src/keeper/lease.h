@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+
+#include "keeper/context.h"
+#include "net/grant.h"
+
+namespace dlvr {
+
+// A gateway's right to answer from its replica: it knows of every recall that has been settled (keeper/recalls.h).
+//
+// The lease runs for kTerm from the moment of asking either the catalog, or half of the holders. Holders count only if
+// they have forgotten nothing since the renewal before, and the recalls that they hand over take effect at once.
+class Lease {
+ public:
+  static constexpr Duration kTerm = std::chrono::seconds(3);
+  static constexpr const char* kLapsedMessage = "this gateway reaches neither the catalog nor half of the holders";
+
+  explicit Lease(Context& context);
+
+  // Whether other gateways know of this one, and so wait for it to hear of a recall.
+  bool has_begun() const;
+  bool is_valid() const { return has_begun() && Clock::now() < renewed_at() + kTerm; }
+
+  // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff, unless it is then renewed within a term.
+  Async<> require() const;
+
+ private:
+  Time renewed_at() const { return std::max(context_.catalog.current_at(), vouched_at_); }
+  Async<> register_gateway();
+  Async<> keep();
+  Async<> ask_holders();
+  void learn(const wire::SignedRecall& signed_recall);
+
+  Context& context_;
+  GrantChecker grants_;
+  std::set<uint64_t> learned_;
+  Time vouched_at_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,49 @@
+#include "keeper/retiring.h"
+
+#include "catalog/keys.h"
+
+namespace dlvr {
+namespace {
+
+record::Holder record_of(const Directory& directory, const std::string& holder) {
+  const auto found = directory.holders.find(holder);
+  if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+  return found->second;
+}
+
+}  // namespace
+
+Async<> set_draining(Catalog& catalog, std::string holder, bool draining) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    record::Holder record = record_of(directory, holder);
+    if (record.draining() == draining) return;
+    if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
+    std::set<std::string> groups_left;
+    for (const auto& [name, other] : directory.holders) {
+      if (name != holder && !other.draining()) groups_left.insert(other.group());
+    }
+    if (draining && groups_left.size() < kCopies) {
+      throw Fault(FaultKind::conflict, "too_few_groups",
+                  "that would leave fewer than three groups: add a holder first");
+    }
+    record.set_draining(draining);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+  };
+  co_await catalog.edit(plan);
+}
+
+Async<> revoke_holder(Recalls& recalls, std::string holder) {
+  const Recalls::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Recall> {
+    record::Holder record = record_of(directory, holder);
+    if (record.revoked()) return std::nullopt;
+    record.set_revoked(true);
+    record.set_draining(true);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+    record::Recall recall;
+    recall.set_holder(holder);
+    return recall;
+  };
+  co_await recalls.withdraw("holder/" + holder, plan);
+}
+
+}  // namespace dlvr

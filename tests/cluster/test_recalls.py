@@ -1,0 +1,145 @@
+"""Once a deletion or a revocation is acknowledged, it holds on every gateway, whatever that gateway has missed."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from harness import Cluster, StartCluster, http_call, wait_for
+from recording import User
+from uploads import Noise, status_of
+
+LEASE_S = 3
+
+
+def cluster_with_one_thread_to_the_catalog(start_cluster: StartCluster) -> Cluster:
+    """Gateway 1 knows only the first member, so pausing that cuts it off from the catalog, but not from the holders."""
+    cluster = start_cluster(gateways=2)
+    cluster.gateways[1].keep_first("endpoints")
+    cluster.gateways[1].restart()
+    cluster.wait_until_serving()
+    return cluster
+
+
+def saved(cluster: Cluster, name: str) -> Noise:
+    noise = Noise(cluster, name=name, side=2).put_all()
+    wait_for(lambda: noise.draws_whole(gateway=1), "the other gateway to draw it")
+    return noise
+
+
+def new_token(cluster: Cluster, user: str) -> str:
+    token = cluster.run("token create", user).stdout.strip()
+    wait_for(lambda: cluster.call("GET", "/v1/datasets", gateway=1, token=token).status == 200, "the token")
+    return token
+
+
+def delete(cluster: Cluster, noise: Noise) -> int:
+    return cluster.call("DELETE", f"/v1/datasets/{noise.name}").status
+
+
+@contextlib.contextmanager
+def missing_everything(cluster: Cluster, trouble: str) -> Iterator[None]:
+    """Gateway 1 hears nothing meanwhile, and only the holders afterwards."""
+    gateway = cluster.gateways[1]
+    cluster.catalog[0].pause()
+    gateway.pause() if trouble == "stalled" else cluster.fault("cut", gateway)
+    yield
+    gateway.resume() if trouble == "stalled" else cluster.fault("heal", gateway)
+
+
+def test_a_deletion_holds_at_once_whichever_two_members_stall(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    for turn in range(len(cluster.catalog)):
+        noise = saved(cluster, f"noise{turn}")
+        stalled = cluster.catalog[turn], cluster.catalog[turn - 1]
+        for member in stalled:
+            member.pause()
+        assert delete(cluster, noise) < 300
+        assert noise.frame(gateway=1).status == 404
+        for member in stalled:
+            member.resume()
+
+
+def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(start_cluster: StartCluster) -> None:
+    cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
+    doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
+    ada, bob = new_token(cluster, "ada"), new_token(cluster, "bob")
+    cluster.catalog[0].pause()
+
+    assert delete(cluster, doomed) < 300
+    assert doomed.frame(gateway=1).status == 404
+    assert doomed.get(0, gateway=1).status == 404
+    cluster.run("token revoke", "ada")
+    assert cluster.call("GET", "/v1/datasets", gateway=1, token=ada).status == 401
+    assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", gateway=1, token=bob).json()] == ["kept"]
+    assert kept.draws_whole(gateway=1)
+
+    shut_out = cluster.holders[0]
+    assert cluster.call("PUT", f"/v1/holders/{shut_out.id}/revoked").status < 300
+    assert {entry["name"]: entry["state"] for entry in status_of(cluster, gateway=1)["holders"]}[shut_out.id] == "down"
+
+
+@pytest.mark.parametrize("trouble", ["stalled", "cut"])
+def test_requests_that_await_a_gateway_meet_what_it_has_missed(start_cluster: StartCluster, trouble: str) -> None:
+    cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
+    doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
+    admin, ada = User(cluster.gateways[1], cluster.token), User(cluster.gateways[1], new_token(cluster, "ada"))
+    with missing_everything(cluster, trouble):
+        assert delete(cluster, doomed) < 300
+        Noise(cluster, name="doomed", side=2, seed=2).put_all()
+        cluster.run("token revoke", "ada")
+        exchanges = admin.send(doomed.request()), ada.send(kept.request())
+    for user in admin, ada:
+        user.close()
+    assert not any(exchange.frames for exchange in exchanges)
+    assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["no_such_dataset", "bad_token"]
+    assert kept.draws_whole(gateway=1)
+
+
+def test_holders_that_restarted_cannot_vouch_for_a_gateway(start_cluster: StartCluster) -> None:
+    cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
+    doomed = saved(cluster, "doomed")
+    with missing_everything(cluster, "stalled"):
+        assert delete(cluster, doomed) < 300
+        for holder in cluster.holders:
+            holder.restart()
+    with pytest.raises(http.client.RemoteDisconnected):
+        doomed.frame(gateway=1)
+    assert http_call(cluster.gateways[1].status_url, "GET", "/healthz").status == 503
+    cluster.catalog[0].resume()
+    cluster.wait_until_serving()
+    assert doomed.frame(gateway=1).status == 404
+
+
+def test_a_deletion_that_may_not_hold_everywhere_is_not_acknowledged(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    first, second = saved(cluster, "first"), saved(cluster, "second")
+    for holder in cluster.holders[:3]:
+        holder.pause()
+    assert delete(cluster, first) < 300, "every gateway has heard, so the holders are not needed"
+
+    cluster.gateways[1].pause()
+    description = {"shape": [16, 16, 16], "block": 16, "timesteps": 1}
+    assert delete(cluster, second) == 503
+    assert cluster.call("PUT", "/v1/datasets/second", description).status == 503
+    assert cluster.call("PUT", "/v1/datasets/third", description).status < 300
+    cluster.holders[0].resume()
+    assert delete(cluster, second) == 404
+    assert cluster.call("PUT", "/v1/datasets/second", description).status < 300
+
+
+def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    noise = saved(cluster, "noise")
+    for member in cluster.catalog:
+        member.pause()
+    for holder in cluster.holders:
+        holder.restart()
+        cluster.wait_until_serving()
+        until = time.monotonic() + LEASE_S / 2
+        while time.monotonic() < until:
+            assert noise.draws_whole(gateway=1)
