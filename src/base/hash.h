@@ -2,12 +2,26 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
+
+struct XXH3_state_s;
 
 namespace dlvr {
 
 // XXH3, 64 bits. Stored on disk, so it can never change.
 uint64_t checksum(std::span<const std::byte> bytes, uint64_t seed = 0);
+
+// The checksum of bytes that come in pieces.
+class RunningChecksum {
+ public:
+  RunningChecksum();
+  void add(std::span<const std::byte> bytes);
+  uint64_t value() const;
+
+ private:
+  std::unique_ptr<XXH3_state_s, void (*)(XXH3_state_s*)> state_;
+};
 
 // Scrambles one number (SplitMix64's last step).
 constexpr uint64_t scramble(uint64_t x) {

@@ -2,25 +2,17 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 #include "base/fault.h"
+#include "render/brick.h"
 #include "store/faulty_disk.h"
 #include "store/sample_blocks.h"
 
 namespace dlvr {
 namespace {
 
-std::vector<BlockId> all_blocks() {
-  std::vector<BlockId> blocks(kSampleGeometry.block_count());
-  std::iota(blocks.begin(), blocks.end(), 0);
-  return blocks;
-}
-
-// Blocks 1 to 4 are of one size.
-class BrickCacheTest : public testing::Test {
+class BrickReaderTest : public testing::Test {
  protected:
-  BrickCacheTest() { batch.put_in(store); }
+  BrickReaderTest() { batch.put_in(store); }
 
   Task task_for(BlockId block, Level level) const {
     return {.blocks = IndexBox::of(kSampleGeometry.block_at(block)),
@@ -28,76 +20,81 @@ class BrickCacheTest : public testing::Test {
             .fingerprints = {batch.keys[block].fingerprint}};
   }
 
-  size_t bytes_of(BlockId block, Level level) {
-    return memory_bytes(*make_brick(kSampleGeometry, store.read(batch.keys[block], level)));
+  Scene scene_for(const Task& task) { return reader.scene_for({.subject = subject, .task = task}); }
+  std::shared_ptr<const Brick> use(BlockId block, Level level = 0) {
+    return scene_for(task_for(block, level)).bricks.at(0);
   }
 
-  std::shared_ptr<const Brick> use(BrickCache& cache, BlockId block, Level level = 0) const {
-    return cache.scene_for(subject, task_for(block, level)).bricks.at(0);
-  }
-
-  bool is_kept(const BrickCache& cache, BlockId block, Level level = 0) const {
-    return cache.cold_bytes(subject, task_for(block, level)) == 0;
-  }
-
-  const Subject subject{kSampleTimestep, kSampleGeometry};
-  const SampleBatch batch{all_blocks()};
-  Store store{std::make_shared<FaultyDisk>(), 0};
-};
-
-TEST_F(BrickCacheTest, ReadsEachLevelOnceAndLeavesOutWhatIsNotDrawn) {
-  BrickCache cache(store, 1 << 30);
-  const Task task{.blocks = {{1, 0, 0}, {4, 1, 1}},
-                  .levels = std::make_shared<const std::vector<Level>>(std::vector<Level>{0, kMissing, 2}),
-                  .fingerprints = {batch.keys[1].fingerprint, batch.keys[3].fingerprint}};
-  EXPECT_GT(cache.cold_bytes(subject, task), 0);
-  const Scene scene = cache.scene_for(subject, task);
-  EXPECT_EQ(cache.cold_bytes(subject, task), 0);
-  EXPECT_EQ(scene.bricks, (std::vector<std::shared_ptr<const Brick>>{use(cache, 1), nullptr, use(cache, 3, 2)}));
-  EXPECT_EQ(cache.used_bytes(), bytes_of(1, 0) + bytes_of(3, 2));
-  EXPECT_FALSE(is_kept(cache, 3, 0));
-}
-
-TEST_F(BrickCacheTest, EvictsTheLeastRecentlyUsed) {
-  BrickCache cache(store, 3 * bytes_of(1, 0));
-  for (const BlockId block : {1, 2, 3, 1, 4}) use(cache, block);
-  for (const BlockId block : {1, 2, 3, 4}) EXPECT_EQ(is_kept(cache, block), block != 2) << block;
-}
-
-TEST_F(BrickCacheTest, StaysWithinItsLimitAndKeepsTheCoarsestLevelLongest) {
-  const size_t limit_bytes = 3 * bytes_of(1, 0);
-  BrickCache cache(store, limit_bytes);
-  use(cache, 1, kCoarsest);
-  for (const BlockId block : all_blocks()) {
-    for (Level level = 0; level < kCoarsest; ++level) {
-      use(cache, block, level);
-      ASSERT_LE(cache.used_bytes(), limit_bytes);
+  // Gives the last step.
+  ReadStep read_in_steps(BlockId block, const std::function<void()>& between = [] {}) {
+    const BrickKey key = brick_of(batch.keys[block], 0);
+    const auto fetch = std::make_shared<Fetch>(key, kSampleGeometry, brick_bytes(kSampleGeometry, key));
+    while (true) {
+      ReadStep step{fetch, std::min<size_t>(1000, fetch->bytes - fetch->bytes_read)};
+      reader.read(step);
+      if (step.absent || step.loaded) return step;
+      fetch->bytes_read += step.bytes;
+      between();
     }
   }
-  EXPECT_TRUE(is_kept(cache, 1, kCoarsest));
+
+  const std::shared_ptr<const Subject> subject = std::make_shared<const Subject>(kSampleTimestep, kSampleGeometry);
+  const SampleBatch batch{{0, 1, 2, 3}};
+  const std::shared_ptr<FaultyDisk> disk = std::make_shared<FaultyDisk>();
+  Store store{disk, 0};
+  Shelf shelf{1 << 30, 1}, tiny{1, 1};
+  BrickReader reader{store, shelf};
+};
+
+TEST_F(BrickReaderTest, ReadsEachLevelOnceAndLeavesOutWhatIsNotDrawn) {
+  const Scene scene =
+      scene_for({.blocks = {{1, 0, 0}, {4, 1, 1}},
+                 .levels = std::make_shared<const std::vector<Level>>(std::vector<Level>{0, kMissing, 2}),
+                 .fingerprints = {batch.keys[1].fingerprint, batch.keys[3].fingerprint}});
+  EXPECT_EQ(scene.bricks, (std::vector<std::shared_ptr<const Brick>>{use(1), nullptr, use(3, 2)}));
+  EXPECT_EQ(shelf.used_bytes(), memory_bytes(*use(1)) + memory_bytes(*use(3, 2)));
 }
 
-TEST_F(BrickCacheTest, StillDrawsWhatIsLargerThanItsLimit) {
-  BrickCache cache(store, 1);
-  EXPECT_NE(use(cache, 1), nullptr);
-  EXPECT_EQ(cache.used_bytes(), 0);
+TEST_F(BrickReaderTest, StillDrawsWhatIsLargerThanTheShelf) {
+  EXPECT_NE(BrickReader(store, tiny).scene_for({.subject = subject, .task = task_for(1, 0)}).bricks.at(0), nullptr);
 }
 
-TEST_F(BrickCacheTest, ForgetsWhatTheStoreDrops) {
-  BrickCache cache(store, 1 << 30);
-  use(cache, 1, 0);
-  use(cache, 1, kCoarsest);
+TEST_F(BrickReaderTest, ForgetsWhatTheStoreDrops) {
+  use(1, 0);
+  use(1, kCoarsest);
   store.drop(std::vector<ItemKey>{batch.keys[1]});
-  EXPECT_EQ(cache.used_bytes(), 0);
-  EXPECT_THROW(use(cache, 1), Fault);
+  EXPECT_EQ(shelf.used_bytes(), 0);
+  EXPECT_THROW(use(1), Fault);
 }
 
-TEST_F(BrickCacheTest, NeverServesAnotherUploadOfTheBlock) {
-  BrickCache cache(store, 1 << 30);
-  use(cache, 1);
+TEST_F(BrickReaderTest, NeverServesAnotherUploadOfTheBlock) {
+  use(1);
   Task task = task_for(1, 0);
   task.fingerprints = {SampleBatch({1}, 1).keys[0].fingerprint};
-  EXPECT_THROW(cache.scene_for(subject, task), Fault);
+  EXPECT_THROW(scene_for(task), Fault);
+}
+
+TEST_F(BrickReaderTest, StepsGiveTheSameBrickAsOneRead) {
+  const ReadStep last = read_in_steps(1);
+  ASSERT_TRUE(last.loaded);
+  EXPECT_EQ(last.fetch->bytes_read + last.bytes, last.fetch->bytes);
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(last.loaded->brick->voxels.values)),
+                                 std::as_bytes(std::span(use(1)->voxels.values))));
+}
+
+TEST_F(BrickReaderTest, ACopyThatIsDroppedBetweenStepsIsAbsent) {
+  EXPECT_TRUE(read_in_steps(1, [&] { store.drop(std::vector<ItemKey>{batch.keys[1]}); }).absent);
+  EXPECT_EQ(store.usage().damaged_copies, 0);
+}
+
+TEST_F(BrickReaderTest, DamageInAnEarlyStepIsFoundAndTheCopyIsDropped) {
+  const size_t start = PackTable{kSampleTimestep, kSampleGeometry, std::vector<PackItem>(4)}.voxels_offset();
+  for (const std::string& name : disk->list()) {
+    if (is_pack_name(name)) disk->open(name, OpenMode::update)->write(start, std::as_bytes(std::span("rot")));
+  }
+  const ReadStep last = read_in_steps(0);
+  EXPECT_TRUE(last.absent && !last.loaded);
+  EXPECT_FALSE(store.has(batch.keys[0]));
 }
 
 }  // namespace

@@ -3,14 +3,12 @@
 #include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
 
-#include "base/fault.h"
 #include "base/machine.h"
 #include "protocol/convert.h"
 
 namespace dlvr {
 namespace {
 
-constexpr int kReadsToKeep = 10;
 constexpr uint32_t kMostFillerBytes = 1 << 20;
 
 // A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
@@ -49,9 +47,9 @@ wire::Regions to_message(std::span<const RegionKey> added, std::span<const Regio
 DrawService::DrawService(Node& node, Store& store)
     : node_(node),
       store_(store),
-      bricks_(store, node.config().holder.cache_mb << 20, kReadsToKeep),
+      shelf_(node.config().holder.cache_mb << 20),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
-      workshop_(thread_count(node.config()), painter_, throttle_, [this] { send_answers_soon(); }) {
+      workshop_(thread_count(node.config()), shelf_, bricks_, throttle_, [this] { send_answers_soon(); }) {
   add_routes(node.router());
   add_metrics(node.metrics());
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {
@@ -84,7 +82,7 @@ void DrawService::add_metrics(Metrics& metrics) {
   const auto totals = [this] { return workshop_.with_queue([](DrawQueue& queue) { return queue.totals(); }); };
   metrics.gauge("dlvr_holder_speed", "Effort a second, just now.", [this] { return load().speed; });
   metrics.gauge("dlvr_holder_backlog_seconds", "Queued drawing.", [this] { return load().backlog_s.back(); });
-  metrics.gauge("dlvr_holder_cache_bytes", "Voxels kept in memory.", [this] { return bricks_.used_bytes(); });
+  metrics.gauge("dlvr_holder_cache_bytes", "Voxels kept in memory.", [this] { return shelf_.used_bytes(); });
   metrics.gauge("dlvr_holder_effort_answered", "Effort drawn and sent.", [=] { return totals().answered; });
   metrics.gauge("dlvr_holder_effort_cancelled", "Effort drawn in vain.", [=] { return totals().cancelled; });
   metrics.gauge("dlvr_holder_tasks_declined", "Tasks handed back for lack of time.",
@@ -108,11 +106,7 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   if (gateway == gateways_.end()) return;
   Order order = gateway->second.decoder.decode(message);
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order);
-  const auto cold_bytes = [this](const Subject& subject, const Task& task) {
-    return bricks_.cold_bytes(subject, task);
-  };
-  workshop_.with_queue(
-      [&](DrawQueue& queue) { queue.add(gateway->first, std::move(order), Clock::now(), cold_bytes); });
+  workshop_.with_queue([&](DrawQueue& queue) { queue.add(gateway->first, std::move(order), Clock::now()); });
   send_answers();
 }
 
@@ -123,15 +117,10 @@ void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message)
   for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
 }
 
-void DrawService::warm(std::vector<RegionKey> regions) {
-  asio::post(warmer_, [this, regions = std::move(regions)] {
+void DrawService::warm(std::span<const RegionKey> regions) {
+  workshop_.with_queue([&](DrawQueue& queue) {
     for (const RegionKey& region : regions) {
-      give_way();
-      try {
-        bricks_.warm(region);
-      } catch (const Fault& fault) {
-        spdlog::debug("a region was not read ahead: {}", fault.what());
-      }
+      if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.wish_for(*geometry, region);
     }
   });
 }

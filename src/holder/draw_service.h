@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
-
 #include <map>
 
 #include "holder/workshop.h"
@@ -33,7 +31,7 @@ class DrawService {
   void take_order(const ConnectionPtr& from, const wire::Order& message);
   void cancel(const ConnectionPtr& from, const wire::Cancel& message);
   void announce(const StoreChange& change);
-  void warm(std::vector<RegionKey> regions);
+  void warm(std::span<const RegionKey> regions);
   void send_answers_soon();
   void send_answers();
   Async<void> beat();
@@ -42,11 +40,10 @@ class DrawService {
   Store& store_;
   std::map<Requester, Gateway> gateways_;
   std::atomic<bool> answers_posted_ = false;
-  BrickCache bricks_;
-  Painter painter_{bricks_};
+  Shelf shelf_;
+  BrickReader bricks_{store_, shelf_};
   Throttle throttle_;
   Workshop workshop_;
-  asio::thread_pool warmer_{1};
 };
 
 }  // namespace dlvr

@@ -79,7 +79,7 @@ void Painter::prepare(Slice& slice) {
     const Subject& subject = *job.subject;
     try {
       workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer),
-                               bricks_.scene_for(subject, job.task));
+                               bricks_.scene_for(job));
     } catch (const Fault& fault) {
       spdlog::debug("cannot draw: {}", fault.what());
     }

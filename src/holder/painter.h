@@ -11,9 +11,9 @@ namespace dlvr {
 // Turns slices into packed stripes. Thread-safe.
 class Painter {
  public:
-  explicit Painter(BrickCache& bricks) : bricks_(bricks) {}
+  explicit Painter(BrickReader& bricks) : bricks_(bricks) {}
 
-  // Reads the slice's blocks, unless an earlier slice of its job did. Marks it absent if they cannot be had.
+  // Reads the slice's small bricks, unless an earlier slice of its job did. Marks it absent if they cannot be had.
   void prepare(Slice& slice);
   // After prepare.
   void draw(Slice& slice);
@@ -26,7 +26,7 @@ class Painter {
   Workspace& workspace_of(Job& job);
   std::shared_ptr<const Optics> optics_for(const Transfer& transfer);
 
-  BrickCache& bricks_;
+  BrickReader& bricks_;
   std::mutex mutex_;
   std::deque<std::pair<Transfer, std::shared_ptr<const Optics>>> recent_optics_;
 };

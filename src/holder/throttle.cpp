@@ -34,6 +34,6 @@ Throttle::Exemption::~Exemption() {
 
 void Throttle::resume() { charge(true); }
 
-void Throttle::pace() { std::this_thread::sleep_until(charge(false)); }
+void Throttle::pace(Duration leeway) { std::this_thread::sleep_until(charge(false) - leeway); }
 
 }  // namespace dlvr

@@ -21,8 +21,8 @@ class Throttle {
   // Call it before working, after a rest. What other threads used in the meantime is paid for from that rest.
   void resume();
 
-  // Sleeps until all the CPU time used so far has been paid for.
-  void pace();
+  // Sleeps until all the CPU time used so far has been paid for, or all but the last `leeway` of it.
+  void pace(Duration leeway = {});
 
   // While one lives, its thread's CPU time is not charged. For heartbeats, which are not to be slowed.
   class Exemption {

@@ -1,6 +1,7 @@
 #include "holder/workshop.h"
 
 #include <malloc.h>
+#include <pthread.h>
 
 namespace dlvr {
 namespace {
@@ -12,6 +13,13 @@ constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
 
 // Other work gets a piece done at least this often.
 constexpr Duration kLongestWait = 250ms;
+
+// More would only make a disk seek.
+constexpr int kMostReaders = 4;
+
+// On a slowed holder, reading runs this far ahead of its payment, or it would wait out a whole turn after each step.
+// Nothing is gained by it, since whatever is drawn waits for all to be paid.
+constexpr Duration kReadingLeeway = 50ms;
 
 class Stopwatch {
  public:
@@ -32,15 +40,26 @@ class Stopwatch {
 
 }  // namespace
 
-Workshop::Workshop(int threads, Painter& painter, Throttle& throttle, std::function<void()> answers_ready)
-    : painter_(painter), throttle_(throttle), answers_ready_(std::move(answers_ready)), queue_(threads) {
+Workshop::Workshop(int threads, Shelf& shelf, BrickReader& bricks, Throttle& throttle,
+                   std::function<void()> answers_ready)
+    : bricks_(bricks), throttle_(throttle), answers_ready_(std::move(answers_ready)), queue_(threads, shelf) {
+  for (int n = 0; n < std::min(threads, kMostReaders); ++n)
+    threads_.emplace_back([this](const std::stop_token& stop) { read(stop); });
+  if (threads == 1) pthread_getcpuclockid(threads_[0].native_handle(), &rival_clock_.emplace());
   for (int n = 0; n < threads; ++n)
     threads_.emplace_back([this, n](const std::stop_token& stop) { work(stop, n == 0); });
 }
 
-Workshop::Waker::~Waker() {
-  if (workshop.queue_.has_work()) workshop.work_arrived_.notify_all();
+Workshop::~Workshop() {
+  while (!threads_.empty()) threads_.pop_back();  // The drawing reads the reading thread's clock, so it ends first.
 }
+
+void Workshop::wake() {
+  if (queue_.has_work()) work_arrived_.notify_all();
+  if (queue_.has_reading()) reading_arrived_.notify_all();
+}
+
+Duration Workshop::rival_cpu() const { return rival_clock_ ? cpu_time(*rival_clock_) : Duration::zero(); }
 
 Duration Workshop::probe_interval() const {
   if (probes_ < kFirstProbes) return Duration::zero();
@@ -50,31 +69,39 @@ Duration Workshop::probe_interval() const {
 
 void Workshop::work(const std::stop_token& stop, bool probes) {
   const auto has_work = [this] { return queue_.has_work(); };
+  std::optional<Duration> rival_cpu_seen;  // None after a rest.
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
     if (!has_work()) {
+      rival_cpu_seen.reset();
       if (queue_.is_idle()) became_idle_.notify_all();
-      if (!work_arrived_.wait_for(lock, stop, probes ? probe_interval() : 1h, has_work)) {
-        // Other work shares the processor, and would make the holder seem slow.
-        if (probes_ >= kFirstProbes && (!queue_.is_idle() || Clock::now() < other_work_seen_ + kProbeInterval))
-          continue;
-        lock.unlock();
-        probe();
-        lock.lock();
-        continue;
-      }
+      if (work_arrived_.wait_for(lock, stop, probes ? probe_interval() : 1h, has_work)) continue;
+      // Other work shares the processor, and would make the holder seem slow.
+      if (probes_ >= kFirstProbes && (!queue_.is_idle() || Clock::now() < other_work_seen_ + kProbeInterval)) continue;
+      lock.unlock();
+      probe();
+      lock.lock();
+    } else if (!rival_cpu_seen) {
+      lock.unlock();
       throttle_.resume();
+      rival_cpu_seen = rival_cpu();
+      throttle_.pace();  // What others still owe is not to be timed as drawing.
+      lock.lock();
+    } else {
+      Turn turn = queue_.start_turn();
+      lock.unlock();
+      const double cpu_s = take_turn(turn, *rival_cpu_seen);
+      lock.lock();
+      per_cpu_second_.drew(turn.effort(), cpu_s);
+      queue_.finish_turn(std::move(turn), Clock::now());
+      wake();
+      answers_ready_();
     }
-    Turn turn = queue_.start_turn();
-    lock.unlock();
-    take_turn(turn);
-    lock.lock();
-    queue_.finish_turn(std::move(turn), Clock::now());
-    answers_ready_();
   }
 }
 
-void Workshop::take_turn(Turn& turn) {
+// Returns the processor time of the drawing.
+double Workshop::take_turn(Turn& turn, Duration& rival_cpu_seen) {
   Stopwatch watch;
   Stopwatch::Lap reading, drawing;
   for (Slice& slice : turn.slices) {
@@ -83,27 +110,66 @@ void Workshop::take_turn(Turn& turn) {
     painter_.draw(slice);
     watch.add_lap_to(drawing);
   }
+  const Duration rival_cpu_before = std::exchange(rival_cpu_seen, rival_cpu());
   Stopwatch::Lap sleeping;
   throttle_.pace();
   watch.add_lap_to(sleeping);
-  // A slowed holder's sleep stands for processor time, and is shared out as that was.
-  const double read_share = reading.cpu_s / (reading.cpu_s + drawing.cpu_s + 1e-9);
-  turn.read_seconds = reading.wall_s + read_share * sleeping.wall_s;
-  turn.draw_seconds = drawing.wall_s + (1 - read_share) * sleeping.wall_s;
+  // A slowed holder's sleep stands for processor time, and is shared out as that was. The queue counts the reading
+  // thread's part by itself.
+  const double own_cpu_s = reading.cpu_s + drawing.cpu_s + 1e-9;
+  const double own_share = own_cpu_s / (own_cpu_s + to_seconds(rival_cpu_seen - rival_cpu_before));
+  const auto seconds_of = [&](const Stopwatch::Lap& lap) {
+    return std::max(own_share * (lap.wall_s + lap.cpu_s / own_cpu_s * sleeping.wall_s), lap.cpu_s);
+  };
+  turn.read_seconds = seconds_of(reading);
+  turn.draw_seconds = seconds_of(drawing);
+  return drawing.cpu_s;
+}
+
+// It waits for the first probes, which it would spoil, and which it measures its own work by.
+void Workshop::read(const std::stop_token& stop) {
+  const auto has_reading = [this] { return probes_ >= kFirstProbes && queue_.has_reading(); };
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    if (!has_reading()) {
+      if (!reading_arrived_.wait(lock, stop, has_reading)) return;
+      throttle_.resume();
+    }
+    ReadStep step = queue_.start_read();
+    lock.unlock();
+    Stopwatch watch;
+    Stopwatch::Lap lap;
+    bricks_.read(step);
+    watch.add_lap_to(lap);
+    lock.lock();
+    step.wait_seconds = std::max(lap.wall_s - lap.cpu_s, 0.0);
+    step.effort = lap.cpu_s * per_cpu_second_.usual_speed();
+    other_work_seen_ = Clock::now();
+    const bool absent = step.absent;
+    queue_.finish_read(std::move(step));
+    wake();
+    if (absent) answers_ready_();
+    lock.unlock();
+    throttle_.pace(kReadingLeeway);
+    lock.lock();
+  }
 }
 
 void Workshop::probe() {
   malloc_trim(0);                      // All is quiet, so the memory that uploads and frames have freed goes back.
   if (probes_ == 0) painter_.probe();  // The first one builds the scene.
-  throttle_.pace();
   throttle_.resume();
-  const Time start = Clock::now();
+  throttle_.pace();
+  Stopwatch watch;
+  Stopwatch::Lap lap;
   const double effort = painter_.probe();
   throttle_.pace();
-  const double seconds = to_seconds(Clock::now() - start);
+  watch.add_lap_to(lap);
   const std::scoped_lock lock(mutex_);
   ++probes_;
-  queue_.probed(effort, seconds);
+  per_cpu_second_.drew(effort, lap.cpu_s);
+  queue_.probed(effort, lap.wall_s);
+  wake();
 }
 
 void Workshop::give_way() {

@@ -9,12 +9,14 @@
 
 namespace dlvr {
 
-// The threads that work through a holder's queue. When idle they time a probe now and then, so that the holder's speed
-// is known before its first task, and the end of a slowdown is noticed though no gateway sends it work.
+// The threads that work through a holder's queue: some draw, and others read large bricks. When idle they time a probe
+// now and then, so that the holder's speed is known before its first task, and the end of a slowdown is noticed though
+// no gateway sends it work.
 class Workshop {
  public:
-  // `answers_ready` is called on a drawing thread.
-  Workshop(int threads, Painter& painter, Throttle& throttle, std::function<void()> answers_ready);
+  // `answers_ready` is called on one of them.
+  Workshop(int threads, Shelf& shelf, BrickReader& bricks, Throttle& throttle, std::function<void()> answers_ready);
+  ~Workshop();
 
   // Runs `use(queue)` under the lock, and wakes the threads if that leaves them work.
   template <class Use>
@@ -30,23 +32,29 @@ class Workshop {
  private:
   struct Waker {
     Workshop& workshop;
-    ~Waker();
+    ~Waker() { workshop.wake(); }
   };
 
   void work(const std::stop_token& stop, bool probes);
-  void take_turn(Turn& turn);
+  double take_turn(Turn& turn, Duration& rival_cpu_seen);
+  void read(const std::stop_token& stop);
+  Duration rival_cpu() const;
+  void wake();
   void probe();
   Duration probe_interval() const;
 
-  Painter& painter_;
+  BrickReader& bricks_;
+  Painter painter_{bricks_};
   Throttle& throttle_;
   std::function<void()> answers_ready_;
   std::mutex mutex_;
-  std::condition_variable_any work_arrived_;
+  std::condition_variable_any work_arrived_, reading_arrived_;
   std::condition_variable became_idle_;
   DrawQueue queue_;
+  SpeedMeter per_cpu_second_;  // Effort, against the processor time of the thread that drew it.
   int probes_ = 0;
   Time other_work_seen_;
+  std::optional<clockid_t> rival_clock_;  // The reading thread's, if it shares one core with the drawing.
   std::vector<std::jthread> threads_;
 };
 

@@ -46,6 +46,14 @@ struct Offer {
   double bias = 1;
 
   double seconds_with(double more) const { return set_up_s + (share.part + more) * whole_s; }
+
+  // The disk works beside the processor, which has a part in the reading too.
+  void add_reading(double bytes, const HolderModel& holder, double disk_wait_s) {
+    const double processor_s = bytes * holder.read_effort_per_byte / holder.speed;
+    share.disk_seconds = std::min(bytes * holder.cold_s_per_byte, 1e4);
+    wait_s = std::max(wait_s, disk_wait_s + share.disk_seconds - processor_s);
+    set_up_s += processor_s;
+  }
 };
 
 }  // namespace
@@ -116,19 +124,29 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const Sketch& sketch) co
   return parts;
 }
 
-std::optional<uint64_t> Assigner::large_brick(const Sketch& sketch, Level region) const {
-  const TimestepFacts& facts = *timestep_.facts;
-  const int edge = region ? region_edge(facts.geometry.block, region) : 1;
-  if (edge * (facts.geometry.block >> sketch.finest) < kLargeBrickSide) return std::nullopt;
-  const uint64_t corner = facts.geometry.block_id(facts.geometry.cell_around(sketch.piece.box.low, edge).low);
-  return facts.key.dataset + scramble(uint64_t{facts.key.timestep} << 32 | corner << 4 | region << 2 | sketch.finest);
-}
+// What a sketch is drawn from.
+struct Assigner::Bricks {
+  double small_bytes = 0;
+  std::vector<std::pair<BrickTag, double>> large;  // With their bytes.
+};
 
-double Assigner::read_seconds(const Sketch& sketch, const Drawer& drawer) const {
-  const HolderModel& holder = holders_[drawer.holder];
-  const double bytes = bytes_drawn_from(timestep_.facts->geometry, sketch.piece.box, sketch.counts, drawer.region);
-  const std::optional<uint64_t> brick = large_brick(sketch, drawer.region);
-  return bytes * (!brick ? holder.read_s_per_byte : fleet_.is_warm(drawer.holder, *brick) ? 0 : holder.cold_s_per_byte);
+Assigner::Bricks Assigner::bricks_of(const Sketch& sketch, Level region) const {
+  const TimestepFacts& facts = *timestep_.facts;
+  Bricks bricks;
+  const auto add = [&](const Index3& block, Level level, int count) {
+    const BrickKey key = brick_around(facts.key, facts.geometry, block, region, level);
+    const double bytes = brick_bytes(facts.geometry, key);
+    if (bytes < kLargeBrickBytes) bricks.small_bytes += count * bytes;
+    if (bytes >= kLargeBrickBytes) bricks.large.emplace_back(tag_of(key), bytes);
+  };
+  if (!region && may_be_large(facts.geometry, region, sketch.finest)) {
+    for (const Lineup::Entry& entry : lineup_.entries(sketch.piece)) add(entry.at, sketch.cuts.level(entry.rank), 1);
+    return bricks;
+  }
+  for (Level level = 0; level < kLevels; ++level) {
+    if (sketch.counts[level]) add(sketch.piece.box.low, level, region ? 1 : sketch.counts[level]);
+  }
+  return bricks;
 }
 
 Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates,
@@ -137,22 +155,33 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;
+  std::array<std::optional<Bricks>, kLevels> bricks_by_region;
   for (const Drawer& candidate : candidates) {
     const HolderModel& holder = holders_[candidate.holder];
-    offers.push_back({.share = {candidate},
-                      .wait_s = to_seconds(holder.free_for(priority, now) - now),
-                      .set_up_s = kEffortPerTask / holder.speed + read_seconds(sketch, candidate),
-                      .whole_s = effort(sketch) / holder.speed,
-                      .reluctance_s = to_seconds(holder.round_trip) / 2 +
-                                      (priority == Priority::urgent ? urgent_reluctance_s(holder, now) : 0) +
-                                      (holder.standing == Standing::well ? 0 : kDoubtSeconds),
-                      .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+    std::optional<Bricks>& bricks = bricks_by_region[candidate.region];
+    if (!bricks) bricks = bricks_of(sketch, candidate.region);
+    Offer& offer = offers.emplace_back(
+        Offer{.share = {candidate},
+              .wait_s = to_seconds(holder.free_for(priority, now) - now),
+              .set_up_s = kEffortPerTask / holder.speed + bricks->small_bytes * holder.read_s_per_byte,
+              .whole_s = effort(sketch) / holder.speed,
+              .reluctance_s = to_seconds(holder.round_trip) / 2 +
+                              (priority == Priority::urgent ? urgent_reluctance_s(holder, now) : 0) +
+                              (holder.standing == Standing::well ? 0 : kDoubtSeconds),
+              .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+    double cold_bytes = 0;
+    for (const auto& [tag, bytes] : bricks->large) {
+      if (holder.is_warm(tag) || booked_reads_.contains({candidate.holder, tag})) continue;
+      offer.share.cold.push_back(tag);
+      cold_bytes += bytes;
+    }
+    if (cold_bytes > 0) offer.add_reading(cold_bytes, holder, to_seconds(holder.disk_free_for(priority, now) - now));
     wholes_per_s += 1 / offers.back().whole_s;
   }
   const auto best_for = [&](double part) -> Offer& {
     return *std::ranges::min_element(offers, {}, [&](const Offer& offer) {
       return offer.wait_s + offer.bias * offer.seconds_with(part) + offer.reluctance_s +
-             (offer.share.stripes ? 0 : grain_s + offer.set_up_s);
+             (offer.share.stripes ? 0 : grain_s + std::max(offer.set_up_s, offer.share.disk_seconds));
     });
   };
 
@@ -176,13 +205,16 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
     offer.share.finish =
         now + from_seconds(stretch * (offer.wait_s + offer.share.seconds)) + holders_[offer.share.by.holder].round_trip;
     sharing.finish = std::max(sharing.finish, offer.share.finish);
-    sharing.shares.push_back(offer.share);
+    sharing.shares.push_back(std::move(offer.share));
   }
   return sharing;
 }
 
 void Assigner::book(const Sharing& sharing, Priority priority, Time now) {
-  for (const Share& share : sharing.shares) holders_[share.by.holder].book(priority, share.seconds, now);
+  for (const Share& share : sharing.shares) {
+    holders_[share.by.holder].book(priority, share.seconds, share.disk_seconds, now);
+    for (const BrickTag brick : share.cold) booked_reads_.emplace(share.by.holder, brick);
+  }
 }
 
 }  // namespace dlvr

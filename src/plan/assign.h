@@ -1,13 +1,12 @@
 // Who can draw a piece, what that costs, and how to share it among them.
 #pragma once
 
+#include <set>
+
 #include "plan/cuts.h"
 #include "score/timestep.h"
 
 namespace dlvr {
-
-// A brick with this many voxels to a side takes long to read.
-constexpr int kLargeBrickSide = 128;
 
 // One partial image: a piece with a level for each block, and what it is expected to cost.
 struct Sketch {
@@ -31,8 +30,9 @@ struct Share {
   Drawer by;
   StripeMask stripes = 0;
   double part = 0;  // Of the sketch's effort and pixels.
-  double seconds = 0;
-  Time finish;  // When the answer should be back.
+  double seconds = 0, disk_seconds = 0;
+  std::vector<BrickTag> cold;  // The large bricks that it has to read.
+  Time finish;                 // When the answer should be back.
 };
 
 struct Sharing {
@@ -61,13 +61,11 @@ class Assigner {
                 Time now) const;
   void book(const Sharing& sharing, Priority priority, Time now);
 
-  // Names the largest brick that a sketch is drawn from, for FleetModel::is_warm. Nothing if it is small.
-  std::optional<uint64_t> large_brick(const Sketch& sketch, Level region) const;
-
   const Lineup& lineup() const { return lineup_; }
 
  private:
-  double read_seconds(const Sketch& sketch, const Drawer& drawer) const;
+  struct Bricks;
+  Bricks bricks_of(const Sketch& sketch, Level region) const;
   std::array<double, kStripePeriod> part_by_bit(const Sketch& sketch) const;
 
   const Lineup& lineup_;
@@ -75,6 +73,7 @@ class Assigner {
   const FleetModel& fleet_;
   std::vector<HolderModel>& holders_;
   uint64_t seed_;
+  std::set<std::pair<HolderId, BrickTag>> booked_reads_;
 };
 
 }  // namespace dlvr

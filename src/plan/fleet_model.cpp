@@ -9,7 +9,6 @@ namespace {
 constexpr double kUsualSeconds = 2.5;
 constexpr double kLongestUsualWait = 2;
 constexpr double kCompanySeconds = 0.003;
-constexpr Duration kWarmTime = std::chrono::seconds(60);
 constexpr double kKeptPerObservation = 0.9995;
 
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
@@ -17,9 +16,10 @@ constexpr Duration kReportLag = std::chrono::milliseconds(15);
 
 }  // namespace
 
-void HolderModel::book(Priority priority, double seconds, Time now) {
+void HolderModel::book(Priority priority, double seconds, double disk_seconds, Time now) {
   for (size_t later = static_cast<size_t>(priority); later < free_at.size(); ++later) {
     free_at[later] = std::max(free_at[later], now) + from_seconds(seconds);
+    disk_free_at[later] = std::max(disk_free_at[later], now) + from_seconds(disk_seconds);
   }
   last_booked = now;
 }
@@ -49,10 +49,16 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
   holder.read_s_per_byte = load.read_s_per_byte;
   holder.cold_s_per_byte = load.cold_s_per_byte;
+  holder.read_effort_per_byte = load.read_effort_per_byte;
+  holder.warm = load.warm.empty() ? nullptr : std::make_shared<const std::vector<BrickTag>>(load.warm);
   const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
+  const auto update = [&](Time& free_at, double backlog_s) {
+    const Time reported = now + from_seconds(backlog_s) - holder.round_trip;
+    free_at = orders_unseen ? std::max(reported, free_at) : reported;
+  };
   for (int priority = 0; priority < kPriorities; ++priority) {
-    const Time reported = now + from_seconds(load.backlog_s[priority]) - holder.round_trip;
-    holder.free_at[priority] = orders_unseen ? std::max(reported, holder.free_at[priority]) : reported;
+    update(holder.free_at[priority], load.backlog_s[priority]);
+    update(holder.disk_free_at[priority], load.read_backlog_s[priority]);
   }
 }
 
@@ -88,7 +94,8 @@ double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
   double effort_waiting = 0;
   for (const HolderModel& holder : holders_) {
     if (holder.standing != Standing::well) continue;
-    effort_waiting += holder.speed * std::min(to_seconds(holder.free_for(priority, now) - now), most_s);
+    const Time free_at = std::max(holder.free_for(priority, now), holder.disk_free_for(priority, now));
+    effort_waiting += holder.speed * std::min(to_seconds(free_at - now), most_s);
   }
   return effort_waiting / capacity();
 }
@@ -102,10 +109,6 @@ void FleetModel::note_arrival(double pending_bytes, Time now) {
 void FleetModel::sample(double pending_bytes, Time now) {
   const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
-  if (now > uses_pruned_ + kWarmTime / 8) {
-    uses_pruned_ = now;
-    std::erase_if(uses_, [&](const auto& use) { return use.second < now - kWarmTime; });
-  }
   usual_urgent_backlog_s_ += weight * (backlog_s(Priority::urgent, kLongestUsualWait, now) - usual_urgent_backlog_s_);
   usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
 }

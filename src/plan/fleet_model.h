@@ -18,14 +18,20 @@ enum class Standing : uint8_t {
 
 struct HolderModel {
   Standing standing = Standing::failed;
-  double speed = 1e7;                               // Effort a second.
-  double read_s_per_byte = 0, cold_s_per_byte = 0;  // See HolderLoad.
+  double speed = 1e7;                                                         // Effort a second.
+  double read_s_per_byte = 0, cold_s_per_byte = 0, read_effort_per_byte = 0;  // See HolderLoad.
+  std::shared_ptr<const std::vector<BrickTag>> warm;                          // Null for none.
   Duration round_trip{};
-  std::array<Time, kPriorities> free_at{};  // When it will be done with the work up to each priority.
+  std::array<Time, kPriorities> free_at{};       // When it will be done with the work up to each priority.
+  std::array<Time, kPriorities> disk_free_at{};  // The same for reading large bricks.
   Time last_booked;
 
   Time free_for(Priority priority, Time now) const { return std::max(free_at[static_cast<int>(priority)], now); }
-  void book(Priority priority, double seconds, Time now);
+  Time disk_free_for(Priority priority, Time now) const {
+    return std::max(disk_free_at[static_cast<int>(priority)], now);
+  }
+  bool is_warm(BrickTag brick) const { return warm && std::ranges::binary_search(*warm, brick); }
+  void book(Priority priority, double seconds, double disk_seconds, Time now);
 };
 
 // A ratio of what happened to what was expected.
@@ -55,11 +61,6 @@ class FleetModel {
   void remove_regions(HolderId id);
   const std::vector<HolderId>& region_holders(const RegionKey& region) const;
 
-  // Reading a large brick takes so long that it matters whether this very holder has it in memory. It is taken to,
-  // if this gateway has lately had it draw from that brick. `brick` is any number that names it.
-  void note_use(HolderId id, uint64_t brick, Time now) { uses_[{id, brick}] = now; }
-  bool is_warm(HolderId id, uint64_t brick) const { return uses_.contains({id, brick}); }
-
   // The effort a second of all holders that are well.
   double capacity() const;
   // The mean wait at this priority, weighted by speed, counting no holder's as more than `most_s`.
@@ -87,8 +88,7 @@ class FleetModel {
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
-  std::map<std::pair<HolderId, uint64_t>, Time> uses_;
-  Time sampled_, uses_pruned_;
+  Time sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
 };
 

@@ -9,7 +9,7 @@
 #include "base/time.h"
 #include "picture/stripe.h"
 #include "picture/view.h"
-#include "volume/keys.h"
+#include "protocol/brick_key.h"
 
 namespace dlvr {
 
@@ -54,9 +54,6 @@ constexpr double kEffortPerTask = 15'000;
 using LevelCounts = std::array<int, kLevels>;
 LevelCounts count_levels(const std::vector<Level>& levels);
 
-// The voxels that a task draws from, as bytes. A holder that has not cached them must read them.
-double bytes_drawn_from(const Geometry& geometry, const IndexBox& blocks, const LevelCounts& counts, Level region);
-
 struct Order {
   FrameId frame = 0;
   std::shared_ptr<const Subject> subject;
@@ -79,12 +76,17 @@ struct TaskResult {
   float effort = 0;  // What they took.
 };
 
+constexpr size_t kMostWarmBricks = 256;
+
 // A holder's measurements of itself.
 struct HolderLoad {
-  double speed = 0, usual_speed = 0;            // Effort a second.
-  double read_s_per_byte = 0;                   // Over all the bytes that it has drawn from, in memory or not.
-  std::array<double, kPriorities> backlog_s{};  // Each counts the earlier priorities too.
-  double cold_s_per_byte = 0;                   // Over those that it had to read.
+  double speed = 0, usual_speed = 0;  // Effort a second.
+  double read_s_per_byte = 0;         // Over all the small bricks that it has drawn from, in memory or not.
+  // For the processor, and for reading large bricks. Each counts the earlier priorities too.
+  std::array<double, kPriorities> backlog_s{}, read_backlog_s{};
+  double cold_s_per_byte = 0;       // To read a large brick.
+  double read_effort_per_byte = 0;  // The processor's part in that.
+  std::vector<BrickTag> warm;       // The large bricks that are in memory, or are counted in the backlog. Sorted.
 };
 
 }  // namespace dlvr

@@ -178,17 +178,29 @@ wire::Load to_wire(const HolderLoad& load) {
   message.set_urgent_backlog_s(load.backlog_s[0]);
   message.set_backlog_s(load.backlog_s[1]);
   message.set_total_backlog_s(load.backlog_s[2]);
+  message.set_read_effort_per_byte(load.read_effort_per_byte);
+  if (load.read_backlog_s.back() > 0)
+    message.mutable_read_backlog_s()->Add(load.read_backlog_s.begin(), load.read_backlog_s.end());
+  message.mutable_warm()->Add(load.warm.begin(), load.warm.end());
   return message;
 }
 
 HolderLoad from_wire(const wire::Load& message) {
   constexpr double kMostSpeed = 1e12, kMostBacklogSeconds = 3600;
-  return {bounded(message.speed(), kMostSpeed),
-          bounded(message.usual_speed(), kMostSpeed),
-          bounded(message.read_s_per_byte(), 1e-3),
-          {bounded(message.urgent_backlog_s(), kMostBacklogSeconds), bounded(message.backlog_s(), kMostBacklogSeconds),
-           bounded(message.total_backlog_s(), kMostBacklogSeconds)},
-          bounded(message.cold_s_per_byte(), 1e-3)};
+  HolderLoad load{.speed = bounded(message.speed(), kMostSpeed),
+                  .usual_speed = bounded(message.usual_speed(), kMostSpeed),
+                  .read_s_per_byte = bounded(message.read_s_per_byte(), 1e-3),
+                  .backlog_s = {bounded(message.urgent_backlog_s(), kMostBacklogSeconds),
+                                bounded(message.backlog_s(), kMostBacklogSeconds),
+                                bounded(message.total_backlog_s(), kMostBacklogSeconds)},
+                  .cold_s_per_byte = bounded(message.cold_s_per_byte(), 1e-3),
+                  .read_effort_per_byte = bounded(message.read_effort_per_byte(), 1e3)};
+  for (int n = 0; n < std::min(message.read_backlog_s_size(), kPriorities); ++n)
+    load.read_backlog_s[n] = bounded(message.read_backlog_s(n), kMostBacklogSeconds);
+  load.warm.assign(message.warm().begin(),
+                   message.warm().begin() + std::min<int>(message.warm_size(), kMostWarmBricks));
+  std::ranges::sort(load.warm);
+  return load;
 }
 
 wire::TaskResult to_wire(TaskResult result) {

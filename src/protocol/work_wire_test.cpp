@@ -135,10 +135,15 @@ TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
 }
 
 TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
-  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}, 0x1p-18})),
-              testing::FieldsAre(8, 16, 0x1p-20, testing::ElementsAre(1, 2, 3), 0x1p-18));
-  const HolderLoad load = from_wire(to_wire(HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}, NAN}));
-  for (const double value : {load.speed, load.usual_speed, load.read_s_per_byte, load.cold_s_per_byte}) {
+  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}, {0, 4, 5}, 0x1p-18, 0.5, {9, 7}})),
+              testing::FieldsAre(8, 16, 0x1p-20, testing::ElementsAre(1, 2, 3), testing::ElementsAre(0, 4, 5), 0x1p-18,
+                                 0.5, testing::ElementsAre(7, 9)));
+  const HolderLoad load = from_wire(
+      to_wire(HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}, {NAN, -5, 1e30}, NAN, NAN, std::vector<BrickTag>(9999)}));
+  EXPECT_EQ(load.read_backlog_s, load.backlog_s);
+  EXPECT_EQ(load.warm.size(), kMostWarmBricks);
+  for (const double value :
+       {load.speed, load.usual_speed, load.read_s_per_byte, load.cold_s_per_byte, load.read_effort_per_byte}) {
     EXPECT_TRUE(value >= 0 && std::isfinite(value)) << value;
   }
   EXPECT_THAT(load.backlog_s, testing::ElementsAre(0, 0, testing::Lt(to_seconds(Duration::max()) / 1000)));

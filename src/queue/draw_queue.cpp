@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <unordered_set>
 
 namespace dlvr {
 namespace {
@@ -12,8 +13,6 @@ constexpr double kTurnSeconds = 0.05, kSharedTurnSeconds = 0.002;
 
 // A long task sends its stripes as it goes, so that its link works while it draws.
 constexpr size_t kProgressBytes = 48 << 10;
-
-constexpr double kUntimedDiskSecondsPerByte = 1 / 400e6;
 
 // The gateway's estimate weighs as much as this many bits of the stripe mask that were really drawn.
 constexpr double kEstimateWeight = 1.5;
@@ -26,6 +25,12 @@ StripeMask lowest_bits(StripeMask mask, int count) {
 
 }  // namespace
 
+double Turn::effort() const {
+  double sum = 0;
+  for (const Slice& slice : slices) sum += slice.effort;
+  return sum;
+}
+
 double DrawQueue::Entry::effort_per_bit() const {
   const Task& task = job->task;
   const int bits = std::popcount(task.stripes), done = bits - std::popcount(waiting | running);
@@ -34,11 +39,61 @@ double DrawQueue::Entry::effort_per_bit() const {
   return (weight * task.effort / bits + effort_done) / (weight + done);
 }
 
-void DrawQueue::insert(Requester requester, const Order& order, Task task, double cold_bytes, Time now) {
+bool DrawQueue::Entry::is_loaded() const {
+  return std::ranges::all_of(job->large_bricks, [](const auto& fetch) { return fetch->loaded.has_value(); });
+}
+
+// When the disk and the processor will be through with a run of entries, in seconds from now. They work side by side,
+// but reading takes some of the processor too.
+class DrawQueue::Forecast {
+ public:
+  struct Ends {
+    double disk_s = 0, processor_s = 0;
+    double cold_s = 0;  // The drawing of the last entry that had to wait for the disk.
+    double last_s = 0;  // The drawing of the last entry.
+  };
+
+  explicit Forecast(const DrawQueue& queue) : queue_(queue) {}
+
+  Ends with(const Entry& entry) const {
+    double bytes = 0;
+    for (const auto& fetch : entry.job->large_bricks) {
+      if (!counted_.contains(fetch.get())) bytes += fetch->bytes - fetch->bytes_read;
+    }
+    const double speed = queue_.meter_.speed(), drawing_s = queue_.seconds_left(entry);
+    Ends ends = ends_;
+    ends.disk_s += bytes * queue_.fetcher_.seconds_per_byte(speed);
+    if (speed > 0) ends.processor_s += drawing_s + bytes * queue_.fetcher_.effort_per_byte() / speed / queue_.threads_;
+    ends.last_s = ends.processor_s;
+    if (entry.is_loaded()) return ends;
+    ends.cold_s = std::max(ends.cold_s, ends.disk_s) + drawing_s;
+    ends.last_s = std::max(ends.last_s, ends.cold_s);
+    return ends;
+  }
+
+  void accept(const Entry& entry, const Ends& ends) {
+    ends_ = ends;
+    for (const auto& fetch : entry.job->large_bricks) {
+      if (!fetch->loaded) counted_.insert(fetch.get());
+    }
+  }
+
+ private:
+  const DrawQueue& queue_;
+  Ends ends_;
+  std::unordered_set<const Fetch*> counted_;
+};
+
+void DrawQueue::add(Requester requester, Order order, Time now) {
+  for (Task& task : order.tasks) insert(requester, order, std::move(task), now);
+  decline_late(now);
+}
+
+void DrawQueue::insert(Requester requester, const Order& order, Task task, Time now) {
   Entry entry{.job = std::make_shared<Job>(requester, order.frame, order.subject, std::move(task))};
   entry.deadline = now + entry.job->task.time_left;
   entry.waiting = entry.job->task.stripes;
-  entry.cold_bytes = cold_bytes;
+  entry.small_bytes = fetcher_.provide_for(*entry.job);
   const auto rank = [](const Entry& e) { return std::pair(e.job->task.priority, e.deadline); };
   auto place = entries_.end();
   while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;
@@ -49,16 +104,16 @@ double DrawQueue::seconds_left(const Entry& entry) const {
   if (meter_.speed() == 0) return 0;
   const bool untouched = entry.waiting == entry.job->task.stripes;
   const double bits = std::popcount(entry.waiting) + 0.5 * std::popcount(entry.running);
-  const double reading = untouched && disk_.speed() > 0 ? entry.cold_bytes / disk_.speed() : 0;
+  const double reading = untouched && disk_.speed() > 0 ? entry.small_bytes.cold / disk_.speed() : 0;
   return ((bits * entry.effort_per_bit() + (untouched ? kEffortPerTask : 0)) / meter_.speed() + reading) / threads_;
 }
 
 void DrawQueue::decline_late(Time now) {
-  double ahead_s = 0;
+  Forecast forecast(*this);
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const double seconds = seconds_left(*entry);
-    if (!entry->waiting || ahead_s + seconds <= to_seconds(entry->deadline - now)) {
-      ahead_s += seconds;
+    const Forecast::Ends ends = forecast.with(*entry);
+    if (!entry->waiting || ends.last_s <= to_seconds(entry->deadline - now)) {
+      forecast.accept(*entry, ends);
       ++entry;
       continue;
     }
@@ -90,14 +145,14 @@ DrawQueue::Entries::iterator DrawQueue::drop(Entries::iterator entry) {
 }
 
 bool DrawQueue::has_work() const {
-  return std::ranges::any_of(entries_, [](const Entry& entry) { return entry.waiting != 0; });
+  return std::ranges::any_of(entries_, [](const Entry& entry) { return entry.waiting != 0 && entry.is_loaded(); });
 }
 
 Turn DrawQueue::start_turn() {
   Turn turn;
   double room = meter_.speed() * (threads_ > 1 ? kSharedTurnSeconds : kTurnSeconds);
   for (Entry& entry : entries_) {
-    if (!entry.waiting) continue;
+    if (!entry.waiting || !entry.is_loaded()) continue;
     // Urgent results do not wait for the end of other work.
     if (!turn.slices.empty() && (room <= 0 || entry.job->task.priority != turn.slices[0].job->task.priority)) break;
     const double per_bit = std::max(entry.effort_per_bit(), 1.0);
@@ -105,7 +160,7 @@ Turn DrawQueue::start_turn() {
     entry.waiting ^= stripes;
     entry.running |= stripes;
     room -= per_bit * std::popcount(stripes) + kEffortPerTask;
-    if (disk_.speed() > 0) room -= meter_.speed() * entry.cold_bytes / disk_.speed();
+    if (disk_.speed() > 0) room -= meter_.speed() * entry.small_bytes.cold / disk_.speed();
     turn.slices.push_back({entry.job, stripes});
     if (entry.waiting) break;
   }
@@ -114,9 +169,8 @@ Turn DrawQueue::start_turn() {
 
 void DrawQueue::finish_turn(Turn turn, Time now) {
   const double speed_before = meter_.speed();
-  double effort = 0, cold_bytes = 0, bytes = 0;
+  double effort = turn.effort(), cold_bytes = 0, bytes = 0;
   for (Slice& slice : turn.slices) {
-    effort += slice.effort;
     const auto entry = std::ranges::find(entries_, slice.job, &Entry::job);
     if (entry == entries_.end()) {
       totals_.cancelled += slice.effort;
@@ -125,8 +179,8 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
     const Task& task = slice.job->task;
     if (slice.stripes & lowest_bits(task.stripes, 1)) {
       effort += kEffortPerTask;
-      cold_bytes += entry->cold_bytes;
-      bytes += bytes_drawn_from(slice.job->subject->geometry, task.blocks, count_levels(*task.levels), task.region);
+      cold_bytes += entry->small_bytes.cold;
+      bytes += entry->small_bytes.all;
     }
     record(entry, slice);
   }
@@ -134,6 +188,30 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
   if (bytes > 0) meter_.read(bytes, turn.read_seconds);
   disk_.drew(cold_bytes, turn.read_seconds);
   if (meter_.speed() < 0.7 * speed_before) decline_late(now);
+}
+
+// Jobs keep their bricks in memory, so reading goes only so far ahead of the drawing.
+std::shared_ptr<Fetch> DrawQueue::next_fetch() {
+  size_t bytes_ahead = 0;
+  for (const Entry& entry : entries_) {
+    if (bytes_ahead > fetcher_.limit_bytes() / 2) return nullptr;
+    for (const auto& fetch : entry.job->large_bricks) {
+      if (!fetch->loaded && !fetch->running) return fetch;
+      bytes_ahead += fetch->bytes;
+    }
+  }
+  if (!entries_.empty() && entries_.front().job->task.priority == Priority::urgent) return nullptr;
+  std::shared_ptr<Fetch> wish = fetcher_.next_wish();
+  return wish && !wish->running ? wish : nullptr;
+}
+
+void DrawQueue::finish_read(ReadStep step) {
+  fetcher_.finish(step);
+  for (auto entry = entries_.begin(); step.absent && entry != entries_.end();) {
+    const bool needs_it = std::ranges::count(entry->job->large_bricks, step.fetch) > 0;
+    if (needs_it) answer(*entry, ResultKind::absent);
+    entry = needs_it ? drop(entry) : std::next(entry);
+  }
 }
 
 void DrawQueue::record(Entries::iterator entry, Slice& slice) {
@@ -167,11 +245,16 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
 
 HolderLoad DrawQueue::load() const {
   HolderLoad load{threads_ * meter_.speed(), threads_ * meter_.usual_speed(), meter_.read_s_per_byte() / threads_};
-  load.cold_s_per_byte = disk_.speed() > 0 ? 1 / disk_.speed() : kUntimedDiskSecondsPerByte;
+  load.cold_s_per_byte = fetcher_.seconds_per_byte(meter_.speed());
+  load.read_effort_per_byte = fetcher_.effort_per_byte();
+  load.warm = fetcher_.warm_bricks();
+  Forecast forecast(*this);
   for (const Entry& entry : entries_) {
-    const double seconds = seconds_left(entry);
+    const Forecast::Ends ends = forecast.with(entry);
+    forecast.accept(entry, ends);
     for (int later = static_cast<int>(entry.job->task.priority); later < kPriorities; ++later) {
-      load.backlog_s[later] += seconds;
+      load.backlog_s[later] = ends.processor_s;
+      load.read_backlog_s[later] = ends.disk_s;
     }
   }
   return load;

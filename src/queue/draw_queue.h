@@ -1,31 +1,17 @@
 // A holder's queue. It arbitrates between all gateways' frames, and hands back at once what it cannot draw in time.
-// It does no I/O and is not thread-safe.
+// It says what to read and what to draw next, but does no I/O and is not thread-safe.
 #pragma once
 
-#include <atomic>
 #include <list>
 #include <memory>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "protocol/work.h"
+#include "queue/fetcher.h"
 #include "queue/speed_meter.h"
 
 namespace dlvr {
-
-// Tells apart the gateways, or rather their connections.
-using Requester = uint64_t;
-
-// A task, as the threads that draw it see it.
-struct Job {
-  Requester requester = 0;
-  FrameId frame = 0;
-  std::shared_ptr<const Subject> subject;
-  Task task;
-  std::atomic<bool> cancelled = false;
-  std::shared_ptr<void> workspace;  // For whoever draws.
-};
 
 // Some stripes of a job. Whoever draws it fills in the rest.
 struct Slice {
@@ -41,6 +27,8 @@ struct Slice {
 struct Turn {
   std::vector<Slice> slices;
   double draw_seconds = 0, read_seconds = 0;
+
+  double effort() const;
 };
 
 struct QueueAnswer {
@@ -56,17 +44,10 @@ struct DrawTotals {
 
 class DrawQueue {
  public:
-  explicit DrawQueue(int threads) : threads_(threads) {}
+  DrawQueue(int threads, Shelf& shelf) : threads_(threads), fetcher_(shelf) {}
 
-  // `cold_bytes` tells how much of a task's data would have to be read.
-  template <class ColdBytes>
-  void add(Requester requester, Order order, Time now, ColdBytes cold_bytes) {
-    for (Task& task : order.tasks) {
-      const double cold = cold_bytes(*order.subject, task);
-      insert(requester, order, std::move(task), cold, now);
-    }
-    decline_late(now);
-  }
+  void add(Requester requester, Order order, Time now);
+  void wish_for(const Geometry& geometry, const RegionKey& region) { fetcher_.wish_for(geometry, region); }
 
   // Cancelled tasks get no further answer.
   void cancel(Requester requester, FrameId frame, std::span<const TaskId> tasks);
@@ -76,6 +57,12 @@ class DrawQueue {
   Turn start_turn();
   void finish_turn(Turn turn, Time now);
   bool has_work() const;
+
+  // Large bricks are read in the order of their tasks, ahead of the drawing. Call start_read only if has_reading.
+  bool has_reading() { return next_fetch() != nullptr; }
+  ReadStep start_read() { return fetcher_.start(next_fetch(), meter_.speed()); }
+  void finish_read(ReadStep step);
+
   bool is_idle() const { return entries_.empty(); }
 
   // For work that did not come from the queue.
@@ -93,15 +80,19 @@ class DrawQueue {
     std::shared_ptr<Job> job;
     Time deadline;
     StripeMask waiting = 0, running = 0;
-    double cold_bytes = 0;  // Until its first slice is done.
+    Fetcher::SmallBytes small_bytes;
     double effort_done = 0;
     TaskResult unsent;
 
     double effort_per_bit() const;
+    bool is_loaded() const;
   };
   using Entries = std::list<Entry>;
 
-  void insert(Requester requester, const Order& order, Task task, double cold_bytes, Time now);
+  class Forecast;
+
+  void insert(Requester requester, const Order& order, Task task, Time now);
+  std::shared_ptr<Fetch> next_fetch();
   double seconds_left(const Entry& entry) const;
   void record(Entries::iterator entry, Slice& slice);
   void answer(Entry& entry, ResultKind kind);
@@ -111,7 +102,8 @@ class DrawQueue {
   Entries entries_;  // By priority, then deadline, then arrival.
   std::vector<QueueAnswer> answers_;
   SpeedMeter meter_;
-  SpeedMeter disk_;  // Its speed is in bytes that were really read.
+  SpeedMeter disk_;  // Its speed is in bytes of small bricks that were really read.
+  Fetcher fetcher_;
   DrawTotals totals_;
 };
 

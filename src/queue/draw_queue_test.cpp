@@ -16,7 +16,7 @@ constexpr StripeMask kAllStripes = ~StripeMask{0};
 
 class DrawQueueTest : public testing::Test {
  protected:
-  DrawQueueTest() { queue.probed(kSpeed, 1); }
+  explicit DrawQueueTest(int threads = 1) : queue(threads, shelf) { queue.probed(kSpeed, 1); }
 
   // A task that takes `work` at the usual speed.
   void add(TaskId id, Duration work, Duration time_left, Priority priority = Priority::normal, Requester from = 1,
@@ -26,10 +26,11 @@ class DrawQueueTest : public testing::Test {
                     .time_left = time_left,
                     .blocks = IndexBox::of({0, 0, 0}),
                     .levels = std::make_shared<const std::vector<Level>>(1, 0),
+                    .fingerprints = {0},
                     .stripes = kAllStripes,
                     .end_stripe = kStripePeriod,
                     .effort = static_cast<float>(kSpeed * to_seconds(work))};
-    queue.add(from, {frame, subject, {task}}, now, [](const Subject&, const Task&) { return 0; });
+    queue.add(from, {frame, subject, {task}}, now);
   }
 
   // Each stripe is packed as bytes that hold its index.
@@ -64,7 +65,8 @@ class DrawQueueTest : public testing::Test {
   }
 
   const std::shared_ptr<const Subject> subject = std::make_shared<const Subject>(TimestepKey{}, Geometry{{32, 32, 32}});
-  DrawQueue queue{1};
+  Shelf shelf{0};
+  DrawQueue queue;
   Time now{1h};
   double speed = kSpeed;
   size_t stripe_bytes = 1;
@@ -175,9 +177,12 @@ TEST_F(DrawQueueTest, AnAbsentCopyEndsItsTask) {
   EXPECT_TRUE(queue.is_idle());
 }
 
-TEST_F(DrawQueueTest, ThreadsShareATaskAndEachStripeIsSentOnceAsItGoes) {
-  queue = DrawQueue(2);
-  queue.probed(kSpeed, 1);
+class SharedDrawQueueTest : public DrawQueueTest {
+ protected:
+  SharedDrawQueueTest() : DrawQueueTest(2) {}
+};
+
+TEST_F(SharedDrawQueueTest, ThreadsShareATaskAndEachStripeIsSentOnceAsItGoes) {
   stripe_bytes = 100'000;
   add(1, 1s, 60s);
   while (queue.has_work()) {

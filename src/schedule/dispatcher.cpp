@@ -55,8 +55,6 @@ void Dispatcher::send(DrawingId id, const Sharing& sharing, Priority priority, T
     const double bytes = share.part * assigner_.bytes(drawing.sketch);
     attempts_.push_back({id, share.by.holder, priority, share.stripes, now, share.finish, share.part, bytes});
     pending_bytes_ += bytes;
-    if (const auto brick = assigner_.large_brick(drawing.sketch, share.by.region))
-      fleet_.note_use(share.by.holder, *brick, now);
     drawing.tasks.push_back(task.id);
     post_.tasks[share.by.holder].push_back(std::move(task));
   }

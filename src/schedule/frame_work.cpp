@@ -64,7 +64,7 @@ bool FrameWork::start_one_pass(const PassPlan& floor, bool wants_preview, Refine
   const Time now = terms.pass.now;
   if (policy_.one_level || terms.pass.priority != Priority::normal || now >= times_.rescue) return false;
   // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues.
-  if (timestep_.facts->geometry.block >= kLargeBrickSide) return false;  // A cold read would take all of that moment.
+  if (may_be_large(timestep_.facts->geometry, 0, 0)) return false;  // A cold read would take all of that moment.
   const Quote quote = get_quote(*lineup_, fleet_, terms);
   const double left_s = to_seconds(times_.finish - now);
   if (times_.finish - times_.rescue < kShortestRescue || to_seconds(floor.finish - now) > 0.7 * left_s ||

@@ -20,12 +20,20 @@ constexpr double kEffortSpread = 1.5;
 constexpr double kHeartbeatSeconds = 0.28, kProbeSeconds = 1, kRedialSeconds = 0.5;
 constexpr double kQuietSeconds = 0.7, kFailedSeconds = 2;
 
+// A brick's cells take a little memory too.
+Loaded loaded(size_t bytes) { return {nullptr, bytes + bytes / 32}; }
+
 double fraction_from(uint64_t number) { return static_cast<double>(scramble(number) >> 11) * 0x1p-53; }
 
 }  // namespace
 
 SimHolder::SimHolder(SimWorld& world, HolderId id, std::deque<SimGateway>& gateways)
-    : world_(world), id_(id), gateways_(gateways), in_{world.scenario.link_mbit * 125e3}, out_(in_) {}
+    : world_(world),
+      id_(id),
+      gateways_(gateways),
+      shelf_(1e6 * world.scenario.cache_mb),
+      in_{world.scenario.link_mbit * 125e3},
+      out_(in_) {}
 
 double SimHolder::speed() const {
   return world_.scenario.core_effort_per_s / (world_.machines[id_].slowdown * further_);
@@ -51,21 +59,17 @@ void SimHolder::start() {
     if (life != life_ || life_ % 2) return;
     ++life_;
     queue_.probed(speed(), 1);
-    warm();
+    warm(life_ == 1);
     tell_gateways(0, [this](SimGateway& gateway) { gateway.connected(id_); });
     at(world_.timeline.now() + from_seconds(world_.dice.between(0, kHeartbeatSeconds)), [this] { beat(); });
   });
 }
 
-void SimHolder::warm() {
-  const Geometry& geometry = world_.geometry;
-  for (const RegionKey& region : world_.machines[id_].regions) {
-    if (cached_bytes_ > 1e6 * world_.scenario.cache_mb / 2) return;
-    const Task task{.blocks = IndexBox::of(geometry.block_at(region.corner)),
-                    .levels = std::make_shared<const std::vector<Level>>(1, kCoarsest),
-                    .region = region.finest};
-    cold_bytes({region.of, geometry}, task, true);
-  }
+// A run begins with holders that have been up for long enough to have read ahead.
+void SimHolder::warm(bool at_once) {
+  for (const RegionKey& region : world_.machines[id_].regions) queue_.wish_for(world_.geometry, region);
+  while (at_once && queue_.has_reading()) queue_.finish_read(read());
+  work();
 }
 
 void SimHolder::kill() {
@@ -73,10 +77,13 @@ void SimHolder::kill() {
   world_.machines[id_].ever_failed = true;
   for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) queue_.cancel_all(gateway);
   queue_.take_answers();
-  working_ = false;
-  stalled_until_ = {};
-  cached_.clear();
-  cached_bytes_ = 0;
+  if (reading_) {
+    reading_->absent = true;
+    queue_.finish_read(*std::exchange(reading_, std::nullopt));
+  }
+  drawing_ = false;
+  stalled_until_ = processor_free_at_ = {};
+  shelf_.clear();
   tell_gateways(0, [this](SimGateway& gateway) { gateway.set_standing(id_, Standing::failed); });
 }
 
@@ -103,14 +110,14 @@ void SimHolder::beat() {
   }
   queue_.decline_late(now);
   answer();
+  work();
   tell_gateways(0, [this, load = queue_.load()](SimGateway& gateway) { gateway.note_load(id_, load); });
   at(now + from_seconds(kHeartbeatSeconds), [this] { beat(); });
 }
 
 void SimHolder::take_order(Requester gateway, Order order, double bytes) {
   at(in_.carry(bytes, world_.timeline.now()), [this, gateway, order = std::move(order)]() mutable {
-    const auto cold = [this](const Subject& subject, const Task& task) { return cold_bytes(subject, task, false); };
-    queue_.add(gateway, std::move(order), world_.timeline.now(), cold);
+    queue_.add(gateway, std::move(order), world_.timeline.now());
     answer();
     work();
   });
@@ -118,27 +125,16 @@ void SimHolder::take_order(Requester gateway, Order order, double bytes) {
 
 void SimHolder::take_cancel(Requester gateway, FrameId frame, std::vector<TaskId> tasks) {
   const Time arrives = in_.carry(4.0 * tasks.size(), world_.timeline.now());
-  at(arrives, [this, gateway, frame, tasks = std::move(tasks)] { queue_.cancel(gateway, frame, tasks); });
+  at(arrives, [this, gateway, frame, tasks = std::move(tasks)] {
+    queue_.cancel(gateway, frame, tasks);
+    work();
+  });
 }
 
-double SimHolder::cold_bytes(const Subject& subject, const Task& task, bool keep) {
-  const Geometry& geometry = subject.geometry;
-  const int edge = task.region ? region_edge(geometry.block, task.region) : 1;
-  LevelCounts cold{};
-  for (int64_t n = 0; n < task.blocks.count(); ++n) {
-    const Level level = (*task.levels)[n];
-    if (level == kMissing || (task.region && n > 0 && level == (*task.levels)[n - 1])) continue;
-    const uint64_t unit = geometry.block_id(geometry.cell_around(task.blocks.at(n), edge).low);
-    const uint64_t key = uint64_t{subject.timestep.timestep} << 32 | unit << 4 | task.region << 2 | level;
-    cold[level] += keep ? cached_.insert(key).second : !cached_.contains(key);
-  }
-  const double bytes = bytes_drawn_from(geometry, task.blocks, cold, task.region);
-  if (keep) cached_bytes_ += bytes;
-  if (cached_bytes_ > 2e6 * world_.scenario.cache_mb) {  // So it holds its limit on average.
-    cached_.clear();
-    cached_bytes_ = 0;
-  }
-  return bytes;
+bool SimHolder::lacks(BlockId corner) {
+  const bool lost = fraction_from(uint64_t{corner} << 16 | id_) < lost_share_;
+  world_.machines[id_].ever_failed |= lost;
+  return lost;
 }
 
 // Returns the bytes that had to be read.
@@ -146,10 +142,17 @@ double SimHolder::draw(Slice& slice) {
   const Job& job = *slice.job;
   const Task& task = job.task;
   const uint64_t place = job.subject->geometry.block_id(task.blocks.low);
-  slice.absent = fraction_from(place << 16 | id_) < lost_share_;
-  world_.machines[id_].ever_failed |= slice.absent;
+  slice.absent = lacks(place);
   if (slice.absent) return 0;
-  if (!slice.job->workspace) slice.job->workspace = std::make_shared<Expense>(gateways_[job.requester].expense(job));
+  size_t bytes_read = 0;
+  if (!job.workspace) {
+    slice.job->workspace = std::make_shared<Expense>(gateways_[job.requester].expense(job));
+    gather_bricks(job, shelf_, [&](const BrickKey& key) {
+      const size_t bytes = brick_bytes(world_.geometry, key);
+      bytes_read += bytes;
+      return loaded(bytes);
+    });
+  }
   const Expense& whole = *static_cast<Expense*>(job.workspace.get());
   const double part = static_cast<double>(std::popcount(slice.stripes)) / std::popcount(task.stripes);
   slice.effort = part * whole.effort * std::pow(kEffortSpread, 2 * fraction_from(job.frame << 20 | place) - 1);
@@ -160,25 +163,55 @@ double SimHolder::draw(Slice& slice) {
                          checksum(std::as_bytes(std::span(*task.levels))),
                          slice.stripes}
                      .packed();
-  if (std::countr_zero(slice.stripes) != std::countr_zero(task.stripes)) return 0;
-  return cold_bytes(*job.subject, task, true);
+  return bytes_read;
+}
+
+ReadStep SimHolder::read() {
+  ReadStep step = queue_.start_read();
+  const Fetch& fetch = *step.fetch;
+  step.absent = lacks(fetch.key.corner);
+  if (step.absent) return step;
+  step.wait_seconds = step.bytes * 1e-6 / world_.scenario.disk_mb_per_s;
+  step.effort = step.bytes * kCpuSecondsPerByteRead * world_.scenario.core_effort_per_s;
+  if (fetch.bytes_read + step.bytes == fetch.bytes) step.loaded = loaded(fetch.bytes);
+  return step;
+}
+
+// Gives the time at which the processor will have done this and all before it.
+Time SimHolder::use_processor(double seconds) {
+  busy_s_ += seconds / further_;
+  return processor_free_at_ = std::max(processor_free_at_, world_.timeline.now()) + from_seconds(seconds);
 }
 
 void SimHolder::work() {
-  if (working_ || !queue_.has_work()) return;
-  working_ = true;
+  if (!drawing_ && queue_.has_work()) take_turn();
+  if (!reading_ && queue_.has_reading()) take_read_step();
+}
+
+void SimHolder::take_turn() {
+  drawing_ = true;
   Turn turn = queue_.start_turn();
-  const double slowdown = world_.scenario.core_effort_per_s / speed();
   for (Slice& slice : turn.slices) {
-    turn.read_seconds += draw(slice) * (1e-6 / world_.scenario.disk_mb_per_s + kCpuSecondsPerByteRead * slowdown);
+    turn.read_seconds += draw(slice) * (1e-6 / world_.scenario.disk_mb_per_s + kCpuSecondsPerByteRead * slowdown());
     turn.draw_seconds += (slice.effort + kEffortPerTask / 2) / speed();
   }
-  const double seconds = turn.read_seconds + turn.draw_seconds;
-  busy_s_ += seconds / further_;
-  at(world_.timeline.now() + from_seconds(seconds), [this, turn = std::move(turn)]() mutable {
+  const Time end = use_processor(turn.read_seconds + turn.draw_seconds);
+  at(end, [this, turn = std::move(turn)]() mutable {
     last_measured_ = world_.timeline.now();
     queue_.finish_turn(std::move(turn), last_measured_);
-    working_ = false;
+    drawing_ = false;
+    answer();
+    work();
+  });
+}
+
+// Beside a turn it gets half of the processor, and the next turn makes up for that half.
+void SimHolder::take_read_step() {
+  reading_ = read();
+  const double processor_s = reading_->effort / speed();
+  use_processor(processor_s);
+  at(world_.timeline.now() + from_seconds(reading_->wait_seconds + processor_s * (drawing_ ? 2 : 1)), [this] {
+    queue_.finish_read(*std::exchange(reading_, std::nullopt));
     answer();
     work();
   });

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_set>
-
 #include "queue/draw_queue.h"
 #include "sim/world.h"
 
@@ -9,7 +7,7 @@ namespace dlvr {
 
 class SimGateway;
 
-// A holder's real queue, with modelled drawing, disk, link and faults.
+// A holder's real queue and cache, with modelled drawing, disk, link and faults.
 class SimHolder {
  public:
   SimHolder(SimWorld& world, HolderId id, std::deque<SimGateway>& gateways);
@@ -31,23 +29,29 @@ class SimHolder {
   void at(Time when, std::function<void()> action);
   void tell_gateways(double delay_s, const std::function<void(SimGateway&)>& tell);
   double speed() const;
-  void warm();
+  double slowdown() const { return world_.scenario.core_effort_per_s / speed(); }
+  void warm(bool at_once);
   void beat();
   void work();
+  void take_turn();
   double draw(Slice& slice);
-  double cold_bytes(const Subject& subject, const Task& task, bool keep);
+  void take_read_step();
+  ReadStep read();
+  Time use_processor(double seconds);
+  bool lacks(BlockId corner);
   void answer();
 
   SimWorld& world_;
   const HolderId id_;
   std::deque<SimGateway>& gateways_;
-  DrawQueue queue_{1};
+  Shelf shelf_;
+  DrawQueue queue_{1, shelf_};
   SimPipe in_, out_;
-  std::unordered_set<uint64_t> cached_;
-  double cached_bytes_ = 0, further_ = 1, lost_share_ = 0, busy_s_ = 0;
+  double further_ = 1, lost_share_ = 0, busy_s_ = 0;
   uint64_t life_ = 0;  // Odd while it runs.
-  bool working_ = false;
-  Time stalled_until_, last_measured_;
+  bool drawing_ = false;
+  std::optional<ReadStep> reading_;
+  Time stalled_until_, last_measured_, processor_free_at_;
 };
 
 }  // namespace dlvr

@@ -136,10 +136,13 @@ void Folder::write_file(const std::string& name, std::span<const std::span<const
 }
 
 bool Folder::read(const Pack& pack, size_t slot, Level level, std::span<std::byte> bytes) const {
+  return read_part(pack, slot, level, 0, bytes) && checksum(bytes) == pack.table.items[slot].checksums[level];
+}
+
+bool Folder::read_part(const Pack& pack, size_t slot, Level level, uint64_t start, std::span<std::byte> bytes) const {
   const PackItem& item = pack.table.items[slot];
   const uint64_t offset = pack.offsets[slot + 1] - stored_bytes(pack.table.geometry, pack.table.blocks(item), level);
-  return readable([&] { return disk_->open(pack.name, OpenMode::read)->read(offset, bytes); }) &&
-         checksum(bytes) == item.checksums[level];
+  return readable([&] { return disk_->open(pack.name, OpenMode::read)->read(offset + start, bytes); });
 }
 
 bool Folder::is_listed_on_disk(const Pack& pack, size_t slot) const {

@@ -42,6 +42,9 @@ class Folder {
 
   // False if the bytes are gone, unreadable or fail their checksum.
   [[nodiscard]] bool read(const Pack& pack, size_t slot, Level level, std::span<std::byte> bytes) const;
+  // The same for some bytes of the level, from `start` on, but unchecked.
+  [[nodiscard]] bool read_part(const Pack& pack, size_t slot, Level level, uint64_t start,
+                               std::span<std::byte> bytes) const;
 
   // Whether the file's table and flag would bring the item back at a start.
   [[nodiscard]] bool is_listed_on_disk(const Pack& pack, size_t slot) const;

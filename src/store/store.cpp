@@ -16,6 +16,9 @@ constexpr uint64_t kSpareBytes = 64 << 20;
 // Regions are a luxury, and may not take the last of the room from uploads and repair.
 constexpr double kShareKeptForBlocks = 0.1;
 
+// So much stays in a core's own cache while it is cleared, read into and summed.
+constexpr size_t kChunkBytes = 512 << 10;
+
 ItemKey key_of(const TimestepKey& of, const PackItem& item) {
   if (item.finest == 0) return BlockKey{of, item.id, fingerprint_of(item.checksums)};
   return item.region(of);
@@ -26,6 +29,7 @@ RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id, ke
 
 uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
 
+Fault damaged() { return {FaultKind::not_found, "damaged", "the holder's copy is damaged"}; }
 Fault disk_full() { return {FaultKind::unavailable, "disk_full", "the holder has no room"}; }
 
 template <class Work>
@@ -100,18 +104,40 @@ uint64_t Store::room_bytes() const {
   return room_given(free_bytes);
 }
 
-Voxels Store::read(const ItemKey& key, Level level) {
-  const auto place = find(key);
+Store::Place Store::place_of(const ItemKey& key, Level level) const {
+  std::optional<Place> place = find(key);
   if (!place || level < key.finest || level > kCoarsest) {
     throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   }
-  Voxels voxels{level, place->box(level), {}};
+  return std::move(*place);
+}
+
+Voxels Store::read(const ItemKey& key, Level level) {
+  const Place place = place_of(key, level);
+  Voxels voxels{level, place.box(level), {}};
   reserve_huge(voxels.values, voxels.box.count());
   voxels.values.resize(voxels.box.count());
-  if (!read_or_discard(key, *place, level, std::as_writable_bytes(std::span(voxels.values)))) {
-    throw Fault(FaultKind::not_found, "damaged", "the holder's copy is damaged");
-  }
+  if (!read_or_discard(key, place, level, std::as_writable_bytes(std::span(voxels.values)))) throw damaged();
   return voxels;
+}
+
+std::optional<Voxels> Store::read_more(const ItemKey& key, Level level, size_t most_bytes, PartialRead& partial) {
+  const Place place = place_of(key, level);
+  std::vector<float>& values = partial.voxels_.values;
+  const size_t count = place.box(level).count(), end = std::min(count, values.size() + most_bytes / sizeof(float));
+  if (values.empty()) reserve_huge(values, count);
+  bool whole = true;
+  for (size_t start = values.size(); whole && start < end; start = values.size()) {
+    values.resize(std::min(start + kChunkBytes / sizeof(float), end));
+    const auto chunk = std::as_writable_bytes(std::span(values).subspan(start));
+    whole = on_disk([&] { return folder_.read_part(*place.pack, place.slot, level, start * sizeof(float), chunk); });
+    partial.checksum_.add(chunk);
+  }
+  if (whole && end < count) return std::nullopt;
+  if (whole && partial.checksum_.value() == place.item().checksums[level])
+    return Voxels{level, place.box(level), std::move(values)};
+  discard(key, place);
+  throw damaged();
 }
 
 std::optional<LevelChecksums> Store::append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes) {

@@ -51,6 +51,14 @@ struct NewItem {
   LevelBytes levels;  // Empty where finer than the item.
 };
 
+// A level that is being read in pieces.
+class PartialRead {
+ private:
+  friend class Store;
+  Voxels voxels_;
+  RunningChecksum checksum_;
+};
+
 // Thread-safe. What it lists is synced. A copy that fails its checksum is never returned, and is no longer listed.
 class Store {
  public:
@@ -77,6 +85,8 @@ class Store {
 
   // One level with its border, checked. Throws a not_found Fault, with the reason "absent" or "damaged".
   Voxels read(const ItemKey& key, Level level);
+  // The same, up to `most_bytes` at a time. Gives the level with its last piece.
+  std::optional<Voxels> read_more(const ItemKey& key, Level level, size_t most_bytes, PartialRead& partial);
 
   // Appends these levels to `bytes`, and gives the item's checksums. Does neither if it is absent or damaged.
   std::optional<LevelChecksums> append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes);
@@ -105,6 +115,7 @@ class Store {
   };
 
   std::optional<Place> find(const ItemKey& key) const;
+  Place place_of(const ItemKey& key, Level level) const;
   // False if the copy is damaged, and then it is gone.
   bool read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes);
   void discard(const ItemKey& key, const Place& place);

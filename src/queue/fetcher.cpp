@@ -1,0 +1,86 @@
+#include "queue/fetcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+constexpr double kStepSeconds = 0.025, kLeastStepBytes = 1 << 20, kMostStepBytes = 16 << 20;
+
+// How much reading the measurements remember.
+constexpr double kRecentBytes = 256 << 20;
+
+}  // namespace
+
+Fetcher::SmallBytes Fetcher::provide_for(Job& job) {
+  const Geometry& geometry = job.subject->geometry;
+  std::erase_if(fetches_, [](const auto& entry) { return entry.second.expired(); });
+  SmallBytes small;
+  for_each_brick(*job.subject, job.task, [&](size_t, const BrickKey& key, bool is_new) {
+    if (!is_new) return;
+    const size_t bytes = brick_bytes(geometry, key);
+    if (bytes >= kLargeBrickBytes) return job.large_bricks.push_back(fetch_of(geometry, key, bytes));
+    small.all += bytes;
+    if (!shelf_.has(key)) small.cold += bytes;
+  });
+  return small;
+}
+
+std::shared_ptr<Fetch> Fetcher::fetch_of(const Geometry& geometry, const BrickKey& key, size_t bytes) {
+  if (std::optional<Loaded> kept = shelf_.use(key))
+    return std::make_shared<Fetch>(key, geometry, bytes, bytes, false, std::move(kept));
+  std::shared_ptr<Fetch> fetch = fetches_[key].lock();
+  if (!fetch) fetches_[key] = fetch = std::make_shared<Fetch>(key, geometry, bytes);
+  return fetch;
+}
+
+void Fetcher::wish_for(const Geometry& geometry, const RegionKey& region) {
+  wishes_.emplace_back(geometry, brick_of(region, kCoarsest));
+}
+
+std::shared_ptr<Fetch> Fetcher::next_wish() {
+  for (; !wished_ && !wishes_.empty(); wishes_.pop_front()) {
+    const auto& [geometry, key] = wishes_.front();
+    if (shelf_.used_bytes() < shelf_.limit_bytes() / 2 && !shelf_.has(key))
+      wished_ = fetch_of(geometry, key, brick_bytes(geometry, key));
+    if (wished_ && wished_->loaded) wished_.reset();
+  }
+  return wished_;
+}
+
+ReadStep Fetcher::start(std::shared_ptr<Fetch> fetch, double speed) const {
+  fetch->running = true;
+  const size_t most = std::clamp(kStepSeconds / seconds_per_byte(speed), kLeastStepBytes, kMostStepBytes);
+  const size_t bytes = std::min(most / sizeof(float) * sizeof(float), fetch->bytes - fetch->bytes_read);
+  return {std::move(fetch), bytes};
+}
+
+void Fetcher::finish(ReadStep& step) {
+  Fetch& fetch = *step.fetch;
+  fetch.running = false;
+  fetch.bytes_read += step.bytes;
+  if (!step.absent && fetch.bytes >= kLargeBrickBytes) {
+    const double keep = std::exp(-static_cast<double>(step.bytes) / kRecentBytes);
+    bytes_ = keep * bytes_ + step.bytes;
+    wait_s_ = keep * wait_s_ + step.wait_seconds;
+    effort_ = keep * effort_ + step.effort;
+  }
+  if (step.absent) fetches_.erase(fetch.key);
+  if (step.loaded) shelf_.offer(fetch.key, fetch.loaded.emplace(std::move(*step.loaded)));
+  if ((step.absent || fetch.loaded) && step.fetch == wished_) wished_.reset();
+}
+
+std::vector<BrickTag> Fetcher::warm_bricks() const {
+  std::vector<BrickTag> tags;
+  for (const auto& [key, held] : fetches_) {
+    const std::shared_ptr<Fetch> fetch = held.lock();
+    if (fetch && fetch->bytes >= kLargeBrickBytes && tags.size() < kMostWarmBricks / 4) tags.push_back(tag_of(key));
+  }
+  shelf_.list_large(kMostWarmBricks - tags.size(), tags);
+  std::ranges::sort(tags);
+  tags.erase(std::ranges::unique(tags).begin(), tags.end());
+  return tags;
+}
+
+}  // namespace dlvr
