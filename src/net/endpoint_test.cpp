@@ -126,6 +126,18 @@ TEST_F(EndpointTest, AnonymousClientsCannotCrowdOutNodes) {
   EXPECT_EQ(ask(dial(add_gateway())).message.timestep(), 7);
 }
 
+TEST_F(EndpointTest, LoadersThatTogetherSendMoreThanIsHeldAtOnceAllGetThrough) {
+  constexpr size_t kLoaders = 8;
+  Endpoint& holder = add_holder();
+  const Attachment block = Attachment::of(std::string(150 << 20, 'v'));
+  std::vector<ConnectionPtr> loaders;
+  while (loaders.size() < kLoaders)
+    loaders.push_back(connect(add(Credentials::anonymous(authority_.certificate)), holder));
+  for (const ConnectionPtr& loader : loaders) loader->send(note(1), Lane::bulk, block);
+  run_until([&] { return notes_.size() == kLoaders || !std::ranges::all_of(loaders, &Connection::is_open); });
+  EXPECT_EQ(notes_.size(), kLoaders);
+}
+
 TEST_F(EndpointTest, ASharedDialIsReusedUntilItCloses) {
   const std::string address = add_holder().listen("127.0.0.1:0", kEveryone);
   Endpoint& gateway = add_gateway();

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/fault.h"
+#include "base/huge_pages.h"
 
 namespace dlvr {
 namespace {
@@ -29,7 +30,9 @@ void fill_field(std::span<std::byte> field, size_t start, size_t& filled, std::s
 }
 
 std::shared_ptr<std::byte[]> allocate(size_t bytes) {
-  return std::shared_ptr<std::byte[]>(bytes == 0 ? nullptr : new std::byte[bytes]);
+  std::shared_ptr<std::byte[]> buffer(bytes == 0 ? nullptr : new std::byte[bytes]);
+  advise_huge(buffer.get(), bytes);
+  return buffer;
 }
 
 Attachment share(const std::shared_ptr<std::byte[]>& owner, size_t bytes) { return {owner, {owner.get(), bytes}}; }

@@ -13,8 +13,6 @@ using boost::system::error_code;
 
 // Past this, the peer has stopped reading, and the connection is closed.
 constexpr size_t kMaxUnsentBytes = size_t{2} << 30;
-// Over all anonymous peers together.
-constexpr size_t kMaxAnonymousBytes = size_t{1} << 30;
 constexpr size_t kMaxServedCalls = 4096;
 
 void parse_body(const Packet& packet, Protobuf& message) {
@@ -82,7 +80,7 @@ void TlsConnection::close() {
   if (!std::exchange(open_, false)) return;
   stream_->lowest_layer().close();
   framer_ = {};
-  release(reserved_bytes_);
+  reserved_.clear();
   for (const auto& [id, call] : waiting_calls_) call->wake.cancel();
   for (auto& observer : std::exchange(close_observers_, {})) on_close(std::move(observer));
 }
@@ -166,30 +164,19 @@ void TlsConnection::start_reading() {
                              } catch (const Fault& fault) {
                                abandon(fault);
                              }
-                             if (open_) start_reading();
+                             if (open_) reserved_.when_granted([this] { start_reading(); });
                            });
 }
 
 void TlsConnection::reserve(const PacketHeader& header) {
-  if (peer_.role != Role::anonymous || !open_) return;
-  if (shared_.anonymous_bytes + header.payload_bytes() > kMaxAnonymousBytes) {
-    throw Fault(FaultKind::over_limit, "too_many_bytes", "anonymous clients are sending too much at once");
-  }
-  reserved_bytes_ += header.payload_bytes();
-  shared_.anonymous_bytes += header.payload_bytes();
-}
-
-void TlsConnection::release(size_t bytes) {
-  bytes = std::min(bytes, reserved_bytes_);
-  reserved_bytes_ -= bytes;
-  shared_.anonymous_bytes -= bytes;
+  if (peer_.role == Role::anonymous && open_) reserved_.add(header.payload_bytes());
 }
 
 void TlsConnection::dispatch(Lane lane, Packet packet) {
   if (packet.header.kind == PacketKind::call) {
     return spawn(stream_->get_executor(), answer(shared_from_this(), lane, std::move(packet)));
   }
-  release(packet.header.payload_bytes());
+  reserved_.remove(packet.header.payload_bytes());
   if (packet.header.kind == PacketKind::one_way) return notify(std::move(packet));
   if (const auto call = waiting_calls_.find(packet.header.call); call != waiting_calls_.end()) {
     call->second->answer = std::move(packet);
@@ -227,7 +214,7 @@ Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Pa
     reply = to_packet(Fault(FaultKind::unavailable, "internal_error", error.what()), header.call);
   }
   --self->served_calls_;
-  self->release(header.payload_bytes());
+  self->reserved_.remove(header.payload_bytes());
   self->transmit(lane, std::move(reply));
 }
 

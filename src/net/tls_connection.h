@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/fault.h"
+#include "net/allowance.h"
 #include "net/framing.h"
 #include "net/tls.h"
 
@@ -16,7 +17,9 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   struct Shared {
     Router router;
     Link link;
-    size_t anonymous_bytes = 0;  // Set aside for anonymous peers' messages that are arriving or being handled.
+    // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
+    // until its turn, so many loaders at once are slowed and not turned away.
+    Allowance anonymous_bytes{size_t{1} << 30};
   };
 
   // `delayed`: this end injects the round trip, both ways.
@@ -52,7 +55,6 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void transmit(Lane lane, Packet packet);
   void write_next();
   void reserve(const PacketHeader& header);
-  void release(size_t bytes);
   void dispatch(Lane lane, Packet packet);
   void notify(Packet packet);
   static Async<> answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call);
@@ -73,7 +75,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   uint32_t last_call_ = 0;
   std::unordered_map<uint32_t, std::shared_ptr<WaitingCall>> waiting_calls_;
   size_t served_calls_ = 0;
-  size_t reserved_bytes_ = 0;  // This connection's part of Shared::anonymous_bytes.
+  Allowance::Claim reserved_{shared_.anonymous_bytes};
   std::vector<std::function<void()>> close_observers_;
   std::array<std::byte, kRecordBytes> read_buffer_, write_buffer_;
 };
