@@ -61,6 +61,7 @@ struct Offer {
 Sketch Assigner::sketch(const Piece& piece, const Cuts& cuts) const {
   Sketch sketch{.piece = piece, .cuts = cuts, .best_rank = ~Rank{0}, .first_stripe = stripe_count(kMaxImageSide)};
   double largest = 0;
+  std::array<double, kLevels> stakes{};
   for (const Lineup::Entry& entry : lineup_.entries(piece)) {
     const RankedBlock& block = lineup_.ranking()[entry.rank];
     const Level level = cuts.level(entry.rank);
@@ -70,9 +71,11 @@ Sketch Assigner::sketch(const Piece& piece, const Cuts& cuts) const {
     sketch.end_stripe = std::max<int>(sketch.end_stripe, block.end_stripe);
     sketch.raw_effort += block.effort[level];
     sketch.pixels += block.pixels;
+    if (level < kCoarsest) stakes[level] += block.error[level + 1] - block.error[level];
     largest = std::max<double>(largest, block.pixels);
   }
   sketch.finest = cuts.level(sketch.best_rank);
+  sketch.stake = stakes[sketch.finest];
   sketch.stripes = stripes_between(sketch.first_stripe, sketch.end_stripe);
   sketch.pixels = std::max(largest, sketch.pixels / std::cbrt(piece.size()));  // Blocks lie behind one another.
   sketch.raw_effort += kEffortPerPixel * sketch.pixels + 1;

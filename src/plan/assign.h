@@ -18,6 +18,7 @@ struct Sketch {
   int first_stripe = 0, end_stripe = 0;
   StripeMask stripes = 0;
   double pixels = 0;
+  double stake = 0;       // The mean squared error that its finest blocks would add at the next level.
   double raw_effort = 0;  // Before the model's correction.
 };
 
@@ -62,6 +63,7 @@ class Assigner {
   void book(const Sharing& sharing, Priority priority, Time now);
 
   const Lineup& lineup() const { return lineup_; }
+  const FleetModel& fleet() const { return fleet_; }
 
  private:
   struct Bricks;

@@ -11,11 +11,9 @@ namespace {
 // About how many blocks deep a piece is whose finest level is this.
 constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 
-constexpr double kFullHolders = 0.8, kFullLink = 0.55;
-
 // Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
 // it will pass, and the frames that meet it should not be the ones to pay for it.
-constexpr double kWeightOfNow = 0.1, kSurgePrice = 1e5;
+constexpr double kWeightOfNow = 0.1, kSurgePrice = 1e3;
 
 constexpr double kUnfeltPressure = 0.005;
 
@@ -74,7 +72,7 @@ class Shop {
   }
 
   double link_share(const Lineup::Mark& mark, Level level) const {
-    return fleet_.bytes_per_pixel[level].factor() * mark.pixels / kTypicalDepth[level] / market_.link.size;
+    return market_.bytes_factor * expected_bytes(mark, level, fleet_) / market_.link.size;
   }
 
   const std::vector<Lineup::Mark>& marks_;
@@ -100,6 +98,10 @@ Cuts Cuts::no_finer_than(Level least) const {
   Cuts cuts = *this;
   std::fill_n(cuts.ends.begin(), least, 0);
   return cuts;
+}
+
+double expected_bytes(const Lineup::Mark& mark, Level level, const FleetModel& fleet) {
+  return fleet.bytes_per_pixel[level].factor() * mark.pixels / kTypicalDepth[level];
 }
 
 Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {

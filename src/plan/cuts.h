@@ -24,12 +24,17 @@ struct Pressure {
   double size = 1;  // What it can do in this frame's time: effort, or bytes.
 };
 
+// No plan fills more than these shares.
+constexpr double kFullHolders = 0.8, kFullLink = 0.7;
+
 struct Market {
   Pressure holders, link;
   double steepness = 0;  // How fast the price rises with pressure. At 0, detail is free until something is full.
-  double favour = 0;     // The power of its error by which a frame pays less.
-  double company =
-      1;  // 1 if this frame found other work under way, and less the more frames have not. A lone user pays nothing.
+  double favour =
+      0;  // The power of its error by which a frame pays less.
+          // 1 if this frame found other work under way, and less the more frames have not. A lone user pays nothing.
+  double company = 1;
+  double bytes_factor = 1;  // For a view whose pieces have turned out smaller than is usual.
   double most_holders_share = 1;
   Cuts most = Cuts::all_at(0);
 };
@@ -41,6 +46,9 @@ struct Basket {
   double holders_price = 0, link_price = 0;  // In mean squared error, for all of either.
   double error = 0;                          // The mean squared error that it leaves.
 };
+
+// About what the blocks up to a mark would put on the link, if all were drawn at this level.
+double expected_bytes(const Lineup::Mark& mark, Level level, const FleetModel& fleet);
 
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same
 // price, which moves the fleet's time to the frames that look worst.

@@ -7,6 +7,7 @@ namespace dlvr {
 namespace {
 
 constexpr double kUsualSeconds = 2.5;
+constexpr double kRecentSeconds = 0.06, kFullLinkShare = 0.7;
 constexpr double kLongestUsualWait = 2;
 constexpr double kCompanySeconds = 0.003;
 constexpr double kKeptPerObservation = 0.9995;
@@ -100,13 +101,26 @@ double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
   return effort_waiting / capacity();
 }
 
-void FleetModel::note_arrival(double pending_bytes, Time now) {
+double FleetModel::recent_bytes(Time now) const {
+  return recent_bytes_ * std::exp(-to_seconds(now - received_) / kRecentSeconds);
+}
+
+void FleetModel::note_received(size_t bytes, Time now) {
+  recent_bytes_ = recent_bytes(now) + bytes;
+  received_ = now;
+}
+
+bool FleetModel::is_link_full(Time now) const {
+  return recent_bytes(now) > kFullLinkShare * kRecentSeconds * link_bytes_per_s;
+}
+
+void FleetModel::note_arrival(Time now) {
   const bool has_company =
       backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
   company_ = has_company ? 1 : std::max(company_ - 0.5, 0.0);
 }
 
-void FleetModel::sample(double pending_bytes, Time now) {
+void FleetModel::sample(Time now) {
   const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
   usual_urgent_backlog_s_ += weight * (backlog_s(Priority::urgent, kLongestUsualWait, now) - usual_urgent_backlog_s_);

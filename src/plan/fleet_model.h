@@ -67,9 +67,9 @@ class FleetModel {
   double backlog_s(Priority priority, double most_s, Time now) const;
 
   // Keeps the running means below. Call it several times a second.
-  void sample(double pending_bytes, Time now);
+  void sample(Time now);
   // Call it as a frame begins, before any of its work is booked.
-  void note_arrival(double pending_bytes, Time now);
+  void note_arrival(Time now);
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
   double usual_urgent_backlog_s() const { return usual_urgent_backlog_s_; }
@@ -77,6 +77,10 @@ class FleetModel {
 
   // What the gateway can take in, until it has been measured.
   double link_bytes_per_s = 50e6;
+  double pending_bytes = 0;  // What its frames still expect.
+  void note_received(size_t bytes, Time now);
+  // Whether it has lately been taking in nearly all that it can.
+  bool is_link_full(Time now) const;
 
   // By the finest level of a task.
   std::array<Correction, kLevels> effort{Correction(1, 1e8), Correction(1, 1e8), Correction(1, 1e8),
@@ -85,10 +89,13 @@ class FleetModel {
                                                   Correction(1.5, 2e6)};
 
  private:
+  double recent_bytes(Time now) const;
+
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
-  Time sampled_;
+  double recent_bytes_ = 0;
+  Time received_, sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
 };
 

@@ -7,7 +7,13 @@ namespace dlvr {
 namespace {
 
 // A piece that would keep all its holders busy for longer is split, since smaller pieces have more holders.
-constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.2, 0.5, 5};
+constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.06, 0.45, 5};
+// Splitting about doubles the bytes, so pieces may take longer by this many times what a floor needs on the link.
+constexpr double kWeightOfLink = 2;
+
+// A plan is bought again if its pieces take this many times the bytes that were paid for, and the rest would cost this
+// share of its error.
+constexpr double kMostBytesOver = 1.15, kNotableCost = 0.2;
 
 // So many of a frame's blocks may be tried though they are not expected in time: a small share, or in a close view,
 // which has few blocks, those of a few hot pieces.
@@ -22,12 +28,11 @@ bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
 }
 
-bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& candidates, const PassTerms& terms) {
+bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& candidates, const PassTerms& terms,
+                     double longest_s) {
   if (candidates.empty()) return true;
   const Sharing& sharing = allotment.sharing;
-  if (has_region_holder(candidates)) {
-    return allotment.late || sharing.least_seconds > kLongestPieceSeconds[static_cast<int>(terms.priority)];
-  }
+  if (has_region_holder(candidates)) return allotment.late || sharing.least_seconds > longest_s;
   // Its parts have no other holders, but the most important of them may fit alone.
   return allotment.late && terms.priority != Priority::urgent &&
          sharing.finish - from_seconds(0.7 * sharing.least_seconds) < terms.deadline;
@@ -39,11 +44,18 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
-      .link = {terms.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
+      .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
                link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
       .company = fleet.company()};
+}
+
+bool takes_unpaid_bytes(const PassPlan& plan, const Basket& basket, const Market& market) {
+  const double share = plan.bytes / market.link.size;
+  return share > kMostBytesOver * basket.link &&
+         (basket.link_price * (share - basket.link) > kNotableCost * (basket.error + 1) ||
+          market.link.now + share > kFullLink);
 }
 
 // The blocks that a plan would leave coarser than it says.
@@ -67,11 +79,16 @@ Shortfall shortfall_of(const PassPlan& plan, const Assigner& assigner) {
 
 }  // namespace
 
-PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const PassTerms& terms) {
+PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts& cuts, const PassTerms& terms) {
   const auto is_later = [](const Sketch& a, const Sketch& b) { return a.best_rank > b.best_rank; };
   std::priority_queue<Sketch, std::vector<Sketch>, decltype(is_later)> waiting;
-  if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
-  PassPlan plan{.cuts = cuts, .finish = terms.now};
+  for (const Piece& piece : pieces) {
+    if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
+  }
+  const double floor_bytes = expected_bytes(assigner.lineup().marks().back(), kCoarsest, assigner.fleet());
+  const double longest_s = kLongestPieceSeconds[static_cast<int>(terms.priority)] +
+                           kWeightOfLink * floor_bytes / assigner.fleet().link_bytes_per_s;
+  PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
   while (!waiting.empty()) {
     Allotment allotment{waiting.top()};
     waiting.pop();
@@ -81,7 +98,7 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
       allotment.sharing = assigner.share(sketch, sketch.stripes, candidates, terms.priority, terms.now);
       allotment.late = allotment.sharing.finish > terms.deadline;
     }
-    if (sketch.piece.size() > 1 && is_better_split(allotment, candidates, terms)) {
+    if (sketch.piece.size() > 1 && is_better_split(allotment, candidates, terms, longest_s)) {
       for (const Piece& part : assigner.lineup().split(sketch.piece)) waiting.push(assigner.sketch(part, cuts));
       continue;
     }
@@ -98,8 +115,8 @@ PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const P
 Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {
   const Market market = market_for(fleet, terms);
   const Basket basket = choose_cuts(lineup, fleet, market);
-  return {basket.holders * market.holders.size, basket.link * market.link.size,
-          basket.holders_price / market.holders.size, basket.link_price / market.link.size};
+  return {basket.holders * market.holders.size, basket.holders_price / market.holders.size,
+          basket.link_price / market.link.size};
 }
 
 PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
@@ -112,8 +129,12 @@ PassPlan plan_refinement(const Lineup& lineup, const ReadyTimestep& timestep, co
     const Cuts& cuts = basket.cuts;
     if (cuts.is_floor()) break;
     std::vector<HolderModel> holders = fleet.holders();
-    Assigner assigner(lineup, timestep, fleet, holders, terms.seed);
-    PassPlan plan = cover(assigner, lineup.whole(), cuts, terms.pass);
+    Assigner assigner(lineup, timestep, fleet, holders, terms.pass.seed);
+    PassPlan plan = cover(assigner, {lineup.whole()}, cuts, terms.pass);
+    if (trial < kMostTrials && takes_unpaid_bytes(plan, basket, market)) {
+      market.bytes_factor *= plan.bytes / market.link.size / basket.link;
+      continue;
+    }
     const Shortfall shortfall = shortfall_of(plan, assigner);
     plan.basket = basket;
     plan.trials = trial;

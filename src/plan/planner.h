@@ -13,6 +13,7 @@ struct Allotment {
 
 struct PassPlan {
   Cuts cuts;
+  Priority priority = Priority::normal;
   std::vector<Allotment> allotments;  // The finest and most important first.
   Time finish;
   double effort = 0, bytes = 0;
@@ -26,22 +27,20 @@ struct PassPlan {
 struct PassTerms {
   Priority priority = Priority::normal;
   Time now, deadline;
+  uint64_t seed = 0;
 };
 
 // Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
-PassPlan cover(Assigner& assigner, const Piece& piece, const Cuts& cuts, const PassTerms& terms);
+PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts& cuts, const PassTerms& terms);
 
 struct RefinementTerms {
   PassTerms pass;
-  double steepness = 0;      // See Market.
-  double pending_bytes = 0;  // What the gateway's frames already expect on its link.
-  uint64_t seed = 0;
-  double favour = 0;     // See Market.
-  double link_part = 1;  // It is priced as if the gateway's link were only this wide.
+  double steepness = 0, favour = 0;  // See Market.
+  double link_part = 1;              // It is priced as if the gateway's link were only this wide.
 };
 
 struct Quote {
-  double effort = 0, bytes = 0;                     // About what the cuts that the price allows would take.
+  double effort = 0;                                // About what the cuts that the price allows would take.
   double error_per_effort = 0, error_per_byte = 0;  // What other frames would lose by more work.
 };
 

@@ -16,7 +16,7 @@ class PlannerTest : public testing::Test {
   PassPlan cover_all(const Lineup& lineup, const Cuts& cuts, Priority priority = Priority::normal,
                      Duration time = 10s) {
     Assigner assigner(lineup, timestep, fleet, fleet.holders(), 1);
-    return cover(assigner, lineup.whole(), cuts, {priority, kTestStart, kTestStart + time});
+    return cover(assigner, {lineup.whole()}, cuts, {priority, kTestStart, kTestStart + time});
   }
 
   PassPlan refine(const Lineup& lineup, Duration time) const {

@@ -15,15 +15,22 @@ int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono:
 
 }  // namespace
 
-Dispatcher::Dispatcher(const Lineup& lineup, const ReadyTimestep& timestep, FleetModel& fleet, uint64_t seed)
-    : lineup_(lineup), timestep_(timestep), fleet_(fleet), assigner_(lineup, timestep, fleet, fleet.holders(), seed) {}
+Dispatcher::Dispatcher(const Lineup& lineup, const ReadyTimestep& timestep, const FrameTimes& times, FleetModel& fleet,
+                       WorkTotals& totals, uint64_t seed, Priority most_urgent)
+    : lineup_(lineup),
+      timestep_(timestep),
+      times_(times),
+      fleet_(fleet),
+      totals_(totals),
+      most_urgent_(most_urgent),
+      assigner_(lineup, timestep, fleet, fleet.holders(), seed) {}
 
-DrawingId Dispatcher::add(const Sketch& sketch, Priority priority, Time deadline) {
+DrawingId Dispatcher::add(const Sketch& sketch, Priority priority, Due due) {
   std::vector<Level> levels(sketch.piece.box.count(), kMissing);
   for (const Lineup::Entry& entry : lineup_.entries(sketch.piece)) {
     levels[sketch.piece.box.offset(entry.at)] = sketch.cuts.level(entry.rank);
   }
-  drawings_.push_back({sketch, priority, deadline, std::make_shared<const std::vector<Level>>(std::move(levels))});
+  drawings_.push_back({sketch, priority, due, std::make_shared<const std::vector<Level>>(std::move(levels))});
   return drawings_.size() - 1;
 }
 
@@ -45,24 +52,34 @@ Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
   return task;
 }
 
-void Dispatcher::send(DrawingId id, const Sharing& sharing, Priority priority, Time deadline, Time now) {
+void Dispatcher::send(DrawingId id, const Sharing& sharing, Priority priority, Due due, Time now) {
   Drawing& drawing = drawings_[id];
   for (const Share& share : sharing.shares) {
     Task task = task_for(drawing, share);
     task.id = attempts_.size();
     task.priority = priority;
-    task.time_left = deadline - now - fleet_.holders()[share.by.holder].round_trip - kReturnSlack;
+    task.time_left = times_.at(due) - now - fleet_.holders()[share.by.holder].round_trip - kReturnSlack;
     const double bytes = share.part * assigner_.bytes(drawing.sketch);
-    attempts_.push_back({id, share.by.holder, priority, share.stripes, now, share.finish, share.part, bytes});
-    pending_bytes_ += bytes;
+    attempts_.push_back({id, share.by.holder, priority, due, share.stripes, now, share.finish, share.part, bytes});
+    fleet_.pending_bytes += bytes;
     drawing.tasks.push_back(task.id);
     post_.tasks[share.by.holder].push_back(std::move(task));
   }
 }
 
+double Dispatcher::order(DrawingId id, const Sharing& sharing, Priority priority, Due due, Time now) {
+  priority = std::max(priority, most_urgent_);
+  assigner_.book(sharing, priority, now);
+  send(id, sharing, priority, due, now);
+  double effort = 0;
+  for (const Share& share : sharing.shares) effort += share.part * assigner_.effort(drawings_[id].sketch);
+  totals_.order(effort);
+  return effort;
+}
+
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
-  pending_bytes_ -= attempt.bytes;
+  fleet_.pending_bytes = std::max(fleet_.pending_bytes - attempt.bytes, 0.0);
 }
 
 void Dispatcher::cancel(TaskId id) {

@@ -5,6 +5,8 @@
 
 #include "plan/assign.h"
 #include "protocol/frame.h"
+#include "schedule/frame_times.h"
+#include "schedule/work_totals.h"
 
 namespace dlvr {
 
@@ -27,7 +29,7 @@ struct Setback {
 struct Drawing {
   Sketch sketch;
   Priority priority = Priority::normal;
-  Time deadline;
+  Due due = Due::finish;
   std::shared_ptr<const std::vector<Level>> levels;
   StripeMask done = 0;
   std::vector<PackedPart> parts;  // No stripe is in two.
@@ -44,6 +46,7 @@ struct Attempt {
   DrawingId drawing = 0;
   HolderId holder = 0;
   Priority priority = Priority::normal;
+  Due due = Due::finish;
   StripeMask owed = 0;  // 0 once it has ended.
   Time sent, expected;
   double part = 0, bytes = 0;
@@ -59,15 +62,17 @@ struct Post {
 
 class Dispatcher {
  public:
-  Dispatcher(const Lineup& lineup, const ReadyTimestep& timestep, FleetModel& fleet, uint64_t seed);
+  Dispatcher(const Lineup& lineup, const ReadyTimestep& timestep, const FrameTimes& times, FleetModel& fleet,
+             WorkTotals& totals, uint64_t seed, Priority most_urgent);
 
   Assigner& assigner() { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
   const std::vector<Attempt>& attempts() const { return attempts_; }
-  double pending_bytes() const { return pending_bytes_; }
 
-  DrawingId add(const Sketch& sketch, Priority priority, Time deadline);
-  void send(DrawingId id, const Sharing& sharing, Priority priority, Time deadline, Time now);
+  DrawingId add(const Sketch& sketch, Priority priority, Due due);
+  void send(DrawingId id, const Sharing& sharing, Priority priority, Due due, Time now);
+  // Sends it, and books its holders. Returns its effort.
+  double order(DrawingId id, const Sharing& sharing, Priority priority, Due due, Time now);
   // Cancels its tasks.
   void abandon(DrawingId id);
   void mark_hedged(TaskId id) { attempts_[id].hedged = true; }
@@ -96,11 +101,13 @@ class Dispatcher {
 
   const Lineup& lineup_;
   const ReadyTimestep& timestep_;
+  const FrameTimes& times_;
   FleetModel& fleet_;
+  WorkTotals& totals_;
+  const Priority most_urgent_;
   Assigner assigner_;
   std::vector<Drawing> drawings_;
   std::vector<Attempt> attempts_;  // By TaskId.
-  double pending_bytes_ = 0;
   Post post_;
 };
 

@@ -18,6 +18,17 @@ std::string describe(const PassPlan& plan) {
 
 }  // namespace
 
+void count_tasks(const Dispatcher& dispatcher, Picture& picture) {
+  for (const Attempt& attempt : dispatcher.attempts()) {
+    TaskFigures& figures = attempt.priority == Priority::urgent ? picture.urgent : picture.other;
+    ++figures.sent;
+    figures.open += attempt.owed != 0;
+    figures.effort_expected += attempt.part * dispatcher.drawing(attempt.drawing).sketch.raw_effort;
+    figures.effort_seen += attempt.effort_seen;
+    figures.bytes += attempt.bytes_seen;
+  }
+}
+
 std::string describe(const Picture& picture) {
   return fmt::format("{} of {} blocks: drawn by {} ms; urgent: {}; other: {}; {}",
                      picture.manifest.final ? "frame" : "preview", picture.manifest.ids.size(), picture.drawn_ms,

@@ -23,6 +23,8 @@ struct Picture {
   PassPlan refinement;  // Without its allotments.
 };
 
+void count_tasks(const Dispatcher& dispatcher, Picture& picture);
+
 // One line on how it was planned and drawn.
 std::string describe(const Picture& picture);
 

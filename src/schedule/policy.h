@@ -17,8 +17,8 @@ struct SchedulePolicy {
   HedgeRule hedging = HedgeRule::budgeted;
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
   // A floor is drawn first, as a preview, if it adds no more than this to other frames' mean squared errors.
-  double preview_worth = 4;
-  double price_steepness = 60;  // See Market.
+  double preview_worth = 30;
+  double price_steepness = 30;  // See Market.
   double favour = 1.5;          // See Market.
 };
 

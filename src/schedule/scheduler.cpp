@@ -7,13 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client.
-constexpr Duration kSafety = 125ms;
-constexpr double kPngBytesPerPixel = 1.5;
-// Frames share the link if they fall due within this time, and the time of so many PNGs.
-constexpr Duration kSharedSendTime = 150ms;
-constexpr double kSharedSends = 3;
-
 constexpr Duration kRescueTime = 380ms;
 
 // A refusal must leave within this, or the frame has to be drawn as well as it can be.
@@ -21,27 +14,20 @@ constexpr Duration kLatestRefusal = 140ms;
 // A view that is still being ranked at about that time is refused, unless this much would be left to draw it.
 constexpr Duration kShortestDrawing = 300ms;
 
-// A longer gap between ticks means that this gateway itself stood still.
-constexpr Duration kStall = 250ms;
-
-// Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-constexpr double kIdleMargin = 1.15, kBusyMargin = 2.5, kBusyShareOfTime = 0.25, kLinkMargin = 1.25, kSendingMargin = 3;
+// A preview is not worth making other frames wait on the link for longer.
+constexpr Duration kLongestPreviewWait = 150ms;
 
 // Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
-constexpr Duration kDragStep = 260ms, kDragPictureStep = 230ms;
+constexpr Duration kDragStep = 260ms, kDragPictureStep = 190ms;
 constexpr double kDragStepsPerBacklog = 3;
+// A drag takes at most these shares.
+constexpr double kDragShareOfFleet = 0.3, kDragShareOfLink = 0.2;
 // Long enough for a drag's next view to take a waiting one's place, and short enough to refuse it after all.
 constexpr Duration kTightWait = 110ms;
 
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
 constexpr int kInteractiveFramesPerUser = 2;
-// The link has no background, so those further frames buy detail as if it were this narrow.
-constexpr double kSpareLinkPart = 0.05;
-
-double png_bytes(const View& view) { return kPngBytesPerPixel * view.width * view.height; }
-
-double megapixels(const View& view) { return std::max(view.width * view.height / 1e6, 0.25); }
 
 }  // namespace
 
@@ -66,41 +52,30 @@ void Scheduler::close(StreamId id) {
   streams_.erase(id);
 }
 
-// Works back from the client's deadline, through its link and the making of the PNG. Frames that fall due together
-// share the gateway's link.
+Outlet::Ticket Scheduler::ticket_of(const Frame& frame) {
+  return {frame.times.arrived + std::chrono::milliseconds(frame.request.limit_ms + kGraceMs), frame.id};
+}
+
 Time Scheduler::latest_finish(const Frame& frame) const {
-  const View& view = frame.request.view;
-  const Duration near = kSharedSendTime + from_seconds(kSharedSends * png_bytes(view) / fleet_.link_bytes_per_s);
-  double others_bytes = 0;
-  for (const auto& [id, other] : frames_) {
-    const bool is_near = std::chrono::abs(due(other) - due(frame)) < near;
-    if (id != frame.id && (is_near || other.final_begun)) others_bytes += png_bytes(other.request.view);
-  }
-  const Duration sending = std::max(streams_.at(frame.stream).sink->time_to_send(png_bytes(view)),
-                                    from_seconds(png_bytes(view) / fleet_.link_bytes_per_s));
-  others_bytes += std::max(to_seconds(sent_by_ - (due(frame) - kSafety - kRescueTime)), 0.0) * fleet_.link_bytes_per_s;
-  return due(frame) - kSafety - sending -
-         from_seconds(compose_s_per_megapixel_ * megapixels(view) + others_bytes / fleet_.link_bytes_per_s);
+  return outlet_.latest_finish(ticket_of(frame), frame.request.view, frame.client_time);
 }
 
-FrameTimes Scheduler::times_for(const Frame& frame) const {
-  const Time arrived = frame.times.arrived, finish = latest_finish(frame);
-  const Duration limit = std::chrono::milliseconds(frame.request.limit_ms);
-  return {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
-}
-
-Time Scheduler::due(const Frame& frame) {
-  return frame.times.arrived + std::chrono::milliseconds(frame.request.limit_ms + kGraceMs);
+void Scheduler::ask_client_time(Frame& frame) {
+  frame.client_time = streams_.at(frame.stream).sink->time_to_send(Outlet::png_bytes(frame.request.view));
 }
 
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
                         Time arrived, Time now) {
+  if (frames_.empty()) ticked_ = now;
   Stream& stream = streams_.at(stream_id);
   for (const FrameId older : std::deque(stream.frames)) outdate(frames_.at(older));
 
   Frame& frame = frames_[++last_id_];
   frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq, {arrived}};
-  frame.times = times_for(frame);
+  ask_client_time(frame);
+  const Time finish = latest_finish(frame);
+  const Duration limit = std::chrono::milliseconds(frame.request.limit_ms);
+  frame.times = {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
   // In a drag the next view is about to come, so refinement waits to see whether it does.
   const Duration since_last = stream.last_request ? arrived - *stream.last_request : Duration::max();
   const bool is_drag = since_last < kDragStep;
@@ -132,12 +107,14 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
       oldest.id != frame.id && oldest.times.finish <= frame.times.finish && now - frame.times.arrived < longest_wait;
   // On a busy fleet or a slow link, a drag's pictures would crowd out everyone else's.
   const double backlog_s =
-      std::max({fleet_.usual_backlog_s(), fleet_.usual_link_backlog_s(), to_seconds(sending_for(now))});
-  const Duration step = std::max(kDragPictureStep, from_seconds(kDragStepsPerBacklog * backlog_s));
+      std::max({fleet_.usual_backlog_s(), fleet_.usual_link_backlog_s(), to_seconds(outlet_.backlog(now))});
+  const Duration step =
+      std::max({kDragPictureStep, stream.picture_step, from_seconds(kDragStepsPerBacklog * backlog_s)});
   const bool is_slow_picture = oldest.work && !oldest.work->has_floor() && stream.frames.size() == 2;
   if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
   frame.started = true;
   stream.last_start = now;
+  outlet_.reserve(ticket_of(frame), frame.request.view);
   host_.line_up(frame.id, frame.request.view, frame.timestep);
 }
 
@@ -146,41 +123,37 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   if (!frame) return;
   const TimestepFacts& facts = *frame->timestep.facts;
   frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view, facts.content);
-  frame->work = std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            seed_ + (id << 16),
-                                            is_beyond_share(*frame) ? Priority::background : Priority::urgent);
-  fleet_.note_arrival(pending_bytes(), now);
-  const PassPlan floor = frame->work->plan_floor(now);
-  if (!admit(*frame, floor, now)) return;
-  const bool may_refine = frame->refine_at && now >= *frame->refine_at;
-  if (may_refine && frame->work->start_one_pass(floor, frame->seq.has_value(), refinement_terms(*frame, now))) {
+  frame->work =
+      std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_.hedging, totals_,
+                                  seed_for(*frame), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
+  fleet_.note_arrival(now);
+  const Opener opener = opener_for(*frame, now);
+  Opening opening{opener.plan_floor()};
+  streams_.at(frame->stream).picture_step =
+      from_seconds(std::max(opening.floor->effort / (kDragShareOfFleet * fleet_.capacity()),
+                            std::max<double>(opening.floor->bytes, Outlet::png_bytes(frame->request.view)) /
+                                (kDragShareOfLink * fleet_.link_bytes_per_s)));
+  if (!admit(*frame, std::max(opener.time_needed(*opening.floor), outlet_.time_to_clear(ticket_of(*frame), now)), now))
+    return;
+  if (frame->refine_at && now >= *frame->refine_at) {
     frame->refine_at.reset();
-  } else {
-    frame->work->start_floor(floor, now);  // It leaves first, and the next tick plans the rest.
+    opening = opener.plan_both(std::move(*opening.floor));
   }
+  if (opening.floor) frame->work->start_floor(*opening.floor, now);
+  frame->work->start_refinement(std::move(opening.refinement), now);
   post(*frame);
 }
 
-// The floor must get through the holders and the link in, and its PNG, behind all the others, through the link out.
-Duration Scheduler::time_needed(const Frame& frame, const PassPlan& floor, Time now) const {
-  const double left_s = std::max(to_seconds(frame.times.finish - now), 1e-3);
-  const bool is_urgent = frame.work->floor_priority() == Priority::urgent;
-  const double wait_s =
-      is_urgent ? fleet_.usual_urgent_backlog_s() : fleet_.backlog_s(Priority::background, left_s, now);
-  const double busy = wait_s / (kBusyShareOfTime * left_s);
-  double bytes_out = 0;
-  for (const auto& [id, other] : frames_)
-    bytes_out += other.work && due(other) <= due(frame) ? png_bytes(other.request.view) : 0;
-  return from_seconds(
-      std::max({std::lerp(kIdleMargin, kBusyMargin, std::min(busy, 1.0)) * to_seconds(floor.finish - now),
-                kLinkMargin * (pending_bytes() + floor.bytes) / fleet_.link_bytes_per_s,
-                kSendingMargin * to_seconds(sending_for(now)) + bytes_out / fleet_.link_bytes_per_s}));
+Opener Scheduler::opener_for(const Frame& frame, Time now) const {
+  const FrameRequest& request = frame.request;
+  const Opener::Wishes wishes{.preview = frame.seq.has_value(),
+                              .full_detail = request.full_detail,
+                              .in_background = request.full_detail || request.limit_ms > kLongestInteractiveMs,
+                              .beyond_share = frame.work->floor_priority() == Priority::background};
+  return {frame.work->lineup(), frame.timestep, fleet_, policy_, frame.times, wishes, seed_for(frame), now};
 }
 
-Duration Scheduler::sending_for(Time now) const { return std::max(sent_by_, now) - now; }
-
-bool Scheduler::admit(Frame& frame, const PassPlan& floor, Time now) {
-  const Duration needed = time_needed(frame, floor, now);
+bool Scheduler::admit(Frame& frame, Duration needed, Time now) {
   const Duration lacking = now + needed - frame.times.finish;
   Stream& stream = streams_.at(frame.stream);
   if (lacking > 0s && refuse(frame, lacking + needed / 2, now)) {
@@ -222,19 +195,8 @@ bool Scheduler::is_beyond_share(const Frame& frame) const {
   return !user.empty() && std::ranges::count_if(frames_, competes) >= kInteractiveFramesPerUser;
 }
 
-RefinementTerms Scheduler::refinement_terms(const Frame& frame, Time now) const {
-  const FrameRequest& request = frame.request;
-  const bool is_background = request.full_detail || request.limit_ms > kLongestInteractiveMs ||
-                             frame.work->floor_priority() == Priority::background;
-  return {{is_background ? Priority::background : Priority::normal, now, frame.times.rescue},
-          request.full_detail ? 0 : policy_.price_steepness,
-          pending_bytes(),
-          seed_ + (frame.id << 16),
-          policy_.favour,
-          frame.work->floor_priority() == Priority::background ? kSpareLinkPart : 1};
-}
-
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
+  fleet_.note_received(result.packed.size(), now);
   Frame* frame = find(result.frame);
   if (!frame || !frame->work) return;
   frame->work->take(holder, std::move(result), now);
@@ -248,23 +210,23 @@ void Scheduler::lose(HolderId holder, Time now) {
 }
 
 void Scheduler::tick(Time now) {
-  if (now > std::exchange(ticked_, now) + kStall) woke_ = now;
+  if (!frames_.empty()) outlet_.note_tick(now - std::exchange(ticked_, now), now);
   refuse_unranked(now);
+  deliver(now);
   if (now >= sampled_ + 90ms) {
-    sampled_ = now;
-    fleet_.sample(pending_bytes(), now);
-    // Refused frames teach nothing, so an estimate that refuses them all has to fade by itself.
-    compose_s_per_megapixel_ -= 0.01 * std::max(compose_s_per_megapixel_ - kUsualComposeSPerMegapixel, 0.0);
+    outlet_.fade(now - std::exchange(sampled_, now));
+    fleet_.sample(now);
   }
   for (auto& [id, frame] : frames_) {
     if (!frame.started) start_if_due(frame, now);
     if (!frame.work || frame.final_begun) continue;
+    if (now > frame.times.rescue) ask_client_time(frame);
+    frame.times.finish_by(latest_finish(frame));
     if (frame.refine_at && now >= *frame.refine_at) {
       frame.refine_at.reset();
-      frame.work->start_refinement(refinement_terms(frame, now));
+      frame.work->start_refinement(opener_for(frame, now).plan_refinement(), now);
     }
-    if (now > frame.times.rescue) frame.times.finish = std::min(frame.times.finish, latest_finish(frame));
-    if (now < frame.times.finish) frame.work->tick(now, frame.times.finish);
+    if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
   }
 }
@@ -273,7 +235,7 @@ void Scheduler::advance(Frame& frame, Time now) {
   if (frame.final_begun) return;
   FrameWork& work = *frame.work;
   post(frame);
-  const bool more_may_come = frame.refine_at || (work.is_refining() && !work.is_refinement_over());
+  const bool more_may_come = frame.refine_at || work.is_refining();
   const bool is_over = work.is_refinement_whole() || (work.is_floor_over() && !more_may_come && !frame.outdated);
   if (is_over || now >= frame.times.finish) {
     frame.final_begun = now;
@@ -281,7 +243,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     work.drop_all();
     post(frame);
   } else if (work.has_floor() && work.is_floor_over() && frame.seq && !frame.preview_begun &&
-             (frame.outdated || sending_for(now) < kSharedSendTime)) {
+             (frame.outdated || outlet_.backlog(now) < kLongestPreviewWait)) {
     frame.preview_begun = now;
     compose(frame, work.floor_picture(now), false);
   }
@@ -294,26 +256,26 @@ void Scheduler::compose(Frame& frame, Picture picture, bool final) {
   host_.compose(frame.id, std::move(picture));
 }
 
-void Scheduler::learn_compose_time(const View& view, Time begun, Time now) {
-  if (begun < woke_ || now > ticked_ + kStall) return;
-  const double sample = 1.3 * to_seconds(now - begun) / megapixels(view);
-  compose_s_per_megapixel_ += (sample > compose_s_per_megapixel_ ? 0.5 : 0.02) * (sample - compose_s_per_megapixel_);
+void Scheduler::composed(FrameId id, bool final, std::string png, Time now) {
+  const Frame* frame = find(id);
+  if (!frame) return;
+  outlet_.note_composed(frame->request.view, *(final ? frame->final_begun : frame->preview_begun), now);
+  outlet_.put(ticket_of(*frame), {id, final, std::move(png)});
+  deliver(now);
 }
 
-void Scheduler::composed(FrameId id, bool final, std::string png, Time now) {
-  Frame* frame = find(id);
-  if (!frame) return;
-  learn_compose_time(frame->request.view, *(final ? frame->final_begun : frame->preview_begun), now);
-
-  Stream& stream = streams_.at(frame->stream);
-  while (stream.frames.front() != id) supersede(frames_.at(stream.frames.front()));
-  frame->shown = true;
-  sent_by_ = std::max(sent_by_, now) + from_seconds(png.size() / fleet_.link_bytes_per_s);
-  stream.sink->frame(frame->seq, final, std::move(png));
-  if (final) {
-    end(*frame);
-  } else if (frame->outdated) {
-    supersede(*frame);
+void Scheduler::deliver(Time now) {
+  while (std::optional<Outlet::Png> png = outlet_.take(now)) {
+    Frame& frame = frames_.at(png->frame);
+    Stream& stream = streams_.at(frame.stream);
+    while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
+    frame.shown = true;
+    stream.sink->frame(frame.seq, png->final, std::move(png->bytes));
+    if (png->final) {
+      end(frame);
+    } else if (frame.outdated) {
+      supersede(frame);
+    }
   }
 }
 
@@ -335,14 +297,9 @@ void Scheduler::end(Frame& frame) {
     frame.work->drop_all();
     post(frame);
   }
+  outlet_.release(ticket_of(frame));
   std::erase(streams_.at(frame.stream).frames, frame.id);
   frames_.erase(FrameId{frame.id});
-}
-
-double Scheduler::pending_bytes() const {
-  double bytes = 0;
-  for (const auto& [id, frame] : frames_) bytes += frame.work ? frame.work->pending_bytes() : 0;
-  return std::max(bytes, 0.0);
 }
 
 }  // namespace dlvr

@@ -7,6 +7,8 @@
 
 #include "schedule/frame_work.h"
 #include "schedule/frames.h"
+#include "schedule/opening.h"
+#include "schedule/outlet.h"
 
 namespace dlvr {
 
@@ -53,8 +55,6 @@ class Scheduler {
   void tick(Time now);
 
  private:
-  static constexpr double kUsualComposeSPerMegapixel = 0.04;
-
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -62,6 +62,7 @@ class Scheduler {
     ReadyTimestep timestep;
     std::optional<int64_t> seq;
     FrameTimes times;
+    Duration client_time{};         // For its PNG to cross the client's own link.
     std::optional<Time> refine_at;  // Until its refinement has been planned or dropped.
     bool started = false;           // Otherwise it waits behind an older view's picture.
     bool outdated = false;          // A newer view has come, and this one only owes its floor.
@@ -76,41 +77,39 @@ class Scheduler {
     FrameSink* sink = nullptr;
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
+    Duration picture_step{};              // How often the fleet and the link can spare a picture like the last.
     Duration patience = Duration::max();  // How long a view may wait: less, the tighter the last one was.
   };
 
   Frame* find(FrameId frame);
-  static Time due(const Frame& frame);
+  static Outlet::Ticket ticket_of(const Frame& frame);
   Time latest_finish(const Frame& frame) const;
-  FrameTimes times_for(const Frame& frame) const;
+  void ask_client_time(Frame& frame);
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   bool is_beyond_share(const Frame& frame) const;
-  Duration time_needed(const Frame& frame, const PassPlan& floor, Time now) const;
-  Duration sending_for(Time now) const;
-  bool admit(Frame& frame, const PassPlan& floor, Time now);
+  uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
+  Opener opener_for(const Frame& frame, Time now) const;
+  bool admit(Frame& frame, Duration needed, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
   void refuse_unranked(Time now);
-  RefinementTerms refinement_terms(const Frame& frame, Time now) const;
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, bool final);
-  void learn_compose_time(const View& view, Time begun, Time now);
+  void deliver(Time now);
   void post(Frame& frame);
   void supersede(Frame& frame);
   void end(Frame& frame);
-  double pending_bytes() const;
 
   SchedulerHost& host_;
   const SchedulePolicy policy_;
   const uint64_t seed_;
   FleetModel fleet_;
   WorkTotals totals_;
+  Outlet outlet_{fleet_};
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
   uint64_t last_id_ = 0;
-  Time sampled_, ticked_, woke_;
-  double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
-  Time sent_by_;  // When the link will have carried all the PNGs so far, if it is as fast outwards as inwards.
+  Time sampled_, ticked_;
 };
 
 }  // namespace dlvr

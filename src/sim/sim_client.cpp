@@ -23,13 +23,13 @@ void SimClient::refused(std::optional<int64_t> seq, int) { receive(*seq, AnswerK
 void SimClient::superseded(int64_t seq) { receive(seq, AnswerKind::superseded, 0); }
 
 Duration SimClient::time_to_send(size_t bytes) const {
-  return SimPipe(gateway_.link_out()).carry(bytes, world_.timeline.now()) - world_.timeline.now();
+  return from_seconds((unsent_bytes_ + bytes) / gateway_.link_out().bytes_per_s());
 }
 
-// A notice waits for its own stream's frames, but the link is fair enough that it does not wait for others'.
 void SimClient::receive(int64_t seq, AnswerKind kind, size_t bytes, const SimFrame& frame) {
-  if (bytes) last_arrival_ = gateway_.link_out().carry(bytes, world_.timeline.now());
-  world_.timeline.at(last_arrival_, [this, seq, kind, frame] {
+  unsent_bytes_ += bytes;
+  gateway_.link_out().carry(this, bytes, [this, seq, kind, bytes, frame] {
+    unsent_bytes_ -= bytes;
     record_.answers.push_back({seq, world_.timeline.now_ms(), kind});
     Exchange& exchange = exchanges_[seq];
     if (is_frame(kind)) exchange.pictures_ms.push_back(world_.timeline.now_ms());

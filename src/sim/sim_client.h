@@ -31,7 +31,7 @@ class SimClient : private FrameSink {
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override;
   void superseded(int64_t seq) override;
   Duration time_to_send(size_t bytes) const override;
-  Duration time_to_drain() const override { return std::max(last_arrival_ - world_.timeline.now(), Duration()); }
+  Duration time_to_drain() const override { return time_to_send(0); }
   void receive(int64_t seq, AnswerKind kind, size_t bytes, const SimFrame& frame = {});
 
   SimWorld& world_;
@@ -39,7 +39,7 @@ class SimClient : private FrameSink {
   const StreamId stream_;
   StreamRecord record_;
   std::vector<Exchange> exchanges_;
-  Time last_arrival_;
+  size_t unsent_bytes_ = 0;
 };
 
 }  // namespace dlvr

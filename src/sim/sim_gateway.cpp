@@ -14,7 +14,7 @@ namespace {
 
 // Measured on real gateways.
 constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 15e-9, kComposeSecondsPerByte = 1e-9;
-constexpr double kPngBytesPerPixel = 1.2, kOrderBytes = 250, kTaskBytes = 120;
+constexpr double kPngBytesPerPixel = 1, kOrderBytes = 250, kTaskBytes = 120;
 
 constexpr Rank kUnlisted = ~Rank{0};
 
@@ -25,10 +25,10 @@ SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holder
       index_(index),
       holders_(holders),
       scheduler_(*this, world.scenario.policy, scramble(world.scenario.traffic.seed) + index),
-      in_{world.scenario.gateway_mbit * 125e3},
-      out_(in_) {
+      in_(world.timeline, world.scenario.gateway_mbit * 125e3),
+      out_(world.timeline, in_.bytes_per_s()) {
   const double fleet_bytes_per_s = world.scenario.holders * world.scenario.link_mbit * 125e3;
-  scheduler_.fleet().link_bytes_per_s = 0.9 * std::min(in_.bytes_per_s, fleet_bytes_per_s);
+  scheduler_.fleet().link_bytes_per_s = 0.9 * std::min(in_.bytes_per_s(), fleet_bytes_per_s);
   world.timeline.after(0, [this] { tick(); });
 }
 
@@ -56,8 +56,8 @@ void SimGateway::note_load(HolderId holder, const HolderLoad& load) {
 
 void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result) {
   bytes_in_ += result.packed.size();
-  const Time through = in_.carry(result.packed.size(), world_.timeline.now());
-  world_.timeline.at(through, [this, holder, load, result = std::move(result)]() mutable {
+  const double bytes = result.packed.size();
+  in_.carry(&holders_[holder], bytes, [this, holder, load, result = std::move(result)]() mutable {
     note_load(holder, load);
     scheduler_.take(holder, std::move(result), world_.timeline.now());
   });
@@ -97,22 +97,23 @@ void SimGateway::line_up(FrameId frame, const View& view, const ReadyTimestep& t
       [this, frame, lineup = truth.lineup] { scheduler_.lined_up(frame, lineup, world_.timeline.now()); });
 }
 
-Time SimGateway::arrival_at(HolderId holder, double bytes) {
-  return out_.carry(bytes, world_.timeline.now()) +
-         from_seconds(world_.one_way_s(group(), world_.machines[holder].group));
+void SimGateway::send(HolderId holder, double bytes, std::function<void()> arrive) {
+  out_.carry(&holders_[holder], bytes, [this, holder, arrive = std::move(arrive)]() mutable {
+    world_.timeline.after(world_.one_way_s(group(), world_.machines[holder].group), std::move(arrive));
+  });
 }
 
 void SimGateway::order(HolderId holder, const Order& order) {
   for (const Task& task : order.tasks) truths_.at(order.frame).sent.emplace(holder, task);
   const double bytes = kOrderBytes + kTaskBytes * order.tasks.size();
-  world_.timeline.at(arrival_at(holder, bytes), [this, holder, order = order, bytes]() mutable {
+  send(holder, bytes, [this, holder, order = order, bytes]() mutable {
     holders_[holder].take_order(index_, std::move(order), bytes);
   });
 }
 
 void SimGateway::cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) {
-  world_.timeline.at(arrival_at(holder, 4.0 * tasks.size()),
-                     [this, holder, frame, tasks] { holders_[holder].take_cancel(index_, frame, tasks); });
+  send(holder, 4.0 * tasks.size(),
+       [this, holder, frame, tasks] { holders_[holder].take_cancel(index_, frame, tasks); });
 }
 
 void SimGateway::compose(FrameId frame, Picture picture) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "schedule/scheduler.h"
+#include "sim/fair_link.h"
 #include "sim/sim_holder.h"
 
 namespace dlvr {
@@ -25,7 +26,7 @@ class SimGateway : private SchedulerHost {
 
   Scheduler& scheduler() { return scheduler_; }
   int group() const { return index_ % world_.scenario.groups; }
-  SimPipe& link_out() { return out_; }
+  FairLink& link_out() { return out_; }
   double bytes_in() const { return bytes_in_; }
 
   void connected(HolderId holder);
@@ -47,7 +48,7 @@ class SimGateway : private SchedulerHost {
   void compose(FrameId frame, Picture picture) override;
 
   void tick();
-  Time arrival_at(HolderId holder, double bytes);
+  void send(HolderId holder, double bytes, std::function<void()> arrive);
   void check_parts(FrameId frame, const Picture& picture, const Truth& truth);
   void check_truth_of(const Event& event, uint32_t timestep, const Truth& truth);
 
@@ -55,7 +56,7 @@ class SimGateway : private SchedulerHost {
   const int index_;
   std::deque<SimHolder>& holders_;
   Scheduler scheduler_;
-  SimPipe in_, out_;
+  FairLink in_, out_;
   double bytes_in_ = 0;
   std::map<FrameId, Truth> truths_;
 };

@@ -11,7 +11,7 @@ namespace dlvr {
 namespace {
 
 // Measured on real holders.
-constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 1.2;
+constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 0.8;
 
 // The true effort of a piece is off from the score's estimate by up to this factor, either way.
 constexpr double kEffortSpread = 1.5;

@@ -1,0 +1,95 @@
+#include "schedule/outlet.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client. It covers
+// the usual lag of the loop too.
+constexpr Duration kSafety = 125ms;
+constexpr double kUsualLagSeconds = 0.03, kLagsOnTheWay = 3;
+
+constexpr double kPngBytesPerPixel = 1.5;
+
+// The next PNG leaves this long before the link is clear, so that it never stands idle.
+constexpr Duration kOverlap = 15ms;
+
+// A longer gap between ticks means that this gateway itself stood still.
+constexpr Duration kStall = 250ms;
+
+constexpr double kLagMemorySeconds = 2, kComposeMemorySeconds = 9;
+
+double megapixels(const View& view) { return std::max(view.width * view.height / 1e6, 0.25); }
+
+}  // namespace
+
+size_t Outlet::png_bytes(const View& view) { return kPngBytesPerPixel * view.width * view.height; }
+
+void Outlet::release(const Ticket& ticket) {
+  slots_.erase(ticket);
+  waiting_.erase(ticket);
+}
+
+Time Outlet::latest_finish(const Ticket& ticket, const View& view, Duration client_time) const {
+  Time taken_from = Time::max();
+  size_t largest_other = 0;
+  for (const auto& [other, bytes] : std::views::reverse(slots_)) {
+    if (other > ticket) taken_from = std::min(taken_from, other.due) - on_link(bytes);
+    if (other != ticket) largest_other = std::max(largest_other, bytes);
+  }
+  // Another frame's PNG may have just begun to leave when this one is ready.
+  const Time leaves = std::min(std::min(taken_from, ticket.due) - on_link(png_bytes(view)), ticket.due - client_time) -
+                      on_link(largest_other);
+  const double lag_s = kLagsOnTheWay * std::max(lag_s_ - kUsualLagSeconds, 0.0);
+  return leaves - kSafety - from_seconds(lag_s + compose_s_per_megapixel_ * megapixels(view));
+}
+
+Duration Outlet::time_to_clear(const Ticket& ticket, Time now) const {
+  double bytes = 0;
+  for (const auto& [other, size] : slots_) bytes += other < ticket ? size : 0;
+  return std::max(sent_by_, now) - now + on_link(bytes);
+}
+
+Duration Outlet::backlog(Time now) const {
+  double bytes = 0;
+  for (const auto& [ticket, png] : waiting_) bytes += png.bytes.size();
+  return std::max(sent_by_, now) - now + on_link(bytes);
+}
+
+void Outlet::put(const Ticket& ticket, Png png) {
+  const auto found = waiting_.find(ticket);
+  if (found == waiting_.end() || png.final) waiting_[ticket] = std::move(png);
+}
+
+std::optional<Outlet::Png> Outlet::take(Time now) {
+  if (waiting_.empty() || sent_by_ > now + kOverlap) return std::nullopt;
+  Png png = std::move(waiting_.extract(waiting_.begin()).mapped());
+  sent_by_ = std::max(sent_by_, now) + on_link(png.bytes.size());
+  return png;
+}
+
+void Outlet::note_tick(Duration gap, Time now) {
+  ticked_ = now;
+  if (gap > kStall) woke_ = now;
+  lag_s_ = std::max(lag_s_, to_seconds(std::min(gap, kStall / 2)));
+}
+
+void Outlet::note_composed(const View& view, Time begun, Time now) {
+  if (begun < woke_ || now > ticked_ + kStall) return;
+  const double sample = 1.3 * to_seconds(now - begun) / megapixels(view);
+  compose_s_per_megapixel_ += (sample > compose_s_per_megapixel_ ? 0.5 : 0.02) * (sample - compose_s_per_megapixel_);
+}
+
+void Outlet::fade(Duration elapsed) {
+  const auto kept = [&](double memory_s) { return std::exp(-to_seconds(elapsed) / memory_s); };
+  lag_s_ *= kept(kLagMemorySeconds);
+  compose_s_per_megapixel_ -=
+      (1 - kept(kComposeMemorySeconds)) * std::max(compose_s_per_megapixel_ - kUsualComposeSPerMegapixel, 0.0);
+}
+
+}  // namespace dlvr

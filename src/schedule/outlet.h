@@ -1,0 +1,68 @@
+// The way from a frame's last partial image to its client: making the PNG, and the gateway's outgoing link. Every frame
+// under way has a slot on that link, as late as its deadline and the later frames' slots allow.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "plan/fleet_model.h"
+
+namespace dlvr {
+
+class Outlet {
+ public:
+  struct Ticket {
+    Time due;  // At the client.
+    FrameId frame = 0;
+    auto operator<=>(const Ticket&) const = default;
+  };
+
+  struct Png {
+    FrameId frame = 0;
+    bool final = false;
+    std::string bytes;
+  };
+
+  explicit Outlet(const FleetModel& fleet) : fleet_(fleet) {}
+
+  // What a view's PNG is allowed for.
+  static size_t png_bytes(const View& view);
+
+  void reserve(const Ticket& ticket, const View& view) { slots_[ticket] = png_bytes(view); }
+  // Also drops its PNG, if one is waiting.
+  void release(const Ticket& ticket);
+
+  // When drawing must stop. `client_time` is what the PNG needs on the client's own link.
+  Time latest_finish(const Ticket& ticket, const View& view, Duration client_time) const;
+  // How long the link would need for all that it is sending and all the frames up to this one.
+  Duration time_to_clear(const Ticket& ticket, Time now) const;
+  // How long it needs for the PNGs that have been made.
+  Duration backlog(Time now) const;
+
+  // PNGs leave one at a time, the most pressing first, since sharing the link would make them all late.
+  // A frame's final picture takes the place of its preview.
+  void put(const Ticket& ticket, Png png);
+  std::optional<Png> take(Time now);
+
+  // Each gap between ticks, while there are frames, shows how far the gateway's loop lags.
+  void note_tick(Duration gap, Time now);
+  void note_composed(const View& view, Time begun, Time now);
+  // Refused frames teach nothing, so an estimate that refuses them all has to fade by itself.
+  void fade(Duration elapsed);
+
+ private:
+  static constexpr double kUsualComposeSPerMegapixel = 0.04;
+
+  Duration on_link(double bytes) const { return from_seconds(bytes / fleet_.link_bytes_per_s); }
+
+  const FleetModel& fleet_;
+  std::map<Ticket, size_t> slots_;
+  std::map<Ticket, Png> waiting_;
+  Time sent_by_;  // When the link will have carried the PNGs that have left, if it is as fast outwards as inwards.
+  Time ticked_, woke_;
+  double lag_s_ = 0;
+  double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
+};
+
+}  // namespace dlvr
