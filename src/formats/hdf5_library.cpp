@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace dlvr::h5 {
 
 std::unique_lock<std::recursive_mutex> lock() {
@@ -71,7 +73,9 @@ std::string text_attribute(hid_t object, const char* name) {
   }
   std::string text(H5Tget_size(type), '\0');
   check(H5Aread(attribute, type, text.data()));
-  return text.substr(0, text.find('\0'));
+  text.resize(std::min(text.size(), text.find('\0')));
+  if (H5Tget_strpad(type) == H5T_STR_SPACEPAD) text.erase(text.find_last_not_of(' ') + 1);  // As Fortran writes.
+  return text;
 }
 
 }  // namespace dlvr::h5

@@ -95,6 +95,15 @@ TEST_F(Hdf5Test, FollowsTheAttributesForPackedAndMissingValues) {
   EXPECT_THAT(read_all(*open()), ElementsAre(105, IsNan(), IsNan(), IsNan(), 100));
 }
 
+TEST_F(Hdf5Test, DropsTheSpacesThatFortranPadsTextWith) {
+  const Handle type(H5Tcopy(H5T_FORTRAN_S1));
+  check(H5Tset_size(type, 8));
+  const Handle array = add("rho", H5T_IEEE_F32LE, {5, 4, 3}, ramp<double>());
+  const Handle attribute(H5Acreate2(array, "units", type, Handle(H5Screate(H5S_SCALAR)), H5P_DEFAULT, H5P_DEFAULT));
+  check(H5Awrite(attribute, type, "g cm-3  "));
+  EXPECT_EQ(h5::text_attribute(array, "units"), "g cm-3");
+}
+
 TEST_F(Hdf5Test, UnwrittenValuesAreMissingOnlyUnderNetcdfsDefaultFill) {
   for (const auto& [name, fill] : {std::pair{"netcdf", 9.9692099683868690e+36F}, {"plain", 2.0F}}) {
     const Handle creation = compressed_in_chunks();

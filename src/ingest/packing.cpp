@@ -1,5 +1,6 @@
 #include "ingest/packing.h"
 
+#include "base/huge_pages.h"
 #include "protocol/convert.h"
 #include "score/summary.h"
 #include "store/copy.h"
@@ -20,7 +21,7 @@ void read_clump(const VolumeSource& source, const Geometry& geometry, const Clum
 PackedBatch pack_batch(const VolumeSource& source, const Geometry& geometry, const UploadBatch& batch) {
   PackedBatch packed;
   *packed.put.mutable_geometry() = to_wire(geometry);
-  packed.voxels.reserve(batch.bytes);
+  reserve_huge(packed.voxels, batch.bytes);
   for (const Clump& blocks : batch.clumps) {
     read_clump(source, geometry, blocks, [&](BlockId block, const BlockLevels& levels) {
       const Summary summary = summarize(geometry, block, levels);

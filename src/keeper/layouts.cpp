@@ -1,11 +1,16 @@
 #include "keeper/layouts.h"
 
 #include "catalog/keys.h"
+#include "keeper/region_plan.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kMaxKnownLayouts = 256;
+
+// Of a holder's room. Regions add a quarter to the blocks, and a holder that is nine tenths full takes none. Without
+// this, tight disks leave the fastest holders with no regions, and so with no part in any overview.
+constexpr double kRoomForBlocks = 0.9 / (1 + kRegionAllowance);
 
 // Empty if the record is absent.
 Layout decode(const std::vector<KeyValue>& found) {
@@ -69,7 +74,7 @@ Async<Layout> Layouts::create(DatasetPtr dataset, TimestepKey key, Layout previo
   // The later timesteps need their part of each holder's room too.
   const double blocks_for_each_cube = static_cast<double>(geometry.block_count()) / cubes.count();
   for (Candidate& holder : candidates) {
-    holder.room /= blocks_for_each_cube * (dataset->description.timesteps - key.timestep);
+    holder.room *= kRoomForBlocks / (blocks_for_each_cube * (dataset->description.timesteps - key.timestep));
   }
   const auto make = [&] { return Layout{make_layout(cubes.grid(), candidates, previous.triples, seed_of(key, 0))}; };
   co_return co_await run_on(context_.workers, make);

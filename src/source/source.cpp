@@ -1,9 +1,13 @@
 #include "source/source.h"
 
+#include "base/huge_pages.h"
+
 namespace dlvr {
 
 Voxels read_voxels(const VolumeSource& source, const IndexBox& box) {
-  Voxels voxels{.box = box, .values = std::vector<float>(box.count())};
+  Voxels voxels{.box = box};
+  reserve_huge(voxels.values, box.count());
+  voxels.values.resize(box.count());
   source.read(box, voxels.values);
   return voxels;
 }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/huge_pages.h"
 
 namespace dlvr {
 namespace {
@@ -23,6 +24,7 @@ Sums halve(const IndexBox& box, Add add) {
     half.box.low[axis] = box.low[axis] / 2;
     half.box.high[axis] = (box.high[axis] + 1) / 2;
   }
+  reserve_huge(half.total, half.box.count());
   half.total.resize(half.box.count());
   half.count.resize(half.box.count());
   for (int z = box.low[2]; z < box.high[2]; ++z) {
@@ -36,6 +38,7 @@ Sums halve(const IndexBox& box, Add add) {
 
 Voxels crop(const Geometry& geometry, BlockId block, Level level, const IndexBox& box, std::span<const float> values) {
   Voxels voxels{level, geometry.voxels_of(IndexBox::of(geometry.block_at(block)), level, kBorder), {}};
+  reserve_huge(voxels.values, voxels.box.count());
   voxels.values.resize(voxels.box.count());
   copy_overlap(box, values, voxels.box, voxels.values);
   return voxels;
