@@ -14,18 +14,20 @@ from harness import Cluster, Node, wait_for
 from uploads import block_bytes_on, status_of
 
 LINK_MBIT = 100
+POLL_S = 0.005
 
 
 def measure(cluster: Cluster, holder: Node) -> None:
     gateway = cluster.gateways[0]
-    lost_bytes, copied_before = block_bytes_on(holder), gateway.metrics()["dlvr_repair_bytes_total"]
+    lost_bytes = block_bytes_on(holder)
+    time.sleep(1)
     holder.wipe()
     wait_for(lambda: status_of(cluster)["repair"]["blocks_short"], "the holder to be missed")
     holder.restart()
     started = time.monotonic()
-    wait_for(lambda: gateway.metrics()["dlvr_lost_copies"], "the loss to be found")
+    wait_for(lambda: gateway.metrics()["dlvr_lost_copies"], "the loss to be found", pause_s=POLL_S)
     found = time.monotonic()
-    wait_for(lambda: gateway.metrics()["dlvr_repair_bytes_total"] - copied_before >= lost_bytes, "the copies")
+    wait_for(lambda: not gateway.metrics()["dlvr_lost_copies"], "the copies", pause_s=POLL_S)
     done = time.monotonic()
     wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the status to agree")
     one_link_s = lost_bytes * 8 / (LINK_MBIT * 1e6)
@@ -48,7 +50,8 @@ def main() -> None:
         try:
             cluster.run("synth", "--dataset", "nova", "--shape", 512, "--block", 32, "--timesteps", options.timesteps)
             by_size = sorted(cluster.holders, key=block_bytes_on)
-            for holder in by_size[-1], by_size[-2], by_size[len(by_size) // 2], by_size[len(by_size) // 2 - 1]:
+            middle = len(by_size) // 2
+            for holder in *by_size[middle - 2 : middle + 2], *by_size[-2:]:
                 measure(cluster, holder)
         finally:
             for node in cluster.nodes:

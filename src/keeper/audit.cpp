@@ -42,16 +42,20 @@ Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& r
   Audit audit;
   std::map<TimestepKey, uint64_t> differences;
   for (const auto& [key, digests] : recorded) differences[key] = digests.at(holder);
-  for (const wire::TimestepDigest& digest : totals.digests()) differences[from_wire(digest.of())] -= digest.digest();
+  std::set<TimestepKey> held;
+  for (const wire::TimestepDigest& digest : totals.digests()) {
+    differences[from_wire(digest.of())] -= digest.digest();
+    held.insert(from_wire(digest.of()));
+  }
   for (const auto& [key, difference] : differences) {
     if (difference == 0) continue;
     // A dataset that the catalog has never heard of is left alone: the catalog may be the one that is out of date.
     if (context.catalog.directory().was_deleted(key.dataset)) audit.deleted.insert(key.dataset);
     if (!context.catalog.directory().find(key.dataset)) continue;
     audit.listed[key];
-    *request.add_list() = to_wire(key);
+    if (held.contains(key)) *request.add_list() = to_wire(key);
   }
-  if (audit.listed.empty()) co_return audit;
+  if (request.list().empty()) co_return audit;
   const wire::Inventory inventory = co_await context.roster.take_inventory(holder, request);
   audit.stamp = inventory.stamp();
   for (const wire::BlockSet& blocks : inventory.listed()) {
@@ -157,6 +161,7 @@ Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<Hol
 Async<> drop_surplus(Context& context, std::map<HolderId, Audit>& audits) {
   std::vector<HolderId> holders;
   for (auto& [holder, audit] : audits) {
+    std::erase_if(audit.listed, [](const auto& entry) { return entry.second.empty(); });
     audit.swept = audit.listed.empty() && audit.deleted.empty();
     if (!audit.swept) holders.push_back(holder);
   }

@@ -7,18 +7,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kIdleTurn = 40ms;
-constexpr Duration kBusyTurn = 250ms;  // Holders that connect together share a fence and a pass over the record.
+constexpr Duration kTurn = 250ms;  // Holders that connect together share a fence and a pass over the record.
 constexpr Duration kRetryPause = 2s;
 constexpr Duration kKeepMovedCopies = 15s;
 constexpr double kLongestIntervalSeconds = 600;
 
 }  // namespace
 
-Auditor::Auditor(Context& context) : context_(context) {
+Auditor::Auditor(Context& context, std::function<void()> on_findings)
+    : context_(context), on_findings_(std::move(on_findings)) {
   context.node.fleet().on_connect([this](const FleetMember& member) { due_.erase(member.id); });
+  context.node.fleet().on_liveness([this](const FleetMember&) { wake_.notify_all(); });
   context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
     if (const FleetMember* member = context_.node.fleet().find(*report.from)) due_.erase(member->id);
+    wake_.notify_all();
   });
   context.catalog.on_edition([this] {
     const size_t deleted = context_.catalog.directory().deleted.size();
@@ -49,7 +51,7 @@ void Auditor::note_copied(const CopyJob& job, std::span<const BlockId> blocks) {
 
 Async<> Auditor::run() {
   while (true) {
-    co_await sleep_for(checking_.empty() ? kIdleTurn : kBusyTurn);
+    co_await wake_.wait(Clock::now() + kTurn);
     if (!context_.directs()) {
       due_.clear();
       findings_ = {};
@@ -63,8 +65,10 @@ Async<> Auditor::run() {
       due_[id] = now + from_seconds(interval_s);
       holders.push_back(id);
     }
+    if (holders.empty()) continue;
     // Side by side, so that a holder that is slow to answer does not hold up those that come later.
-    if (!holders.empty()) spawn(context_.node.loop(), check(std::move(holders)));
+    spawn(context_.node.loop(), check(std::move(holders)));
+    co_await sleep_for(kTurn);
   }
 }
 
@@ -101,7 +105,7 @@ void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
     if (audit.lost.empty()) continue;
     spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
   }
-  changed_.notify_all();
+  on_findings_();
 }
 
 }  // namespace dlvr

@@ -10,11 +10,10 @@ namespace dlvr {
 // Decides when each holder's disk is checked, and keeps the findings. Works only while this gateway directs repair.
 class Auditor {
  public:
-  explicit Auditor(Context& context);
+  // `on_findings` is called whenever an audit has ended.
+  Auditor(Context& context, std::function<void()> on_findings);
 
   const Findings& findings() const { return findings_; }
-  // Is notified when the findings have changed.
-  Signal& changed() { return changed_; }
 
   // The job's target has these blocks now, and is their home.
   void note_copied(const CopyJob& job, std::span<const BlockId> blocks);
@@ -27,12 +26,13 @@ class Auditor {
   void check_by(HolderId holder, Time time);
 
   Context& context_;
+  std::function<void()> on_findings_;
   Findings findings_;
   std::map<HolderId, Time> due_;         // A holder without an entry is due now.
   std::map<HolderId, Time> keep_until_;  // Frames under way may still ask it for copies that have moved away.
   std::set<HolderId> checking_;
   size_t deleted_datasets_ = 0;
-  Signal changed_;
+  Signal wake_;
 };
 
 }  // namespace dlvr

@@ -27,7 +27,7 @@ constexpr double kGuessedBytesPerSecond = 10e6;  // For each job, until one has 
 
 Director::Director(Context& context)
     : context_(context),
-      auditor_(context),
+      auditor_(context, [this] { note_news(); }),
       copied_bytes_(context.node.metrics().counter("dlvr_repair_bytes_total", "Bytes that repair has had copied.")) {
   spawn(context.node.loop(), stand_for_director(context.catalog, context.node.config().name));
   spawn(context.node.loop(), run());
@@ -36,11 +36,16 @@ Director::Director(Context& context)
 Async<> Director::run() {
   while (true) {
     const Time began = Clock::now();
-    job_ended_ = false;
+    has_news_ = false;
     if (context_.directs() && context_.catalog.replica().unloaded().empty()) co_await take_turn();
     co_await sleep_for(kBusyTurn + std::min(kLongestRest, (Clock::now() - began) * kRestsForEachPlan));
-    if (!job_ended_) co_await auditor_.changed().wait(began + kIdleTurn);
+    if (!has_news_) co_await news_.wait(began + kIdleTurn);
   }
+}
+
+void Director::note_news() {
+  has_news_ = true;
+  news_.notify_all();
 }
 
 RepairView Director::view() const {
@@ -92,8 +97,7 @@ Async<> Director::run_job(std::list<CopyJob>::iterator job) {
     co_await sleep_for(kPauseAfterFailure);
   }
   running_.erase(job);
-  job_ended_ = true;
-  auditor_.changed().notify_all();
+  note_news();
 }
 
 // Gives the blocks that the target now has, on record.
@@ -112,11 +116,12 @@ Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
     changes.push_back({.block = block, .fingerprint = key.fingerprint, .homes = job.homes, .from = job.homes});
     changes.back().homes[job.place] = job.target;
   }
+  const uint64_t round = context_.catalog.directory().fence.round();
   const auto reply =
       co_await context_.roster.call<wire::Lacking>(job.target, std::move(fetch), Lane::bulk, transfer_time(job.bytes));
   std::erase_if(changes, [&](auto& change) { return std::ranges::count(reply.message.blocks(), change.block) > 0; });
 
-  const std::vector<Recorded> results = co_await confirm_and_record(context_, dataset, job.of.timestep, changes);
+  const std::vector<Recorded> results = co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round);
   std::vector<BlockId> copied;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].done()) copied.push_back(changes[i].block);

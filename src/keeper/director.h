@@ -15,6 +15,7 @@ class Director {
 
  private:
   Async<> run();
+  void note_news();
   Async<> take_turn();
   RepairView view() const;
   Async<> run_job(std::list<CopyJob>::iterator job);
@@ -27,7 +28,8 @@ class Director {
   Counter& copied_bytes_;
   std::list<CopyJob> running_;
   std::set<HolderId> filling_;
-  bool job_ended_ = false;
+  bool has_news_ = false;  // Since the last plan began.
+  Signal news_;
   Time next_publication_;
   // When the present stretch of repair began, and copied_bytes_ then.
   Time busy_since_ = Clock::now();

@@ -36,15 +36,17 @@ Async<> confirm(Context& context, const DatasetEntry& dataset, uint32_t timestep
 }  // namespace
 
 Async<std::vector<Recorded>> confirm_and_record(Context& context, DatasetPtr dataset, uint32_t timestep,
-                                                std::vector<BlockChange> changes) {
+                                                std::vector<BlockChange> changes,
+                                                std::optional<uint64_t> confirmed_in) {
   std::vector<Recorded> results(changes.size());
   std::vector<size_t> open(changes.size());
   std::iota(open.begin(), open.end(), 0);
   const Time deadline = Clock::now() + kFencedTimeout;
   for (int attempt = 0; !open.empty(); ++attempt) {
     if (attempt > 0) co_await back_off(attempt, deadline);
-    const uint64_t round = context.catalog.directory().fence.round();
-    co_await confirm(context, *dataset, timestep, changes, open, results);
+    const uint64_t round = confirmed_in.value_or(context.catalog.directory().fence.round());
+    if (!confirmed_in) co_await confirm(context, *dataset, timestep, changes, open, results);
+    confirmed_in.reset();
     std::erase_if(open, [&](size_t index) { return !results[index].unconfirmed.empty(); });
 
     std::vector<BlockChange> confirmed;

@@ -14,8 +14,10 @@ struct Recorded {
 };
 
 // The only way into the catalog for a copy: its holder confirms it, and then it is recorded unless a fence has been
-// raised in between. Sets each change's fence_round itself.
+// raised in between. Sets each change's fence_round itself. If the caller has just had all of them confirmed, as a
+// fetch does, `confirmed_in` is the fence's round from before it asked, and saves a round trip.
 Async<std::vector<Recorded>> confirm_and_record(Context& context, DatasetPtr dataset, uint32_t timestep,
-                                                std::vector<BlockChange> changes);
+                                                std::vector<BlockChange> changes,
+                                                std::optional<uint64_t> confirmed_in = {});
 
 }  // namespace dlvr

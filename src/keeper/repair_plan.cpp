@@ -120,7 +120,8 @@ class Planner {
     if (busy_cubes_.contains({ledger.key(), need.cube})) return;
     CopyJob job{ledger.key(), need.cube, blocks, need.homes, need.place, 0, need.sources};
     job.bytes = blocks.size() * block_bytes(ledger.geometry());
-    std::ranges::stable_sort(job.sources, {}, [&](HolderId id) { return sending_[id].bytes; });
+    std::ranges::stable_sort(job.sources, {},
+                             [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
     if (sending_[job.sources[0]].is_full()) return;
     const std::optional<HolderId> target = choose_target(ledger, job);
     if (!target || receiving_[*target].is_full()) return;

@@ -20,7 +20,7 @@ constexpr Duration kFailedAfter = 2s;
 constexpr Duration kRedialAfter = 20s;
 constexpr Duration kPingTimeout = 5s;
 
-Duration redial_pause(Duration down_for) { return down_for < 2min ? 250ms : 2000ms; }
+Duration redial_pause(Duration down_for) { return down_for < 2min ? 100ms : 2000ms; }
 
 // The first few come quickly, since the machine may be busy starting.
 Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }

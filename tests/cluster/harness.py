@@ -32,7 +32,7 @@ def dlvr(*arguments: object, check: bool = True, timeout_s: float = 600) -> subp
     return done
 
 
-def wait_for(condition: Callable[[], T | None], what: str, timeout_s: float = 90) -> T:
+def wait_for(condition: Callable[[], T | None], what: str, timeout_s: float = 90, pause_s: float = 0.05) -> T:
     """Polls until `condition` gives something true, and returns that. A connection that fails counts as false."""
     give_up = time.monotonic() + timeout_s
     while True:
@@ -40,7 +40,7 @@ def wait_for(condition: Callable[[], T | None], what: str, timeout_s: float = 90
             if result := condition():
                 return result
         assert time.monotonic() < give_up, f"gave up waiting for {what}"
-        time.sleep(0.05)
+        time.sleep(pause_s)
 
 
 def manifest_of(png: bytes) -> Json:
