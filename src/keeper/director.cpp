@@ -55,13 +55,12 @@ RepairView Director::view() const {
                   .seed = random_id()};
   const Time grace_began = Clock::now() - context_.repair_grace();
   for (const auto& [id, member] : context_.roster.members()) {
-    const bool for_long = member.failure_changed < grace_began;
     view.holders.resize(id + 1);
-    view.holders[id] = {.presence = !member.has_failed() ? HolderView::live
-                                    : for_long           ? HolderView::gone
-                                                         : HolderView::absent,
+    view.holders[id] = {.presence = !member.has_failed()                   ? HolderView::live
+                                    : member.has_failed_since(grace_began) ? HolderView::gone
+                                                                           : HolderView::absent,
                         .draining = member.draining,
-                        .settled = !member.has_failed() && for_long,
+                        .settled = member.has_been_up_since(grace_began),
                         .group = member.group,
                         .speed = member.speed(),
                         .room_bytes = member.room_bytes.value_or(0)};

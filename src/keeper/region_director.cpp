@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
-#include "protocol/convert.h"
+#include "store/copy.h"
 
 namespace dlvr {
 namespace {
@@ -14,14 +14,13 @@ constexpr Duration kTick = 200ms;
 constexpr Duration kReviewPeriod = 2s;
 constexpr int kMostDoublings = 5;  // Of that period, for a tier that cannot be completed.
 
+constexpr int kMostMoves = 4;  // In the whole cluster.
+
+// Frames under way may still ask for a copy that has become surplus, and would take its absence for a failure.
+constexpr Duration kSurplusNotice = 15s;
+
 // Bound the work on the event loop, which frames share.
 constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
-
-std::vector<RegionKey> keys_from_wire(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages) {
-  std::vector<RegionKey> keys;
-  for (const wire::RegionKey& message : messages) keys.push_back(from_wire(message));
-  return keys;
-}
 
 TierKey key_of(const Ledger& ledger, const RegionTier& tier) { return {ledger.key(), tier.finest, ledger.content()}; }
 
@@ -41,7 +40,7 @@ RegionDirector::RegionDirector(Context& context)
   Node& node = context.node;
   node.fleet().on_connect([this](const FleetMember& member) { map_.expect_everything(member.id); });
   node.fleet().on_regions([this](const FleetMember& member, const wire::Regions& change) {
-    map_.announce(member.id, keys_from_wire(change.added()), keys_from_wire(change.removed()));
+    map_.announce(member.id, from_wire(change.added()), from_wire(change.removed()));
   });
   spawn(node.loop(), run());
 }
@@ -121,20 +120,26 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
     placements.push_back({.have = only_hosts(map_.holders(key.region(corner)), hosts)});
   }
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
-  const auto place = [&] { place_regions(placements, tier.copies, hosts, salt); };
+  const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
+  const int moves = is_calm ? kMostMoves - static_cast<int>(orders_.queue().regions()) : 0;
+  size_t missing = 0;
+  const auto place = [&] {
+    place_regions(placements, tier.copies, hosts, salt);
+    for (const RegionPlacement& placement : placements) missing += placement.add.size();
+    const auto has_surplus = [](const RegionPlacement& placement) { return !placement.drop.empty(); };
+    if (missing == 0 && std::ranges::none_of(placements, has_surplus)) share_out_regions(placements, hosts, moves);
+  };
   co_await run_on(context_.workers, place);
 
   std::map<HolderId, std::vector<RegionKey>> surplus;
-  size_t missing = 0;
   for (size_t n = 0; n < placements.size(); ++n) {
     auto& [have, add, drop] = placements[n];
     const RegionKey region = key.region(tier.corners[n]);
     for (const HolderId holder : drop) surplus[holder].push_back(region);
-    missing += add.size();
     std::erase_if(have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
     orders_.queue().add(region, std::move(have), std::move(add));
   }
-  for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions);
+  for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions, kSurplusNotice);
   orders_.dispatch();
 
   Review& state = reviews_[key];
@@ -154,7 +159,7 @@ void RegionDirector::discard(const TierKey& key) {
   for (const auto& [corner, holders] : tier->second.holders) {
     for (const HolderId holder : holders) unwanted[holder].push_back(key.region(corner));
   }
-  for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions);
+  for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions, {});
 }
 
 void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) {
@@ -203,13 +208,13 @@ const RegionTier* RegionDirector::wanted(const TierKey& key) {
 
 // In order of id: those whose copies count, which an absent holder's do for the grace period.
 std::vector<RegionHost> RegionDirector::hosts() const {
-  const Time now = Clock::now();
+  const Time now = Clock::now(), grace_began = now - context_.repair_grace();
   std::vector<RegionHost> hosts;
   for (const auto& [id, member] : context_.roster.members()) {
-    if (member.draining || member.has_failed_since(now - context_.repair_grace())) continue;
+    if (member.draining || member.has_failed_since(grace_began)) continue;
     const auto avoided = avoided_until_.find(id);
     const bool can_take = member.is_live() && (avoided == avoided_until_.end() || avoided->second < now);
-    hosts.push_back({id, member.group, member.speed(), can_take});
+    hosts.push_back({id, member.group, member.speed(), can_take, member.has_been_up_since(grace_began)});
   }
   return hosts;
 }

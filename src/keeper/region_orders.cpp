@@ -29,8 +29,9 @@ void RegionOrders::dispatch() {
   for (const RegionOrder& order : queue_.start()) spawn(context_.node.loop(), run(order));
 }
 
-void RegionOrders::drop(HolderId holder, const std::vector<RegionKey>& regions) {
+void RegionOrders::drop(HolderId holder, const std::vector<RegionKey>& regions, Duration notice) {
   wire::DropData request;
+  request.set_notice_s(to_seconds(notice));
   for (const RegionKey& region : regions) *request.add_regions() = to_wire(region);
   if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
 }

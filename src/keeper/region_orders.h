@@ -16,7 +16,8 @@ class RegionOrders {
   RegionQueue& queue() { return queue_; }
   void dispatch();
 
-  void drop(HolderId holder, const std::vector<RegionKey>& regions);
+  // The holder stops offering them at once, and deletes them after `notice`.
+  void drop(HolderId holder, const std::vector<RegionKey>& regions, Duration notice);
 
  private:
   Async<> run(RegionOrder order);

@@ -16,6 +16,9 @@ constexpr int kMaxRegionCopies = 1000;
 // How many of the neediest regions are tried for one that lacks the host's group.
 constexpr int kRegionsTried = 32;
 
+// Of a host's share. Measured speeds wobble, and that must move nothing.
+constexpr double kShareOutBelow = 0.7;
+
 // Calls `visit` with each aligned cube of `edge` blocks.
 template <class Visit>
 void for_each_cell(const Geometry& geometry, int edge, Visit visit) {
@@ -29,24 +32,61 @@ void for_each_cell(const Geometry& geometry, int edge, Visit visit) {
 
 bool holds(const std::vector<HolderId>& ids, HolderId id) { return std::ranges::find(ids, id) != ids.end(); }
 
+struct Share {
+  const RegionHost* host = nullptr;
+  int regions = 0;
+  double load(double more) const { return (regions + more) / host->speed; }
+};
+using Shares = std::unordered_map<HolderId, Share>;
+
+Shares count_shares(std::span<const RegionPlacement> regions, std::span<const RegionHost> hosts) {
+  Shares shares;
+  for (const RegionHost& host : hosts) shares[host.id].host = &host;
+  for (const RegionPlacement& region : regions) {
+    for (const HolderId id : region.have) ++shares.at(id).regions;
+  }
+  return shares;
+}
+
+// The one that gives up its copy first.
+Share& busiest_of(const std::vector<HolderId>& holders, Shares& shares) {
+  return shares.at(std::ranges::max(holders, {}, [&](HolderId id) { return shares.at(id).load(-0.5); }));
+}
+
+// Adds the taker to the region with the busiest holder, if possible without leaving the region in fewer groups.
+bool move_one(std::span<RegionPlacement> regions, Shares& shares, Share& taker) {
+  RegionPlacement* best = nullptr;
+  std::pair<bool, double> best_merit;
+  for (RegionPlacement& region : regions) {
+    if (region.have.empty() || !region.add.empty() || holds(region.have, taker.host->id)) continue;
+    const Share& giver = busiest_of(region.have, shares);
+    if (giver.load(-0.5) <= taker.load(0.5)) continue;
+    const bool keeps_groups = std::ranges::none_of(region.have, [&](HolderId id) {
+      return id != giver.host->id && shares.at(id).host->group == taker.host->group;
+    });
+    const std::pair merit(keeps_groups, giver.load(-0.5));
+    if (!best || merit > best_merit) std::tie(best, best_merit) = std::pair(&region, merit);
+  }
+  if (!best) return false;
+  --busiest_of(best->have, shares).regions;
+  ++taker.regions;
+  best->add.push_back(taker.host->id);
+  return true;
+}
+
 class Placer {
  public:
   Placer(std::span<RegionPlacement> regions, int copies, std::span<const RegionHost> hosts, uint64_t salt)
-      : regions_(regions), copies_(copies), hosts_(hosts), salt_(salt) {
-    for (const RegionHost& host : hosts) shares_[host.id].host = &host;
-    for (const RegionPlacement& region : regions) {
-      for (const HolderId id : region.have) ++shares_.at(id).regions;
-    }
-  }
+      : regions_(regions), copies_(copies), hosts_(hosts), salt_(salt), shares_(count_shares(regions, hosts)) {}
 
   void drop_surplus() {
     for (RegionPlacement& region : regions_) {
       std::vector<HolderId> kept = region.have;
       while (std::ssize(kept) > copies_) {
-        const auto busiest = std::ranges::max_element(kept, {}, [&](HolderId id) { return shares_.at(id).load(-0.5); });
-        --shares_.at(*busiest).regions;
-        region.drop.push_back(*busiest);
-        kept.erase(busiest);
+        Share& busiest = busiest_of(kept, shares_);
+        --busiest.regions;
+        region.drop.push_back(busiest.host->id);
+        std::erase(kept, busiest.host->id);
       }
     }
   }
@@ -69,12 +109,6 @@ class Placer {
   }
 
  private:
-  struct Share {
-    const RegionHost* host = nullptr;
-    int regions = 0;
-    double load(double more) const { return (regions + more) / host->speed; }
-  };
-
   // Sorts the region with the least speed first.
   struct Need {
     double speed;
@@ -152,7 +186,7 @@ class Placer {
   int copies_;
   std::span<const RegionHost> hosts_;
   uint64_t salt_;
-  std::unordered_map<HolderId, Share> shares_;
+  Shares shares_;
   std::set<Need> needy_;
 };
 
@@ -208,6 +242,20 @@ void place_regions(std::span<RegionPlacement> regions, int copies, std::span<con
   Placer placer(regions, copies, hosts, salt);
   placer.drop_surplus();
   for (bool added = true; added;) added = placer.add_missing();
+}
+
+void share_out_regions(std::span<RegionPlacement> regions, std::span<const RegionHost> hosts, int most) {
+  Shares shares = count_shares(regions, hosts);
+  double copies = 0, speed = 0;
+  for (const RegionHost& host : hosts) {
+    copies += shares.at(host.id).regions;
+    speed += host.speed;
+  }
+  for (const RegionHost& host : hosts) {
+    Share& taker = shares.at(host.id);
+    const auto is_short = [&] { return taker.load(0.5) < kShareOutBelow * copies / speed; };
+    while (most > 0 && host.can_take && host.settled && is_short() && move_one(regions, shares, taker)) --most;
+  }
 }
 
 }  // namespace dlvr

@@ -124,6 +124,52 @@ TEST(PlaceRegions, MovesNothingWhenSpeedsChangeAndReplacesOnlyWhatIsLost) {
   }
 }
 
+// Gives the number of moves until nothing changes any more.
+int share_out_fully(std::vector<RegionPlacement>& regions, int copies, std::span<const RegionHost> hosts) {
+  for (int moves = 0;;) {
+    share_out_regions(regions, hosts, 4);
+    int added = 0;
+    for (RegionPlacement& region : regions) {
+      added += std::ssize(region.add);
+      std::ranges::copy(std::exchange(region.add, {}), std::back_inserter(region.have));
+    }
+    EXPECT_LE(added, 4);
+    moves += added;
+    if (added == 0 || moves > 1000) return moves;
+    place_regions(regions, copies, hosts, 1);
+    for (RegionPlacement& region : regions) {
+      for (const HolderId id : std::exchange(region.drop, {})) std::erase(region.have, id);
+      EXPECT_EQ(region.have.size(), copies);
+    }
+  }
+}
+
+TEST(ShareOutRegions, FillsANewHostOnceItHasSettledAndUndoesNoMove) {
+  for (const auto& [count, copies] : {std::pair{512, 4}, {64, 10}, {8, 20}}) {
+    auto hosts = tenfold_hosts(60, 6);
+    auto regions = placed(count, copies, hosts);
+    hosts.push_back({60, 0, 8, true});
+    EXPECT_EQ(share_out_fully(regions, copies, hosts), 0);
+
+    double fleet_speed = 0;
+    for (const RegionHost& host : hosts) fleet_speed += host.speed;
+    hosts.back().settled = true;
+    const int moves = share_out_fully(regions, copies, hosts);
+    EXPECT_NEAR(moves, 0.7 * count * copies * 8 / fleet_speed, 0.5);
+    EXPECT_EQ(std::ranges::count_if(regions, [](auto& region) { return std::ranges::count(region.have, 60); }), moves);
+  }
+}
+
+TEST(ShareOutRegions, MovesNothingWhenSpeedsWobbleByAQuarter) {
+  auto hosts = tenfold_hosts(600, 6);
+  auto regions = placed(512, 4, hosts);
+  for (RegionHost& host : hosts) {
+    host.speed *= host.id % 2 ? 1.25 : 0.75;
+    host.settled = true;
+  }
+  EXPECT_EQ(share_out_fully(regions, 4, hosts), 0);
+}
+
 TEST(PlaceRegions, DropsSurplusFromTheMostLoadedHost) {
   const std::vector<RegionHost> hosts{{0, 0, 5, true}, {1, 1, 1, true}, {2, 2, 4, true}};
   std::vector<RegionPlacement> regions{{.have = {0, 1, 2}}};

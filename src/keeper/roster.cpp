@@ -40,8 +40,9 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
     const auto found = members_.find(link.id);
     if (found == members_.end()) return;
     Member& member = found->second;
-    if (std::exchange(member.had_failed, member.has_failed()) != member.has_failed())
-      member.failure_changed = link.since;
+    if (std::exchange(member.had_failed, member.has_failed()) == member.has_failed()) return;
+    member.failure_changed = link.since;
+    if (!member.has_failed()) spawn(node_.loop(), ask_room(link.id));  // It may be back with another disk.
   });
   node.fleet().on_liveness(wake);
   node.fleet().on_connect(wake);

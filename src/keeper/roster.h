@@ -30,6 +30,7 @@ class Roster {
     bool is_live() const { return link->liveness == Liveness::live; }
     bool has_failed() const { return link->liveness == Liveness::failed; }
     bool has_failed_since(Time time) const { return has_failed() && failure_changed < time; }
+    bool has_been_up_since(Time time) const { return !has_failed() && failure_changed < time; }
     // Its usual speed. Positive.
     double speed() const;
   };

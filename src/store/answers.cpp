@@ -133,7 +133,7 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
 void drop_data(Store& store, const wire::DropData& request) {
   std::vector<ItemKey> blocks, regions;
   for (const wire::BlockSet& set : request.blocks()) std::ranges::copy(from_wire(set), std::back_inserter(blocks));
-  for (const wire::RegionKey& region : request.regions()) regions.emplace_back(from_wire(region));
+  std::ranges::copy(from_wire(request.regions()), std::back_inserter(regions));
   store.drop(blocks, spare_from(store, request));
   store.drop(regions);
   for (const DatasetId dataset : request.datasets()) store.drop_dataset(dataset);

@@ -84,6 +84,12 @@ std::vector<BlockKey> from_wire(const wire::BlockSet& message) {
   return keys;
 }
 
+std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages) {
+  std::vector<RegionKey> keys;
+  for (const wire::RegionKey& message : messages) keys.push_back(from_wire(message));
+  return keys;
+}
+
 void add_key(wire::BlockSet& set, const BlockKey& key) {
   if (!set.has_of()) *set.mutable_of() = to_wire(key.of);
   set.add_blocks(key.block);

@@ -52,6 +52,8 @@ uint64_t stored_bytes(const Geometry& geometry, const IndexBox& blocks, Level fi
 // Throws a Fault if the two lists differ in length.
 std::vector<BlockKey> from_wire(const wire::BlockSet& message);
 
+std::vector<RegionKey> from_wire(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages);
+
 // `key` is of the same timestep as those already in the set.
 void add_key(wire::BlockSet& set, const BlockKey& key);
 

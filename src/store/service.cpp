@@ -18,6 +18,8 @@ namespace {
 // Puts that wait for the disk. Past this, another is refused at once.
 constexpr size_t kMaxQueuedPutBytes = size_t{1} << 30;
 
+constexpr double kLongestNoticeSeconds = 600;
+
 wire::CopiesLost lost_notice(std::span<const BlockKey> keys) {
   wire::CopiesLost notice;
   for (const BlockKey& key : keys) add_key(*notice.add_blocks(), key);
@@ -103,6 +105,10 @@ class StorageService::Parts {
   }
 
   Async<Parcel<wire::Stored>> drop(Incoming<wire::DropData> call) {
+    if (const double notice_s = call.message.notice_s(); notice_s > 0) {
+      store_.withdraw(from_wire(call.message.regions()));
+      co_await sleep_for(from_seconds(std::min(notice_s, kLongestNoticeSeconds)));
+    }
     const auto work = [&] { drop_data(store_, call.message); };
     co_await workers_.write(work);
     co_return stored();

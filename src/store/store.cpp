@@ -73,7 +73,7 @@ std::vector<RegionKey> Store::regions() const {
   const std::lock_guard lock(mutex_);
   std::vector<RegionKey> keys;
   for (const auto& [key, place] : index_) {
-    if (key.finest > 0) keys.push_back(as_region(key));
+    if (key.finest > 0 && !place.withdrawn) keys.push_back(as_region(key));
   }
   return keys;
 }
@@ -206,6 +206,14 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
 
 void Store::drop(std::span<const ItemKey> keys, Time spare_from) {
   remove_if(keys, false, [&](const Place& place) { return place.recent < spare_from; });
+}
+
+void Store::withdraw(std::span<const RegionKey> regions) {
+  const std::lock_guard lock(mutex_);
+  for (const RegionKey& region : regions) {
+    if (const auto found = index_.find(region); found != index_.end()) found->second.withdrawn = true;
+  }
+  announce({.regions_removed = {regions.begin(), regions.end()}});
 }
 
 void Store::drop_dataset(DatasetId dataset) {

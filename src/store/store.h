@@ -101,6 +101,8 @@ class Store {
 
   // Drops those that were last put or confirmed before `spare_from`. What the store started with dates from its start.
   void drop(std::span<const ItemKey> keys, Time spare_from = Time::max());
+  // No longer lists these, and announces them as removed. They can still be read until they are dropped.
+  void withdraw(std::span<const RegionKey> regions);
   void drop_dataset(DatasetId dataset);
 
  private:
@@ -108,6 +110,7 @@ class Store {
     std::shared_ptr<Pack> pack;
     size_t slot = 0;
     Time recent;
+    bool withdrawn = false;
 
     const PackItem& item() const { return pack->table.items[slot]; }
     IndexBox box(Level level) const { return stored_box(pack->table.geometry, pack->table.blocks(item()), level); }

@@ -105,7 +105,7 @@ def in_parallel(work: Callable[[int], Any], items: Iterable[int]) -> list[Any]:
 
 
 @contextlib.contextmanager
-def meanwhile(step: Callable[[int], None]) -> Iterator[None]:
+def meanwhile(step: Callable[[int], object]) -> Iterator[None]:
     """Calls step(0), step(1), ... on another thread, and passes on its failure."""
     done = threading.Event()
 
