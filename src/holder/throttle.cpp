@@ -13,13 +13,12 @@ Duration cpu_time(clockid_t clock) {
 }
 
 Time Throttle::charge(bool rested) {
-  const double further = further_;
   const std::scoped_lock lock(mutex_);
   const Duration used = std::max(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - charged_cpu_, Duration::zero());
   charged_cpu_ += used;
   const Time now = Clock::now();
-  if (slowdown_ == 0 && further == 1) return paid_until_ = now;
-  paid_until_ += from_seconds(to_seconds(used) * std::max(slowdown_, 1.0) * further);
+  if (slowdown_ == 0 && further_ == 1) return paid_until_ = now;
+  paid_until_ += from_seconds(to_seconds(used) * factor());
   if (rested) paid_until_ = std::max(paid_until_, now);
   return paid_until_;
 }

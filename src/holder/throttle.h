@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <ctime>
 #include <mutex>
@@ -17,6 +18,9 @@ class Throttle {
  public:
   // `slowdown` is 0 for none. `further` may change at any time.
   Throttle(double slowdown, const std::atomic<double>& further) : slowdown_(slowdown), further_(further) {}
+
+  // How many times longer than its CPU time a piece of work takes.
+  double factor() const { return std::max(slowdown_, 1.0) * further_; }
 
   // Call it before working, after a rest. What other threads used in the meantime is paid for from that rest.
   void resume();

@@ -11,7 +11,8 @@ using namespace std::chrono_literals;
 constexpr int kFirstProbes = 6;
 constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
 
-// Other work gets a piece done at least this often.
+// While frames keep the holder busy, all other work together gets this share of a core, and a piece done this often.
+constexpr double kOtherWorkShare = 0.1;
 constexpr Duration kLongestWait = 250ms;
 
 // More would only make a disk seek.
@@ -173,10 +174,15 @@ void Workshop::probe() {
 }
 
 void Workshop::give_way() {
+  thread_local Duration cpu_before{};
+  const Duration cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  const double piece_s = to_seconds(cpu - std::exchange(cpu_before, cpu)) * throttle_.factor();
   throttle_.pace();
   std::unique_lock lock(mutex_);
-  other_work_seen_ = Clock::now();
-  became_idle_.wait_for(lock, kLongestWait, [this] { return queue_.is_idle(); });
+  const Time now = other_work_seen_ = Clock::now();
+  const Duration rest = from_seconds(piece_s * (1 / kOtherWorkShare - 1));
+  other_work_due_ = queue_.is_idle() ? now : std::min(std::max(other_work_due_, now) + rest, now + kLongestWait);
+  became_idle_.wait_until(lock, Time(other_work_due_), [this] { return queue_.is_idle(); });
   throttle_.resume();
 }
 

@@ -53,7 +53,7 @@ class Workshop {
   DrawQueue queue_;
   SpeedMeter per_cpu_second_;  // Effort, against the processor time of the thread that drew it.
   int probes_ = 0;
-  Time other_work_seen_;
+  Time other_work_seen_, other_work_due_;
   std::optional<clockid_t> rival_clock_;  // The reading thread's, if it shares one core with the drawing.
   std::vector<std::jthread> threads_;
 };
