@@ -20,8 +20,6 @@ constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member tha
 constexpr Duration kWatchSilence = 3s;
 constexpr int64_t kPagesPerRead = 512;
 
-constexpr const char* kRestoredAdvice = "the catalog has been restored from a backup: restart this gateway";
-
 Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
 
 }  // namespace
@@ -68,8 +66,8 @@ Async<> Catalog::follow() {
       co_await etcd_.watch(live, replica_.revision(), apply);
       must_read = true;
     } catch (const Fault& fault) {
-      spdlog::log(fault.reason == "catalog_down" ? spdlog::level::debug : spdlog::level::err,
-                  "following the catalog: {}", fault.what());
+      spdlog::log(fault.reason == "bad_record" ? spdlog::level::err : spdlog::level::debug, "following the catalog: {}",
+                  fault.what());
     }
     co_await sleep_for(kRetryPause);
   }
@@ -78,23 +76,24 @@ Async<> Catalog::follow() {
 // Also runs when nobody asks, which is how a watch on a stalled member is found out.
 Async<> Catalog::probe() {
   const std::vector<KeyRange> beacon = {{keys::kBeacon}};
-  while (true) {
+  for (std::string last_reason;;) {
     const uint64_t number = ++probes_begun_;
-    std::string problem;
+    std::string reason, news = "the catalog is working again";
     try {
       const Time began = Clock::now();
       const Revision known = replica_.revision();
       const Snapshot snapshot = co_await etcd_.read(beacon);
       outdated_ = outdated_ || snapshot.revision < known;
-      if (outdated_) throw Fault(FaultKind::unavailable, "catalog_restored", kRestoredAdvice);
+      if (outdated_) throw catalog_restored();
       const auto& found = snapshot.ranges.at(0);
       co_await reach(found.empty() ? 1 : found[0].revision);
       current_at_ = began;
     } catch (const Fault& fault) {
-      problem = fault.what();
+      reason = fault.reason;
+      news = fault.what();
     }
-    if (up_ != problem.empty()) spdlog::warn("{}", up_ ? problem : "the catalog is working again");
-    up_ = problem.empty();
+    if (std::exchange(last_reason, reason) != reason) spdlog::warn("{}", news);
+    up_ = reason.empty();
     probes_ended_ = number;
     probed_.notify_all();
     if (probes_wanted_ <= number) co_await probe_wanted_.wait(Clock::now() + kProbeInterval);

@@ -18,6 +18,11 @@ constexpr size_t kMaxBytesDecodedOnLoop = 64 << 10;
 
 }  // namespace
 
+Fault catalog_restored() {
+  return {FaultKind::unavailable, "catalog_restored",
+          "the catalog has been restored from a backup: restart this gateway"};
+}
+
 Etcd::Etcd(const std::vector<std::string>& addresses, const CredentialFiles& files, Link& link,
            asio::thread_pool& workers)
     : workers_(workers) {
@@ -56,7 +61,14 @@ Async<Answer> Etcd::call(std::string path, std::string request, Answer (*decode)
 }
 
 Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
-  return call("/v3/kv/txn", etcd_json::read_request(ranges), etcd_json::read_answer);
+  Snapshot snapshot = co_await call("/v3/kv/txn", etcd_json::read_request(ranges), etcd_json::read_answer);
+  require_same(snapshot.cluster);
+  co_return snapshot;
+}
+
+void Etcd::require_same(ClusterId cluster) {
+  if (cluster_ == 0) cluster_ = cluster;
+  if (cluster != cluster_) throw catalog_restored();
 }
 
 Async<std::optional<Revision>> Etcd::commit(Txn txn) {
@@ -75,6 +87,7 @@ Async<> Etcd::watch(KeyRange range, Revision from, std::function<void(std::vecto
   struct Compacted {};
   const std::function on_line = [&](std::string line) -> Async<> {
     WatchReport report = co_await decoded(std::move(line), etcd_json::watch_answer);
+    require_same(report.cluster);
     if (report.compacted) throw Compacted();
     on_changes(std::move(report.changes));
   };

@@ -6,13 +6,15 @@
 #include <memory>
 #include <vector>
 
+#include "base/fault.h"
 #include "catalog/etcd_json.h"
 #include "catalog/member_client.h"
 
 namespace dlvr {
 
 // A client of an etcd cluster. A call goes to the member that answered last, and also to the next ones if that one
-// fails or dawdles. It throws an unavailable Fault, "catalog_down", when none has answered in time.
+// fails or dawdles. It throws an unavailable Fault, "catalog_down", when none has answered in time. Reads and watches
+// throw catalog_restored() if the cluster is not the one that answered first, since revisions then mean something else.
 class Etcd {
  public:
   // Long answers are decoded on `workers`.
@@ -43,9 +45,14 @@ class Etcd {
   template <class Answer>
   Async<Answer> decoded(std::string text, Answer (*decode)(const std::string&));
 
+  void require_same(ClusterId cluster);
+
   std::vector<std::unique_ptr<MemberClient>> members_;
   asio::thread_pool& workers_;
+  ClusterId cluster_ = 0;
   size_t preferred_, watched_ = 0;
 };
+
+Fault catalog_restored();
 
 }  // namespace dlvr

@@ -41,6 +41,8 @@ std::string bytes_at(const json& object, const char* field) {
 
 int64_t number_at(const json& object, const char* field) { return std::stoll(object.value(field, "0")); }
 
+ClusterId cluster_of(const json& answer) { return std::stoull(answer.value("/header/cluster_id"_json_pointer, "0")); }
+
 const json& list_at(const json& object, const char* field) {
   static const json kEmpty = json::array();
   return object.contains(field) ? object[field] : kEmpty;
@@ -76,7 +78,7 @@ std::string read_request(const std::vector<KeyRange>& ranges) {
 
 Snapshot read_answer(const std::string& text) {
   return parse(text, [](const json& answer) {
-    Snapshot snapshot{number_at(answer.at("header"), "revision")};
+    Snapshot snapshot{.revision = number_at(answer.at("header"), "revision"), .cluster = cluster_of(answer)};
     for (const json& response : answer.at("responses")) {
       auto& range = snapshot.ranges.emplace_back();
       for (const json& entry : list_at(response.at("response_range"), "kvs")) range.push_back(key_value(entry));
@@ -114,7 +116,7 @@ std::string watch_request(const KeyRange& range, Revision from) {
 WatchReport watch_answer(const std::string& text) {
   return parse(text, [](const json& answer) {
     const json& result = answer.at("result");
-    WatchReport report{.compacted = number_at(result, "compact_revision") != 0};
+    WatchReport report{.compacted = number_at(result, "compact_revision") != 0, .cluster = cluster_of(result)};
     if (!report.compacted && result.value("canceled", false)) throw std::runtime_error("cancelled");
     for (const json& event : list_at(result, "events")) {
       report.changes.push_back(key_value(event.at("kv")));

@@ -12,6 +12,7 @@ namespace dlvr {
 // Counts etcd's writes. A key's revision is that of its last change, and 0 while it is absent.
 using Revision = int64_t;
 using LeaseId = int64_t;
+using ClusterId = uint64_t;  // A restore from a back-up changes it.
 
 struct KeyRange {
   static KeyRange under(const std::string& prefix);
@@ -31,6 +32,7 @@ struct KeyValue {
 struct Snapshot {
   Revision revision = 0;
   std::vector<std::vector<KeyValue>> ranges;
+  ClusterId cluster = 0;
 };
 
 // Happens whole if the keys in `unchanged` still have those revisions, and otherwise not at all.
@@ -51,6 +53,7 @@ constexpr size_t kMaxTxnBytes = 1'400'000;
 struct WatchReport {
   std::vector<KeyValue> changes;  // Of whole revisions, in order.
   bool compacted = false;         // The changes asked for are forgotten, and the watch is over.
+  ClusterId cluster = 0;
 };
 
 namespace etcd_json {

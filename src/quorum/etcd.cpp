@@ -68,8 +68,8 @@ CommandLine etcd_command(const NodeConfig& config, const std::vector<EtcdMember>
       "--pre-vote",
       "--strict-reconfig-check=false",  // It would forbid replacing one member while another is down.
       "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=5m",
-      "--snapshot-count=10000",  // The log since the last snapshot stays in memory.
+      "--auto-compaction-retention=1m",  // History counts against the quota, and each commit adds whole pages.
+      "--snapshot-count=10000",          // The log since the last snapshot stays in memory.
       "--max-txn-ops=256",
       "--quota-backend-bytes=8589934592",
       "--logger=zap",

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/fault.h"
+#include "base/hash.h"
 #include "node/process.h"
 #include "quorum/etcd.h"
 #include "quorum/rejoin.h"
@@ -67,6 +68,9 @@ void restore_catalog_member(const NodeConfig& config, const std::filesystem::pat
     throw Fault(FaultKind::conflict, "not_empty", "move " + etcd_dir(config).string() + " away first");
   }
   CommandLine command = {"etcdctl", "snapshot", "restore", std::filesystem::absolute(file)};
+  // The same on every member, and new, so that gateways and members from before notice that this is another cluster.
+  const std::string summary = output_of({"etcdctl", "snapshot", "status", std::filesystem::absolute(file)});
+  command.push_back(fmt::format("--initial-cluster-token={:x}", checksum(std::as_bytes(std::span(summary)))));
   std::ranges::copy(identity_flags(config, configured_members(config)), std::back_inserter(command));
   output_of(command);
 }

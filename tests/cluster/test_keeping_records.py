@@ -93,6 +93,24 @@ def test_a_gateway_that_outlives_a_restore_stops_writing(start_cluster: StartClu
     wait_for(lambda: is_saved(noise.put(0)), "the restarted gateway")
 
 
+def test_a_gateway_that_stalls_through_a_restore_stops_writing(start_cluster: StartCluster) -> None:
+    """When it wakes, the restored catalog's revision is past its own, so that alone gives nothing away."""
+    cluster = start_cluster()
+    noise, backup = Noise(cluster), cluster.dir / "catalog.db"
+    dlvr("backup", "--config", cluster.gateways[0].config_file, backup)
+    assert is_saved(noise.put(0))
+    cluster.gateways[0].pause()
+    revision = etcdctl(cluster, "get", "none")
+    for member in cluster.catalog:
+        member.wipe()
+        dlvr("restore", "--config", member.config_file, backup)
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: etcdctl(cluster, "put", "dlvr/1/live/beacon", "") > revision + 5, "the revision to pass")
+    cluster.gateways[0].resume()
+    assert [noise.put(block) for block in range(3)] == [503] * 3
+
+
 def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     Noise(cluster, name="doomed").put_all(gateway=1)
