@@ -120,11 +120,13 @@ class Node:
     def resume(self) -> None:
         os.kill(self.pid, signal.SIGCONT)
 
-    def restart(self) -> None:
+    def restart(self, environment: dict[str, str] | None = None) -> None:
         """Kills it first if it runs. Does not wait until it serves."""
         self.kill()
         with self.log.open("ab") as log:
-            self._child = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self._child = subprocess.Popen(
+                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, **(environment or {})}
+            )
         self.pid = self._child.pid
 
     def wipe(self) -> None:
