@@ -17,7 +17,11 @@ void mend_checksum(std::span<std::byte> pack) {
   const auto table = pack.first(*size);
   const uint64_t sum = checksum(table.subspan(sizeof sum));
   std::memcpy(table.data(), &sum, sizeof sum);
-  if (const auto decoded = decode_table(table)) DLVR_CHECK(std::ranges::equal(encode(*decoded), table));
+  constexpr size_t kAfterVersion = 16;  // Either version is read, but the kind of item decides which is written.
+  if (const auto decoded = decode_table(table)) {
+    const std::vector<std::byte> again = encode(*decoded);
+    DLVR_CHECK(std::ranges::equal(std::span(again).subspan(kAfterVersion), table.subspan(kAfterVersion)));
+  }
 }
 
 void start_store_on(std::span<const std::byte> input) {

@@ -1,0 +1,58 @@
+// Takes the input for a .npy file, a BOV header and a log of etcd.
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/fault.h"
+#include "formats/bov.h"
+#include "quorum/wal.h"
+#include "source/npy.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Scratch {
+  Scratch() {
+    fs::create_directories(folder / "member/wal");
+    write("data.raw", std::string(4096, '\0'));
+  }
+  Scratch(const Scratch&) = delete;
+  ~Scratch() { fs::remove_all(folder); }
+
+  fs::path write(const std::string& name, std::string_view bytes) const {
+    std::ofstream(folder / name, std::ios::binary) << bytes;
+    return folder / name;
+  }
+
+  const fs::path folder = fs::temp_directory_path() / ("dlvr-fuzz-" + std::to_string(getpid()));
+};
+
+template <class Open>
+void read_last_voxel(Open open) {
+  try {
+    const std::unique_ptr<StoredArray> array = open();
+    const auto [nx, ny, nz] = array->shape();
+    float value = 0;
+    array->read(IndexBox::of({nx - 1, ny - 1, nz - 1}), {&value, 1});
+  } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): a refusal is a right answer.
+  }
+}
+
+}  // namespace
+}  // namespace dlvr
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace dlvr;
+  static const Scratch scratch;
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  read_last_voxel([&] { return open_npy(scratch.write("in.npy", input)); });
+  // A header names its data file, and must find none but the scratch folder's.
+  if (input.find('/') == std::string_view::npos) {
+    read_last_voxel([&] { return open_bov(scratch.write("in.bov", input)).array; });
+  }
+  scratch.write("member/wal/0.wal", input);
+  last_log_position(scratch.folder);
+  return 0;
+}
