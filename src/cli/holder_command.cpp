@@ -21,7 +21,7 @@ void keep_freed_memory() {
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); });
-  const Joiner joiner(node, store, [&] { return drawing.load().usual_speed; });
+  const Joiner joiner(node, [&] { return drawing.load().usual_speed; });
   node.run();
 }
 

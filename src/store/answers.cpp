@@ -101,13 +101,10 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
   wire::Inventory inventory;
   inventory.mutable_stamp()->set_boot_id(store.boot_id());
   inventory.mutable_stamp()->set_tick(Clock::now().time_since_epoch().count());
-  inventory.set_store_id(store.store_id());
-  inventory.set_boot_id(store.boot_id());
   inventory.set_room_bytes(store.room_bytes());
   const StoreUsage usage = store.usage();
   inventory.set_block_bytes(usage.block_bytes);
   inventory.set_region_bytes(usage.region_bytes);
-  inventory.set_damaged_copies(usage.damaged_copies);
 
   std::map<TimestepKey, wire::BlockSet*> lists;
   for (const wire::TimestepKey& of : request.list()) {
@@ -123,9 +120,6 @@ wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& re
     digest->set_count(digest->count() + 1);
     digest->set_digest(digest->digest() + digest_term(key.block, key.fingerprint));
     if (const auto list = lists.find(key.of); list != lists.end()) add_key(*list->second, key);
-  }
-  if (request.with_regions()) {
-    for (const RegionKey& region : store.regions()) *inventory.add_regions() = to_wire(region);
   }
   return inventory;
 }

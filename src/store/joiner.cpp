@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/fault.h"
+#include "base/secret.h"
 
 namespace dlvr {
 namespace {
@@ -15,8 +16,7 @@ constexpr Duration kForgottenAfter = 10s;
 
 }  // namespace
 
-Joiner::Joiner(Node& node, Store& store, std::function<float()> speed)
-    : node_(node), store_(store), speed_(std::move(speed)) {
+Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(std::move(speed)) {
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {
     if (connection->peer().role != Role::gateway) return;
     ++gateways_connected_;
@@ -29,7 +29,7 @@ Async<> Joiner::run() {
   const auto& gateways = node_.config().holder.gateways;
   while (speed_() <= 0) co_await sleep_for(kFirstPause);
   // Each holder starts at another gateway.
-  for (size_t turn = store_.boot_id() % gateways.size();;) {
+  for (size_t turn = random_id() % gateways.size();;) {
     for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
       const bool joined = co_await try_join(gateways[turn++ % gateways.size()]);
       if (joined) break;
@@ -47,9 +47,6 @@ Async<bool> Joiner::try_join(std::string gateway) {
   try {
     wire::Join join;
     join.set_address(node_.config().advertise);
-    join.set_store_id(store_.store_id());
-    join.set_boot_id(store_.boot_id());
-    join.set_room_bytes(store_.room_bytes());
     join.set_speed(speed_());
     connection = co_await node_.endpoint().dial(gateway, Role::gateway, std::string());
     co_await connection->call<wire::Joined>(join, Lane::control, kJoinTimeout);

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "node/node.h"
-#include "store/store.h"
+#include "protocol/storage.pb.h"
 
 namespace dlvr {
 
@@ -12,14 +12,13 @@ namespace dlvr {
 class Joiner {
  public:
   // `speed` gives wire::Load's usual_speed, or 0 until that is measured. Joining waits for it.
-  Joiner(Node& node, Store& store, std::function<float()> speed);
+  Joiner(Node& node, std::function<float()> speed);
 
  private:
   Async<> run();
   Async<bool> try_join(std::string gateway);
 
   Node& node_;
-  Store& store_;
   std::function<float()> speed_;
   int gateways_connected_ = 0;
 };

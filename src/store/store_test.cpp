@@ -145,6 +145,10 @@ TEST_F(StoreTest, RegionsLeaveTheLastTenthOfTheRoomToBlocks) {
   put();
   restart();
   EXPECT_THAT(store->regions(), ElementsAre(region));
+
+  store->withdraw({&region, 1});
+  EXPECT_THAT(store->regions(), IsEmpty());
+  EXPECT_EQ(store->read(region, 3).values.size() * sizeof(float), voxels.size());
 }
 
 TEST_F(StoreTest, ADropSparesWhatWasClaimedSinceItsStamp) {

@@ -183,6 +183,19 @@ def test_a_lost_holders_regions_are_replaced_and_the_surplus_goes_when_it_return
     expect_whole_frame(cluster)
 
 
+def test_a_new_holder_takes_a_share_of_the_regions(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=1", "--set", "region_copies=3,2,2", "--slowdown", "2:2")
+    newcomer = cluster.holders[0]
+    newcomer.kill()
+    cluster.run("synth", "--dataset", "nova", "--shape", "288,96,64", "--block", BLOCK)
+    wait_for_regions(cluster)
+    copies = len(files(cluster.holders, ".region"))
+    newcomer.restart()
+    wait_for(lambda: len(files([newcomer], ".region")) >= copies / len(cluster.holders) / 3, "it to fill")
+    wait_for_regions(cluster)
+    assert len(files(cluster.holders, ".region")) == copies
+
+
 def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster) -> None:
     cluster, old, new = start_cluster(), volume(5), volume(6)
     ingest(cluster, old)
