@@ -21,7 +21,11 @@ fleet's. *Weakest* is the slowest region's total speed, over the fastest's. Rend
 
 The headline is the worst 5% of frames, so the tail decides it. Webster's result depends on measured speeds, which drift, so it cannot be
 recomputed as a hash can. Instead it starts from what the holders announce and only fills gaps. That makes it stable, and still needs no record.
-It takes 9 ms for the largest tier, on a worker thread. The price is that a new holder gets no share of existing regions.
+It takes 9 ms for the largest tier, on a worker thread. The price was that a new holder got no share of existing regions.
+
+So a second step now adds a copy on a holder that has under 70% of its share, and the ordinary rule for surplus then takes one from the busiest. It keeps no state
+either. At 70%, speeds that wobble by a quarter move nothing. Moves brought a new hazard: a copy that vanishes under a frame shows in its manifest as a failure, in a
+cluster where nothing failed. So a surplus copy is first withdrawn from the gateways, and stays readable for 15 s.
 
 Each timestep and tier is balanced by itself, because a frame uses one timestep. So the slowest holders never get a tier-3 region, which suits
 the floor of a frame.

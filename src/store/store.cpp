@@ -101,7 +101,7 @@ void Store::listen(std::function<void(const StoreChange&)> listener) {
 uint64_t Store::room_bytes() const {
   const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
   const std::lock_guard lock(mutex_);
-  return room_given(free_bytes);
+  return room_given(free_bytes) + usage_.region_bytes;
 }
 
 Store::Place Store::place_of(const ItemKey& key, Level level) const {
@@ -194,7 +194,9 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   }
   if (table.items.empty()) return;
   if (table.items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
-  reserve(bytes, table.items.front().finest > 0);
+  const bool for_region = table.items.front().finest > 0;
+  if (!for_region) evict_regions_for(bytes);
+  reserve(bytes, for_region);
   try {
     admit(on_disk([&] { return folder_.write(std::move(table), voxels, pace); }), now);
   } catch (...) {
@@ -244,6 +246,15 @@ void Store::discard(const ItemKey& key, const Place& place) {
   if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) > 0) {
     spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
   }
+}
+
+// The finest go first, since each serves the fewest blocks.
+void Store::evict_regions_for(uint64_t bytes) {
+  const auto fits = [&] { return bytes + usage().region_bytes <= room_bytes(); };
+  if (fits() || bytes > room_bytes()) return;
+  std::vector<RegionKey> victims = regions();
+  std::ranges::stable_sort(victims, {}, &RegionKey::finest);
+  for (auto victim = victims.begin(); victim != victims.end() && !fits(); ++victim) drop(std::array{ItemKey(*victim)});
 }
 
 void Store::reserve(uint64_t bytes, bool for_region) {

@@ -81,6 +81,7 @@ class Store {
   // `listener` hears of every later change, in order, on the thread that made it. It must not call the store.
   void listen(std::function<void(const StoreChange&)> listener);
 
+  // For blocks, which push regions out if they must.
   uint64_t room_bytes() const;
 
   // One level with its border, checked. Throws a not_found Fault, with the reason "absent" or "damaged".
@@ -122,6 +123,7 @@ class Store {
   // False if the copy is damaged, and then it is gone.
   bool read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes);
   void discard(const ItemKey& key, const Place& place);
+  void evict_regions_for(uint64_t bytes);
   void reserve(uint64_t bytes, bool for_region);
   void unreserve(uint64_t bytes);
   void admit(const std::shared_ptr<Pack>& pack, Time now);

@@ -134,21 +134,58 @@ TEST_F(StoreTest, RefusesCleanlyAtItsLimitAndOnAFullDisk) {
   EXPECT_THAT(store->blocks(), ElementsAre(first.keys[0]));
 }
 
-TEST_F(StoreTest, RegionsLeaveTheLastTenthOfTheRoomToBlocks) {
-  const RegionKey region{kSampleTimestep, 3, 0};
-  const std::vector<std::byte> voxels(stored_bytes(kSampleGeometry, blocks_of(kSampleGeometry, region), 3));
-  const NewItem item{{0, 3, {0, 0, 0, checksum(voxels)}}, {{{}, {}, {}, voxels}}};
-  const auto put = [&] { store->put(kSampleTimestep, kSampleGeometry, {&item, 1}, Clock::now(), [] {}); };
-  restart(voxels.size() * 1.05);
-  EXPECT_THAT(put, fails_with("disk_full"));
-  restart(voxels.size() * 1.15);
-  put();
-  restart();
-  EXPECT_THAT(store->regions(), ElementsAre(region));
+struct SampleRegion {
+  void put_in(Store& store) const {
+    const NewItem item{PackItem::of_region(key, {0, 0, 0, checksum(voxels)}), {{{}, {}, {}, voxels}}};
+    store.put(kSampleTimestep, kSampleGeometry, {&item, 1}, Clock::now(), [] {});
+  }
 
-  store->withdraw({&region, 1});
+  RegionKey key{kSampleTimestep, 3, 0, 42};
+  std::vector<std::byte> voxels{stored_bytes(kSampleGeometry, blocks_of(kSampleGeometry, key), 3), std::byte{}};
+};
+
+TEST_F(StoreTest, RegionsLeaveTheLastTenthOfTheRoomToBlocks) {
+  const SampleRegion region;
+  restart(region.voxels.size() * 1.05);
+  EXPECT_THAT([&] { region.put_in(*store); }, fails_with("disk_full"));
+  restart(region.voxels.size() * 1.15);
+  region.put_in(*store);
+  restart();
+  EXPECT_THAT(store->regions(), ElementsAre(region.key));
+}
+
+TEST_F(StoreTest, RegionsMakeWayForBlocksThatThenFit) {
+  const SampleRegion region;
+  const SampleBatch fitting({0}), too_large({0, 1});
+  restart(fitting.voxels.size());
+  region.put_in(*store);
+  EXPECT_EQ(store->room_bytes(), fitting.voxels.size());
+  EXPECT_THAT([&] { too_large.put_in(*store); }, fails_with("disk_full"));
+  EXPECT_THAT(store->regions(), ElementsAre(region.key));
+  fitting.put_in(*store);
   EXPECT_THAT(store->regions(), IsEmpty());
-  EXPECT_EQ(store->read(region, 3).values.size() * sizeof(float), voxels.size());
+}
+
+TEST_F(StoreTest, AWithdrawnRegionIsNotListedButCanBeRead) {
+  const SampleRegion region;
+  region.put_in(*store);
+  store->withdraw({&region.key, 1});
+  EXPECT_THAT(store->regions(), IsEmpty());
+  EXPECT_EQ(store->read(region.key, 3).values.size() * sizeof(float), region.voxels.size());
+}
+
+TEST_F(StoreTest, OpensAVersion1RegionAsOneOfNoContent) {
+  const SampleRegion region{.key = {kSampleTimestep, 3, 0, 0}};
+  region.put_in(*store);
+  FaultyDisk::Bytes pack = only_pack();
+  store->drop(std::array{ItemKey(region.key)});
+  pack[12] = std::byte{1};
+  const uint64_t sum = checksum(std::span(pack).first(*table_size(pack)).subspan(sizeof sum));
+  std::memcpy(pack.data(), &sum, sizeof sum);
+  disk->open("old.region", OpenMode::create)->write(0, pack);
+  restart();
+  EXPECT_THAT(store->regions(), ElementsAre(region.key));
+  EXPECT_EQ(store->usage().damaged_copies, 0);
 }
 
 TEST_F(StoreTest, ADropSparesWhatWasClaimedSinceItsStamp) {

@@ -33,6 +33,7 @@ void follow_any_records(const std::string& input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace dlvr;
+  google::protobuf::SetLogHandler(nullptr);
   const std::string input(data, data + size);
   allowing_faults([&] { etcd_json::read_answer(input); });
   allowing_faults([&] { etcd_json::txn_answer(input); });

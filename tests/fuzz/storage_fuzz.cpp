@@ -44,6 +44,7 @@ void answer_every_call(std::span<const uint8_t> input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
+  google::protobuf::SetLogHandler(nullptr);
   dlvr::answer_every_call({data, size});
   return 0;
 }
