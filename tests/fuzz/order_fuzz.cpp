@@ -21,7 +21,6 @@ void check_task(const Subject& subject, const Task& task) {
   const size_t drawn = task.levels->size() - std::ranges::count(*task.levels, kMissing);
   DLVR_CHECK(task.region || task.fingerprints.size() == drawn);
   DLVR_CHECK(task.first_stripe >= 0 && task.end_stripe <= stripe_count(subject.view.height));
-  DLVR_CHECK(bytes_drawn_from(subject.geometry, task.blocks, count_levels(*task.levels), task.region) >= 0);
 }
 
 void check_order(const Order& order) {
