@@ -12,6 +12,10 @@ constexpr int kUnsentKernelBytes = 32 << 10;
 
 constexpr double kUnmeasuredBytesPerS = 100e6 / 8;
 
+// Taken for a connection with no recent sends to judge by. The kernel's figure leaves out the client's own window,
+// which starts small, and that CUBIC starts again from this after a pause.
+constexpr size_t kFirstWindowBytes = 14'600;
+
 TcpPath path_of(asio::ip::tcp::socket& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -81,7 +85,9 @@ Duration Caller::time_to_drain() const {
 }
 
 Duration Caller::time_to_send(size_t bytes) {
-  return time_to_drain() + delivery_time(bytes, bytes_per_s(), path_of(socket()));
+  TcpPath path = path_of(socket());
+  if (!sends_.cautious_bytes_per_s(Clock::now())) path.window_bytes = kFirstWindowBytes;
+  return time_to_drain() + delivery_time(bytes, bytes_per_s(), path);
 }
 
 }  // namespace dlvr
