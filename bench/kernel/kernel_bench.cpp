@@ -10,6 +10,7 @@
 
 #include "base/machine.h"
 #include "render/caster.h"
+#include "render/optics.h"
 #include "volume/keys.h"
 #include "workbench.h"
 
@@ -24,51 +25,65 @@ double thread_ms() {
 
 struct Sample {
   std::vector<Scene> scenes;
-  double share = 1;  // Of all the volume's scenes.
+  std::vector<ValueRange> ranges;  // Of each block's finest level, by id.
+  double share = 1;                // Of all the volume's scenes.
   double brick_ms = 0;
 };
 
-// One level of some blocks, as a single array.
-Voxels read_level(const VolumeSource& source, const Geometry& geometry, const IndexBox& blocks, Level level) {
-  Voxels voxels{level, geometry.voxels_of(blocks, level, kBorder), {}};
-  if (level == 0) return read_voxels(source, voxels.box);
-  voxels.values.resize(voxels.box.count());
-  std::mutex mutex;
-  in_parallel(blocks.count(), usable_cores(), [&](int n) {
-    const Voxels part = read_levels(source, geometry, geometry.block_id(blocks.at(n)))[level];
-    const std::scoped_lock lock(mutex);
-    copy_overlap(part.box, part.values, voxels.box, voxels.values);
-  });
-  return voxels;
-}
+struct Loader {
+  const VolumeSource& source;
+  Geometry geometry;
+  int every = 13;
+  double near = 0;  // If set, level 0 is only the scenes whose middles are this near to `eye`.
+  Vec3 eye{};
 
-// At level 0, cubes of 2x2x2 blocks with a brick each. At the others, regions that share one.
-Sample load(const VolumeSource& source, const Geometry& geometry, Level level, int every) {
-  const int edge = level == 0 ? 2 : region_edge(geometry.block, level);
-  std::vector<IndexBox> cubes;
-  for (BlockId id = 0; id < geometry.block_count(); ++id) {
-    const IndexBox cube = geometry.cell_around(geometry.block_at(id), edge);
-    if (cube.low == geometry.block_at(id)) cubes.push_back(cube);
+  // One level of some blocks, as a single array.
+  Voxels read_level(const IndexBox& blocks, Level level, std::vector<ValueRange>& ranges) const {
+    Voxels voxels{level, geometry.voxels_of(blocks, level, kBorder), {}};
+    voxels.values.resize(voxels.box.count());
+    std::mutex mutex;
+    in_parallel(blocks.count(), usable_cores(), [&](int n) {
+      const BlockId id = geometry.block_id(blocks.at(n));
+      const auto levels = read_levels(source, geometry, id);
+      const auto [low, high] = std::ranges::minmax(levels[0].values);
+      ranges[id] = {low, high};
+      const std::scoped_lock lock(mutex);
+      copy_overlap(levels[level].box, levels[level].values, voxels.box, voxels.values);
+    });
+    return voxels;
   }
-  Sample sample;
-  const auto brick_of = [&](const IndexBox& blocks) {
-    Voxels voxels = read_level(source, geometry, blocks, level);
-    const double start = thread_ms();
-    auto brick = make_brick(geometry, std::move(voxels));
-    sample.brick_ms += thread_ms() - start;
-    return brick;
-  };
-  for (size_t n = 0; n < cubes.size(); n += cubes.size() > 1000 ? every : 1) {
-    Scene scene{cubes[n], {}};
-    if (level > 0) scene.bricks.assign(scene.blocks.count(), brick_of(scene.blocks));
-    while (std::ssize(scene.bricks) < scene.blocks.count()) {
-      scene.bricks.push_back(brick_of(IndexBox::of(scene.blocks.at(scene.bricks.size()))));
+
+  // At level 0, cubes of 2x2x2 blocks with a brick each. At the others, regions that share one.
+  Sample load(Level level) const {
+    const int edge = level == 0 ? 2 : region_edge(geometry.block, level);
+    const bool only_near = level == 0 && near > 0;
+    std::vector<IndexBox> cubes;
+    for (BlockId id = 0; id < geometry.block_count(); ++id) {
+      const IndexBox cube = geometry.cell_around(geometry.block_at(id), edge);
+      const Box bounds = geometry.bounds_of(cube);
+      if (only_near && length(0.5 * (bounds.min + bounds.max) - eye) > near) continue;
+      if (cube.low == geometry.block_at(id)) cubes.push_back(cube);
     }
-    sample.scenes.push_back(std::move(scene));
+    Sample sample{.ranges = std::vector<ValueRange>(geometry.block_count())};
+    const auto brick_of = [&](const IndexBox& blocks) {
+      Voxels voxels = read_level(blocks, level, sample.ranges);
+      const double start = thread_ms();
+      auto brick = make_brick(geometry, std::move(voxels));
+      sample.brick_ms += thread_ms() - start;
+      return brick;
+    };
+    for (size_t n = 0; n < cubes.size(); n += cubes.size() > 100 ? every : 1) {
+      Scene scene{cubes[n], {}};
+      if (level > 0) scene.bricks.assign(scene.blocks.count(), brick_of(scene.blocks));
+      while (std::ssize(scene.bricks) < scene.blocks.count()) {
+        scene.bricks.push_back(brick_of(IndexBox::of(scene.blocks.at(scene.bricks.size()))));
+      }
+      sample.scenes.push_back(std::move(scene));
+    }
+    sample.share = 1.0 * sample.scenes.size() / cubes.size();
+    return sample;
   }
-  sample.share = 1.0 * sample.scenes.size() / cubes.size();
-  return sample;
-}
+};
 
 // One view of one sample.
 struct Trial {
@@ -84,8 +99,13 @@ struct Trial {
     Stripe stripe;
     work = {};
     for (size_t n = 0; n < sample.scenes.size(); ++n) {
+      // A frame lists no block that is clear at level 0.
+      Scene scene = sample.scenes[n];
+      for (int64_t block = 0; block < scene.blocks.count(); ++block) {
+        if (!optics->tints(sample.ranges[geometry.block_id(scene.blocks.at(block))])) scene.bricks[block] = nullptr;
+      }
       const double start = thread_ms();
-      const Caster caster(geometry, view, optics, sample.scenes[n]);
+      const Caster caster(geometry, view, optics, std::move(scene));
       for (int index = 0; index < stripe_count(view.height); ++index)
         work += caster.draw_and_count(index, false, stripe);
       fastest_ms[n] = std::min(fastest_ms[n], thread_ms() - start);
@@ -111,10 +131,11 @@ int main(int argc, char** argv) {
   bench.add_options(app);
   std::vector<int> levels{0, 1, 2, 3};
   int block = 32, every = 13, runs = 3;
+  double near = 0;
   app.add_option("--levels", levels)->check(CLI::Range(0, 3));
   app.add_option("--block", block);
-  app.add_option("--every", every, "Where there are over 1,000 scenes, draw one in so many")
-      ->check(CLI::PositiveNumber);
+  app.add_option("--every", every, "Where there are over 100 scenes, draw one in so many")->check(CLI::PositiveNumber);
+  app.add_option("--near", near, "At level 0, draw only the scenes this many voxels from the inside view's camera");
   app.add_option("--runs", runs, "The fastest counts")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
@@ -124,10 +145,11 @@ int main(int argc, char** argv) {
   const auto source = bench.open();
   const Geometry geometry{source->shape(), block};
   validate(geometry);
+  const Loader loader{*source, geometry, every, near, bench.view("inside", "fog", geometry.shape[0]).camera.position};
   std::list<Sample> samples;
   std::vector<Trial> trials;
   for (const int level : levels) {
-    const Sample& sample = samples.emplace_back(load(*source, geometry, level, every));
+    const Sample& sample = samples.emplace_back(loader.load(level));
     fmt::print("level {}: {:.0f} ms to make every brick\n", level, sample.brick_ms / sample.share);
     for (const std::string& view : bench.views) {
       for (const std::string& transfer : bench.transfers) {
