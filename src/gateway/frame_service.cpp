@@ -45,7 +45,7 @@ bool is_being_dialled(const FleetMember* member) {
 class FrameService::Stream : public FrameStream {
  public:
   Stream(FrameService& service, const std::string& user, FrameSink& sink)
-      : service_(service), id_(service.scheduler_.open(user, sink)) {}
+      : service_(service), id_(service.scheduler_.open(user, sink, Clock::now())) {}
   ~Stream() override { service_.scheduler_.close(id_); }
 
   void request(FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived) override {

@@ -114,8 +114,8 @@ bool FleetModel::is_link_full(Time now) const {
   return recent_bytes(now) > kFullLinkShare * kRecentSeconds * link_bytes_per_s;
 }
 
-void FleetModel::note_arrival(Time now) {
-  const bool has_company =
+void FleetModel::note_arrival(bool others_expected, Time now) {
+  const bool has_company = others_expected ||
       backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
   company_ = has_company ? 1 : std::max(company_ - 0.5, 0.0);
 }

@@ -69,7 +69,7 @@ class FleetModel {
   // Keeps the running means below. Call it several times a second.
   void sample(Time now);
   // Call it as a frame begins, before any of its work is booked.
-  void note_arrival(Time now);
+  void note_arrival(bool others_expected, Time now);
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
   double usual_urgent_backlog_s() const { return usual_urgent_backlog_s_; }

@@ -25,6 +25,10 @@ constexpr double kDragShareOfFleet = 0.3, kDragShareOfLink = 0.2;
 // Long enough for a drag's next view to take a waiting one's place, and short enough to refuse it after all.
 constexpr Duration kTightWait = 110ms;
 
+// With this many other streams lately opened or used, more frames are likely to come even if the fleet is idle.
+constexpr int kFewestOthers = 2;
+constexpr Duration kRecently = 10s;
+
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
 constexpr int kInteractiveFramesPerUser = 2;
@@ -41,8 +45,8 @@ const View* Scheduler::view_of(FrameId frame) const {
   return found == frames_.end() ? nullptr : &found->second.request.view;
 }
 
-StreamId Scheduler::open(const std::string& user, FrameSink& sink) {
-  streams_[++last_id_] = {user, &sink};
+StreamId Scheduler::open(const std::string& user, FrameSink& sink, Time now) {
+  streams_[++last_id_] = {user, &sink, now};
   return last_id_;
 }
 
@@ -126,7 +130,7 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   frame->work =
       std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_.hedging, totals_,
                                   seed_for(*frame), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
-  fleet_.note_arrival(now);
+  fleet_.note_arrival(are_others_about(frame->stream, now), now);
   const Opener opener = opener_for(*frame, now);
   Opening opening{opener.plan_floor()};
   streams_.at(frame->stream).picture_step =
@@ -183,6 +187,13 @@ void Scheduler::refuse_unranked(Time now) {
     const bool is_last_chance = now >= frame.times.arrived + kLatestRefusal - 4 * kTick;
     if (frame.started && !frame.work && is_last_chance && lacking > 0s) refuse(frame, lacking, now);
   }
+}
+
+bool Scheduler::are_others_about(StreamId own, Time now) const {
+  const auto is_about = [&](const auto& entry) {
+    return entry.first != own && now < entry.second.last_request.value_or(entry.second.opened) + kRecently;
+  };
+  return std::ranges::count_if(streams_, is_about) >= kFewestOthers;
 }
 
 bool Scheduler::is_beyond_share(const Frame& frame) const {

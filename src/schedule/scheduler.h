@@ -41,7 +41,7 @@ class Scheduler {
   const View* view_of(FrameId frame) const;
 
   // See FrameSource and FrameStream.
-  StreamId open(const std::string& user, FrameSink& sink);
+  StreamId open(const std::string& user, FrameSink& sink, Time now);
   void close(StreamId stream);
   void request(StreamId stream, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived,
                Time now);
@@ -75,6 +75,7 @@ class Scheduler {
   struct Stream {
     std::string user;
     FrameSink* sink = nullptr;
+    Time opened;
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
     Duration picture_step{};              // How often the fleet and the link can spare a picture like the last.
@@ -87,6 +88,7 @@ class Scheduler {
   void ask_client_time(Frame& frame);
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
+  bool are_others_about(StreamId own, Time now) const;
   bool is_beyond_share(const Frame& frame) const;
   uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
   Opener opener_for(const Frame& frame, Time now) const;

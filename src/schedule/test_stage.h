@@ -115,7 +115,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   const ReadyTimestep timestep = test_timestep();
   std::shared_ptr<const Lineup> lineup = std::make_shared<const Lineup>(test_lineup(timestep));
   Scheduler scheduler{*this, {.preview_worth = 1e15}, 1};
-  const StreamId stream = scheduler.open("", *this);
+  const StreamId stream = scheduler.open("", *this, kTestStart);
   Time now = kTestStart;
   Duration send_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.

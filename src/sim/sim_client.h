@@ -17,7 +17,7 @@ class SimClient : private FrameSink {
   };
 
   SimClient(SimWorld& world, SimGateway& gateway, const std::string& user)
-      : world_(world), gateway_(gateway), stream_(gateway.scheduler().open(user, *this)) {}
+      : world_(world), gateway_(gateway), stream_(gateway.scheduler().open(user, *this, world.timeline.now())) {}
 
   void ask(const FrameRequest& request, bool settled);
 
