@@ -13,7 +13,10 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 
 // Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
 // it will pass, and the frames that meet it should not be the ones to pay for it.
-constexpr double kWeightOfNow = 0.1, kSurgePrice = 1e3;
+constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
+
+// Frames that find no room get nothing but their floors, so the last of it is dear.
+constexpr double kBrimPrice = 2e6, kBrimPower = 10;
 
 constexpr double kUnfeltPressure = 0.005;
 
@@ -60,7 +63,8 @@ class Shop {
     const double soon = pressure.now + own;
     const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - kUnfeltPressure;
     const double going =
-        market_.company * std::max(std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3));
+        market_.company * std::max({std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3),
+                                    kBrimPrice * std::pow(soon + pressure.burst, kBrimPower)});
     const double need = std::pow((error + 1) / kParError, market_.favour);
     return soon <= full && price * need >= going;
   }

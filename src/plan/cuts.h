@@ -21,11 +21,12 @@ struct Cuts {
 // How full something is that all frames share, as a share of what it can do in this frame's time.
 struct Pressure {
   double now = 0, usually = 0;
-  double size = 1;  // What it can do in this frame's time: effort, or bytes.
+  double burst = 0;  // What the floors of a few more frames would add.
+  double size = 1;   // What it can do in this frame's time: effort, or bytes.
 };
 
 // No plan fills more than these shares.
-constexpr double kFullHolders = 0.8, kFullLink = 0.7;
+constexpr double kFullHolders = 0.8, kFullLink = 0.85;
 
 struct Market {
   Pressure holders, link;

@@ -9,6 +9,7 @@ namespace {
 constexpr double kUsualSeconds = 2.5;
 constexpr double kRecentSeconds = 0.06, kFullLinkShare = 0.7;
 constexpr double kLongestUsualWait = 2;
+constexpr double kWeightOfFloor = 0.1;
 constexpr double kCompanySeconds = 0.003;
 constexpr double kKeptPerObservation = 0.9995;
 
@@ -114,8 +115,12 @@ bool FleetModel::is_link_full(Time now) const {
   return recent_bytes(now) > kFullLinkShare * kRecentSeconds * link_bytes_per_s;
 }
 
-void FleetModel::note_arrival(bool others_expected, Time now) {
-  const bool has_company = others_expected ||
+void FleetModel::note_arrival(const Demand& floor, bool others_expected, Time now) {
+  const double weight = usual_floor_.effort > 0 ? kWeightOfFloor : 1;
+  usual_floor_ = {std::lerp(usual_floor_.effort, floor.effort, weight),
+                  std::lerp(usual_floor_.bytes, floor.bytes, weight)};
+  const bool has_company =
+      others_expected ||
       backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
   company_ = has_company ? 1 : std::max(company_ - 0.5, 0.0);
 }

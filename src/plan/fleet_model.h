@@ -45,6 +45,10 @@ class Correction {
   double actual_, expected_;
 };
 
+struct Demand {
+  double effort = 0, bytes = 0;
+};
+
 class FleetModel {
  public:
   void set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip);
@@ -69,7 +73,8 @@ class FleetModel {
   // Keeps the running means below. Call it several times a second.
   void sample(Time now);
   // Call it as a frame begins, before any of its work is booked.
-  void note_arrival(bool others_expected, Time now);
+  void note_arrival(const Demand& floor, bool others_expected, Time now);
+  const Demand& usual_floor() const { return usual_floor_; }
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
   double usual_urgent_backlog_s() const { return usual_urgent_backlog_s_; }
@@ -94,6 +99,7 @@ class FleetModel {
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
+  Demand usual_floor_;
   double recent_bytes_ = 0;
   Time received_, sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;

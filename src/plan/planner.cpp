@@ -23,6 +23,7 @@ size_t most_hopeful_of(size_t blocks) { return std::max({0.025 * blocks, std::mi
 constexpr double kWidelyLate = 0.25;
 
 constexpr int kMostTrials = 7;
+constexpr double kBurstFrames = 3;
 
 bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
@@ -41,11 +42,12 @@ bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& cand
 Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   const double seconds = to_seconds(terms.pass.deadline - terms.pass.now);
   const double link_bytes = terms.link_part * fleet.link_bytes_per_s * seconds;
+  const double effort = fleet.capacity() * seconds;
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
-                  fleet.usual_backlog_s() / seconds, fleet.capacity() * seconds},
+                  fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort, effort},
       .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
-               link_bytes},
+               kBurstFrames * fleet.usual_floor().bytes / link_bytes, link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
       .company = fleet.company()};

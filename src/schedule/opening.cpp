@@ -8,7 +8,7 @@ namespace dlvr {
 namespace {
 
 // Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-constexpr double kIdleMargin = 1.15, kBusyMargin = 2.5, kBusyShareOfTime = 0.25, kLinkMargin = 1.1;
+constexpr double kIdleMargin = 1.15, kBusyMargin = 5, kBusyShareOfTime = 0.25, kLinkMargin = 1.1;
 
 // A floor that takes less than this share of the finer pass, and this long on the link, is cheap insurance at any
 // price.
@@ -59,7 +59,8 @@ Duration Opener::time_needed(const PassPlan& floor) const {
   const double left_s = std::max(to_seconds(times_.finish - now_), 1e-3);
   const double wait_s =
       wishes_.beyond_share ? fleet_.backlog_s(Priority::background, left_s, now_) : fleet_.usual_urgent_backlog_s();
-  const double margin = std::lerp(kIdleMargin, kBusyMargin, std::min(wait_s / (kBusyShareOfTime * left_s), 1.0));
+  const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
+  const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
   return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
                                kLinkMargin * (fleet_.pending_bytes + floor.bytes) / fleet_.link_bytes_per_s));
 }

@@ -31,7 +31,6 @@ constexpr Duration kRecently = 10s;
 
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
-constexpr int kInteractiveFramesPerUser = 2;
 
 }  // namespace
 
@@ -130,9 +129,9 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   frame->work =
       std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_.hedging, totals_,
                                   seed_for(*frame), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
-  fleet_.note_arrival(are_others_about(frame->stream, now), now);
   const Opener opener = opener_for(*frame, now);
   Opening opening{opener.plan_floor()};
+  fleet_.note_arrival({opening.floor->effort, opening.floor->bytes}, are_others_about(frame->stream, now), now);
   streams_.at(frame->stream).picture_step =
       from_seconds(std::max(opening.floor->effort / (kDragShareOfFleet * fleet_.capacity()),
                             std::max<double>(opening.floor->bytes, Outlet::png_bytes(frame->request.view)) /
@@ -203,7 +202,7 @@ bool Scheduler::is_beyond_share(const Frame& frame) const {
     return other.stream != frame.stream && other.work && other.work->floor_priority() == Priority::urgent &&
            streams_.at(other.stream).user == user;
   };
-  return !user.empty() && std::ranges::count_if(frames_, competes) >= kInteractiveFramesPerUser;
+  return !user.empty() && std::ranges::any_of(frames_, competes);
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
