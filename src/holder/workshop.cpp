@@ -96,7 +96,7 @@ void Workshop::work(const std::stop_token& stop, bool probes) {
       per_cpu_second_.drew(turn.effort(), cpu_s);
       queue_.finish_turn(std::move(turn), Clock::now());
       wake();
-      answers_ready_();
+      if (queue_.has_answers()) answers_ready_();
     }
   }
 }
@@ -138,22 +138,30 @@ void Workshop::read(const std::stop_token& stop) {
     }
     ReadStep step = queue_.start_read();
     lock.unlock();
-    Stopwatch watch;
-    Stopwatch::Lap lap;
-    bricks_.read(step);
-    watch.add_lap_to(lap);
+    const double cpu_s = take_step(step);
     lock.lock();
-    step.wait_seconds = std::max(lap.wall_s - lap.cpu_s, 0.0);
-    step.effort = lap.cpu_s * per_cpu_second_.usual_speed();
+    step.effort = cpu_s * per_cpu_second_.usual_speed();
     other_work_seen_ = Clock::now();
-    const bool absent = step.absent;
-    queue_.finish_read(std::move(step));
+    queue_.finish_read(std::move(step), other_work_seen_);
     wake();
-    if (absent) answers_ready_();
-    lock.unlock();
-    throttle_.pace(kReadingLeeway);
-    lock.lock();
+    if (queue_.has_answers()) answers_ready_();
   }
+}
+
+// Returns the processor time of the reading.
+double Workshop::take_step(ReadStep& step) {
+  throttle_.pace(kReadingLeeway);  // What others still owe is not to be timed as reading.
+  const Duration process_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID);
+  Stopwatch watch;
+  Stopwatch::Lap reading, sleeping;
+  bricks_.read(step);
+  watch.add_lap_to(reading);
+  const double own_share = reading.cpu_s / (to_seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - process_cpu) + 1e-9);
+  throttle_.pace(kReadingLeeway);
+  watch.add_lap_to(sleeping);
+  step.wait_seconds = std::max(reading.wall_s - reading.cpu_s, 0.0);
+  step.processor_seconds = reading.cpu_s + std::min(own_share, 1.0) * sleeping.wall_s;
+  return reading.cpu_s;
 }
 
 void Workshop::probe() {

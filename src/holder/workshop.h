@@ -38,6 +38,7 @@ class Workshop {
   void work(const std::stop_token& stop, bool probes);
   double take_turn(Turn& turn, Duration& rival_cpu_seen);
   void read(const std::stop_token& stop);
+  double take_step(ReadStep& step);
   Duration rival_cpu() const;
   void wake();
   void probe();

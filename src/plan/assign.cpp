@@ -36,6 +36,8 @@ double urgent_reluctance_s(const HolderModel& holder, Time now) {
   return kSurpriseEffort / holder.speed + kWeightOfPassed * to_seconds(holder.free_for(Priority::normal, now) - now);
 }
 
+using LargeBrick = std::pair<BrickTag, double>;  // With its bytes.
+
 // A candidate's terms.
 struct Offer {
   Share share;
@@ -48,9 +50,21 @@ struct Offer {
   double seconds_with(double more) const { return set_up_s + (share.part + more) * whole_s; }
 
   // The disk works beside the processor, which has a part in the reading too.
-  void add_reading(double bytes, const HolderModel& holder, double disk_wait_s) {
-    const double processor_s = bytes * holder.read_effort_per_byte / holder.speed;
-    share.disk_seconds = std::min(bytes * holder.cold_s_per_byte, 1e4);
+  void add_reading(std::span<const LargeBrick> bricks, const HolderModel& holder, Priority priority, Time now) {
+    double cold_bytes = 0, coming_bytes = 0;
+    for (const auto& [tag, bytes] : bricks) {
+      if (holder.is_warm(tag)) continue;
+      const bool is_coming = holder.is_coming(tag);
+      (is_coming ? coming_bytes : cold_bytes) += bytes;
+      if (!is_coming) share.cold.push_back(tag);
+    }
+    if (cold_bytes + coming_bytes == 0) return;
+    const double processor_s = cold_bytes * holder.read_effort_per_byte / holder.speed;
+    share.disk_seconds = std::min(cold_bytes * holder.cold_s_per_byte, 1e4);
+    const auto backlog_s = [&](Priority of) { return to_seconds(holder.disk_free_for(of, now) - now); };
+    // What is coming may be for less urgent work, and would then be moved up.
+    const double disk_wait_s =
+        std::max(backlog_s(priority), std::min(coming_bytes * holder.cold_s_per_byte, backlog_s(Priority::background)));
     wait_s = std::max(wait_s, disk_wait_s + share.disk_seconds - processor_s);
     set_up_s += processor_s;
   }
@@ -130,7 +144,7 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const Sketch& sketch) co
 // What a sketch is drawn from.
 struct Assigner::Bricks {
   double small_bytes = 0;
-  std::vector<std::pair<BrickTag, double>> large;  // With their bytes.
+  std::vector<LargeBrick> large;
 };
 
 Assigner::Bricks Assigner::bricks_of(const Sketch& sketch, Level region) const {
@@ -172,13 +186,7 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
                               (priority == Priority::urgent ? urgent_reluctance_s(holder, now) : 0) +
                               (holder.standing == Standing::well ? 0 : kDoubtSeconds),
               .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
-    double cold_bytes = 0;
-    for (const auto& [tag, bytes] : bricks->large) {
-      if (holder.is_warm(tag) || booked_reads_.contains({candidate.holder, tag})) continue;
-      offer.share.cold.push_back(tag);
-      cold_bytes += bytes;
-    }
-    if (cold_bytes > 0) offer.add_reading(cold_bytes, holder, to_seconds(holder.disk_free_for(priority, now) - now));
+    offer.add_reading(bricks->large, holder, priority, now);
     wholes_per_s += 1 / offers.back().whole_s;
   }
   const auto best_for = [&](double part) -> Offer& {
@@ -216,7 +224,7 @@ Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vec
 void Assigner::book(const Sharing& sharing, Priority priority, Time now) {
   for (const Share& share : sharing.shares) {
     holders_[share.by.holder].book(priority, share.seconds, share.disk_seconds, now);
-    for (const BrickTag brick : share.cold) booked_reads_.emplace(share.by.holder, brick);
+    holders_[share.by.holder].expect(share.cold);
   }
 }
 

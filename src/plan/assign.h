@@ -1,8 +1,6 @@
 // Who can draw a piece, what that costs, and how to share it among them.
 #pragma once
 
-#include <set>
-
 #include "plan/cuts.h"
 #include "score/timestep.h"
 
@@ -75,7 +73,6 @@ class Assigner {
   const FleetModel& fleet_;
   std::vector<HolderModel>& holders_;
   uint64_t seed_;
-  std::set<std::pair<HolderId, BrickTag>> booked_reads_;
 };
 
 }  // namespace dlvr

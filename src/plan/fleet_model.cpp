@@ -26,6 +26,13 @@ void HolderModel::book(Priority priority, double seconds, double disk_seconds, T
   last_booked = now;
 }
 
+void HolderModel::expect(std::span<const BrickTag> coming) {
+  if (coming.empty()) return;
+  LargeBricks more = bricks ? *bricks : LargeBricks{};
+  more.coming.insert(more.coming.end(), coming.begin(), coming.end());
+  bricks = std::make_shared<const LargeBricks>(std::move(more));
+}
+
 void Correction::observe(double actual, double expected) {
   // One holder's word, true or not, moves the ratio only so far.
   actual_ = kKeptPerObservation * actual_ + std::min(actual, 20 * factor() * expected);
@@ -52,7 +59,8 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
   holder.read_s_per_byte = load.read_s_per_byte;
   holder.cold_s_per_byte = load.cold_s_per_byte;
   holder.read_effort_per_byte = load.read_effort_per_byte;
-  holder.warm = load.warm.empty() ? nullptr : std::make_shared<const std::vector<BrickTag>>(load.warm);
+  const bool has_bricks = !load.bricks.warm.empty() || !load.bricks.coming.empty();
+  holder.bricks = has_bricks ? std::make_shared<const LargeBricks>(load.bricks) : nullptr;
   const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
   const auto update = [&](Time& free_at, double backlog_s) {
     const Time reported = now + from_seconds(backlog_s) - holder.round_trip;

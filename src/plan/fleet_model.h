@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -20,7 +21,7 @@ struct HolderModel {
   Standing standing = Standing::failed;
   double speed = 1e7;                                                         // Effort a second.
   double read_s_per_byte = 0, cold_s_per_byte = 0, read_effort_per_byte = 0;  // See HolderLoad.
-  std::shared_ptr<const std::vector<BrickTag>> warm;                          // Null for none.
+  std::shared_ptr<const LargeBricks> bricks;  // Null for none. Reads that have been booked since count as coming.
   Duration round_trip{};
   std::array<Time, kPriorities> free_at{};       // When it will be done with the work up to each priority.
   std::array<Time, kPriorities> disk_free_at{};  // The same for reading large bricks.
@@ -30,7 +31,9 @@ struct HolderModel {
   Time disk_free_for(Priority priority, Time now) const {
     return std::max(disk_free_at[static_cast<int>(priority)], now);
   }
-  bool is_warm(BrickTag brick) const { return warm && std::ranges::binary_search(*warm, brick); }
+  bool is_warm(BrickTag brick) const { return bricks && std::ranges::count(bricks->warm, brick) > 0; }
+  bool is_coming(BrickTag brick) const { return bricks && std::ranges::count(bricks->coming, brick) > 0; }
+  void expect(std::span<const BrickTag> coming);
   void book(Priority priority, double seconds, double disk_seconds, Time now);
 };
 

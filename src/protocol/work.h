@@ -76,7 +76,11 @@ struct TaskResult {
   float effort = 0;  // What they took.
 };
 
-constexpr size_t kMostWarmBricks = 256;
+// Those that a holder has in memory, and those that its read backlog counts.
+struct LargeBricks {
+  static constexpr size_t kMostListed = 256;
+  std::vector<BrickTag> warm, coming;
+};
 
 // A holder's measurements of itself.
 struct HolderLoad {
@@ -86,7 +90,7 @@ struct HolderLoad {
   std::array<double, kPriorities> backlog_s{}, read_backlog_s{};
   double cold_s_per_byte = 0;       // To read a large brick.
   double read_effort_per_byte = 0;  // The processor's part in that.
-  std::vector<BrickTag> warm;       // The large bricks that are in memory, or are counted in the backlog. Sorted.
+  LargeBricks bricks;
 };
 
 }  // namespace dlvr

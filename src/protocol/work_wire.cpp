@@ -181,7 +181,8 @@ wire::Load to_wire(const HolderLoad& load) {
   message.set_read_effort_per_byte(load.read_effort_per_byte);
   if (load.read_backlog_s.back() > 0)
     message.mutable_read_backlog_s()->Add(load.read_backlog_s.begin(), load.read_backlog_s.end());
-  message.mutable_warm()->Add(load.warm.begin(), load.warm.end());
+  message.mutable_warm()->Add(load.bricks.warm.begin(), load.bricks.warm.end());
+  message.mutable_coming()->Add(load.bricks.coming.begin(), load.bricks.coming.end());
   return message;
 }
 
@@ -197,9 +198,10 @@ HolderLoad from_wire(const wire::Load& message) {
                   .read_effort_per_byte = bounded(message.read_effort_per_byte(), 1e3)};
   for (int n = 0; n < std::min(message.read_backlog_s_size(), kPriorities); ++n)
     load.read_backlog_s[n] = bounded(message.read_backlog_s(n), kMostBacklogSeconds);
-  load.warm.assign(message.warm().begin(),
-                   message.warm().begin() + std::min<int>(message.warm_size(), kMostWarmBricks));
-  std::ranges::sort(load.warm);
+  const auto first_of = [](const auto& tags) {
+    return std::vector<BrickTag>(tags.begin(), tags.begin() + std::min<int>(tags.size(), LargeBricks::kMostListed));
+  };
+  load.bricks = {first_of(message.warm()), first_of(message.coming())};
   return load;
 }
 

@@ -135,13 +135,13 @@ TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
 }
 
 TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
-  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}, {0, 4, 5}, 0x1p-18, 0.5, {9, 7}})),
+  EXPECT_THAT(from_wire(to_wire(HolderLoad{8, 16, 0x1p-20, {1, 2, 3}, {0, 4, 5}, 0x1p-18, 0.5, {{9, 7}, {6}}})),
               testing::FieldsAre(8, 16, 0x1p-20, testing::ElementsAre(1, 2, 3), testing::ElementsAre(0, 4, 5), 0x1p-18,
-                                 0.5, testing::ElementsAre(7, 9)));
-  const HolderLoad load = from_wire(
-      to_wire(HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}, {NAN, -5, 1e30}, NAN, NAN, std::vector<BrickTag>(9999)}));
+                                 0.5, testing::FieldsAre(testing::ElementsAre(9, 7), testing::ElementsAre(6))));
+  const HolderLoad load = from_wire(to_wire(
+      HolderLoad{NAN, INFINITY, -1, {NAN, -5, 1e30}, {NAN, -5, 1e30}, NAN, NAN, {std::vector<BrickTag>(9999)}}));
   EXPECT_EQ(load.read_backlog_s, load.backlog_s);
-  EXPECT_EQ(load.warm.size(), kMostWarmBricks);
+  EXPECT_EQ(load.bricks.warm.size(), LargeBricks::kMostListed);
   for (const double value :
        {load.speed, load.usual_speed, load.read_s_per_byte, load.cold_s_per_byte, load.read_effort_per_byte}) {
     EXPECT_TRUE(value >= 0 && std::isfinite(value)) << value;

@@ -94,7 +94,11 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
   entry.deadline = now + entry.job->task.time_left;
   entry.waiting = entry.job->task.stripes;
   entry.small_bytes = fetcher_.provide_for(*entry.job);
-  const auto rank = [](const Entry& e) { return std::pair(e.job->task.priority, e.deadline); };
+  // A backup that must first read a fine brick would keep other frames' floors from the disk.
+  const auto is_cold_and_fine = [](const auto& fetch) { return !fetch->loaded && fetch->key.level < kCoarsest; };
+  entry.yields_to_floors =
+      entry.job->task.priority == Priority::urgent && std::ranges::any_of(entry.job->large_bricks, is_cold_and_fine);
+  const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_floors, e.deadline); };
   auto place = entries_.end();
   while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;
   entries_.insert(place, std::move(entry));
@@ -205,8 +209,12 @@ std::shared_ptr<Fetch> DrawQueue::next_fetch() {
   return wish && !wish->running ? wish : nullptr;
 }
 
-void DrawQueue::finish_read(ReadStep step) {
+void DrawQueue::finish_read(ReadStep step, Time now) {
+  const double pace_before = fetcher_.seconds_per_byte(meter_.speed());
+  // A holder that only waits for its disk would not otherwise notice that it has been slowed.
+  if (2 * step.effort < meter_.speed() * step.processor_seconds) meter_.drew(step.effort, step.processor_seconds);
   fetcher_.finish(step);
+  if (0.7 * fetcher_.seconds_per_byte(meter_.speed()) > pace_before) decline_late(now);
   for (auto entry = entries_.begin(); step.absent && entry != entries_.end();) {
     const bool needs_it = std::ranges::count(entry->job->large_bricks, step.fetch) > 0;
     if (needs_it) answer(*entry, ResultKind::absent);
@@ -247,7 +255,7 @@ HolderLoad DrawQueue::load() const {
   HolderLoad load{threads_ * meter_.speed(), threads_ * meter_.usual_speed(), meter_.read_s_per_byte() / threads_};
   load.cold_s_per_byte = fetcher_.seconds_per_byte(meter_.speed());
   load.read_effort_per_byte = fetcher_.effort_per_byte();
-  load.warm = fetcher_.warm_bricks();
+  load.bricks = fetcher_.large_bricks();
   Forecast forecast(*this);
   for (const Entry& entry : entries_) {
     const Forecast::Ends ends = forecast.with(entry);

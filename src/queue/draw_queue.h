@@ -61,16 +61,20 @@ class DrawQueue {
   // Large bricks are read in the order of their tasks, ahead of the drawing. Call start_read only if has_reading.
   bool has_reading() { return next_fetch() != nullptr; }
   ReadStep start_read() { return fetcher_.start(next_fetch(), meter_.speed()); }
-  void finish_read(ReadStep step);
+  void finish_read(ReadStep step, Time now);
 
   bool is_idle() const { return entries_.empty(); }
 
   // For work that did not come from the queue.
-  void probed(double effort, double seconds) { meter_.drew(effort, seconds); }
+  void probed(double effort, double seconds) {
+    meter_.drew(effort, seconds);
+    fetcher_.rest();
+  }
 
   // Call it now and then: time passes even when no turn ends.
   void decline_late(Time now);
 
+  bool has_answers() const { return !answers_.empty(); }
   std::vector<QueueAnswer> take_answers() { return std::exchange(answers_, {}); }
   HolderLoad load() const;
   const DrawTotals& totals() const { return totals_; }
@@ -79,6 +83,7 @@ class DrawQueue {
   struct Entry {
     std::shared_ptr<Job> job;
     Time deadline;
+    bool yields_to_floors = false;
     StripeMask waiting = 0, running = 0;
     Fetcher::SmallBytes small_bytes;
     double effort_done = 0;

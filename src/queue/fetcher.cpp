@@ -8,10 +8,14 @@ namespace {
 
 constexpr double kStepSeconds = 0.025, kLeastStepBytes = 1 << 20, kMostStepBytes = 16 << 20;
 
-// How much reading the measurements remember.
-constexpr double kRecentBytes = 256 << 20;
+// How much reading each of the measurements remembers.
+constexpr double kRecentSeconds = 0.4, kUsualBytes = 1e9;
 
 }  // namespace
+
+void Fetcher::Costs::add(const ReadStep& step, double keep) {
+  *this = {keep * bytes + step.bytes, keep * wait_s + step.wait_seconds, keep * effort + step.effort};
+}
 
 Fetcher::SmallBytes Fetcher::provide_for(Job& job) {
   const Geometry& geometry = job.subject->geometry;
@@ -61,26 +65,22 @@ void Fetcher::finish(ReadStep& step) {
   fetch.running = false;
   fetch.bytes_read += step.bytes;
   if (!step.absent && fetch.bytes >= kLargeBrickBytes) {
-    const double keep = std::exp(-static_cast<double>(step.bytes) / kRecentBytes);
-    bytes_ = keep * bytes_ + step.bytes;
-    wait_s_ = keep * wait_s_ + step.wait_seconds;
-    effort_ = keep * effort_ + step.effort;
+    recent_.add(step, std::exp(-(step.wait_seconds + step.processor_seconds) / kRecentSeconds));
+    usual_.add(step, std::exp(-static_cast<double>(step.bytes) / kUsualBytes));
   }
   if (step.absent) fetches_.erase(fetch.key);
   if (step.loaded) shelf_.offer(fetch.key, fetch.loaded.emplace(std::move(*step.loaded)));
   if ((step.absent || fetch.loaded) && step.fetch == wished_) wished_.reset();
 }
 
-std::vector<BrickTag> Fetcher::warm_bricks() const {
-  std::vector<BrickTag> tags;
+LargeBricks Fetcher::large_bricks() const {
+  LargeBricks bricks{shelf_.large_bricks(LargeBricks::kMostListed)};
   for (const auto& [key, held] : fetches_) {
+    if (bricks.coming.size() == LargeBricks::kMostListed) break;
     const std::shared_ptr<Fetch> fetch = held.lock();
-    if (fetch && fetch->bytes >= kLargeBrickBytes && tags.size() < kMostWarmBricks / 4) tags.push_back(tag_of(key));
+    if (fetch && !fetch->loaded && fetch != wished_) bricks.coming.push_back(tag_of(key));
   }
-  shelf_.list_large(kMostWarmBricks - tags.size(), tags);
-  std::ranges::sort(tags);
-  tags.erase(std::ranges::unique(tags).begin(), tags.end());
-  return tags;
+  return bricks;
 }
 
 }  // namespace dlvr

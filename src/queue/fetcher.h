@@ -16,6 +16,7 @@ struct ReadStep {
   std::optional<Loaded> loaded;  // After the last piece.
   double wait_seconds = 0;       // For the disk.
   double effort = 0;             // What could have been drawn with the processor time that it took.
+  double processor_seconds = 0;  // That time, or less if it is not known.
 };
 
 // The bricks on their way from the disk to the shelf, and what reading them costs. It does no I/O and is not
@@ -39,27 +40,36 @@ class Fetcher {
   // `speed` is the processor's, in effort a second.
   ReadStep start(std::shared_ptr<Fetch> fetch, double speed) const;
   void finish(ReadStep& step);
+  // Call it when idle. A disk that has stalled is then given work again, by which it is measured anew.
+  void rest() { recent_ = usual_.scaled_to(kGuess.bytes); }
 
-  double wait_s_per_byte() const { return wait_s_ / bytes_; }
-  double effort_per_byte() const { return effort_ / bytes_; }
+  double effort_per_byte() const { return usual_.effort / usual_.bytes; }
   double seconds_per_byte(double speed) const {
-    return wait_s_per_byte() + (speed > 0 ? effort_per_byte() / speed : 0);
+    return recent_.wait_s / recent_.bytes + (speed > 0 ? effort_per_byte() / speed : 0);
   }
 
   size_t limit_bytes() const { return shelf_.limit_bytes(); }
 
-  // The large bricks that are in memory or on their way, sorted.
-  std::vector<BrickTag> warm_bricks() const;
+  LargeBricks large_bricks() const;
 
  private:
+  // Sums over steps, in which older ones fade.
+  struct Costs {
+    double bytes, wait_s, effort;
+    void add(const ReadStep& step, double keep);
+    Costs scaled_to(double new_bytes) const {
+      return {new_bytes, wait_s * new_bytes / bytes, effort * new_bytes / bytes};
+    }
+  };
+  static constexpr Costs kGuess{4e6, 4e6 / 500e6, 0.3 * 4e6};
+
   std::shared_ptr<Fetch> fetch_of(const Geometry& geometry, const BrickKey& key, size_t bytes);
 
   Shelf& shelf_;
   std::map<BrickKey, std::weak_ptr<Fetch>> fetches_;
   std::deque<std::pair<Geometry, BrickKey>> wishes_;
   std::shared_ptr<Fetch> wished_;
-  // Sums over recent steps, which start from a guess.
-  double bytes_ = 1e6, wait_s_ = bytes_ / 500e6, effort_ = 0.3 * bytes_;
+  Costs recent_ = kGuess, usual_ = kGuess;
 };
 
 }  // namespace dlvr

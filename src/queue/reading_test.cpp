@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr double kSpeed = 1e8, kBrickBytes = 258.0 * 258 * 257 * 4, kBrickSeconds = 0.5;
+constexpr double kSpeed = 1e8, kBrickBytes = 258.0 * 258 * 257 * 4;
 const Geometry kGeometry{{8192, 1024, 1024}, 256};
 
 class ReadingTest : public testing::Test {
@@ -21,12 +21,13 @@ class ReadingTest : public testing::Test {
   static BrickTag tag(int brick) { return tag_of(brick_around({}, kGeometry, place(brick), 0, 0)); }
 
   // A task that is quick to draw. Bricks count from 1.
-  void add(TaskId id, int brick, Duration time_left = 60s, Priority priority = Priority::normal) {
+  void add(TaskId id, int brick, Duration time_left = 60s, Priority priority = Priority::normal, Level region = 0) {
     const Task task{.id = id,
                     .priority = priority,
                     .time_left = time_left,
                     .blocks = IndexBox::of(place(brick)),
-                    .levels = std::make_shared<const std::vector<Level>>(1, 0),
+                    .levels = std::make_shared<const std::vector<Level>>(1, region),
+                    .region = region,
                     .fingerprints = {0},
                     .stripes = 1,
                     .end_stripe = 1,
@@ -36,11 +37,11 @@ class ReadingTest : public testing::Test {
 
   void read_step() {
     ReadStep step = queue.start_read();
-    step.wait_seconds = kBrickSeconds * step.bytes / kBrickBytes;
+    step.wait_seconds = brick_seconds * step.bytes / kBrickBytes;
     bytes_read += step.bytes;
     now += from_seconds(step.wait_seconds);
     if (step.fetch->bytes_read + step.bytes == step.fetch->bytes) step.loaded = {nullptr, step.fetch->bytes};
-    queue.finish_read(std::move(step));
+    queue.finish_read(std::move(step), now);
   }
 
   void read_all() {
@@ -73,7 +74,7 @@ class ReadingTest : public testing::Test {
   Shelf shelf{static_cast<size_t>(7 * kBrickBytes)};
   DrawQueue queue{1, shelf};
   Time now{1h};
-  double bytes_read = 0;
+  double bytes_read = 0, brick_seconds = 0.5;
 };
 
 TEST_F(ReadingTest, WarmWorkIsDrawnWhileAnEarlierTaskWaitsForTheDisk) {
@@ -97,6 +98,37 @@ TEST_F(ReadingTest, AnUrgentReadPassesOneThatHasBegunAndNeitherIsRepeated) {
   EXPECT_EQ(bytes_read, 2 * kBrickBytes);
 }
 
+TEST_F(ReadingTest, AFloorIsReadBeforeAFineBackupThatIsDueSooner) {
+  add(1, 1, 10s, Priority::urgent);
+  add(2, 1, 20s, Priority::urgent, kCoarsest);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
+}
+
+TEST_F(ReadingTest, AStallingDiskHandsWorkBackEarlyAndIsTriedAgainAfterARest) {
+  warm_up();
+  add(1, 1, 3s);
+  const Time begun = now;
+  brick_seconds = 20;
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(1));
+  EXPECT_LT(now - begun, 2s);
+  brick_seconds = 0.5;
+  queue.probed(kSpeed, 1);
+  add(2, 2, 3s);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2));
+}
+
+TEST_F(ReadingTest, ReadingAloneRevealsASlowedProcessor) {
+  add(1, 1);
+  ReadStep step = queue.start_read();
+  step.effort = kSpeed / 100;
+  step.processor_seconds = 0.1;
+  queue.finish_read(std::move(step), now);
+  EXPECT_LT(queue.load().speed, kSpeed / 5);
+}
+
 TEST_F(ReadingTest, AReadStopsWithTheLastTaskThatNeedsIt) {
   add(1, 1);
   add(2, 1);
@@ -105,7 +137,7 @@ TEST_F(ReadingTest, AReadStopsWithTheLastTaskThatNeedsIt) {
   EXPECT_TRUE(queue.has_reading());
   queue.cancel(1, 1, std::vector<TaskId>{2});
   EXPECT_FALSE(queue.has_reading());
-  EXPECT_THAT(queue.load().warm, IsEmpty());
+  EXPECT_THAT(queue.load().bricks.coming, IsEmpty());
 }
 
 TEST_F(ReadingTest, DeclinesWhatTheDiskCannotDeliverButNotTheWarmWorkBehindIt) {
@@ -115,7 +147,7 @@ TEST_F(ReadingTest, DeclinesWhatTheDiskCannotDeliverButNotTheWarmWorkBehindIt) {
   const HolderLoad load = queue.load();
   EXPECT_THAT(load.read_backlog_s, testing::Pointwise(testing::DoubleNear(0.05), {0, 1, 1}));
   EXPECT_LT(load.backlog_s.back(), 0.05);
-  EXPECT_THAT(load.warm, testing::UnorderedElementsAre(tag(1), tag(2), tag(20)));
+  EXPECT_THAT(load.bricks, testing::FieldsAre(ElementsAre(tag(20)), ElementsAre(tag(1), tag(2))));
 }
 
 TEST_F(ReadingTest, ReadsOnlySoFarAheadOfTheDrawing) {
@@ -133,7 +165,7 @@ TEST_F(ReadingTest, AnAbsentBrickEndsAllItsTasksAndIsTriedAfreshLater) {
   add(3, 1);
   ReadStep step = queue.start_read();
   step.absent = true;
-  queue.finish_read(std::move(step));
+  queue.finish_read(std::move(step), now);
   EXPECT_THAT(ended(ResultKind::absent), ElementsAre(1, 3));
   add(4, 1);
   work_until_idle();

@@ -69,9 +69,9 @@ void Shelf::remove(BrickKey key) {
   kept_.erase(found);
 }
 
-void Shelf::list_large(size_t most, std::vector<BrickTag>& tags) const {
+std::vector<BrickTag> Shelf::large_bricks(size_t most) const {
   const std::scoped_lock lock(mutex_);
-  tags.insert(tags.end(), large_.end() - std::min(most, large_.size()), large_.end());
+  return {large_.end() - std::min(most, large_.size()), large_.end()};
 }
 
 size_t Shelf::used_bytes() const {

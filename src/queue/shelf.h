@@ -37,8 +37,8 @@ class Shelf {
   void forget(BrickKey item);
   void clear();
 
-  // Adds the tags of the most recently used large bricks, up to `most` of them.
-  void list_large(size_t most, std::vector<BrickTag>& tags) const;
+  // The most recently used large bricks, up to `most` of them.
+  std::vector<BrickTag> large_bricks(size_t most) const;
 
   size_t used_bytes() const;
   size_t limit_bytes() const { return limit_bytes_; }

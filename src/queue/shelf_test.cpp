@@ -19,9 +19,7 @@ TEST(Shelf, EvictsTheLeastRecentlyUsed) {
   Shelf shelf(3 * kLarge);
   for (const BlockId block : {1, 2, 3, 1, 4}) use(shelf, block);
   for (const BlockId block : {1, 2, 3, 4}) EXPECT_EQ(shelf.has(key(block)), block != 2) << block;
-  std::vector<BrickTag> tags;
-  shelf.list_large(2, tags);
-  EXPECT_THAT(tags, ElementsAre(tag_of(key(1)), tag_of(key(4))));
+  EXPECT_THAT(shelf.large_bricks(2), ElementsAre(tag_of(key(1)), tag_of(key(4))));
 }
 
 TEST(Shelf, StaysWithinItsLimitAndKeepsTheCoarsestLevelLongest) {

@@ -68,7 +68,7 @@ void SimHolder::start() {
 // A run begins with holders that have been up for long enough to have read ahead.
 void SimHolder::warm(bool at_once) {
   for (const RegionKey& region : world_.machines[id_].regions) queue_.wish_for(world_.geometry, region);
-  while (at_once && queue_.has_reading()) queue_.finish_read(read());
+  while (at_once && queue_.has_reading()) queue_.finish_read(read(), world_.timeline.now());
   work();
 }
 
@@ -79,7 +79,7 @@ void SimHolder::kill() {
   queue_.take_answers();
   if (reading_) {
     reading_->absent = true;
-    queue_.finish_read(*std::exchange(reading_, std::nullopt));
+    queue_.finish_read(*std::exchange(reading_, std::nullopt), world_.timeline.now());
   }
   drawing_ = false;
   stalled_until_ = processor_free_at_ = {};
@@ -173,6 +173,7 @@ ReadStep SimHolder::read() {
   if (step.absent) return step;
   step.wait_seconds = step.bytes * 1e-6 / world_.scenario.disk_mb_per_s;
   step.effort = step.bytes * kCpuSecondsPerByteRead * world_.scenario.core_effort_per_s;
+  step.processor_seconds = step.effort / speed();
   if (fetch.bytes_read + step.bytes == fetch.bytes) step.loaded = loaded(fetch.bytes);
   return step;
 }
@@ -208,10 +209,10 @@ void SimHolder::take_turn() {
 // Beside a turn it gets half of the processor, and the next turn makes up for that half.
 void SimHolder::take_read_step() {
   reading_ = read();
-  const double processor_s = reading_->effort / speed();
+  const double processor_s = reading_->processor_seconds;
   use_processor(processor_s);
   at(world_.timeline.now() + from_seconds(reading_->wait_seconds + processor_s * (drawing_ ? 2 : 1)), [this] {
-    queue_.finish_read(*std::exchange(reading_, std::nullopt));
+    queue_.finish_read(*std::exchange(reading_, std::nullopt), world_.timeline.now());
     answer();
     work();
   });
