@@ -23,7 +23,7 @@ constexpr int kSide = 1024, kRepeats = 5, kComposeThreads = 4;
 struct Options {
   int volume_side = 1024, edge = 2, level = 0;
   unsigned threads = usable_cores();
-  bool avx2 = false;
+  bool avx2 = false, thrifty = false;
 };
 
 using PartialImage = std::vector<Stripe>;
@@ -50,7 +50,7 @@ struct Packed {
 };
 
 // Each stripe is copied first, so that it is in the cache, as it is after drawing.
-Packed pack(const std::vector<PartialImage>& images, int layers) {
+Packed pack(const std::vector<PartialImage>& images, Packing packing) {
   Packed packed{std::vector<std::string>(images.size())};
   Stripe warm;
   for (size_t n = 0; n < images.size(); ++n) {
@@ -58,7 +58,7 @@ Packed pack(const std::vector<PartialImage>& images, int layers) {
       warm = stripe;
       for (const Tile& tile : warm.tiles) packed.tinted_pixels += std::ranges::max(tile.alpha) > 0 ? kTilePixels : 0;
       const Time began = Clock::now();
-      pack_stripe(warm, layers, n, packed.images[n]);
+      pack_stripe(warm, packing, n, packed.images[n]);
       packed.seconds += to_seconds(Clock::now() - began);
     }
     packed.bytes += packed.images[n].size();
@@ -114,12 +114,12 @@ Composed compose(const View& view, const Packed& packed) {
 
 void measure(const std::string& name, const VoxelSource& volume, const View& view, const Options& options) {
   const std::vector<PartialImage> images = draw(volume, view, options);
-  const int layers = 3 * (volume.geometry().grid().size(0) / options.edge - 1) + 1;
-  Packed packed = pack(images, layers);
+  const Packing packing = options.thrifty ? Packing::thrifty : Packing::quick;
+  Packed packed = pack(images, packing);
   for (int repeat = 1; repeat < kRepeats; ++repeat)
-    packed.seconds = std::min(packed.seconds, pack(images, layers).seconds);
+    packed.seconds = std::min(packed.seconds, pack(images, packing).seconds);
   const Composed composed = compose(view, packed);
-  fmt::print("{:<17}{:>7.1f}{:>7.1f}{:>9.2f}{:>7.2f}{:>9.1f}{:>9.1f}{:>8.2f}\n", name, packed.tinted_pixels / 1e6,
+  fmt::print("{:<17}{:>7.1f}{:>7.2f}{:>9.2f}{:>7.2f}{:>9.1f}{:>9.1f}{:>8.2f}\n", name, packed.tinted_pixels / 1e6,
              packed.bytes / 1e6, 1e9 * packed.seconds / packed.tinted_pixels, worst_packing_error(view, images, packed),
              composed.cpu_ms, composed.wall_ms, composed.png_bytes / 1e6);
 }
@@ -156,6 +156,7 @@ int main(int argc, char** argv) {
   program.add_option("--level", options.level)->check(CLI::Range(0, 3));
   program.add_option("--threads", options.threads, "For drawing, which is not timed")->check(CLI::PositiveNumber);
   program.add_flag("--avx2", options.avx2, "Do not use AVX-512");
+  program.add_flag("--thrifty", options.thrifty, "The code that spares the link");
   CLI11_PARSE(program, argc, argv);
   dlvr::run(options);
 }

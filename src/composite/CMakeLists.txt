@@ -2,3 +2,6 @@ dlvr_folder(composite USES picture LINKS hwy::hwy PkgConfig::deflate ZLIB::ZLIB 
 
 # Its loops over pixels are left to the compiler's vectoriser.
 set_source_files_properties(compose.cpp PROPERTIES COMPILE_OPTIONS -O3)
+
+# A square root is then one instruction.
+set_source_files_properties(codec.cpp PROPERTIES COMPILE_OPTIONS -fno-math-errno)

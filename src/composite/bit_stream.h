@@ -1,6 +1,7 @@
 // Bits in and out of memory, the least significant first, up to 64 at a time and without branches.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 
@@ -9,24 +10,39 @@ namespace dlvr {
 // Neither class checks bounds. Both touch up to this many bytes past their last bit.
 constexpr size_t kBitStreamSlack = 16;
 
+[[gnu::always_inline]] inline uint64_t load_word(const void* from) {
+  uint64_t word = 0;
+  std::memcpy(&word, from, sizeof word);
+  return word;
+}
+
+[[gnu::always_inline]] inline void store_word(uint64_t word, void* to) { std::memcpy(to, &word, sizeof word); }
+
 class BitWriter {
  public:
   explicit BitWriter(char* out) : out_(out) {}
 
-  // `bits` is zero above the lowest `count`.
+  // `bits` is zero above the lowest `count`, which is at most 56.
+  [[gnu::always_inline]] void put_short(uint64_t bits, unsigned count) {
+    pending_ |= bits << filled_;
+    store_word(pending_, out_);
+    filled_ += count;
+    out_ += filled_ / 8;
+    pending_ >>= filled_ & 56;
+    filled_ %= 8;
+  }
+
+  // The same for up to 64.
   [[gnu::always_inline]] void put(uint64_t bits, unsigned count) {
-    const uint64_t word = pending_ | bits << filled_, overflow = bits >> 1 >> (63 - filled_);
-    std::memcpy(out_, &word, sizeof word);
-    const uint64_t full = (filled_ + count) / 64;
-    out_ += sizeof word * full;
-    pending_ = (word & (full - 1)) | overflow;
-    filled_ = (filled_ + count) % 64;
+    const unsigned first = std::min(count, 32U);
+    put_short(static_cast<uint32_t>(bits), first);
+    put_short(bits >> 32, count - first);
   }
 
   // Returns the end of what was written.
   char* finish() {
-    std::memcpy(out_, &pending_, sizeof pending_);
-    return out_ + (filled_ + 7) / 8;
+    store_word(pending_, out_);
+    return out_ + (filled_ > 0);
   }
 
  private:
@@ -41,17 +57,17 @@ class BitReader {
 
   // The next 64 bits.
   [[gnu::always_inline]] uint64_t peek() const {
-    uint64_t low = 0, high = 0;
-    std::memcpy(&low, in_ + position_ / 8, sizeof low);
-    std::memcpy(&high, in_ + position_ / 8 + 1, sizeof high);
-    return low >> position_ % 8 | high << (8 - position_ % 8);
+    return glance() | load_word(in_ + position_ / 8 + 1) << (8 - position_ % 8);
   }
+
+  // At least the next 57 bits, and sooner.
+  [[gnu::always_inline]] uint64_t glance() const { return load_word(in_ + position_ / 8) >> position_ % 8; }
 
   [[gnu::always_inline]] void skip(unsigned count) { position_ += count; }
 
   // `count` is at most 32.
   [[gnu::always_inline]] uint32_t take(unsigned count) {
-    const uint64_t bits = peek() & ((uint64_t{1} << count) - 1);
+    const uint64_t bits = glance() & ((uint64_t{1} << count) - 1);
     skip(count);
     return static_cast<uint32_t>(bits);
   }

@@ -8,10 +8,13 @@
 
 namespace dlvr {
 
-// Appends one stripe to `packed`. Packed stripes may be joined in any order.
-// `layers` is the most partial images that any one ray of the frame passes through. It sets the precision, which is
-// the same from 2 to 200, so a rough upper bound will do. A clear stripe appends nothing.
+enum class Packing : uint8_t {
+  quick,    // Spares the holder's and the gateway's time.
+  thrifty,  // Spares the link.
+};
+
+// Appends one stripe to `packed`. Packed stripes may be joined in any order. A clear stripe appends nothing.
 // `seed` differs between the partial images of a frame, so that their rounding errors do not add up.
-void pack_stripe(const Stripe& stripe, int layers, uint32_t seed, std::string& packed);
+void pack_stripe(const Stripe& stripe, Packing packing, uint32_t seed, std::string& packed);
 
 }  // namespace dlvr

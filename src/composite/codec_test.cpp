@@ -7,14 +7,18 @@
 #include <cmath>
 #include <random>
 
+#include "base/hash.h"
 #include "composite/blend.h"
+#include "composite/code_book.h"
 #include "composite/compose.h"
+#include "composite/precision.h"
+#include "verify/image.h"
 
 namespace dlvr {
 namespace {
 
 // The codec's share of the margin, in 8-bit levels.
-constexpr double kShare = 0.65;
+constexpr double kShare = 0.7;
 
 // Not premultiplied.
 struct Tint {
@@ -35,9 +39,9 @@ Stripe paint(int columns, const std::function<Tint(int pixel)>& tint_of) {
   return stripe;
 }
 
-std::string pack(const Stripe& stripe, int layers = 4, uint32_t seed = 0) {
+std::string pack(const Stripe& stripe, Packing packing, uint32_t seed = 0) {
   std::string packed;
-  pack_stripe(stripe, layers, seed, packed);
+  pack_stripe(stripe, packing, seed, packed);
   return packed;
 }
 
@@ -45,10 +49,14 @@ void unpack(std::string_view packed, std::vector<Tile>& canvas) {
   while (const auto stripe = take_stripe(packed)) blend_behind(*stripe, columns_of(stripe->header, canvas));
 }
 
+void in_turn(int count, const std::function<void(int)>& job) {
+  for (int n = 0; n < count; ++n) job(n);
+}
+
 // The error of each channel of each pixel, over black and over white.
-std::vector<double> errors_of(const std::vector<Stripe>& layers, uint32_t seed) {
+std::vector<double> errors_of(const std::vector<Stripe>& layers, Packing packing, uint32_t seed) {
   std::vector<Tile> canvas(layers[0].tiles.size());
-  for (const Stripe& layer : layers) unpack(pack(layer, static_cast<int>(layers.size()), seed++), canvas);
+  for (const Stripe& layer : layers) unpack(pack(layer, packing, seed++), canvas);
   std::vector<double> errors;
   for (size_t n = 0; n < canvas.size() * kTilePixels; ++n) {
     const size_t tile = n / kTilePixels, pixel = n % kTilePixels;
@@ -65,9 +73,9 @@ std::vector<double> errors_of(const std::vector<Stripe>& layers, uint32_t seed) 
   return errors;
 }
 
-class CodecTest : public testing::TestWithParam<int64_t> {
+class CodecTest : public testing::TestWithParam<std::tuple<int64_t, Packing>> {
  protected:
-  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void SetUp() override { hwy::SetSupportedTargetsForTest(std::get<0>(GetParam())); }
   void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
 
   float uniform() { return std::uniform_real_distribution<float>()(random_); }
@@ -85,6 +93,7 @@ class CodecTest : public testing::TestWithParam<int64_t> {
     });
   }
 
+  const Packing packing_ = std::get<1>(GetParam());
   std::mt19937 random_{1};
 };
 
@@ -92,7 +101,7 @@ TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
   for (uint32_t round = 0; round < 400; ++round) {
     std::vector<Stripe> layers(1 + round % 4);
     std::ranges::generate(layers, [&] { return ragged(static_cast<int>(1 + round % 41)); });
-    ASSERT_LT(std::ranges::max(errors_of(layers, 4 * round)), kShare) << "round " << round;
+    ASSERT_LT(std::ranges::max(errors_of(layers, packing_, 4 * round)), kShare) << "round " << round;
   }
 }
 
@@ -105,47 +114,70 @@ TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
     std::vector<double> squares(fog.tiles.size() * kTilePixels * 6);
     const int rounds = 30'000 / count;
     for (int round = 0; round < rounds; ++round) {
-      const std::vector<double> errors = errors_of(std::vector(count, fog), round * count);
+      const std::vector<double> errors = errors_of(std::vector(count, fog), packing_, round * count);
       worst = std::max(worst, std::ranges::max(errors));
       for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
     }
     EXPECT_LT(worst, kShare) << count << " layers";
     if (rounds > 500) {
-      EXPECT_LT(std::sqrt(std::ranges::max(squares)), 0.14) << count << " layers";
+      EXPECT_LT(std::sqrt(std::ranges::max(squares)), kWorstDeviation) << count << " layers";
     }
   }
 }
 
 TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
-  EXPECT_EQ(pack({}), "");
-  EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; })), "");
+  EXPECT_EQ(pack({}, packing_), "");
+  EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; }), packing_), "");
   for (uint32_t seed = 0; seed < 100; ++seed) {
     const std::string packed =
-        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), 4, seed);
-    EXPECT_LT(packed.size(), 64);
+        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), packing_, seed);
+    EXPECT_LT(packed.size(), 256);
     std::vector<Tile> canvas(2000);
     unpack(packed, canvas);
     for (int n = 0; n < 2000 * kTilePixels; ++n) {
       const Tile& tile = canvas[n / kTilePixels];
-      ASSERT_EQ(tile.alpha[n % kTilePixels] != 0 || tile.red[n % kTilePixels] != 0, n == 777);
+      const float most = std::max(std::abs(tile.alpha[n % kTilePixels]), std::abs(tile.red[n % kTilePixels]));
+      ASSERT_LE(most, n == 777 ? 1.01 : n / 32 == 777 / 32 ? 1e-5 : 0);
     }
   }
 }
 
-TEST_P(CodecTest, TheWidestNoisiestStripeFitsAtTheFinestPrecision) {
+// Each layer's few opaque pixels make it round its clear ones too.
+TEST_P(CodecTest, ClearPixelsBesideOpaqueOnesStayClearThroughManyLayers) {
+  const Stripe posts = paint(4, [](int pixel) { return Tint{{1, 1, 1}, pixel % 37 == 0 ? 1.F : 0}; });
+  const std::vector<double> errors = errors_of(std::vector(20'000, posts), packing_, 0);
+  for (size_t n = 0; n < errors.size(); ++n) ASSERT_LT(errors[n], n / 6 % 37 == 0 ? kShare : 0.05);
+}
+
+TEST_P(CodecTest, PatchesAfterAClearGapLandInTheirColumns) {
+  for (int gap = 1; gap < 70; ++gap) {
+    const Stripe islands =
+        paint(3 * gap + 7, [&](int pixel) { return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0}; });
+    ASSERT_LT(std::ranges::max(errors_of({islands}, packing_, gap)), kShare) << gap;
+  }
+}
+
+TEST_P(CodecTest, TheWidestNoisiestStripeFits) {
   const auto coin = [&] { return static_cast<float>(random_() % 2); };
   const Stripe noise = paint(1024, [&](int) { return Tint{{coin(), coin(), coin()}, 0.01F + 0.99F * coin()}; });
-  const std::string packed = pack(noise, 1 << 30);
+  const std::string packed = pack(noise, packing_);
   ASSERT_TRUE(is_well_formed(packed, 4096, 8));
-  std::vector<Tile> canvas(noise.tiles.size());
-  unpack(packed, canvas);
-  // Half a step of the tint is 2.63e-4, and half a step of an opaque pixel's alpha is 1.93e-4.
-  for (size_t n = 0; n < canvas.size(); ++n)
-    ASSERT_NEAR(canvas[n].green[n % kTilePixels], noise.tiles[n].green[n % kTilePixels], 4.6e-4);
+  EXPECT_LT(std::ranges::max(errors_of({noise}, packing_, 0)), kShare);
+}
+
+// Opaque halves of opposite colours give the largest coefficients that there are.
+TEST_P(CodecTest, TheStrongestEdgesFit) {
+  for (const int period : {1, 4, 16, 32, 64}) {
+    for (const float dark_alpha : {0.F, 1.F}) {
+      const Stripe edges =
+          paint(8, [&](int pixel) { return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha}; });
+      EXPECT_LT(std::ranges::max(errors_of({edges}, packing_, period)), kShare) << period;
+    }
+  }
 }
 
 TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {
-  const std::string packed = pack(ragged(200));
+  const std::string packed = pack(ragged(200), packing_);
   std::vector<Tile> here(400), there(400);
   unpack(packed, here);
   hwy::SetSupportedTargetsForTest(0);
@@ -159,25 +191,46 @@ TEST_P(CodecTest, DamagedBodiesTouchOnlyTheirOwnColumns) {
   for (int round = 0; round < 300; ++round) {
     Stripe stripe = ragged(1 + round % 9);
     stripe.first_column = 1;
-    std::string packed = pack(stripe);
+    std::string packed = pack(stripe, packing_);
     for (size_t n = sizeof(StripeHeader) + round % 7; n < packed.size(); ++n)
       packed[n] = static_cast<char>(round % 2 ? 255 : random_());
     std::vector<Tile> canvas(stripe.tiles.size() + 2 * kTilesPerColumn);
     unpack(packed, canvas);
     EXPECT_EQ(std::ranges::max(canvas[1].alpha) + std::ranges::max(canvas[canvas.size() - 2].alpha), 0);
-    for (const Tile& tile : canvas)
-      EXPECT_TRUE(std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= 0 && alpha <= 1; }));
+    EXPECT_EQ(
+        decode_png(compose_png({.width = 64, .height = 8}, std::vector(99, Layer{packed, 1}), "{}", in_turn)).width,
+        64);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Targets, CodecTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
-                         [](const auto& target) { return hwy::TargetName(target.param); });
+INSTANTIATE_TEST_SUITE_P(Targets, CodecTest,
+                         testing::Combine(testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                                          testing::Values(Packing::quick, Packing::thrifty)),
+                         [](const auto& choice) {
+                           return hwy::TargetName(std::get<0>(choice.param)) +
+                                  std::string(std::get<1>(choice.param) == Packing::quick ? "_quick" : "_thrifty");
+                         });
+
+TEST(Packing, ThatIsThriftyTakesFarFewerBytes) {
+  const Stripe waves = paint(200, [](int pixel) {
+    const auto x = static_cast<float>(pixel / 32 * 4 + pixel % 4), y = static_cast<float>(pixel % 32 / 4);
+    const float value = 0.5F + 0.4F * std::sin(0.11F * x + 0.07F * y);
+    return Tint{{value, 1 - value, 0.3F * value}, value * value};
+  });
+  EXPECT_LT(pack(waves, Packing::thrifty).size(), 0.7 * pack(waves, Packing::quick).size());
+}
+
+// If this fails, the format has changed and needs a new version.
+TEST(CodeBook, IsThatOfItsVersion) {
+  EXPECT_EQ(kStripeFormatVersion, 4);
+  EXPECT_EQ(checksum(std::as_bytes(std::span(&code_book(), 1))), 11454221522455195785U);
+}
 
 TEST(PackedStripes, AreWellFormedOnlyWholeAndInsideTheImage) {
   Stripe stripe = paint(3, [](int) { return Tint{{1, 0, 0}, 0.5}; });
   stripe.index = 2;
   stripe.first_column = 5;
-  std::string packed = pack(stripe);
+  std::string packed = pack(stripe, Packing::quick);
   EXPECT_TRUE(is_well_formed("", 1, 1));
   EXPECT_TRUE(is_well_formed(packed + packed, 29, 17));
   EXPECT_FALSE(is_well_formed(packed, 28, 17));

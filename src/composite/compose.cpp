@@ -1,6 +1,7 @@
 #include "composite/compose.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "composite/blend.h"
 #include "composite/png.h"
@@ -14,8 +15,8 @@ constexpr int kStripesPerBand = 4;
 // Finding the stripes of this many layers is one job. It is bound by cache misses.
 constexpr size_t kLayersPerShelf = 256;
 
-// What lies behind a pixel this opaque adds at most 0.02 of a level.
-constexpr float kOpaque = 1 - 0.02F / 255;
+// What lies behind a pixel that lets this much through adds at most 0.02 of a level.
+constexpr float kUnseen = 0.02F / 255;
 
 int column_count(int width) { return (width + kTileSide - 1) / kTileSide; }
 
@@ -33,7 +34,7 @@ Shelf shelve(std::span<const Layer> layers, int height) {
 }
 
 bool is_opaque(const Tile& tile) {
-  return std::ranges::all_of(tile.alpha, [](float alpha) { return alpha >= kOpaque; });
+  return std::ranges::all_of(tile.alpha, [](float alpha) { return std::abs(1 - alpha) <= kUnseen; });
 }
 
 void blend_stripe(std::span<const Shelf> shelves, int index, std::span<Tile> canvas) {
@@ -54,8 +55,9 @@ using TileBytes = std::array<uint8_t, kTilePixels>;
 TileBytes over_background(const float* light, const float* alpha, float background) {
   TileBytes bytes;
   for (int n = 0; n < kTilePixels; ++n) {
-    const auto halves = static_cast<int>(2 * 255 * (light[n] + (1 - alpha[n]) * background));
-    bytes[n] = std::clamp((halves + 1) >> 1, 0, 255);
+    // Written so that a damaged stripe's NaN becomes 0.
+    const float level = 255 * (light[n] + (1 - alpha[n]) * background) + 0.5F, positive = level > 0 ? level : 0;
+    bytes[n] = static_cast<int>(positive < 255 ? positive : 255);
   }
   return bytes;
 }

@@ -24,10 +24,9 @@ void in_reverse(int count, const std::function<void(int)>& job) {
   while (count-- > 0) job(count);
 }
 
-// One partial image a block, the nearest first. Its stripes are joined from the bottom up.
+// One partial image a block, the nearest first, in each code by turns. Its stripes are joined from the bottom up.
 std::vector<std::string> pack_blocks(const VoxelSource& volume, const View& view, const std::vector<Level>& levels) {
   const Geometry& geometry = volume.geometry();
-  const Index3 grid = geometry.grid().high;
   const auto optics = make_optics(view.transfer);
   std::vector<std::string> packed;
   Stripe stripe;
@@ -36,7 +35,7 @@ std::vector<std::string> pack_blocks(const VoxelSource& volume, const View& view
     packed.emplace_back();
     in_reverse(stripe_count(view.height), [&](int index) {
       caster.draw(index, false, stripe);
-      pack_stripe(stripe, grid[0] + grid[1] + grid[2] - 2, packed.size(), packed.back());
+      pack_stripe(stripe, packed.size() % 2 ? Packing::quick : Packing::thrifty, packed.size(), packed.back());
     });
     EXPECT_TRUE(is_well_formed(packed.back(), view.width, view.height));
   }

@@ -1,4 +1,4 @@
-// The framing of packed stripes: a header of 64 bits, and then the pixels.
+// The framing of packed stripes: a header of 14 bytes, and then the pixels.
 #pragma once
 
 #include <bit>
@@ -11,22 +11,24 @@ namespace dlvr {
 
 static_assert(std::endian::native == std::endian::little);
 
-constexpr int kStripeFormatVersion = 3;
-constexpr int kDithers = 512;
+constexpr int kStripeFormatVersion = 4;
+constexpr int kSeedBits = 28;
 
 // Fields run from the least significant bit up.
-struct StripeHeader {
-  uint64_t version : 3;
-  uint64_t index : 9;
-  uint64_t first_column : 10;
-  uint64_t last_column : 10;
-  uint64_t precision : 4;
-  uint64_t dither : 9;
+struct [[gnu::packed]] StripeHeader {
+  uint32_t version : 3;
+  uint32_t index : 9;
+  uint32_t first_column : 10;
+  uint32_t last_column : 10;
   uint64_t body_bytes : 19;
+  uint64_t thrifty : 1;
+  uint64_t seed : kSeedBits;
+  uint64_t code_bytes : 16;  // The body's first part.
+  uint16_t tops_bytes;       // Its second.
 
   int columns() const { return static_cast<int>(last_column) - static_cast<int>(first_column) + 1; }
 };
-static_assert(sizeof(StripeHeader) == 8);
+static_assert(sizeof(StripeHeader) == 14);
 
 struct PackedStripe {
   StripeHeader header;

@@ -1,54 +1,31 @@
-// How finely partial images are quantised, and why that is enough.
+// What is quantised, how finely, and why that is enough at any depth of layers.
 //
-// A layer of alpha a and plain colour c, behind transmittance T and in front of the colour B, passes on to the pixel
-// the error T * (da * (c - B) + a * dc). The codec quantises sqrt(a) and c * sqrt(a), so both terms grow as sqrt(a),
-// and their variances as T^2 * a. Along any ray T^2 * a sums to at most 1, and to 1/2 over faint layers, however many
-// there are. The dither makes the layers' errors independent and unbiased even where the layers are identical.
+// A pixel of alpha a and premultiplied colour C is held as its root g = root_of(a), and its tints
+// (C - a * base) / tint_scale(g), where `base` is one colour for the whole patch. These go through orthonormal maps,
+// and are rounded with a dither that differs from layer to layer. So every rounding error is uniform, unbiased, and
+// independent of the data and of all others, even where layers are identical.
 //
-// In 8-bit levels, a layer's steps are 0.66 sqrt(a) for alpha and 0.45 sqrt(a) for colour, and the codec's share of
-// the margin is 0.65. One or two layers cannot reach it. With more, the bound is one of chance: in the worst stacks
-// that a search finds, the standard deviation is 0.16, and a channel passes 0.65 twice in a million times.
+// A layer's error reaches the picture times the transmittance T in front of it. Both scales make a faint layer's
+// variance proportional to its alpha, and along any ray T^2 * a sums to at most 1. precision_test.cpp searches all
+// stacks of alphas, colours and bases, and finds that the whole error's standard deviation never passes
+// kWorstDeviation.
 #pragma once
-
-#include <algorithm>
-#include <array>
-#include <cmath>
-
-#include "composite/packed_stripe.h"
 
 namespace dlvr {
 
-// Above this root of alpha its steps are half as long. Otherwise one opaque layer would use most of the margin.
-constexpr float kRootKnee = 0.6F;
+// In 8-bit levels. A frame may be off by 1, of which the ray caster has 0.3. The rest is 5.4 of these.
+constexpr double kWorstDeviation = 0.13;
 
-// Each grade of precision makes steps 2^(1/4) times shorter.
-inline int precision_for(int layers) {
-  // Alpha under one step is lost rather than dithered, and that does add up, by the square of the step.
-  constexpr double kLayersAtUsualPrecision = 200;
-  // Any finer, and residuals would outgrow their code. It loses under 0.3 of a level in 20,000 layers.
-  constexpr double kFinest = 9;
-  if (layers <= 1) return 0;
-  const double finer = std::ceil(2 * std::log2(layers / kLayersAtUsualPrecision));
-  return static_cast<int>(std::clamp(2 + finer, 2.0, kFinest));
-}
+constexpr float kStepsPerRoot = 1150, kStepsPerTint = 446;
 
-struct Steps {
-  explicit Steps(const StripeHeader& header) {
-    constexpr std::array<float, 4> kQuarterOctaves{1, 1.1892071F, 1.4142135F, 1.6817929F};
-    constexpr std::array<unsigned, 4> kDitherMultipliers{149, 189, 227, 1};
-    const float fineness = kQuarterOctaves[header.precision % 4] * static_cast<float>(1 << header.precision / 4);
-    per_root = 545 * fineness;
-    per_tint = 400 * fineness;
-    root = 1 / per_root;
-    tint = 1 / per_tint;
-    for (int c = 0; c < 4; ++c) {
-      dither[c] = (static_cast<float>(header.dither * kDitherMultipliers[c] % kDithers) + 0.5F) / kDithers - 0.5F;
-    }
-  }
+// The root is sqrt(a) up to here, and then goes on in a straight line, since an opaque layer's alpha matters in full.
+constexpr float kRootKnee = 0.5F;
+constexpr float kOpaqueRoot = 1 / (2 * kRootKnee) + kRootKnee / 2;
 
-  float root, tint;  // The length of a step.
-  float per_root, per_tint;
-  std::array<float, 4> dither{};  // Under half a step, for each channel. Added before rounding, and taken off after.
-};
+// What a rounded root's square is too high by, on average. Over thousands of clear layers it would add up.
+constexpr float kRootVariance = 1 / (12 * kStepsPerRoot * kStepsPerRoot);
+
+// A column with no more alpha than this is left out. It would take 100,000 such layers to lose 0.03 of a level.
+constexpr float kClearAlpha = 1e-9F;
 
 }  // namespace dlvr

@@ -18,8 +18,10 @@ double draw_and_pack(const Caster& caster, int index, const Job& job, std::strin
   thread_local Stripe stripe;
   const double effort = caster.draw(index, job.cancelled, stripe);
   if (job.cancelled || stripe.tiles.empty()) return effort;
-  pack_stripe(stripe, job.task.layers, job.subject->geometry.block_id(job.task.blocks.low), packed);
-  return effort + kEffortPerPixel * kTilePixels * stripe.tiles.size();
+  const bool thrifty = job.task.thrifty;
+  pack_stripe(stripe, thrifty ? Packing::thrifty : Packing::quick, job.subject->geometry.block_id(job.task.blocks.low),
+              packed);
+  return effort + (thrifty ? kEffortPerThriftyPixel : kEffortPerPixel) * kTilePixels * stripe.tiles.size();
 }
 
 // One block of smooth waves, seen from a corner.

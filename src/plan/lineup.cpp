@@ -80,10 +80,4 @@ std::vector<Piece> Lineup::split(const Piece& piece) const {
   return parts;
 }
 
-int Lineup::layers(int edge) const {
-  int faces = 0;
-  for (int axis = 0; axis < 3; ++axis) faces += (whole_.box.high[axis] - 1) / edge - whole_.box.low[axis] / edge;
-  return faces + 1;
-}
-
 }  // namespace dlvr

@@ -51,9 +51,6 @@ class Lineup {
   // Two to eight smaller pieces, the nearest first. `piece` has more than one block.
   std::vector<Piece> split(const Piece& piece) const;
 
-  // The most pieces of this edge that one ray can meet.
-  int layers(int edge) const;
-
  private:
   Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
 

@@ -60,7 +60,6 @@ class LineupRays : public testing::TestWithParam<Lens> {
       longest = std::max(longest, places.size());
     }
     EXPECT_GE(longest, 3);
-    EXPECT_LE(longest, lineup.layers(1));
   }
 
   std::mt19937_64 random{1};

@@ -43,8 +43,8 @@ struct Task {
   std::vector<Fingerprint> fingerprints;  // With whole blocks: of each one that is drawn.
   StripeMask stripes = 0;
   int first_stripe = 0, end_stripe = 0;
-  float effort = 0;  // As the gateway expects it.
-  int layers = 1;    // See pack_stripe.
+  float effort = 0;      // As the gateway expects it.
+  bool thrifty = false;  // Whether to spend more time on packing, for fewer bytes.
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.

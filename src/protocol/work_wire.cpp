@@ -80,7 +80,7 @@ void encode_task(const Task& task, wire::Task& message) {
   message.set_first_stripe(task.first_stripe);
   message.set_end_stripe(task.end_stripe);
   message.set_effort(task.effort);
-  message.set_layers(task.layers);
+  message.set_thrifty(task.thrifty);
 }
 
 IndexBox decode_blocks(const wire::Task& message, const Geometry& geometry) {
@@ -112,8 +112,7 @@ std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
 }
 
 Task decode_task(const wire::Task& message, const Subject& subject) {
-  require_wire(message.priority() < kPriorities && message.stripes() && message.layers() >= 1 &&
-                   message.layers() <= 2 * kMaxBlocksPerTimestep && message.first_stripe() < message.end_stripe() &&
+  require_wire(message.priority() < kPriorities && message.stripes() && message.first_stripe() < message.end_stripe() &&
                    message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.height)),
                "task");
   const IndexBox blocks = decode_blocks(message, subject.geometry);
@@ -128,7 +127,7 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .first_stripe = static_cast<int>(message.first_stripe()),
           .end_stripe = static_cast<int>(message.end_stripe()),
           .effort = static_cast<float>(bounded(message.effort(), 1e14)),
-          .layers = static_cast<int>(message.layers())};
+          .thrifty = message.thrifty()};
 }
 
 }  // namespace

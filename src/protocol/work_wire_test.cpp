@@ -29,7 +29,7 @@ Order sample_order(int look = 0) {
                        .first_stripe = 2,
                        .end_stripe = 13,
                        .effort = 5e6,
-                       .layers = 9};
+                       .thrifty = true};
   Task of_region = of_blocks;
   of_region.levels = std::make_shared<const std::vector<Level>>(std::vector<Level>{1, 2, 3, kMissing});
   of_region.region = 1;
@@ -41,7 +41,7 @@ Order sample_order(int look = 0) {
 
 auto fields_of(const Task& task) {
   return std::tie(task.id, task.priority, task.time_left, task.blocks, *task.levels, task.region, task.fingerprints,
-                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.layers);
+                  task.stripes, task.first_stripe, task.end_stripe, task.effort, task.thrifty);
 }
 
 TEST(WorkWire, AnOrderArrivesAsItWasSent) {
@@ -116,8 +116,6 @@ TEST(WorkWire, RefusesMalformedTasks) {
       {"no stripes", [](auto& task) { task.set_stripes(0); }},
       {"stripes that run backwards", [](auto& task) { task.set_first_stripe(UINT32_MAX); }},
       {"stripes past the image", [](auto& task) { task.set_end_stripe(14); }},
-      {"no layers", [](auto& task) { task.set_layers(0); }},
-      {"absurd layers", [](auto& task) { task.set_layers(UINT32_MAX); }},
   };
   for (const auto& [name, damage] : damages) {
     wire::Order order = OrderEncoder().encode(sample_order());

@@ -5,8 +5,8 @@
 namespace dlvr {
 namespace {
 
-// A ray may cross pieces of several sizes, and so more layers than any one size gives.
-constexpr double kLayerMargin = 1.25;
+// On a slower link than this, bytes are dearer than the holders' time to save them.
+constexpr double kThriftyBytesPerSecond = 40e6;
 
 // For an answer's last bytes to cross the links.
 constexpr Duration kReturnSlack = std::chrono::milliseconds(15);
@@ -43,7 +43,7 @@ Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
             .first_stripe = sketch.first_stripe,
             .end_stripe = sketch.end_stripe,
             .effort = static_cast<float>(share.part * assigner_.effort(sketch)),
-            .layers = static_cast<int>(std::ceil(kLayerMargin * lineup_.layers(sketch.piece.edge)))};
+            .thrifty = fleet_.link_bytes_per_s < kThriftyBytesPerSecond};
   const TimestepFacts& facts = *timestep_.facts;
   for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;

@@ -24,6 +24,6 @@ constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pit
 constexpr double kEffortPerExactStep = 150;
 
 // Packing one pixel of a partial image.
-constexpr double kEffortPerPixel = 2;
+constexpr double kEffortPerPixel = 2, kEffortPerThriftyPixel = 3.5;
 
 }  // namespace dlvr

@@ -82,9 +82,10 @@ def test_a_gateway_hangs_up_on_a_stranger(cluster: Cluster) -> None:
         call(cluster.gateways[0], None, "Ping")
 
 
-def test_another_version_is_refused(cluster: Cluster) -> None:
+@pytest.mark.parametrize("version", ["dlvr/1", "dlvr/3"])
+def test_another_version_is_refused(cluster: Cluster, version: str) -> None:
     with pytest.raises(ssl.SSLError):
-        node_protocol.connect(cluster.holders[0], cluster.gateways[0], "dlvr/2")
+        node_protocol.connect(cluster.holders[0], cluster.gateways[0], version)
 
 
 def test_noise_does_not_stop_a_node(cluster: Cluster) -> None:

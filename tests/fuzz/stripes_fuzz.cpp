@@ -21,6 +21,8 @@ std::string with_fitting_header(std::string_view bytes) {
   header.last_column %= kWidth / kTileSide + 1;
   header.first_column %= header.last_column + 1;
   header.body_bytes = bytes.size() - sizeof header;
+  header.code_bytes %= header.body_bytes + 1;
+  header.tops_bytes %= header.body_bytes - header.code_bytes + 2;
   return std::string(reinterpret_cast<const char*>(&header), sizeof header).append(bytes.substr(sizeof header));
 }
 
