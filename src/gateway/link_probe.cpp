@@ -23,6 +23,9 @@ constexpr Duration kFirstGap = 500ms, kLongestGap = 60s, kWindow = 250ms;
 // A slow probe may have met other traffic, so each lowers the figure only so far. The first one sets it.
 constexpr double kKeptPerProbe = 0.9;
 
+// A probe that beats those before it by this factor is followed by another.
+constexpr double kGrowth = 1.15;
+
 }  // namespace
 
 LinkProbe::LinkProbe(Node& node, Scheduler& scheduler) : fleet_(node.fleet()), scheduler_(scheduler) {
@@ -47,35 +50,58 @@ std::vector<const FleetMember*> LinkProbe::fastest_holders() const {
   return members;
 }
 
+bool LinkProbe::is_idle() const { return scheduler_.frame_count() == 0 && !fastest_holders().empty(); }
+
 Async<> LinkProbe::run() {
   for (Duration gap = kFirstGap;; gap = std::min(2 * gap, kLongestGap)) {
     co_await sleep_for(gap);
-    while (scheduler_.frame_count() > 0 || fastest_holders().empty()) co_await sleep_for(kFirstGap);
+    while (!is_idle()) co_await sleep_for(kFirstGap);
     try {
-      co_await measure(fastest_holders());
+      co_await measure();
     } catch (const Fault& fault) {
       spdlog::debug("the link was not measured: {}", fault.what());
     }
   }
 }
 
-Async<> LinkProbe::measure(std::vector<const FleetMember*> senders) {
+// A probe mostly measures TCP's slow start, unless another has just opened the windows. So they follow one another for
+// as long as the figure grows.
+Async<> LinkProbe::measure() {
   double& rate = scheduler_.fleet().link_bytes_per_s;
+  const double kept = measured_ ? kKeptPerProbe * rate : 0;
+  double best = 0;
+  for (bool grew = true; grew && is_idle();) {
+    const double found = co_await probe(std::max(best, kept));
+    grew = found > kGrowth * best;
+    best = std::max(best, found);
+    rate = std::max(best, kept);
+    measured_ = true;
+  }
+}
+
+// The best rate up to any of the later half of the answers, so that one sender's lost packet does not decide.
+Async<double> LinkProbe::probe(double expected_bytes_per_s) {
+  const std::vector<const FleetMember*> senders = fastest_holders();
   wire::Filler request;
-  request.set_bytes(std::clamp<double>(rate * kProbeSeconds / senders.size(), kLeastBytesEach, kMostBytesEach));
+  request.set_bytes(
+      std::clamp<double>(expected_bytes_per_s * kProbeSeconds / senders.size(), kLeastBytesEach, kMostBytesEach));
   std::vector<ConnectionPtr> connections;
-  Duration round_trips{};
+  double round_trip_s = 0;
   for (const FleetMember* sender : senders) {
     connections.push_back(sender->connection);
-    round_trips += sender->round_trip;
+    round_trip_s += to_seconds(sender->round_trip) / senders.size();
   }
   const Time start = Clock::now();
-  const auto ask = [&](size_t n) -> Async<> { co_await connections[n]->call<wire::Filler>(request, Lane::frame, 3s); };
+  size_t answers = 0;
+  double best = 0;
+  const auto ask = [&](size_t n) -> Async<> {
+    co_await connections[n]->call<wire::Filler>(request, Lane::frame, 3s);
+    const double whole_s = to_seconds(Clock::now() - start);
+    if (2 * ++answers <= connections.size()) co_return;
+    best = std::max(best, request.bytes() * answers / std::max(whole_s - round_trip_s, whole_s / 2));
+  };
   co_await for_each_index(connections.size(), connections.size(), ask);
-  const double whole_s = to_seconds(Clock::now() - start);
-  const double sending_s = std::max(whole_s - to_seconds(round_trips) / connections.size(), whole_s / 2);
-  const double measured = request.bytes() * connections.size() / sending_s;
-  rate = std::max(measured, std::exchange(measured_, true) ? kKeptPerProbe * rate : 0);
+  co_return best;
 }
 
 }  // namespace dlvr

@@ -15,7 +15,9 @@ class LinkProbe {
 
  private:
   Async<> run();
-  Async<> measure(std::vector<const FleetMember*> senders);
+  Async<> measure();
+  Async<double> probe(double expected_bytes_per_s);
+  bool is_idle() const;
   std::vector<const FleetMember*> fastest_holders() const;
 
   Fleet& fleet_;
