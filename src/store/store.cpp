@@ -19,14 +19,6 @@ constexpr double kShareKeptForBlocks = 0.1;
 // So much stays in a core's own cache while it is cleared, read into and summed.
 constexpr size_t kChunkBytes = 512 << 10;
 
-ItemKey key_of(const TimestepKey& of, const PackItem& item) {
-  if (item.finest == 0) return BlockKey{of, item.id, fingerprint_of(item.checksums)};
-  return item.region(of);
-}
-
-BlockKey as_block(const ItemKey& key) { return {key.of, key.id, key.fingerprint}; }
-RegionKey as_region(const ItemKey& key) { return {key.of, key.finest, key.id, key.fingerprint}; }
-
 uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
 
 Fault damaged() { return {FaultKind::not_found, "damaged", "the holder's copy is damaged"}; }
@@ -47,65 +39,24 @@ auto on_disk(Work work) {
 Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
     : folder_(std::move(disk)), limit_bytes_(limit_bytes ? limit_bytes : UINT64_MAX) {
   const Time now = Clock::now();
-  for (const auto& pack : folder_.load(usage_.damaged_copies)) admit(pack, now);
+  uint64_t damaged_packs = 0;
+  for (const auto& pack : folder_.load(damaged_packs)) release(index_.admit(pack, now));
+  index_.count_damaged(damaged_packs);
 }
 
 std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
-  const std::optional<Place> place = find(key);
+  const std::optional<Place> place = index_.find(key);
   return place ? std::optional(place->pack->table.geometry) : std::nullopt;
-}
-
-bool Store::has(const ItemKey& key) const {
-  const std::lock_guard lock(mutex_);
-  return index_.contains(key);
-}
-
-std::vector<BlockKey> Store::blocks() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<BlockKey> keys;
-  for (const auto& [key, place] : index_) {
-    if (key.finest == 0) keys.push_back(as_block(key));
-  }
-  return keys;
-}
-
-std::vector<RegionKey> Store::regions() const {
-  const std::lock_guard lock(mutex_);
-  std::vector<RegionKey> keys;
-  for (const auto& [key, place] : index_) {
-    if (key.finest > 0 && !place.withdrawn) keys.push_back(as_region(key));
-  }
-  return keys;
-}
-
-StoreUsage Store::usage() const {
-  const std::lock_guard lock(mutex_);
-  StoreUsage usage = usage_;
-  usage.items = index_.size();
-  return usage;
-}
-
-bool Store::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
-  const std::lock_guard lock(mutex_);
-  const auto found = index_.find(key);
-  if (found == index_.end() || !found->second.pack->table.is_cut_from(geometry)) return false;
-  found->second.recent = std::max(found->second.recent, now);
-  return true;
-}
-
-void Store::listen(std::function<void(const StoreChange&)> listener) {
-  const std::lock_guard lock(mutex_);
-  listeners_.push_back(std::move(listener));
 }
 
 uint64_t Store::room_bytes() const {
   const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
-  const std::lock_guard lock(mutex_);
-  return room_given(free_bytes) + usage_.region_bytes;
+  const StoreUsage used = usage();
+  return minus_or_zero(room_given(free_bytes, used), reserved_bytes_) + used.region_bytes;
 }
 
 Store::Place Store::place_of(const ItemKey& key, Level level) const {
-  std::optional<Place> place = find(key);
+  std::optional<Place> place = index_.find(key);
   if (!place || level < key.finest || level > kCoarsest) {
     throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
   }
@@ -141,7 +92,7 @@ std::optional<Voxels> Store::read_more(const ItemKey& key, Level level, size_t m
 }
 
 std::optional<LevelChecksums> Store::append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes) {
-  const auto place = find(key);
+  const auto place = index_.find(key);
   if (!place) return {};
   const size_t old_size = bytes.size();
   for (Level level = finest; level <= coarsest; ++level) {
@@ -156,14 +107,14 @@ std::optional<LevelChecksums> Store::append(const ItemKey& key, Level finest, Le
 }
 
 uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const {
-  const auto place = find(key);
+  const auto place = index_.find(key);
   uint64_t bytes = 0;
   for (Level level = finest; place && level <= coarsest; ++level) bytes += place->box(level).count() * sizeof(float);
   return bytes;
 }
 
 bool Store::verify(const ItemKey& key, const Pace& pace) {
-  const auto place = find(key);
+  const auto place = index_.find(key);
   if (!place) return false;
   if (!on_disk([&] { return folder_.is_listed_on_disk(*place->pack, place->slot); })) {
     discard(key, *place);
@@ -182,12 +133,12 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   std::vector<LevelBytes> voxels;
   uint64_t bytes = 0;
   for (const auto& [item, levels] : items) {
-    const ItemKey key = key_of(of, item);
-    if (const auto old = find(key); old && !old->pack->table.is_cut_from(geometry)) {
+    const ItemKey key(of, item);
+    if (const auto old = index_.find(key); old && !old->pack->table.is_cut_from(geometry)) {
       throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
     }
     // A copy that is there already is read back, since it is about to be promised again.
-    if ((key.finest > 0 || confirm(as_block(key), geometry, now)) && verify(key, pace)) continue;
+    if ((key.finest > 0 || confirm(key.as_block(), geometry, now)) && verify(key, pace)) continue;
     table.items.push_back(item);
     voxels.push_back(levels);
     bytes += table.bytes(item);
@@ -198,42 +149,19 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   if (!for_region) evict_regions_for(bytes);
   reserve(bytes, for_region);
   try {
-    admit(on_disk([&] { return folder_.write(std::move(table), voxels, pace); }), now);
+    release(index_.admit(on_disk([&] { return folder_.write(std::move(table), voxels, pace); }), now));
   } catch (...) {
-    unreserve(bytes);
+    reserved_bytes_ -= bytes;
     throw;
   }
-  unreserve(bytes);
+  reserved_bytes_ -= bytes;
 }
 
 void Store::drop(std::span<const ItemKey> keys, Time spare_from) {
-  remove_if(keys, false, [&](const Place& place) { return place.recent < spare_from; });
+  release(index_.remove_if(keys, false, [&](const Place& place) { return place.recent < spare_from; }));
 }
 
-void Store::withdraw(std::span<const RegionKey> regions) {
-  const std::lock_guard lock(mutex_);
-  for (const RegionKey& region : regions) {
-    if (const auto found = index_.find(region); found != index_.end()) found->second.withdrawn = true;
-  }
-  announce({.regions_removed = {regions.begin(), regions.end()}});
-}
-
-void Store::drop_dataset(DatasetId dataset) {
-  std::vector<ItemKey> keys;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [key, place] : index_) {
-      if (key.of.dataset == dataset) keys.push_back(key);
-    }
-  }
-  drop(keys);
-}
-
-std::optional<Store::Place> Store::find(const ItemKey& key) const {
-  const std::lock_guard lock(mutex_);
-  const auto found = index_.find(key);
-  return found == index_.end() ? std::nullopt : std::optional(found->second);
-}
+void Store::drop_dataset(DatasetId dataset) { drop(index_.items_of(dataset)); }
 
 bool Store::read_or_discard(const ItemKey& key, const Place& place, Level level, std::span<std::byte> bytes) {
   if (on_disk([&] { return folder_.read(*place.pack, place.slot, level, bytes); })) return true;
@@ -243,9 +171,9 @@ bool Store::read_or_discard(const ItemKey& key, const Place& place, Level level,
 
 // A drop that overtook the read is no damage, and a newer copy must stay.
 void Store::discard(const ItemKey& key, const Place& place) {
-  if (remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; }) > 0) {
-    spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
-  }
+  const auto removed = index_.remove_if({&key, 1}, true, [&](const Place& now) { return now.pack == place.pack; });
+  release(removed);
+  if (!removed.empty()) spdlog::warn("a copy in {} was damaged or gone, and has been dropped", place.pack->name);
 }
 
 // The finest go first, since each serves the fewest blocks.
@@ -259,60 +187,14 @@ void Store::evict_regions_for(uint64_t bytes) {
 
 void Store::reserve(uint64_t bytes, bool for_region) {
   const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
-  const std::lock_guard lock(mutex_);
-  const uint64_t room = room_given(free_bytes), capacity = room + usage_.block_bytes + usage_.region_bytes;
+  const std::lock_guard lock(reserving_);
+  // In this order, since a write that ends is first counted as used, and then no longer as reserved.
+  const uint64_t reserved = reserved_bytes_;
+  const StoreUsage used = usage();
+  const uint64_t room = minus_or_zero(room_given(free_bytes, used), reserved),
+                 capacity = room + used.block_bytes + used.region_bytes;
   if (bytes + (for_region ? kShareKeptForBlocks * capacity : 0) > room) throw disk_full();
   reserved_bytes_ += bytes;
-}
-
-void Store::unreserve(uint64_t bytes) {
-  const std::lock_guard lock(mutex_);
-  reserved_bytes_ -= bytes;
-}
-
-void Store::admit(const std::shared_ptr<Pack>& pack, Time now) {
-  // Twins, left by two writers of one item, and dropped items, since a crash may have come before their holes.
-  std::vector<Place> unwanted;
-  {
-    const std::lock_guard lock(mutex_);
-    StoreChange change;
-    for (size_t slot = 0; slot < pack->dropped.size(); ++slot) {
-      const Place place{pack, slot, now};
-      const ItemKey key = key_of(pack->table.of, place.item());
-      if (pack->dropped[slot]) {
-        unwanted.push_back(place);
-      } else if (const auto [old, added] = index_.emplace(key, place); added) {
-        bytes_like(key) += place.bytes();
-        if (key.finest > 0) change.regions_added.push_back(as_region(key));
-      } else {
-        old->second.recent = std::max(old->second.recent, now);
-        unwanted.push_back(place);
-      }
-    }
-    if (!change.regions_added.empty()) announce(change);
-  }
-  release(unwanted);
-}
-
-size_t Store::remove_if(std::span<const ItemKey> keys, bool damage, const std::function<bool(const Place&)>& wanted) {
-  std::vector<Place> removed;
-  {
-    const std::lock_guard lock(mutex_);
-    StoreChange change{.damage = damage};
-    for (const ItemKey& key : keys) {
-      const auto found = index_.find(key);
-      if (found == index_.end() || !wanted(found->second)) continue;
-      bytes_like(key) -= found->second.bytes();
-      if (key.finest == 0) change.blocks_removed.push_back(as_block(key));
-      if (key.finest > 0) change.regions_removed.push_back(as_region(key));
-      removed.push_back(std::move(found->second));
-      index_.erase(found);
-    }
-    if (damage) usage_.damaged_copies += removed.size();
-    if (!removed.empty()) announce(change);
-  }
-  release(removed);
-  return removed.size();
 }
 
 // A failure only costs space: the items come back at the next start, and are dropped again.
@@ -330,13 +212,9 @@ void Store::release(std::span<const Place> places) {
   }
 }
 
-uint64_t Store::room_given(uint64_t free_bytes) const {
-  const uint64_t under_limit = minus_or_zero(limit_bytes_, usage_.block_bytes + usage_.region_bytes);
-  return minus_or_zero(std::min(under_limit, minus_or_zero(free_bytes, kSpareBytes)), reserved_bytes_);
-}
-
-void Store::announce(const StoreChange& change) const {
-  for (const auto& listener : listeners_) listener(change);
+uint64_t Store::room_given(uint64_t free_bytes, const StoreUsage& usage) const {
+  const uint64_t under_limit = minus_or_zero(limit_bytes_, usage.block_bytes + usage.region_bytes);
+  return std::min(under_limit, minus_or_zero(free_bytes, kSpareBytes));
 }
 
 }  // namespace dlvr

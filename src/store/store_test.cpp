@@ -41,7 +41,7 @@ class StoreTest : public testing::Test {
 
   FaultyDisk::Bytes& only_pack() {
     EXPECT_EQ(disk->names.size(), 2);
-    return std::ranges::find_if(disk->names, [](auto& file) { return file.first.ends_with(".blocks"); })->second->seen;
+    return std::ranges::find_if(disk->names, [](auto& file) { return is_pack_name(file.first); })->second->seen;
   }
 
   std::shared_ptr<FaultyDisk> disk = std::make_shared<FaultyDisk>();
