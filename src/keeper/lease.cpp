@@ -9,8 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kAskHoldersAfter = Lease::kTerm / 3;  // Of silence from the catalog, which is asked twice as often.
-constexpr Duration kAskInterval = 400ms;
+// Holders are asked after so long without a renewal. Each question costs a slow one milliseconds.
+constexpr Duration kAskHoldersAfter = Lease::kTerm / 3;
+constexpr Duration kRetryPause = 250ms;
 constexpr Duration kTick = 50ms;
 constexpr Duration kLapsedTick = 5ms;
 
@@ -46,16 +47,16 @@ Async<> Lease::register_gateway() {
       co_return;
     } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): the catalog logs its own outages.
     }
-    co_await sleep_for(kAskInterval);
+    co_await sleep_for(kRetryPause);
   }
 }
 
 // Rounds run side by side, so that one that is held up does not delay the next.
 Async<> Lease::keep() {
   while (true) {
-    const bool must_ask = has_begun() && Clock::now() > context_.catalog.current_at() + kAskHoldersAfter;
+    const bool must_ask = has_begun() && Clock::now() > renewed_at() + kAskHoldersAfter;
     if (must_ask) spawn(context_.node.loop(), ask_holders());
-    co_await sleep_for(must_ask ? kAskInterval : kTick);
+    co_await sleep_for(must_ask ? kRetryPause : kTick);
   }
 }
 
