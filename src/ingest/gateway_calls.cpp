@@ -14,13 +14,6 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 10s, kPause = 500ms;
 constexpr const char* kProtobuf = "application/octet-stream";
 
-template <typename Message>
-Message parse_answer(const std::string& body) {
-  Message message;
-  require_wire(message.ParseFromString(body), "answer from a gateway");
-  return message;
-}
-
 }  // namespace
 
 GatewayCalls::GatewayCalls(Access access, Dataset dataset, size_t first_gateway)
@@ -58,7 +51,7 @@ wire::IngestPlan GatewayCalls::plan(uint32_t timestep, std::span<const BlockId> 
   request.mutable_avoid()->Assign(avoid.begin(), avoid.end());
   const std::string body = request.SerializeAsString();
   try {
-    return parse_answer<wire::IngestPlan>(call_patiently({"POST", "/v1/ingest/plan", body, kProtobuf}));
+    return parse_wire<wire::IngestPlan>(call_patiently({"POST", "/v1/ingest/plan", body, kProtobuf}), "answer");
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::unavailable || avoid.empty()) throw;
     return plan(timestep, blocks);
@@ -72,7 +65,7 @@ wire::IngestReceipt GatewayCalls::commit(DatasetId id, uint32_t timestep, std::s
   request.set_timestep(timestep);
   request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
   const std::string body = request.SerializeAsString();
-  return parse_answer<wire::IngestReceipt>(call_patiently({"POST", "/v1/ingest/commit", body, kProtobuf}));
+  return parse_wire<wire::IngestReceipt>(call_patiently({"POST", "/v1/ingest/commit", body, kProtobuf}), "answer");
 }
 
 std::vector<uint32_t> GatewayCalls::ready_timesteps() {

@@ -20,13 +20,6 @@ namespace {
 // A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
 
-template <class Message>
-Message parse_body(const std::string& body) {
-  Message message;
-  require_wire(message.ParseFromString(body), "the body");
-  return message;
-}
-
 }  // namespace
 
 struct Keeper::Parts {
@@ -162,7 +155,7 @@ Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
 }
 
 Async<std::string> Keeper::plan_ingest(std::string body) {
-  auto request = parse_body<wire::IngestPlanRequest>(body);
+  auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
   wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->layouts, request);
   if (const Ledger* ledger = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
     const RegionProgress progress = parts_->regions.progress(*ledger);
@@ -173,7 +166,7 @@ Async<std::string> Keeper::plan_ingest(std::string body) {
 }
 
 Async<std::string> Keeper::commit_ingest(std::string body) {
-  auto commit = parse_body<wire::IngestCommit>(body);
+  auto commit = parse_wire<wire::IngestCommit>(body, "body");
   const wire::IngestReceipt receipt = co_await dlvr::commit_ingest(parts_->context, std::move(commit));
   co_return receipt.SerializeAsString();
 }

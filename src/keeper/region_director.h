@@ -3,6 +3,7 @@
 #include "keeper/region_map.h"
 #include "keeper/region_orders.h"
 #include "keeper/region_plan.h"
+#include "keeper/region_tiers.h"
 #include "protocol/region_status.h"
 
 namespace dlvr {

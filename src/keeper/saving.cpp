@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "keeper/recording.h"
+#include "keeper/spreader.h"
 #include "net/parallel.h"
 #include "protocol/convert.h"
 #include "store/copy.h"
@@ -10,17 +11,6 @@
 
 namespace dlvr {
 namespace {
-
-using namespace std::chrono_literals;
-
-// A substitute is started beside a put that takes longer than these.
-constexpr Duration kQuietPatience = 300ms;
-constexpr Duration kLivePatience = 3s;
-constexpr double kPatientBytesPerSecond = 2e6;
-
-constexpr Duration kReturnPatience = 2s;
-constexpr Duration kRetryPause = 1s;
-constexpr Duration kLookAgain = 100ms;
 
 // As much as the largest single block with its margin.
 constexpr int64_t kMaxUploadVoxels = int64_t{272} * 272 * 272;
@@ -74,98 +64,6 @@ std::vector<PreparedBlocks> prepare(const TimestepKey& timestep, const Geometry&
   return all;
 }
 
-// Puts one cube's blocks on holders until three in three groups have them. Puts that it no longer needs run on.
-class Spreader : public std::enable_shared_from_this<Spreader> {
- public:
-  Spreader(Context& context, PreparedBlocks block, const Homes& wished, uint64_t seed)
-      : context_(context),
-        block_(std::move(block)),
-        wished_(wished),
-        seed_(seed),
-        deadline_(Clock::now() + transfer_time(block_.voxels.size())) {}
-
-  Async<Homes> spread() {
-    for (Time hope_ends = Clock::now() + kReturnPatience;;) {
-      const Time now = Clock::now();
-      if (now >= deadline_) throw too_few_holders();
-      if (const std::optional<Homes> homes = usable_homes(wished_, stored_, seed_)) co_return *homes;
-      if (const std::optional<Homes> homes = usable_homes(wished_, promising(now), seed_)) {
-        for (const HolderId holder : *homes) start(holder, now);
-      } else if (now >= hope_ends && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
-        throw too_few_holders();
-      }
-      co_await changed_.wait(now + kLookAgain);
-    }
-  }
-
-  // The holder has lost its copy since.
-  void reject(HolderId holder) {
-    std::erase_if(stored_, [&](const Candidate& candidate) { return candidate.id == holder; });
-    puts_[holder] = {Put::failed, Clock::now()};
-  }
-
- private:
-  struct Put {
-    enum State { under_way, stored, failed } state = under_way;
-    Time since;
-    bool is_under_way() const { return state == under_way; }
-  };
-
-  std::vector<Candidate> promising(Time now) const {
-    const Duration patience = kLivePatience + from_seconds(block_.voxels.size() / kPatientBytesPerSecond);
-    std::vector<Candidate> holders = context_.roster.candidates(block_.voxels.size());
-    std::erase_if(holders, [&](const Candidate& holder) {
-      const auto put = puts_.find(holder.id);
-      if (put == puts_.end()) return false;
-      if (!put->second.is_under_way()) return true;
-      return now - put->second.since > (context_.roster.find(holder.id)->is_live() ? patience : kQuietPatience);
-    });
-    holders.insert(holders.end(), stored_.begin(), stored_.end());
-    // Only when there is nobody else does a holder that failed get another try.
-    if (spans_three_groups(holders)) return holders;
-    for (const Candidate& holder : context_.roster.candidates(block_.voxels.size())) {
-      const auto put = puts_.find(holder.id);
-      if (put == puts_.end() || put->second.state != Put::failed) continue;
-      if (now - put->second.since > kRetryPause && retries_left_ > 0) holders.push_back(holder);
-    }
-    return holders;
-  }
-
-  void start(HolderId holder, Time now) {
-    const auto [put, first] = puts_.try_emplace(holder);
-    if (!first && put->second.state != Put::failed) return;
-    if (!first) --retries_left_;
-    put->second = {Put::under_way, now};
-    spawn(context_.node.loop(), send(shared_from_this(), holder));
-  }
-
-  static Async<> send(std::shared_ptr<Spreader> self, HolderId holder) {
-    Roster& roster = self->context_.roster;
-    const PreparedBlocks& block = self->block_;
-    try {
-      const Duration timeout = transfer_time(block.voxels.size());
-      const auto reply = co_await roster.call<wire::Stored>(holder, block.put, Lane::bulk, timeout, block.voxels);
-      roster.note_room(holder, reply.message.room_bytes());
-      self->stored_.push_back({holder, roster.find(holder)->group, roster.find(holder)->speed()});
-      self->puts_[holder].state = Put::stored;
-    } catch (const Fault& fault) {
-      if (fault.reason == "disk_full") roster.note_room(holder, 0);
-      self->reject(holder);
-    }
-    self->changed_.notify_all();
-  }
-
-  Context& context_;
-  PreparedBlocks block_;
-  Homes wished_;
-  uint64_t seed_;
-  Time deadline_;
-  std::map<HolderId, Put> puts_;
-  std::vector<Candidate> stored_;
-  int retries_left_ = kCopies;
-  Signal changed_;
-};
-
 Fault other_content(BlockId block) {
   return {FaultKind::conflict, "other_content", fmt::format("block {} is already saved with other content", block)};
 }
@@ -182,7 +80,7 @@ void leave_out_saved(const Ledger& ledger, std::vector<BlockChange>& changes) {
 Async<> save_cube(Context& context, DatasetPtr dataset, uint32_t timestep, PreparedBlocks prepared, Homes wished) {
   std::vector<BlockChange> changes = std::move(prepared.changes);
   const uint64_t seed = seed_of({dataset->id, timestep}, prepared.cube);
-  const auto spreader = std::make_shared<Spreader>(context, std::move(prepared), wished, seed);
+  const auto spreader = std::make_shared<Spreader>(context, std::move(prepared.put), prepared.voxels, wished, seed);
   while (!changes.empty()) {
     const Homes homes = co_await spreader->spread();
     for (BlockChange& change : changes) change.homes = homes;

@@ -18,4 +18,12 @@ RegionKey from_wire(const wire::RegionKey& message);
 // Throws the Fault for a malformed message, unless `holds`.
 void require_wire(bool holds, const char* what);
 
+// Throws that Fault too if the bytes are no such message.
+template <class Message>
+Message parse_wire(const std::string& bytes, const char* what) {
+  Message message;
+  require_wire(message.ParseFromString(bytes), what);
+  return message;
+}
+
 }  // namespace dlvr

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "keeper/placement.h"
 #include "keeper/region_plan.h"
+#include "keeper/region_tiers.h"
 #include "source/synthetic.h"
 
 namespace dlvr {
