@@ -23,6 +23,9 @@ constexpr Duration kFirstGap = 500ms, kLongestGap = 60s, kWindow = 250ms;
 // A slow probe may have met other traffic, so each lowers the figure only so far. The first one sets it.
 constexpr double kKeptPerProbe = 0.9;
 
+// The best moment of a short probe flatters the link, and to overfill it costs far more than to leave some unused.
+constexpr double kTrustedShare = 0.8;
+
 // A probe that beats those before it by this factor is followed by another.
 constexpr double kGrowth = 1.15;
 
@@ -101,7 +104,7 @@ Async<double> LinkProbe::probe(double expected_bytes_per_s) {
     best = std::max(best, request.bytes() * answers / std::max(whole_s - round_trip_s, whole_s / 2));
   };
   co_await for_each_index(connections.size(), connections.size(), ask);
-  co_return best;
+  co_return kTrustedShare* best;
 }
 
 }  // namespace dlvr

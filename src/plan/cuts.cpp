@@ -16,7 +16,7 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
 
 // Frames that find no room get nothing but their floors, so the last of it is dear.
-constexpr double kBrimPrice = 2e6, kBrimPower = 10;
+constexpr double kBrimPrice = 1.5e7, kBrimPower = 16;
 
 constexpr double kUnfeltPressure = 0.005;
 

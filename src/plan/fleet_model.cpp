@@ -136,7 +136,8 @@ void FleetModel::note_arrival(const Demand& floor, bool others_expected, Time no
 void FleetModel::sample(Time now) {
   const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
-  usual_urgent_backlog_s_ += weight * (backlog_s(Priority::urgent, kLongestUsualWait, now) - usual_urgent_backlog_s_);
+  last_urgent_backlog_s_ = backlog_s(Priority::urgent, kLongestUsualWait, now);
+  usual_urgent_backlog_s_ += weight * (last_urgent_backlog_s_ - usual_urgent_backlog_s_);
   usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
 }
 

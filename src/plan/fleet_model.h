@@ -80,7 +80,8 @@ class FleetModel {
   const Demand& usual_floor() const { return usual_floor_; }
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
-  double usual_urgent_backlog_s() const { return usual_urgent_backlog_s_; }
+  // It rises at once, and falls slowly.
+  double urgent_backlog_s() const { return std::max(usual_urgent_backlog_s_, last_urgent_backlog_s_); }
   double usual_link_backlog_s() const { return usual_link_backlog_s_; }
 
   // What the gateway can take in, until it has been measured.
@@ -103,6 +104,7 @@ class FleetModel {
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
   Demand usual_floor_;
+  double last_urgent_backlog_s_ = 0;
   double recent_bytes_ = 0;
   Time received_, sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;

@@ -15,6 +15,10 @@ constexpr double kSafeShare = 0.6;
 // A piece that would lose more mean squared error than this by falling back may pass the queues whatever the budget.
 constexpr double kPreciousStake = 0.3;
 
+// Backups are urgent, so in a crowd they push out other frames' refinement, which calls for more backups. While urgent
+// work waits this long, or the link is full, a frame's backups stop at this share of its own effort.
+constexpr double kCrowdedSeconds = 0.2, kBackupShareInCrowd = 0.08;
+
 }  // namespace
 
 FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timestep, const FrameTimes& times,
@@ -59,6 +63,7 @@ void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Due due
       if (allotment.sharing.shares.empty()) unassigned.push_back(id);
     }
   }
+  planned_effort_ += plan.effort;
   totals_.limit_savings(fleet_.capacity());
   for (const DrawingId id : unassigned) attend(id, now);
 }
@@ -87,7 +92,11 @@ void FrameWork::attend(DrawingId id, Time now) {
   if (!canvas_.places()[place].open || dispatcher_.drawing(id).abandoned) return;
   if (dispatcher_.unclaimed(id)) retry(id, now);
   if (!canvas_.places()[place].open) return;
-  if (canvas_.coarsest(place).abandoned) fall_back(place, 0, now);
+  if (canvas_.coarsest(place).abandoned) {
+    const bool is_hopeless = !may_back_up(now) && !canvas_.places()[place].in_pass[kFloorPass] && !canvas_.best(place);
+    if (is_hopeless && has_floor_) return drop_refinement();
+    fall_back(place, is_hopeless ? kCoarsest : 0, now);
+  }
   for (const DrawingId other : canvas_.places()[place].drawings) {
     const Drawing& drawing = dispatcher_.drawing(other);
     if (drawing.is_complete()) break;
@@ -125,9 +134,10 @@ void FrameWork::retry(DrawingId id, Time now) {
   // It may still be done by passing the queues, and taking some of the time that is kept for backups.
   const Sharing hurried = share(Priority::urgent);
   const bool may_hurry = drawing.priority != Priority::background && hurried.finish <= times_.finish &&
-                         (totals_.hedge_budget > 0 || sketch.stake > kPreciousStake);
+                         (totals_.hedge_budget > 0 || sketch.stake > kPreciousStake) && may_back_up(now);
   if (!may_hurry && sketch.finest < kCoarsest) return dispatcher_.abandon(id);
   const double effort = dispatcher_.order(id, hurried, Priority::urgent, Due::finish, now);
+  backup_effort_ += effort;
   if (may_hurry) totals_.hedge_budget -= effort;
 }
 
@@ -139,6 +149,11 @@ void FrameWork::regroup(PlaceId place, Time now) {
   Assigner assigner(*lineup_, timestep_, fleet_, holders, seed_);
   const PassTerms terms{planned.priority, now, times_.at(planned.due)};
   start(cover(assigner, lineup_->split(planned.sketch.piece), planned.sketch.cuts, terms), in_pass, planned.due, now);
+}
+
+bool FrameWork::may_back_up(Time now) const {
+  return backup_effort_ < kBackupShareInCrowd * planned_effort_ ||
+         (fleet_.urgent_backlog_s() < kCrowdedSeconds && !fleet_.is_link_full(now));
 }
 
 // Adds the finest coarser drawing that is safe to count on.
@@ -157,6 +172,7 @@ void FrameWork::fall_back(PlaceId place, Level least, Time now) {
       if (!last.abandoned) totals_.hedged += assigner.effort(sketch);
       const Due due = is_urgent ? Due::finish : Due::rescue;
       dispatcher_.order(canvas_.add_drawing(place, sketch, priority, due), sharing, priority, due, now);
+      if (is_urgent) backup_effort_ += assigner.effort(sketch);
       return;
     }
   }
@@ -171,11 +187,11 @@ void FrameWork::tick(Time now) {
 // Whatever refinement is still out gets a coarser backup, and a second holder if there is time for that too.
 void FrameWork::rescue(Time now) {
   const size_t attempts_before = dispatcher_.attempts().size();
-  for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
+  for (PlaceId place = 0; place < canvas_.places().size() && may_back_up(now); ++place) {
     const Drawing& last = canvas_.coarsest(place);
     if (canvas_.places()[place].open && last.due == Due::rescue && !last.is_complete()) fall_back(place, 0, now);
   }
-  for (TaskId task = 0; task < attempts_before; ++task) {
+  for (TaskId task = 0; task < attempts_before && may_back_up(now); ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
     const Drawing& drawing = dispatcher_.drawing(attempt.drawing);
     if (!attempt.owed || drawing.due == Due::finish) continue;
@@ -187,8 +203,11 @@ void FrameWork::rescue(Time now) {
 
 // The last chance: whatever has no picture at all yet is drawn at the coarsest level, by two holders if need be.
 void FrameWork::insure(Time now) {
+  backup_effort_ = 0;
   for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
     if (!canvas_.places()[place].open || !canvas_.places()[place].in_pass[kFinePass] || canvas_.best(place)) continue;
+    // Behind a full link, what is still out has mostly been drawn, and is on its way.
+    if (!may_back_up(now) && (has_floor_ || fleet_.is_link_full(now))) return;
     if (canvas_.coarsest(place).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
     for (const TaskId task : std::vector(canvas_.coarsest(place).tasks)) {
       if (dispatcher_.attempts()[task].owed) hedger_.hedge(task, Priority::urgent, Due::finish, Time::max(), now);

@@ -41,6 +41,7 @@ class FrameWork {
   void attend(DrawingId id, Time now);
   void retry(DrawingId id, Time now);
   void regroup(PlaceId place, Time now);
+  bool may_back_up(Time now) const;
   void fall_back(PlaceId place, Level least, Time now);
   void rescue(Time now);
   void insure(Time now);
@@ -57,6 +58,7 @@ class FrameWork {
   Canvas canvas_;
   Hedger hedger_;
   PassPlan refinement_;  // Without its allotments.
+  double planned_effort_ = 0, backup_effort_ = 0;
   bool has_floor_ = false, refining_ = false, rescued_ = false, insured_ = false;
 };
 

@@ -51,14 +51,14 @@ RefinementTerms Opener::refinement_terms() const {
 
 PassPlan Opener::plan_refinement() const {
   const RefinementTerms terms = refinement_terms();
-  const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.usual_urgent_backlog_s() > kSwampedSeconds;
+  const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.urgent_backlog_s() > kSwampedSeconds;
   return policy_.one_level || is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
 }
 
 Duration Opener::time_needed(const PassPlan& floor) const {
   const double left_s = std::max(to_seconds(times_.finish - now_), 1e-3);
   const double wait_s =
-      wishes_.beyond_share ? fleet_.backlog_s(Priority::background, left_s, now_) : fleet_.usual_urgent_backlog_s();
+      wishes_.beyond_share ? fleet_.backlog_s(Priority::background, left_s, now_) : fleet_.urgent_backlog_s();
   const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
   const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
   return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
@@ -70,7 +70,7 @@ bool Opener::needs_floor(const PassPlan& floor) const {
   const RefinementTerms terms = refinement_terms();
   if (terms.pass.priority != Priority::normal || may_be_large(timestep_.facts->geometry, 0, 0) ||
       now_ >= times_.rescue || times_.finish - times_.rescue < kShortestRescue ||
-      floor.finish - now_ > kTightFloor * (times_.finish - now_) || fleet_.usual_urgent_backlog_s() > kCrowdedSeconds) {
+      floor.finish - now_ > kTightFloor * (times_.finish - now_) || fleet_.urgent_backlog_s() > kCrowdedSeconds) {
     return true;
   }
   const Quote quote = get_quote(lineup_, fleet_, terms);

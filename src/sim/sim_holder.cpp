@@ -11,7 +11,7 @@ namespace dlvr {
 namespace {
 
 // Measured on real holders.
-constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 0.8;
+constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 1.5, kThriftyShare = 0.7;
 
 // The true effort of a piece is off from the score's estimate by up to this factor, either way.
 constexpr double kEffortSpread = 1.5;
@@ -156,7 +156,8 @@ double SimHolder::draw(Slice& slice) {
   const Expense& whole = *static_cast<Expense*>(job.workspace.get());
   const double part = static_cast<double>(std::popcount(slice.stripes)) / std::popcount(task.stripes);
   slice.effort = part * whole.effort * std::pow(kEffortSpread, 2 * fraction_from(job.frame << 20 | place) - 1);
-  slice.packed = Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * kBytesPerPixel),
+  slice.packed = Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * kBytesPerPixel *
+                                                               (task.thrifty ? kThriftyShare : 1)),
                          job.frame,
                          job.subject->timestep.timestep,
                          task.blocks,
