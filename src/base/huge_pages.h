@@ -16,7 +16,7 @@ inline void advise_huge(void* buffer, size_t bytes) {
   if (bytes >= lead + kPageBytes) madvise(start + lead, (bytes - lead) / kPageBytes * kPageBytes, MADV_HUGEPAGE);
 }
 
-// Reserves room in an empty vector or string, in such pages.
+// Reserves room in a vector or string, in such pages.
 template <class Container>
 void reserve_huge(Container& container, size_t count) {
   container.reserve(count);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "holder/spare_buffers.h"
 #include "queue/fetcher.h"
 #include "render/caster.h"
 #include "store/store.h"
@@ -20,6 +21,7 @@ class BrickReader {
  private:
   Store& store_;
   Shelf& shelf_;
+  const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
 };
 
 }  // namespace dlvr

@@ -20,9 +20,9 @@ size_t brick_bytes(const Geometry& geometry, const BrickKey& key) {
   return sizeof(float) * geometry.voxels_of(blocks, key.level, kBorder).count();
 }
 
-bool may_be_large(const Geometry& geometry, Level region, Level level) {
+size_t full_brick_bytes(const Geometry& geometry, Level region, Level level) {
   const size_t side = edge_in_blocks(geometry, region) * (geometry.block >> level) + 2 * kBorder;
-  return sizeof(float) * side * side * side >= kLargeBrickBytes;
+  return sizeof(float) * side * side * side;
 }
 
 BrickTag tag_of(const BrickKey& key) {

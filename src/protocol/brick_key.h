@@ -31,8 +31,12 @@ size_t brick_bytes(const Geometry& geometry, const BrickKey& key);
 // has it in memory.
 constexpr size_t kLargeBrickBytes = 4 << 20;
 
-// Whether any brick of this kind can be large. It is far quicker than brick_bytes.
-bool may_be_large(const Geometry& geometry, Level region, Level level);
+// Of a brick of this kind that no face of the volume cuts short.
+size_t full_brick_bytes(const Geometry& geometry, Level region, Level level);
+
+inline bool may_be_large(const Geometry& geometry, Level region, Level level) {
+  return full_brick_bytes(geometry, region, level) >= kLargeBrickBytes;
+}
 
 // A short name. Two bricks that share one only spoil an estimate.
 using BrickTag = uint32_t;

@@ -1,9 +1,12 @@
 #include "render/brick.h"
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
+#include <utility>
 
 #include "base/check.h"
+#include "base/huge_pages.h"
 #include "render/caster.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -115,20 +118,30 @@ IndexBox with_borders(const Geometry& geometry, const Voxels& voxels) {
   return box;
 }
 
-Voxels repeat_faces(const Voxels& source, const IndexBox& box) {
-  Voxels wide{source.level, box, {}};
-  wide.values.reserve(box.count());
-  const IndexBox& from = source.box;
-  for (int z = box.low[2]; z < box.high[2]; ++z) {
-    for (int y = box.low[1]; y < box.high[1]; ++y) {
-      const float* row = &source.values[from.offset(
-          {from.low[0], std::clamp(y, from.low[1], from.high[1] - 1), std::clamp(z, from.low[2], from.high[2] - 1)})];
-      wide.values.insert(wide.values.end(), from.low[0] - box.low[0], row[0]);
-      wide.values.insert(wide.values.end(), row, row + from.size(0));
-      wide.values.insert(wide.values.end(), box.high[0] - from.high[0], row[from.size(0) - 1]);
+// In place, so a source with room to spare takes no fresh memory.
+void repeat_faces(Voxels& voxels, const IndexBox& box) {
+  const IndexBox from = std::exchange(voxels.box, box);
+  reserve_huge(voxels.values, box.count());
+  voxels.values.resize(box.count());
+  float* const values = voxels.values.data();
+  const int width = box.size(0), lead = from.low[0] - box.low[0], length = from.size(0);
+  const auto row_at = [&](int y, int z) { return values + box.offset({box.low[0], y, z}); };
+  // Rows only move up, so the last goes first.
+  for (int z = from.high[2] - 1; z >= from.low[2]; --z) {
+    for (int y = from.high[1] - 1; y >= from.low[1]; --y) {
+      float* const row = row_at(y, z);
+      std::memmove(row + lead, values + from.offset({from.low[0], y, z}), length * sizeof(float));
+      std::fill_n(row, lead, row[lead]);
+      std::fill(row + lead + length, row + width, row[lead + length - 1]);
     }
   }
-  return wide;
+  for (int z = box.low[2]; z < box.high[2]; ++z) {
+    for (int y = box.low[1]; y < box.high[1]; ++y) {
+      const float* nearest =
+          row_at(std::clamp(y, from.low[1], from.high[1] - 1), std::clamp(z, from.low[2], from.high[2] - 1));
+      if (nearest != row_at(y, z)) std::copy_n(nearest, width, row_at(y, z));
+    }
+  }
 }
 
 }  // namespace
@@ -136,7 +149,8 @@ Voxels repeat_faces(const Voxels& source, const IndexBox& box) {
 Brick::Brick(const Geometry& geometry, Voxels source) {
   DLVR_CHECK(source.box.count() > 0 && std::ssize(source.values) == source.box.count());
   const IndexBox box = with_borders(geometry, source);
-  voxels = box == source.box ? std::move(source) : repeat_faces(source, box);
+  voxels = std::move(source);
+  if (box != voxels.box) repeat_faces(voxels, box);
   // Smaller cells skip more, but take a quarter of the voxels' memory. That only pays for small, coarse bricks, which
   // are drawn often, and in which a cell is many pixels wide.
   cell_shift = voxels.level > 0 && box.count() <= kSmallBrickVoxels ? 1 : 2;

@@ -74,18 +74,18 @@ Voxels Store::read(const ItemKey& key, Level level) {
 
 std::optional<Voxels> Store::read_more(const ItemKey& key, Level level, size_t most_bytes, PartialRead& partial) {
   const Place place = place_of(key, level);
-  std::vector<float>& values = partial.voxels_.values;
+  std::vector<float>& values = partial.values;
   const size_t count = place.box(level).count(), end = std::min(count, values.size() + most_bytes / sizeof(float));
-  if (values.empty()) reserve_huge(values, count);
+  values.reserve(count);
   bool whole = true;
   for (size_t start = values.size(); whole && start < end; start = values.size()) {
     values.resize(std::min(start + kChunkBytes / sizeof(float), end));
     const auto chunk = std::as_writable_bytes(std::span(values).subspan(start));
     whole = on_disk([&] { return folder_.read_part(*place.pack, place.slot, level, start * sizeof(float), chunk); });
-    partial.checksum_.add(chunk);
+    partial.checksum.add(chunk);
   }
   if (whole && end < count) return std::nullopt;
-  if (whole && partial.checksum_.value() == place.item().checksums[level])
+  if (whole && partial.checksum.value() == place.item().checksums[level])
     return Voxels{level, place.box(level), std::move(values)};
   discard(key, place);
   throw damaged();

@@ -25,11 +25,9 @@ struct NewItem {
 };
 
 // A level that is being read in pieces.
-class PartialRead {
- private:
-  friend class Store;
-  Voxels voxels_;
-  RunningChecksum checksum_;
+struct PartialRead {
+  std::vector<float> values;  // It starts empty, but may have room.
+  RunningChecksum checksum;
 };
 
 // Thread-safe. What it lists is synced. A copy that fails its checksum is never returned, and is no longer listed.
