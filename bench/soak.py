@@ -36,6 +36,8 @@ def sample(node: Node) -> dict[str, float]:
         "disk MB": int(subprocess.run(["du", "-sm", node.dir], capture_output=True, check=False).stdout.split()[0]),
     }
     metrics = node.metrics() if node.status_url else {}
+    if metrics:
+        figures["allocated MB"] = metrics["dlvr_heap_bytes"] / 2**20
     return figures | {name: metrics[name] for name in GAUGES if name in metrics}
 
 

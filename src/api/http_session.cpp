@@ -130,6 +130,7 @@ class Exchange {
     parser_.body_limit(most_bytes);
     if (!parser_.is_done() && boost::beast::iequals(header(field::expect), "100-continue")) {
       static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+      caller_->close_after(kStallTimeout);
       co_await asio::async_write(caller_->stream(), asio::buffer(kContinue), asio::use_awaitable);
     }
     buffer_.reserve(kReadBytes);

@@ -1,5 +1,7 @@
 #include "api/stream_session.h"
 
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket.hpp>
 #include <fmt/core.h>
 
@@ -35,10 +37,9 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Async<> read_requests() {
     while (true) {
       while (!closed_ && resolving_ + outbox_.size() >= kMaxBacklog) co_await sleep_for(kBacklogCheckPeriod);
-      std::string text;
-      auto buffer = asio::dynamic_buffer(text);
+      boost::beast::flat_buffer buffer;  // A string would be zeroed to the message's end before every read.
       co_await socket_.async_read(buffer, asio::use_awaitable);
-      spawn(api_.node.loop(), handle(shared_from_this(), std::move(text), Clock::now()));
+      spawn(api_.node.loop(), handle(shared_from_this(), boost::beast::buffers_to_string(buffer.data()), Clock::now()));
     }
   }
 

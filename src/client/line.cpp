@@ -2,14 +2,26 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/connect.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <fmt/core.h>
+
+#include <future>
+#include <thread>
 
 namespace dlvr {
 namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+
+constexpr std::chrono::milliseconds kLookUpCheckPeriod(1);
+
+bool is_address(const std::string& host) {
+  boost::system::error_code error;
+  asio::ip::make_address(host, error);
+  return !error;
+}
 
 std::unique_ptr<asio::ssl::context> tls_context(const Access& access, const Url& url) {
   if (!url.secure) {
@@ -28,14 +40,31 @@ std::unique_ptr<asio::ssl::context> tls_context(const Access& access, const Url&
 Line::Line(const Access& access, const Url& url)
     : url_(url), tls_(tls_context(access, url)), stream_(tcp::socket(io_), tls_.get()) {}
 
-asio::awaitable<void> Line::open() {
-  tcp::resolver resolver(io_);
-  const auto endpoints = co_await resolver.async_resolve(url_.host, url_.port, asio::use_awaitable);
+// Asio cannot cancel a look-up that has begun, and waits for it when its loop is destroyed. So that a silent name
+// server cannot hold a call past its deadline, the look-up has a thread that nobody waits for.
+asio::awaitable<tcp::resolver::results_type> Line::look_up_host() {
+  std::packaged_task<tcp::resolver::results_type()> look_up([url = url_] {
+    asio::io_context io;
+    return tcp::resolver(io).resolve(url.host, url.port);
+  });
+  auto endpoints = look_up.get_future();
+  is_address(url_.host) ? look_up() : std::thread(std::move(look_up)).detach();
+  asio::steady_timer timer(io_);
+  while (!closed_ && endpoints.wait_for(Duration()) != std::future_status::ready) {
+    timer.expires_after(kLookUpCheckPeriod);
+    co_await timer.async_wait(asio::use_awaitable);
+  }
   if (closed_) throw boost::system::system_error(asio::error::operation_aborted);
+  co_return endpoints.get();
+}
+
+asio::awaitable<void> Line::open() {
+  const auto endpoints = co_await look_up_host();
   co_await asio::async_connect(stream_.next_layer(), endpoints, asio::use_awaitable);
   stream_.next_layer().set_option(tcp::no_delay(true));
   if (auto* tls = stream_.tls()) {
-    SSL_set_tlsext_host_name(tls->native_handle(), url_.host.c_str());
+    // The name that a client asks for may not be an address (RFC 6066).
+    if (!is_address(url_.host)) SSL_set_tlsext_host_name(tls->native_handle(), url_.host.c_str());
     co_await tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
   }
 }

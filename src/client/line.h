@@ -33,6 +33,8 @@ class Line {
   Stream& stream() { return stream_; }
 
  private:
+  boost::asio::awaitable<boost::asio::ip::tcp::resolver::results_type> look_up_host();
+
   Url url_;
   boost::asio::io_context io_{1};
   std::unique_ptr<boost::asio::ssl::context> tls_;

@@ -4,6 +4,8 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket.hpp>
 
 #include <deque>
@@ -39,14 +41,14 @@ struct StreamConnection::State {
 
   asio::awaitable<void> read_messages() {
     for (boost::system::error_code error;;) {
-      std::string bytes;
-      auto buffer = asio::dynamic_buffer(bytes);
+      boost::beast::flat_buffer buffer;  // A string would be zeroed to the message's end before every read.
       co_await socket.async_read(buffer, asio::redirect_error(asio::use_awaitable, error));
       if (error) {
         if (handlers.broken) handlers.broken(error.message());
         co_return;
       }
-      handlers.message({socket.got_binary(), std::move(bytes), Clock::now()});
+      const Time arrived = Clock::now();
+      handlers.message({socket.got_binary(), boost::beast::buffers_to_string(buffer.data()), arrived});
     }
   }
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <boost/asio/signal_set.hpp>
+#include <malloc.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -74,6 +75,10 @@ void Node::add_health_check(std::function<std::string()> problem) { health_check
 
 void Node::add_own_metrics() {
   metrics_.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes);
+  metrics_.gauge("dlvr_heap_bytes", "Memory that is allocated, without what the allocator keeps for later.", [] {
+    const struct mallinfo2 heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  });
   metrics_.gauge("dlvr_cpu_seconds", "CPU time used since the start.",
                  [] { return 1.0 * std::clock() / CLOCKS_PER_SEC; });
   metrics_.gauge("dlvr_node_connections", "Open connections to other nodes and to ingest clients.",
