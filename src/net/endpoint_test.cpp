@@ -161,6 +161,17 @@ TEST_F(EndpointTest, UrgentLanesOvertakeBulkThatIsUnderWay) {
   EXPECT_THAT(notes_, ElementsAre(4, 2, 1));
 }
 
+TEST_F(EndpointTest, FramesOvertakeBulkOnOtherConnections) {
+  Endpoint& sender = add_gateway({.mbit_s = 100});
+  std::vector<ConnectionPtr> connections(3);
+  std::ranges::generate(connections, [&] { return connect(sender, add_holder()); });
+  connections[0]->send(note(1), Lane::bulk, noise(1'000'000));
+  connections[1]->send(note(1), Lane::bulk, noise(1'000'000));
+  connections[2]->send(note(2), Lane::frame, noise(2'000'000));
+  run_until([&] { return notes_.size() == 3; });
+  EXPECT_THAT(notes_, ElementsAre(2, 1, 1));
+}
+
 TEST_F(EndpointTest, ACapCoversAllConnectionsAndLetsSmallMessagesPass) {
   Endpoint& holder = add_holder({.mbit_s = 80});
   std::vector<ConnectionPtr> connections(5);

@@ -144,7 +144,11 @@ void TlsConnection::transmit(Lane lane, Packet packet) {
 }
 
 void TlsConnection::write_next() {
+  const bool has_frames = unsent_bytes(Lane::frame) > 0;
+  const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bytes(Lane::bulk) > 0;
+  if (only_bulk && !shared_.bulk_gate.lets_pass(Clock::now())) return write_later();
   const size_t bytes = framer_.fill(write_buffer_);
+  if (has_frames) shared_.bulk_gate.note_frame_record(unsent_bytes(Lane::frame) > 0, Clock::now());
   writing_ = bytes > 0;
   if (!writing_) return;
   // After a failed write, `writing_` stays set, and the reader closes the connection once it has drained it.
@@ -152,6 +156,11 @@ void TlsConnection::write_next() {
                     [self = shared_from_this()](error_code error, size_t /*written*/) {
                       if (!error) self->write_next();
                     });
+}
+
+void TlsConnection::write_later() {
+  const auto timer = std::make_shared<asio::steady_timer>(stream_->get_executor(), BulkGate::kLookAgain);
+  timer->async_wait([timer, self = shared_from_this()](error_code) { self->write_next(); });
 }
 
 void TlsConnection::start_reading() {

@@ -6,6 +6,7 @@
 
 #include "base/fault.h"
 #include "net/allowance.h"
+#include "net/bulk_gate.h"
 #include "net/framing.h"
 #include "net/tls.h"
 
@@ -20,6 +21,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     // For anonymous peers' messages that are arriving or being handled. A peer that finds it used up is not read from
     // until its turn, so many loaders at once are slowed and not turned away.
     Allowance anonymous_bytes{size_t{1} << 30};
+    BulkGate bulk_gate;
   };
 
   // `delayed`: this end injects the round trip, both ways.
@@ -54,6 +56,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void transmit(Lane lane, Packet packet);
   void write_next();
+  void write_later();
   void reserve(const PacketHeader& header);
   void dispatch(Lane lane, Packet packet);
   void notify(Packet packet);
