@@ -24,7 +24,7 @@ size_t wire_bytes(const PacketHeader& header) { return sizeof(header) + header.p
 void fill_field(std::span<std::byte> field, size_t start, size_t& filled, std::span<const std::byte>& in) {
   if (filled < start || filled >= start + field.size()) return;
   const size_t bytes = std::min(in.size(), start + field.size() - filled);
-  std::ranges::copy(in.first(bytes), field.begin() + (filled - start));
+  std::copy_n(in.begin(), bytes, field.begin() + (filled - start));  // GCC 12's ranges::copy goes byte by byte.
   filled += bytes;
   in = in.subspan(bytes);
 }
@@ -76,7 +76,7 @@ size_t Framer::Queue::take(std::span<std::byte> out) {
                             packet.body.bytes(), packet.attachment.bytes()}) {
       const size_t skipped = std::min(skip, part.size());
       const size_t bytes = std::min(part.size() - skipped, out.size() - taken);
-      std::ranges::copy(part.subspan(skipped, bytes), out.begin() + taken);
+      std::copy_n(part.begin() + skipped, bytes, out.begin() + taken);
       skip -= skipped;
       taken += bytes;
       front_sent_bytes += bytes;
