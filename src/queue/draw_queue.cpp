@@ -113,6 +113,7 @@ double DrawQueue::seconds_left(const Entry& entry) const {
 }
 
 void DrawQueue::decline_late(Time now) {
+  fetcher_.note_time(now);
   Forecast forecast(*this);
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const Forecast::Ends ends = forecast.with(*entry);
@@ -213,7 +214,7 @@ void DrawQueue::finish_read(ReadStep step, Time now) {
   const double pace_before = fetcher_.seconds_per_byte(meter_.speed());
   // A holder that only waits for its disk would not otherwise notice that it has been slowed.
   if (2 * step.effort < meter_.speed() * step.processor_seconds) meter_.drew(step.effort, step.processor_seconds);
-  fetcher_.finish(step);
+  fetcher_.finish(step, now);
   if (0.7 * fetcher_.seconds_per_byte(meter_.speed()) > pace_before) decline_late(now);
   for (auto entry = entries_.begin(); step.absent && entry != entries_.end();) {
     const bool needs_it = std::ranges::count(entry->job->large_bricks, step.fetch) > 0;

@@ -66,10 +66,7 @@ class DrawQueue {
   bool is_idle() const { return entries_.empty(); }
 
   // For work that did not come from the queue.
-  void probed(double effort, double seconds) {
-    meter_.drew(effort, seconds);
-    fetcher_.rest();
-  }
+  void probed(double effort, double seconds) { meter_.drew(effort, seconds); }
 
   // Call it now and then: time passes even when no turn ends.
   void decline_late(Time now);

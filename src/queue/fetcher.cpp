@@ -11,10 +11,14 @@ constexpr double kStepSeconds = 0.025, kLeastStepBytes = 1 << 20, kMostStepBytes
 // How much reading each of the measurements remembers.
 constexpr double kRecentSeconds = 0.4, kUsualBytes = 1e9;
 
+// A step that waits longer has met a stall, which says little of what is usual.
+constexpr double kLongestUsualWaitSeconds = 0.25;
+constexpr Duration kRest = std::chrono::seconds(3);
+
 }  // namespace
 
-void Fetcher::Costs::add(const ReadStep& step, double keep) {
-  *this = {keep * bytes + step.bytes, keep * wait_s + step.wait_seconds, keep * effort + step.effort};
+void Fetcher::Costs::add(const Costs& more, double keep) {
+  *this = {keep * bytes + more.bytes, keep * wait_s + more.wait_s, keep * effort + more.effort};
 }
 
 Fetcher::SmallBytes Fetcher::provide_for(Job& job) {
@@ -60,17 +64,24 @@ ReadStep Fetcher::start(std::shared_ptr<Fetch> fetch, double speed) const {
   return {std::move(fetch), bytes};
 }
 
-void Fetcher::finish(ReadStep& step) {
+void Fetcher::finish(ReadStep& step, Time now) {
+  last_step_ = now;
   Fetch& fetch = *step.fetch;
   fetch.running = false;
   fetch.bytes_read += step.bytes;
   if (!step.absent && fetch.bytes >= kLargeBrickBytes) {
-    recent_.add(step, std::exp(-(step.wait_seconds + step.processor_seconds) / kRecentSeconds));
-    usual_.add(step, std::exp(-static_cast<double>(step.bytes) / kUsualBytes));
+    const double bytes = step.bytes;
+    recent_.add({bytes, step.wait_seconds}, std::exp(-(step.wait_seconds + step.processor_seconds) / kRecentSeconds));
+    usual_.add({bytes, std::min(step.wait_seconds, kLongestUsualWaitSeconds), step.effort},
+               std::exp(-bytes / kUsualBytes));
   }
   if (step.absent) fetches_.erase(fetch.key);
   if (step.loaded) shelf_.offer(fetch.key, fetch.loaded.emplace(std::move(*step.loaded)));
   if ((step.absent || fetch.loaded) && step.fetch == wished_) wished_.reset();
+}
+
+void Fetcher::note_time(Time now) {
+  if (now > last_step_ + kRest) recent_ = {kGuess.bytes, kGuess.bytes * usual_.wait_s / usual_.bytes};
 }
 
 LargeBricks Fetcher::large_bricks() const {

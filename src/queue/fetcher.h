@@ -39,9 +39,9 @@ class Fetcher {
 
   // `speed` is the processor's, in effort a second.
   ReadStep start(std::shared_ptr<Fetch> fetch, double speed) const;
-  void finish(ReadStep& step);
-  // Call it when idle. A disk that has stalled is then given work again, by which it is measured anew.
-  void rest() { recent_ = usual_.scaled_to(kGuess.bytes); }
+  void finish(ReadStep& step, Time now);
+  // After a rest, a disk that has stalled counts as usual again. It is then given work, by which it is measured anew.
+  void note_time(Time now);
 
   double effort_per_byte() const { return usual_.effort / usual_.bytes; }
   double seconds_per_byte(double speed) const {
@@ -56,10 +56,7 @@ class Fetcher {
   // Sums over steps, in which older ones fade.
   struct Costs {
     double bytes, wait_s, effort;
-    void add(const ReadStep& step, double keep);
-    Costs scaled_to(double new_bytes) const {
-      return {new_bytes, wait_s * new_bytes / bytes, effort * new_bytes / bytes};
-    }
+    void add(const Costs& more, double keep);
   };
   static constexpr Costs kGuess{4e6, 4e6 / 500e6, 0.3 * 4e6};
 
@@ -69,6 +66,7 @@ class Fetcher {
   std::map<BrickKey, std::weak_ptr<Fetch>> fetches_;
   std::deque<std::pair<Geometry, BrickKey>> wishes_;
   std::shared_ptr<Fetch> wished_;
+  Time last_step_;
   Costs recent_ = kGuess, usual_ = kGuess;
 };
 

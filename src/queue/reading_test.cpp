@@ -114,7 +114,7 @@ TEST_F(ReadingTest, AStallingDiskHandsWorkBackEarlyAndIsTriedAgainAfterARest) {
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(1));
   EXPECT_LT(now - begun, 2s);
   brick_seconds = 0.5;
-  queue.probed(kSpeed, 1);
+  now += 5s;
   add(2, 2, 3s);
   work_until_idle();
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2));
