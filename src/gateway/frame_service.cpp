@@ -140,9 +140,7 @@ void FrameService::line_up(FrameId frame, const View& view, const ReadyTimestep&
 
 Async<> FrameService::line_up_when_connected(FrameId frame, View view, std::shared_ptr<const TimestepFacts> facts) {
   const Time patience_ends = Clock::now() + kDialPatience;
-  const auto rank = [&] {
-    return std::make_shared<const Lineup>(facts->geometry, view.camera, facts->ranker.rank(view));
-  };
+  const auto rank = [&] { return std::make_shared<const Lineup>(*facts, view); };
   std::shared_ptr<const Lineup> lineup = co_await run_on(workers_, rank);
   while (Clock::now() < patience_ends && std::ranges::any_of(fleet_.members(), is_being_dialled)) {
     co_await sleep_for(10ms);

@@ -18,7 +18,7 @@ constexpr double kProbeSeconds = 0.2;
 constexpr uint32_t kLeastBytesEach = 16 << 10, kMostBytesEach = 1 << 20;
 
 // The first probes may meet a fleet that is still starting, so the gap between them grows.
-constexpr Duration kFirstGap = 500ms, kLongestGap = 60s, kWindow = 250ms;
+constexpr Duration kFirstGap = 500ms, kLongestGap = 60s, kWindow = 1s;
 
 // A slow probe may have met other traffic, so each lowers the figure only so far. The first one sets it.
 constexpr double kKeptPerProbe = 0.9;
@@ -38,7 +38,7 @@ LinkProbe::LinkProbe(Node& node, Scheduler& scheduler) : fleet_(node.fleet()), s
 void LinkProbe::received(size_t bytes, Time now) {
   if (now - window_start_ >= kWindow) {
     double& rate = scheduler_.fleet().link_bytes_per_s;
-    rate = std::max(rate, 0.9 * window_bytes_ / to_seconds(now - window_start_));
+    rate = std::max(rate, kTrustedShare * window_bytes_ / to_seconds(now - window_start_));
     window_start_ = now;
     window_bytes_ = 0;
   }

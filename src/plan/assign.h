@@ -45,11 +45,16 @@ class Assigner {
  public:
   Assigner(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
            std::vector<HolderModel>& holders, uint64_t seed)
-      : lineup_(lineup), timestep_(timestep), fleet_(fleet), holders_(holders), seed_(seed) {}
+      : lineup_(lineup),
+        timestep_(timestep),
+        fleet_(fleet),
+        rates_(fleet.rates.of(lineup.style())),
+        holders_(holders),
+        seed_(seed) {}
 
   Sketch sketch(const Piece& piece, const Cuts& cuts) const;
-  double effort(const Sketch& sketch) const { return sketch.raw_effort * fleet_.effort[sketch.finest].factor(); }
-  double bytes(const Sketch& sketch) const { return sketch.pixels * fleet_.bytes_per_pixel[sketch.finest].factor(); }
+  double effort(const Sketch& sketch) const { return sketch.raw_effort * (*rates_)[sketch.finest].effort.factor(); }
+  double bytes(const Sketch& sketch) const { return sketch.pixels * (*rates_)[sketch.finest].bytes_per_pixel.factor(); }
 
   // The holders that have not failed and have all of the piece at this level.
   std::vector<Drawer> candidates(const Piece& piece, Level finest) const;
@@ -61,7 +66,10 @@ class Assigner {
   void book(const Sharing& sharing, Priority priority, Time now);
 
   const Lineup& lineup() const { return lineup_; }
-  const FleetModel& fleet() const { return fleet_; }
+  // About how long the whole view at the coarsest level would fill the gateway's link.
+  double floor_link_seconds() const {
+    return expected_bytes(lineup_.marks().back(), kCoarsest, *rates_) / fleet_.link_bytes_per_s;
+  }
 
  private:
   struct Bricks;
@@ -71,6 +79,7 @@ class Assigner {
   const Lineup& lineup_;
   const ReadyTimestep& timestep_;
   const FleetModel& fleet_;
+  const std::shared_ptr<const Rates> rates_;
   std::vector<HolderModel>& holders_;
   uint64_t seed_;
 };

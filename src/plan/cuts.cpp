@@ -15,8 +15,8 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 // it will pass, and the frames that meet it should not be the ones to pay for it.
 constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
 
-// Frames that find no room get nothing but their floors, so the last of it is dear.
-constexpr double kBrimPrice = 1.5e7, kBrimPower = 16;
+// Frames that find no room get nothing but their floors, so the last of it is dear where a few frames can fill it.
+constexpr double kBrimPrice = 3e6, kBrimPower = 6;
 
 constexpr double kUnfeltPressure = 0.005;
 
@@ -27,7 +27,7 @@ constexpr double kParError = 20;
 class Shop {
  public:
   Shop(const Lineup& lineup, const FleetModel& fleet, const Market& market)
-      : marks_(lineup.marks()), fleet_(fleet), market_(market) {}
+      : marks_(lineup.marks()), rates_(*fleet.rates.of(lineup.style())), market_(market) {}
 
   // The cuts with the least error plus cost. The sum splits into one term for each cut, so one pass finds them.
   Basket buy(double holders_price, double link_price) const {
@@ -62,9 +62,9 @@ class Shop {
   bool is_fair(double price, const Pressure& pressure, double own, double error, double full) const {
     const double soon = pressure.now + own;
     const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - kUnfeltPressure;
+    const double brim = kBrimPrice * pressure.burst * pressure.burst * std::pow(soon + pressure.burst, kBrimPower);
     const double going =
-        market_.company * std::max({std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3),
-                                    kBrimPrice * std::pow(soon + pressure.burst, kBrimPower)});
+        market_.company * std::max({std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3), brim});
     const double need = std::pow((error + 1) / kParError, market_.favour);
     return soon <= full && price * need >= going;
   }
@@ -72,15 +72,15 @@ class Shop {
  private:
   double holders_share(const Lineup::Mark& mark, Level level) const {
     const double effort = mark.effort[level] + kEffortPerPixel * mark.pixels / kTypicalDepth[level];
-    return fleet_.effort[level].factor() * effort / market_.holders.size;
+    return rates_[level].effort.factor() * effort / market_.holders.size;
   }
 
   double link_share(const Lineup::Mark& mark, Level level) const {
-    return market_.bytes_factor * expected_bytes(mark, level, fleet_) / market_.link.size;
+    return market_.bytes_factor * expected_bytes(mark, level, rates_) / market_.link.size;
   }
 
   const std::vector<Lineup::Mark>& marks_;
-  const FleetModel& fleet_;
+  const Rates rates_;
   const Market& market_;
 };
 
@@ -104,8 +104,8 @@ Cuts Cuts::no_finer_than(Level least) const {
   return cuts;
 }
 
-double expected_bytes(const Lineup::Mark& mark, Level level, const FleetModel& fleet) {
-  return fleet.bytes_per_pixel[level].factor() * mark.pixels / kTypicalDepth[level];
+double expected_bytes(const Lineup::Mark& mark, Level level, const Rates& rates) {
+  return rates[level].bytes_per_pixel.factor() * mark.pixels / kTypicalDepth[level];
 }
 
 Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {

@@ -49,7 +49,7 @@ struct Basket {
 };
 
 // About what the blocks up to a mark would put on the link, if all were drawn at this level.
-double expected_bytes(const Lineup::Mark& mark, Level level, const FleetModel& fleet);
+double expected_bytes(const Lineup::Mark& mark, Level level, const Rates& rates);
 
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same
 // price, which moves the fleet's time to the frames that look worst.

@@ -11,7 +11,6 @@ constexpr double kRecentSeconds = 0.06, kFullLinkShare = 0.7;
 constexpr double kLongestUsualWait = 2;
 constexpr double kWeightOfFloor = 0.1;
 constexpr double kCompanySeconds = 0.003;
-constexpr double kKeptPerObservation = 0.9995;
 
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
 constexpr Duration kReportLag = std::chrono::milliseconds(15);
@@ -31,12 +30,6 @@ void HolderModel::expect(std::span<const BrickTag> coming) {
   LargeBricks more = bricks ? *bricks : LargeBricks{};
   more.coming.insert(more.coming.end(), coming.begin(), coming.end());
   bricks = std::make_shared<const LargeBricks>(std::move(more));
-}
-
-void Correction::observe(double actual, double expected) {
-  // One holder's word, true or not, moves the ratio only so far.
-  actual_ = kKeptPerObservation * actual_ + std::min(actual, 20 * factor() * expected);
-  expected_ = kKeptPerObservation * expected_ + expected;
 }
 
 void FleetModel::make_room_for(HolderId id) {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "plan/rates.h"
 #include "protocol/work.h"
 
 namespace dlvr {
@@ -35,17 +36,6 @@ struct HolderModel {
   bool is_coming(BrickTag brick) const { return bricks && std::ranges::count(bricks->coming, brick) > 0; }
   void expect(std::span<const BrickTag> coming);
   void book(Priority priority, double seconds, double disk_seconds, Time now);
-};
-
-// A ratio of what happened to what was expected.
-class Correction {
- public:
-  explicit Correction(double first_guess, double weight) : actual_(first_guess * weight), expected_(weight) {}
-  void observe(double actual, double expected);
-  double factor() const { return actual_ / expected_; }
-
- private:
-  double actual_, expected_;
 };
 
 struct Demand {
@@ -87,15 +77,12 @@ class FleetModel {
   // What the gateway can take in, until it has been measured.
   double link_bytes_per_s = 50e6;
   double pending_bytes = 0;  // What its frames still expect.
+  double waiting_bytes = 0;  // The floors of the frames that wait for room on the link.
   void note_received(size_t bytes, Time now);
   // Whether it has lately been taking in nearly all that it can.
   bool is_link_full(Time now) const;
 
-  // By the finest level of a task.
-  std::array<Correction, kLevels> effort{Correction(1, 1e8), Correction(1, 1e8), Correction(1, 1e8),
-                                         Correction(1, 1e8)};
-  std::array<Correction, kLevels> bytes_per_pixel{Correction(1.5, 2e6), Correction(1.5, 2e6), Correction(1.5, 2e6),
-                                                  Correction(1.5, 2e6)};
+  RateBook rates;
 
  private:
   double recent_bytes(Time now) const;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/hash.h"
+
 namespace dlvr {
 namespace {
 
@@ -42,10 +44,17 @@ std::vector<Lineup::Mark> make_marks(const Ranking& ranking) {
   return marks;
 }
 
+Style style_of(const TimestepFacts& facts, const Transfer& transfer) {
+  return checksum(std::as_bytes(std::span(transfer.points)), facts.key.dataset);
+}
+
 }  // namespace
 
-Lineup::Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking)
-    : ranking_(std::move(ranking)), marks_(make_marks(ranking_)) {
+Lineup::Lineup(const TimestepFacts& facts, const View& view)
+    : Lineup(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view.transfer)) {}
+
+Lineup::Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style)
+    : ranking_(std::move(ranking)), style_(style), marks_(make_marks(ranking_)) {
   const std::array keys{depth_keys(geometry, camera, 0), depth_keys(geometry, camera, 1),
                         depth_keys(geometry, camera, 2)};
   const IndexBox grid = geometry.grid();

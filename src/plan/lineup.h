@@ -4,7 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "score/ranking.h"
+#include "plan/rates.h"
+#include "score/timestep.h"
 
 namespace dlvr {
 
@@ -35,8 +36,11 @@ class Lineup {
     double pixels = 0;
   };
 
-  Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking);
+  Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0);
+  // Ranks the view.
+  Lineup(const TimestepFacts& facts, const View& view);
 
+  Style style() const { return style_; }
   const Ranking& ranking() const { return ranking_; }
   std::span<const Entry> entries(const Piece& piece) const {
     return std::span(entries_).subspan(piece.begin, piece.size());
@@ -55,6 +59,7 @@ class Lineup {
   Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
 
   Ranking ranking_;
+  Style style_;
   std::vector<Entry> entries_;
   std::vector<Mark> marks_;
   Piece whole_;

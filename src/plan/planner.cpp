@@ -47,7 +47,7 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort, effort},
       .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
-               kBurstFrames * fleet.usual_floor().bytes / link_bytes, link_bytes},
+               (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
       .company = fleet.company()};
@@ -87,9 +87,8 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
   for (const Piece& piece : pieces) {
     if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
   }
-  const double floor_bytes = expected_bytes(assigner.lineup().marks().back(), kCoarsest, assigner.fleet());
-  const double longest_s = kLongestPieceSeconds[static_cast<int>(terms.priority)] +
-                           kWeightOfLink * floor_bytes / assigner.fleet().link_bytes_per_s;
+  const double longest_s =
+      kLongestPieceSeconds[static_cast<int>(terms.priority)] + kWeightOfLink * assigner.floor_link_seconds();
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
   while (!waiting.empty()) {
     Allotment allotment{waiting.top()};

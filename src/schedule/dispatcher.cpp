@@ -130,8 +130,9 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
 
   if (!attempt.owed) {
     const Sketch& sketch = drawing.sketch;
-    fleet_.effort[sketch.finest].observe(attempt.effort_seen, attempt.part * sketch.raw_effort);
-    fleet_.bytes_per_pixel[sketch.finest].observe(attempt.bytes_seen, attempt.part * sketch.pixels);
+    fleet_.rates.observe(
+        lineup_.style(), sketch.finest,
+        {attempt.effort_seen, attempt.part * sketch.raw_effort, attempt.bytes_seen, attempt.part * sketch.pixels});
     end(attempt);
   } else if (result.kind == ResultKind::declined) {
     drawing.setbacks.push_back({EventKind::timeout, holder, attempt.sent, now});

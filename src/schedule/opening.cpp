@@ -20,6 +20,10 @@ constexpr double kTightFloor = 0.7;  // Of the time that is left.
 // back.
 constexpr double kCrowdedSeconds = 0.3, kSwampedSeconds = 0.4;
 
+// A frame that meets a burst, and could buy little, draws its floor and asks again.
+constexpr double kPoorError = 300, kMeagreShare = 0.4;
+constexpr Duration kRetryAfter = std::chrono::milliseconds(150), kShortestRefinement = std::chrono::milliseconds(450);
+
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;
 
@@ -49,10 +53,17 @@ RefinementTerms Opener::refinement_terms() const {
           .link_part = wishes_.beyond_share ? kSpareLinkPart : 1};
 }
 
-PassPlan Opener::plan_refinement() const {
+Opening Opener::plan_refinement() const {
+  if (policy_.one_level) return {};
   const RefinementTerms terms = refinement_terms();
   const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.urgent_backlog_s() > kSwampedSeconds;
-  return policy_.one_level || is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
+  PassPlan plan = is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
+  const double floor_error = lineup_.marks().back().error[kCoarsest];
+  const double error = plan.cuts.is_floor() ? floor_error : plan.basket.error;
+  const bool is_meagre = error > kPoorError && error > kMeagreShare * floor_error;
+  if (is_meagre && fleet_.company() > 0 && now_ + kRetryAfter + kShortestRefinement < times_.rescue)
+    return {.refine_at = now_ + kRetryAfter};
+  return {.refinement = std::move(plan)};
 }
 
 Duration Opener::time_needed(const PassPlan& floor) const {
@@ -61,8 +72,9 @@ Duration Opener::time_needed(const PassPlan& floor) const {
       wishes_.beyond_share ? fleet_.backlog_s(Priority::background, left_s, now_) : fleet_.urgent_backlog_s();
   const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
   const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
-  return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
-                               kLinkMargin * (fleet_.pending_bytes + floor.bytes) / fleet_.link_bytes_per_s));
+  return from_seconds(
+      std::max(margin * to_seconds(floor.finish - now_),
+               kLinkMargin * (fleet_.pending_bytes + fleet_.waiting_bytes + floor.bytes) / fleet_.link_bytes_per_s));
 }
 
 // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues and quick reads.
@@ -81,10 +93,13 @@ bool Opener::needs_floor(const PassPlan& floor) const {
 }
 
 Opening Opener::plan_both(PassPlan floor) const {
-  PassPlan refinement = plan_refinement();
-  if (refinement.cuts.is_floor()) return {std::move(floor), {}};
-  if (!needs_floor(floor)) return {std::nullopt, std::move(refinement)};
-  return {plan_floor(refinement), std::move(refinement)};
+  Opening opening = plan_refinement();
+  if (opening.refinement.cuts.is_floor()) {
+    opening.floor = std::move(floor);
+  } else if (needs_floor(floor)) {
+    opening.floor = plan_floor(opening.refinement);
+  }
+  return opening;
 }
 
 }  // namespace dlvr

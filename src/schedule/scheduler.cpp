@@ -14,6 +14,9 @@ constexpr Duration kLatestRefusal = 140ms;
 // A view that is still being ranked at about that time is refused, unless this much would be left to draw it.
 constexpr Duration kShortestDrawing = 300ms;
 
+// On a link that a usual floor fills for the second of these, a frame waits while others have booked it for the first.
+constexpr double kLongestLinkQueueSeconds = 0.35, kNarrowLinkSeconds = 0.08;
+
 // A preview is not worth making other frames wait on the link for longer.
 constexpr Duration kLongestPreviewWait = 150ms;
 
@@ -91,7 +94,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
 // An outdated view that has begun and has shown nothing yet finishes its first picture, so that a dragging user sees
 // pictures.
 void Scheduler::outdate(Frame& frame) {
-  if (frame.final_begun || (frame.work && !frame.work->has_floor())) return;
+  if (frame.final_begun || (frame.work && !frame.waiting && !frame.work->has_floor())) return;
   if (!frame.started || frame.shown) return supersede(frame);
   frame.outdated = true;
   frame.refine_at.reset();
@@ -113,7 +116,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
       std::max({fleet_.usual_backlog_s(), fleet_.usual_link_backlog_s(), to_seconds(outlet_.backlog(now))});
   const Duration step =
       std::max({kDragPictureStep, stream.picture_step, from_seconds(kDragStepsPerBacklog * backlog_s)});
-  const bool is_slow_picture = oldest.work && !oldest.work->has_floor() && stream.frames.size() == 2;
+  const bool is_slow_picture = oldest.work && !oldest.waiting && !oldest.work->has_floor() && stream.frames.size() == 2;
   if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
   frame.started = true;
   stream.last_start = now;
@@ -126,25 +129,49 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   if (!frame) return;
   const TimestepFacts& facts = *frame->timestep.facts;
   frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view, facts.content);
+  fleet_.rates.meet(lineup->style());
   frame->work =
       std::make_unique<FrameWork>(std::move(lineup), frame->timestep, frame->times, fleet_, policy_.hedging, totals_,
                                   seed_for(*frame), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
   const Opener opener = opener_for(*frame, now);
-  Opening opening{opener.plan_floor()};
-  fleet_.note_arrival({opening.floor->effort, opening.floor->bytes}, are_others_about(frame->stream, now), now);
+  PassPlan floor = opener.plan_floor();
+  fleet_.note_arrival({floor.effort, floor.bytes}, are_others_about(frame->stream, now), now);
+  const double link_bytes = std::max<double>(floor.bytes, Outlet::png_bytes(frame->request.view));
   streams_.at(frame->stream).picture_step =
-      from_seconds(std::max(opening.floor->effort / (kDragShareOfFleet * fleet_.capacity()),
-                            std::max<double>(opening.floor->bytes, Outlet::png_bytes(frame->request.view)) /
-                                (kDragShareOfLink * fleet_.link_bytes_per_s)));
-  if (!admit(*frame, std::max(opener.time_needed(*opening.floor), outlet_.time_to_clear(ticket_of(*frame), now)), now))
-    return;
-  if (frame->refine_at && now >= *frame->refine_at) {
-    frame->refine_at.reset();
-    opening = opener.plan_both(std::move(*opening.floor));
-  }
-  if (opening.floor) frame->work->start_floor(*opening.floor, now);
-  frame->work->start_refinement(std::move(opening.refinement), now);
-  post(*frame);
+      from_seconds(std::max(floor.effort / (kDragShareOfFleet * fleet_.capacity()),
+                            link_bytes / (kDragShareOfLink * fleet_.link_bytes_per_s)));
+  if (!admit(*frame, std::max(opener.time_needed(floor), outlet_.time_to_clear(ticket_of(*frame), now)), now)) return;
+
+  const Duration own_time = std::max(floor.finish - now, from_seconds(floor.bytes / fleet_.link_bytes_per_s));
+  const Time latest_start = frame->times.rescue - 2 * own_time;
+  if (now >= latest_start || (!is_link_booked() && fleet_.waiting_bytes == 0))
+    return begin(*frame, opener, std::move(floor), now);
+  frame->waiting = {floor.bytes, latest_start};
+  fleet_.waiting_bytes += floor.bytes;
+}
+
+// Connections share a link evenly, so a later frame's answers would make an earlier one's late.
+bool Scheduler::is_link_booked() const {
+  return fleet_.pending_bytes > kLongestLinkQueueSeconds * fleet_.link_bytes_per_s &&
+         fleet_.usual_floor().bytes > kNarrowLinkSeconds * fleet_.link_bytes_per_s;
+}
+
+void Scheduler::stop_waiting(Frame& frame) {
+  frame.waiting.reset();
+  fleet_.waiting_bytes = 0;
+  for (const auto& [id, other] : frames_) fleet_.waiting_bytes += other.waiting ? other.waiting->floor_bytes : 0;
+}
+
+void Scheduler::begin(Frame& frame, const Opener& opener, PassPlan floor, Time now) {
+  const bool may_refine = frame.refine_at && now >= *frame.refine_at;
+  start(frame, may_refine ? opener.plan_both(std::move(floor)) : Opening{std::move(floor), {}, frame.refine_at}, now);
+}
+
+void Scheduler::start(Frame& frame, Opening opening, Time now) {
+  frame.refine_at = opening.refine_at;
+  if (opening.floor) frame.work->start_floor(*opening.floor, now);
+  frame.work->start_refinement(std::move(opening.refinement), now);
+  post(frame);
 }
 
 Opener Scheduler::opener_for(const Frame& frame, Time now) const {
@@ -208,7 +235,7 @@ bool Scheduler::is_beyond_share(const Frame& frame) const {
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
   fleet_.note_received(result.packed.size(), now);
   Frame* frame = find(result.frame);
-  if (!frame || !frame->work) return;
+  if (!frame || !frame->work || frame->waiting) return;
   frame->work->take(holder, std::move(result), now);
   advance(*frame, now);
 }
@@ -232,10 +259,13 @@ void Scheduler::tick(Time now) {
     if (!frame.work || frame.final_begun) continue;
     if (now > frame.times.rescue) ask_client_time(frame);
     frame.times.finish_by(latest_finish(frame));
-    if (frame.refine_at && now >= *frame.refine_at) {
-      frame.refine_at.reset();
-      frame.work->start_refinement(opener_for(frame, now).plan_refinement(), now);
+    if (frame.waiting) {
+      if (is_link_booked() && now < std::min(frame.waiting->latest_start, frame.times.rescue)) continue;
+      stop_waiting(frame);
+      const Opener opener = opener_for(frame, now);
+      begin(frame, opener, opener.plan_floor(), now);
     }
+    if (frame.refine_at && now >= *frame.refine_at) start(frame, opener_for(frame, now).plan_refinement(), now);
     if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
   }
@@ -307,6 +337,7 @@ void Scheduler::end(Frame& frame) {
     frame.work->drop_all();
     post(frame);
   }
+  if (frame.waiting) stop_waiting(frame);
   outlet_.release(ticket_of(frame));
   std::erase(streams_.at(frame.stream).frames, frame.id);
   frames_.erase(FrameId{frame.id});

@@ -55,6 +55,11 @@ class Scheduler {
   void tick(Time now);
 
  private:
+  struct LinkWait {
+    double floor_bytes = 0;
+    Time latest_start;
+  };
+
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -62,10 +67,11 @@ class Scheduler {
     ReadyTimestep timestep;
     std::optional<int64_t> seq;
     FrameTimes times;
-    Duration client_time{};         // For its PNG to cross the client's own link.
-    std::optional<Time> refine_at;  // Until its refinement has been planned or dropped.
-    bool started = false;           // Otherwise it waits behind an older view's picture.
-    bool outdated = false;          // A newer view has come, and this one only owes its floor.
+    Duration client_time{};           // For its PNG to cross the client's own link.
+    std::optional<LinkWait> waiting;  // While it waits for room on the link.
+    std::optional<Time> refine_at;    // Until its refinement has been planned or dropped.
+    bool started = false;             // Otherwise it waits behind an older view's picture.
+    bool outdated = false;            // A newer view has come, and this one only owes its floor.
     bool shown = false;
     std::optional<Time> preview_begun, final_begun;
     std::shared_ptr<const Subject> subject;
@@ -92,6 +98,10 @@ class Scheduler {
   bool is_beyond_share(const Frame& frame) const;
   uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
   Opener opener_for(const Frame& frame, Time now) const;
+  bool is_link_booked() const;
+  void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
+  void start(Frame& frame, Opening opening, Time now);
+  void stop_waiting(Frame& frame);
   bool admit(Frame& frame, Duration needed, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
   void refuse_unranked(Time now);

@@ -88,7 +88,7 @@ Expense SimGateway::expense(const Job& job) const {
 
 void SimGateway::line_up(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   Truth& truth = truths_[frame];
-  truth.lineup = std::make_shared<const Lineup>(world_.geometry, view.camera, timestep.facts->ranker.rank(view));
+  truth.lineup = std::make_shared<const Lineup>(*timestep.facts, view);
   truth.rank_of.assign(world_.geometry.block_count(), kUnlisted);
   for (Rank rank = 0; rank < truth.lineup->ranking().size(); ++rank)
     truth.rank_of[truth.lineup->ranking()[rank].id] = rank;
