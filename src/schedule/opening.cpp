@@ -20,10 +20,6 @@ constexpr double kTightFloor = 0.7;  // Of the time that is left.
 // back.
 constexpr double kCrowdedSeconds = 0.3, kSwampedSeconds = 0.4;
 
-// A frame that meets a burst, and could buy little, draws its floor and asks again.
-constexpr double kPoorError = 300, kMeagreShare = 0.4;
-constexpr Duration kRetryAfter = std::chrono::milliseconds(150), kShortestRefinement = std::chrono::milliseconds(450);
-
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;
 
@@ -53,17 +49,10 @@ RefinementTerms Opener::refinement_terms() const {
           .link_part = wishes_.beyond_share ? kSpareLinkPart : 1};
 }
 
-Opening Opener::plan_refinement() const {
-  if (policy_.one_level) return {};
+PassPlan Opener::plan_refinement() const {
   const RefinementTerms terms = refinement_terms();
   const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.urgent_backlog_s() > kSwampedSeconds;
-  PassPlan plan = is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
-  const double floor_error = lineup_.marks().back().error[kCoarsest];
-  const double error = plan.cuts.is_floor() ? floor_error : plan.basket.error;
-  const bool is_meagre = error > kPoorError && error > kMeagreShare * floor_error;
-  if (is_meagre && fleet_.company() > 0 && now_ + kRetryAfter + kShortestRefinement < times_.rescue)
-    return {.refine_at = now_ + kRetryAfter};
-  return {.refinement = std::move(plan)};
+  return policy_.one_level || is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
 }
 
 Duration Opener::time_needed(const PassPlan& floor) const {
@@ -93,7 +82,7 @@ bool Opener::needs_floor(const PassPlan& floor) const {
 }
 
 Opening Opener::plan_both(PassPlan floor) const {
-  Opening opening = plan_refinement();
+  Opening opening{.refinement = plan_refinement()};
   if (opening.refinement.cuts.is_floor()) {
     opening.floor = std::move(floor);
   } else if (needs_floor(floor)) {

@@ -10,7 +10,6 @@ namespace dlvr {
 struct Opening {
   std::optional<PassPlan> floor;
   PassPlan refinement;
-  std::optional<Time> refine_at;  // When to try again for a finer pass.
 };
 
 // Plans one frame's passes. It books and sends nothing, so that the frame can still be refused.
@@ -27,8 +26,7 @@ class Opener {
          const FrameTimes& times, const Wishes& wishes, uint64_t seed, Time now);
 
   PassPlan plan_floor(const PassPlan& finer = {}) const;
-  // The finer pass alone.
-  Opening plan_refinement() const;
+  PassPlan plan_refinement() const;
 
   // What the floor needs to get through the holders and the link in, with a margin for what cannot be seen yet.
   Duration time_needed(const PassPlan& floor) const;

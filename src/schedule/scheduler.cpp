@@ -163,12 +163,11 @@ void Scheduler::stop_waiting(Frame& frame) {
 }
 
 void Scheduler::begin(Frame& frame, const Opener& opener, PassPlan floor, Time now) {
-  const bool may_refine = frame.refine_at && now >= *frame.refine_at;
-  start(frame, may_refine ? opener.plan_both(std::move(floor)) : Opening{std::move(floor), {}, frame.refine_at}, now);
-}
-
-void Scheduler::start(Frame& frame, Opening opening, Time now) {
-  frame.refine_at = opening.refine_at;
+  Opening opening{std::move(floor)};
+  if (frame.refine_at && now >= *frame.refine_at) {
+    frame.refine_at.reset();
+    opening = opener.plan_both(std::move(*opening.floor));
+  }
   if (opening.floor) frame.work->start_floor(*opening.floor, now);
   frame.work->start_refinement(std::move(opening.refinement), now);
   post(frame);
@@ -265,7 +264,10 @@ void Scheduler::tick(Time now) {
       const Opener opener = opener_for(frame, now);
       begin(frame, opener, opener.plan_floor(), now);
     }
-    if (frame.refine_at && now >= *frame.refine_at) start(frame, opener_for(frame, now).plan_refinement(), now);
+    if (frame.refine_at && now >= *frame.refine_at) {
+      frame.refine_at.reset();
+      frame.work->start_refinement(opener_for(frame, now).plan_refinement(), now);
+    }
     if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
   }

@@ -100,7 +100,6 @@ class Scheduler {
   Opener opener_for(const Frame& frame, Time now) const;
   bool is_link_booked() const;
   void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
-  void start(Frame& frame, Opening opening, Time now);
   void stop_waiting(Frame& frame);
   bool admit(Frame& frame, Duration needed, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
