@@ -14,6 +14,8 @@ constexpr Duration kAskHoldersAfter = Lease::kTerm / 3;
 constexpr Duration kRetryPause = 250ms;
 constexpr Duration kTick = 50ms;
 constexpr Duration kLapsedTick = 5ms;
+// Enough for a renewal after a stall. A frame that was held so long can still be drawn by another gateway.
+constexpr Duration kLongestHold = 500ms;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ bool Lease::has_begun() const {
 
 Async<> Lease::require() const {
   // Counted in turns, so that a stall of this process uses up none of the wait.
-  for (int64_t turns_left = kTerm / kLapsedTick; !is_valid(); --turns_left) {
+  for (int64_t turns_left = kLongestHold / kLapsedTick; !is_valid(); --turns_left) {
     if (turns_left == 0) throw Fault(FaultKind::unavailable, kCutOff, kLapsedMessage);
     co_await sleep_for(kLapsedTick);
   }

@@ -22,7 +22,7 @@ class Lease {
   bool has_begun() const;
   bool is_valid() const { return has_begun() && Clock::now() < renewed_at() + kTerm; }
 
-  // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff, unless it is then renewed within a term.
+  // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff, unless it is then renewed soon.
   Async<> require() const;
 
  private:
