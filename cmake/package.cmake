@@ -1,5 +1,6 @@
 # `cmake --install build` installs the program and its systemd unit. `scripts/build package` makes a .deb of them.
 install(FILES deploy/dlvr@.service DESTINATION lib/systemd/system)
+install(FILES deploy/modules.conf DESTINATION lib/modules-load.d RENAME dlvr.conf)
 install(FILES deploy/holder.toml DESTINATION share/doc/dlvr/examples)
 
 set(CPACK_GENERATOR DEB)
@@ -11,5 +12,5 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/postinst)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/postinst ${PROJECT_SOURCE_DIR}/deploy/prerm)
 include(CPack)

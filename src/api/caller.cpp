@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "net/tcp.h"
+
 namespace dlvr {
 namespace {
 
@@ -36,6 +38,7 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
   }
   user_share_ = api.quotas.open_stranger(socket().remote_endpoint().address().to_string());
   socket().set_option(asio::ip::tcp::no_delay(true));
+  prefer_bbr(socket());
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));
 }
 

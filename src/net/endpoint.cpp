@@ -70,6 +70,7 @@ struct Endpoint::State {
 
   std::shared_ptr<TlsConnection> adopt(std::shared_ptr<TlsStream> stream, Identity peer, bool delayed) {
     if (revoked.contains(peer.name)) throw Fault(FaultKind::forbidden, "revoked", peer.name + " is revoked");
+    if (identity.role == Role::gateway || peer.role == Role::gateway) prefer_bbr(stream->lowest_layer());
     std::string host = stream->lowest_layer().remote_endpoint().address().to_string();
     const size_t anonymous = peer.role == Role::anonymous ? 1 : 0;
     auto connection =

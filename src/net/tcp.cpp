@@ -2,6 +2,7 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/redirect_error.hpp>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "base/fault.h"
@@ -49,6 +50,11 @@ Async<> connect_tcp(tcp::socket& socket, std::string address) {
   tcp::resolver resolver(socket.get_executor());
   const auto endpoints = co_await resolver.async_resolve(where.host, std::to_string(where.port), asio::use_awaitable);
   co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
+}
+
+void prefer_bbr(tcp::socket& socket) {
+  constexpr std::string_view kName = "bbr";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
 }
 
 }  // namespace dlvr

@@ -17,4 +17,9 @@ std::string listen_tcp(asio::io_context& loop, const std::string& address,
 // Throws a system_error.
 Async<> connect_tcp(asio::ip::tcp::socket& socket, std::string address);
 
+// For connections that carry frames. CUBIC starts slowly again after each pause, and all but stops at 1% loss. Copies
+// between holders keep the system's choice, since BBR would fill a slow link's queue and drop frames' packets. It is
+// only a wish: without the module tcp_bbr nothing changes.
+void prefer_bbr(asio::ip::tcp::socket& socket);
+
 }  // namespace dlvr
