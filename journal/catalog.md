@@ -36,6 +36,13 @@ One thing relied on was false. Resuming a watch at the next revision looks right
 when compacting on delete") says that a watch that starts exactly at the compacted revision loses that revision's deletions. It does on Debian's 3.4.23: in
 `test_a_deletion_at_the_compacted_revision_is_not_missed` a revoked token stayed valid. The watch now resumes one revision early, so this case is reported as a compaction.
 
+A second reading, against etcd's pages on recovery, maintenance and tuning, found three more mismatches:
+
+- A restore is meant to make a new cluster. Ours reused the default token, and so could keep the old cluster's id. A gateway noticed it only by seeing the revision
+  fall, which it misses if it stalls meanwhile, and it would then have directed repair from a record of the lost future. The token now comes from the snapshot, and gateways check the id.
+- History counts against the quota, and every commit rewrites whole pages. At 100 commits a second of five pages each, ten minutes of history is 8 GB, by arithmetic. It is now kept for one to two minutes.
+- The default election time-out suits round trips up to 100 ms. `docs/operating.md` now says how to raise it.
+
 ## Clean-up against commits
 
 A copy that is on no record may be an orphan, or its commit may be on its way.

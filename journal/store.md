@@ -62,3 +62,22 @@ I read fsync(2), write(2), close(2) and fallocate(2) against `store/disk.cpp`.
 `StoreTest.FollowsItsModelThroughCrashesAndErrors` runs on a disk that keeps or loses each unsynced sector and name by itself.
 I removed each of the four syncs of puts, drops and starts in turn, and the test failed each time. The least obvious is the one at a
 start: a killed process can leave a renamed pack that is visible but not durable, which the next process would confirm to a gateway.
+
+## Yielding to frames
+
+Storage threads waited for the drawing queue to empty after each megabyte, for up to 250 ms. That reads as a mild rule, and nobody had measured it on a holder whose queue
+never empties. `bench/placement/uploads_under_frames.py` does, with three holders at a quarter of a core and 100 Mbit/s. One run each, on a busy machine:
+
+| | 2 blocks of 256³ | 216 `PUT`s of 16³ | frames' work during each |
+|---|---|---|---|
+| idle holders | 13.5 s | 1.2 to 1.5 s | |
+| busy, waiting 250 ms | 33.8 s | 30.7 s | −13%, −1% |
+| **busy, resting nine times as long as the piece took** | 17.3 s | 8.9 s | −20%, −12% |
+
+I had feared for large uploads. Small ones suffered far more, since each paid the whole wait for a millisecond of work. Much of a large upload's cost to frames is TLS on the
+event loop, which no rule here paces.
+
+## Power cuts
+
+The store's own tests cut the power on a model of a disk. That leaves out the real system calls, and whether an acknowledgement waits for them. `test_power_cuts.py` preloads
+a library into real holders that copies aside whatever they `fsync`, and then puts only that back. It fails if either the file's or the folder's sync is taken out.

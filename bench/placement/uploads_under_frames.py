@@ -25,7 +25,8 @@ def timed(cluster: Cluster, what: str, work: Callable[[], object]) -> None:
     began, effort = time.monotonic(), effort_drawn(cluster)
     work()
     seconds = time.monotonic() - began
-    print(f"  {what}: {seconds:.1f} s, while frames got {(effort_drawn(cluster) - effort) / seconds / 1e6:.0f}M a second")
+    drawn = (effort_drawn(cluster) - effort) / seconds
+    print(f"  {what}: {seconds:.1f} s, while frames got {drawn / 1e6:.0f}M of effort a second")
 
 
 def upload(cluster: Cluster, name: str) -> None:
@@ -37,7 +38,9 @@ def upload(cluster: Cluster, name: str) -> None:
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(Path(folder))
-        cluster.up("--holders", 3, "--groups", 3, "--link-mbit", 100, "--slowdown", "4:4", "--set", "region_copies=0,0,0")
+        cluster.up(
+            "--holders", 3, "--groups", 3, "--link-mbit", 100, "--slowdown", "4:4", "--set", "region_copies=0,0,0"
+        )
         try:
             cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 64)
             print("idle")
