@@ -12,7 +12,8 @@ namespace {
 // left yet can still make way for a newer frame.
 constexpr int kUnsentKernelBytes = 32 << 10;
 
-constexpr double kUnmeasuredBytesPerS = 100e6 / 8;
+// What 1% of lost packets add to all but the unluckiest frames.
+constexpr int kRoundTripsToMend = 3;
 
 // Taken for a connection with no recent sends to judge by. The kernel's figure leaves out the client's own window,
 // which starts small, and that CUBIC starts again from this after a pause.
@@ -76,12 +77,12 @@ void Caller::end_send() {
 
 // Other clients can only raise the guess for a new one. If slow ones lowered it, new clients would be refused, and no
 // further sample would put that right.
-double Caller::bytes_per_s() const {
-  const double guess = std::max(api_.sends.usual_bytes_per_s().value_or(0), kUnmeasuredBytesPerS);
+double Caller::bytes_per_s() {
+  const double guess = std::max(api_.sends.usual_bytes_per_s().value_or(0), presumed_bytes_per_s(path_of(socket())));
   return sends_.cautious_bytes_per_s(Clock::now()).value_or(guess);
 }
 
-Duration Caller::time_to_drain() const {
+Duration Caller::time_to_drain() {
   if (sending_bytes_ == 0) return {};
   const Time drained = sending_since_ + from_seconds(static_cast<double>(sending_bytes_) / bytes_per_s());
   return std::max(drained - Clock::now(), Duration());
@@ -92,5 +93,7 @@ Duration Caller::time_to_send(size_t bytes) {
   if (!sends_.cautious_bytes_per_s(Clock::now())) path.window_bytes = kFirstWindowBytes;
   return time_to_drain() + delivery_time(bytes, bytes_per_s(), path);
 }
+
+Duration Caller::time_to_mend() { return kRoundTripsToMend * path_of(socket()).round_trip; }
 
 }  // namespace dlvr

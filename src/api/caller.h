@@ -34,10 +34,11 @@ class Caller : public std::enable_shared_from_this<Caller> {
   void begin_send(size_t bytes);
   void end_send();
   Duration time_to_send(size_t bytes);
-  Duration time_to_drain() const;
+  Duration time_to_drain();
+  Duration time_to_mend();
 
  private:
-  double bytes_per_s() const;
+  double bytes_per_s();
 
   ApiContext& api_;
   Stream stream_;

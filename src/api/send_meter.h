@@ -34,6 +34,9 @@ class SendMeter {
   std::deque<Sample> samples_;
 };
 
+// For a client that has not been measured: a gigabit on this machine or its own network, and a tenth of that beyond.
+double presumed_bytes_per_s(const TcpPath& path);
+
 // From handing `bytes` over until the client has them, with the way that its request had to come.
 Duration delivery_time(size_t bytes, double bytes_per_s, const TcpPath& path);
 

@@ -21,8 +21,16 @@ TEST(SendMeter, BelievesTwoSlowAnswersButNotOneAndNotForEver) {
 }
 
 TEST(SendMeter, ANewConnectionFarAwayPaysForItsSmallWindow) {
-  EXPECT_NEAR(to_seconds(delivery_time(1'000'000, 1e8, {100ms, 14'000})), 0.7, 1e-6);
-  EXPECT_NEAR(to_seconds(delivery_time(1'000'000, 1e8, {100ms, 4'000'000})), 0.11, 1e-6);
+  // 63 windows take six doublings.
+  EXPECT_NEAR(to_seconds(delivery_time(63 * 14'000, 1e8, {100ms, 14'000})), 0.1 + 6 * 0.125, 1e-6);
+  EXPECT_LT(delivery_time(63 * 14'000, 1e8, {100ms, 4'000'000}), 140ms);
+}
+
+TEST(SendMeter, PresumesThatOnlyANearbyClientCanTakeTheLargestFrameInASecond) {
+  constexpr size_t kBytes = 25'000'000;
+  const TcpPath near{200us, 14'000}, far{20ms, 14'000};
+  EXPECT_LT(delivery_time(kBytes, presumed_bytes_per_s(near), near), 300ms);
+  EXPECT_GT(delivery_time(kBytes, presumed_bytes_per_s(far), far), 2s);
 }
 
 }  // namespace

@@ -64,6 +64,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   }
   Duration time_to_send(size_t bytes) const override { return caller_->time_to_send(bytes); }
   Duration time_to_drain() const override { return caller_->time_to_drain(); }
+  Duration time_to_mend() const override { return caller_->time_to_mend(); }
 
  private:
   // Requests are resolved side by side, so one that waits for the catalog delays no other. If a newer one starts

@@ -24,6 +24,8 @@ class FrameSink {
   virtual Duration time_to_send(size_t bytes) const = 0;
   // How long a notice would wait here, behind this client's unsent frame. The way to the client is not counted.
   virtual Duration time_to_drain() const = 0;
+  // How much longer a frame would take if the way to the client began to lose packets, which nothing foretells.
+  virtual Duration time_to_mend() const { return {}; }
 };
 
 // One WebSocket, or one POST. Destroying it cancels its work, and its sink is never called again.

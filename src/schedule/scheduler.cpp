@@ -67,7 +67,11 @@ Time Scheduler::latest_finish(const Frame& frame) const {
 }
 
 void Scheduler::ask_client_time(Frame& frame) {
-  frame.client_time = streams_.at(frame.stream).sink->time_to_send(Outlet::png_bytes(frame.request.view));
+  const FrameSink& sink = *streams_.at(frame.stream).sink;
+  // A short limit cannot afford the whole allowance for loss: a distant user would only get refusals.
+  const Duration most_to_mend = std::chrono::milliseconds(frame.request.limit_ms) / 8;
+  frame.client_time =
+      sink.time_to_send(Outlet::png_bytes(frame.request.view)) + std::min(sink.time_to_mend(), most_to_mend);
 }
 
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,

@@ -44,6 +44,15 @@ TEST_F(Endings, AFrameLeavesInTimeForASlowClientThoughNoHolderAnswers) {
   EXPECT_LE(delivered.back().at + send_time, kTestStart + 2000ms + kGraceMs * 1ms);
 }
 
+TEST_F(Endings, AFrameLeavesTimeToMendLossButAShortOneIsNotRefusedForIt) {
+  mend_time = 240ms;
+  request(1);
+  run_to_end(none_answers);
+  EXPECT_LE(delivered.back().at + mend_time, kTestStart + 2000ms + kGraceMs * 1ms);
+  request(2, 200);
+  run_to_end(all_draw);
+}
+
 TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   add_test_holders(scheduler.fleet(), 5e4);
   request(1, 200);

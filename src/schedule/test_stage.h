@@ -117,7 +117,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Scheduler scheduler{*this, {.preview_worth = 1e15}, 1};
   const StreamId stream = scheduler.open("", *this, kTestStart);
   Time now = kTestStart;
-  Duration send_time{};
+  Duration send_time{}, mend_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
   bool ranks = true;
   std::vector<SentTask> sent;
@@ -180,6 +180,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   void superseded(int64_t seq) override { delivered.push_back({Delivery::superseded, seq, now}); }
   Duration time_to_send(size_t) const override { return send_time; }
   Duration time_to_drain() const override { return {}; }
+  Duration time_to_mend() const override { return mend_time; }
 
   std::deque<std::function<void()>> pending_;
   Manifest composed_;
