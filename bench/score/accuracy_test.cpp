@@ -1,4 +1,4 @@
-// Fails when the ray caster's way of counting effort and the score's prediction of it drift apart.
+// Holds the score's predictions of effort and error against the ray caster.
 #include <gtest/gtest.h>
 
 #include "plans.h"
@@ -14,6 +14,7 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
   const Ranker ranker(volume.geometry, volume.summaries);
   for (const auto& [name, view] : make_views("nova", 256, 256)) {
     const Ranking predicted = ranker.rank(view), measured = measure_blocks(volume, view, predicted);
+    const Picture finest = draw_picture(volume, view, predicted, kAllFinest);
     for (Level level = 0; level < kLevels; ++level) {
       SCOPED_TRACE(name + " at level " + std::to_string(level));
       const double effort =
@@ -22,11 +23,31 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
       EXPECT_LT(effort, 2);
       // A few blocks are too few to average over.
       if (level == 0 || predicted.size() < 50) continue;
+      Cuts cuts = kAllFinest;
+      std::fill_n(cuts.begin(), level, 0);
       const double error =
-          ratio_of_sums(predicted, measured, [&](const RankedBlock& block) { return block.error[level]; });
+          summed_error(predicted, cuts) / mean_squared_error(draw_picture(volume, view, predicted, cuts), finest);
       EXPECT_NEAR(10 * std::log10(error), 0, 6);
     }
   }
+}
+
+// The planner shares the fleet by these predictions, so a frame that is worse than predicted is starved.
+TEST(Score, PlansAreAboutAsGoodAsPredicted) {
+  const LoadedVolume volume(Nova({256, 256, 256}), 16, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  const auto views = random_views("nova", 256, 128, 1, 48);
+  double squared_misses = 0;
+  for (const auto& [name, view] : views) {
+    const Ranking ranking = ranker.rank(view);
+    const Cuts cuts = cuts_to_reach(ranking, error_at_psnr(40));
+    const double drawn =
+        mean_squared_error(draw_picture(volume, view, ranking, cuts), draw_picture(volume, view, ranking, kAllFinest));
+    const double miss_db = psnr(summed_error(ranking, cuts)) - psnr(drawn);
+    EXPECT_LT(miss_db, 4) << name;
+    squared_misses += miss_db * miss_db;
+  }
+  EXPECT_LT(std::sqrt(squared_misses / views.size()), 2.5);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <chrono>
+#include <map>
 
 #include "plans.h"
 #include "source/synthetic.h"
@@ -12,49 +13,54 @@
 namespace dlvr {
 namespace {
 
-double psnr(double squared_error) { return std::min(48.0, 10 * std::log10(255 * 255 / squared_error)); }
-
 double rank_ms(const Ranker& ranker, const View& view) {
   const auto start = std::chrono::steady_clock::now();
   ranker.rank(view);
   return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
 }
 
-// Prints one row, and returns how far the score falls short of the true order.
-double judge(const LoadedVolume& volume, const NamedView& named, double share_of_effort) {
+// Of one plan, in dB.
+struct Verdict {
+  double miss = 0;       // Its true squared error, over the predicted one.
+  double shortfall = 0;  // Against the order by true error, at the same effort.
+};
+
+// Prints one row.
+Verdict judge(const LoadedVolume& volume, const NamedView& named, double aim_db) {
   const View& view = named.view;
   const Ranker ranker(volume.geometry, volume.summaries);
   const double cold_ms = rank_ms(ranker, view);
   const double warm_ms = std::min({rank_ms(ranker, view), rank_ms(ranker, view), rank_ms(ranker, view)});
   const Ranking predicted = ranker.rank(view), measured = measure_blocks(volume, view, predicted);
-  const Ranking ideal = order_by_error(measured, share_of_effort);
 
-  const auto draw = [&](const Ranking& ranking, const Cuts& cuts) {
-    std::vector<Level> levels(volume.summaries.size(), kMissing);
-    for (size_t place = 0; place < ranking.size(); ++place) levels[ranking[place].id] = level_at(cuts, place);
-    return draw_picture(volume, view, levels);
+  const Picture finest = draw_picture(volume, view, predicted, kAllFinest);
+  const auto drawn_db = [&](const Ranking& ranking, const Cuts& cuts) {
+    return psnr(mean_squared_error(draw_picture(volume, view, ranking, cuts), finest));
   };
-  const size_t count = measured.size();
-  const Picture finest = draw(measured, {count, count, count});
-  const auto error_of = [&](const Ranking& ranking, const Cuts& cuts) {
-    return mean_squared_error(draw(ranking, cuts), finest);
-  };
-  const Cuts cuts = best_cuts(measured, share_of_effort), all_level_1{0, count, count};
-  const double scored = error_of(measured, cuts), best = error_of(ideal, best_cuts(ideal, share_of_effort));
-  const double level_1 = error_of(measured, all_level_1), level_3 = error_of(measured, {});
+  const Cuts cuts = cuts_to_reach(predicted, error_at_psnr(aim_db));
+  const double share = share_of_effort(measured, cuts);
+  const Ranking ideal = order_by_error(measured, share);
+  const double expected = psnr(summed_error(predicted, cuts)), drawn = drawn_db(predicted, cuts);
+  const double best = drawn_db(ideal, best_cuts(ideal, share));
+  const double least_share = share_of_effort(ideal, cuts_to_reach(ideal, summed_error(measured, cuts)));
 
   fmt::print(
-      "| {:15} | {:6} | {:7.1f} | {:5.1f} | {:5.1f} | {:+6.1f} | {:+6.1f} | {:+6.1f} | {:6.2f} | {:6.2f} | {:6.2f} | "
-      "{:5.1f} | "
-      "{:5.1f} |\n",
-      named.name, count, psnr(level_1), psnr(scored), psnr(best),
-      psnr(level_1) - psnr(summed_error(predicted, all_level_1)), psnr(level_3) - psnr(summed_error(predicted, {})),
-      psnr(scored) - psnr(summed_error(predicted, cuts)),
+      "| {:15} | {:6} | {:8.1f} | {:5.1f} | {:5.1f} | {:5.2f} | {:5.2f} | {:6.2f} | {:6.2f} | {:6.2f} | {:4.1f} | "
+      "{:4.1f} |\n",
+      named.name, measured.size(), expected, drawn, best, share, least_share,
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[0]; }),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[kCoarsest]; }),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.pixels; }), cold_ms, warm_ms);
   std::fflush(stdout);
-  return psnr(best) - psnr(scored);
+  return {expected - drawn, best - drawn};
+}
+
+void print_summary(const std::string& name, const std::vector<Verdict>& verdicts) {
+  Verdict sum;
+  for (const Verdict& verdict : verdicts) sum = {sum.miss + verdict.miss, sum.shortfall + verdict.shortfall};
+  const auto [least, most] = std::ranges::minmax(verdicts, {}, &Verdict::miss);
+  fmt::print("{:7} miss {:+.1f} dB ({:+.1f} to {:+.1f}), shortfall {:.1f} dB\n", name, sum.miss / verdicts.size(),
+             least.miss, most.miss, sum.shortfall / verdicts.size());
 }
 
 }  // namespace
@@ -62,18 +68,18 @@ double judge(const LoadedVolume& volume, const NamedView& named, double share_of
 
 int main(int argc, char** argv) {
   std::string kind = "nova";
-  int side = 1024, block = 32, image = 1024, threads = 8;
+  int side = 1024, block = 32, image = 1024, count = 24, threads = 8;
   uint32_t seed = 1;
-  double share_of_effort = 0.5;
-  CLI::App app("Compares the score's order with the order by true error, at equal effort");
+  double aim_db = 40;
+  CLI::App app("Draws the plans that the score expects to reach a PSNR, and compares them with the truth");
   app.option_defaults()->always_capture_default();
   app.add_option("--volume", kind)->check(CLI::IsMember(dlvr::synthetic_kinds()));
   app.add_option("--side", side, "Of the volume")->check(CLI::Range(16, 2048));
-  app.add_option("--seed", seed, "Of the volume");
+  app.add_option("--seed", seed, "Of the volume and the views");
   app.add_option("--block", block)->check(CLI::IsMember({16, 32, 64, 128, 256}));
   app.add_option("--image", image, "Its side")->check(CLI::IsMember({64, 128, 256, 512, 1024}));
-  app.add_option("--effort", share_of_effort, "From that of level 3 (0) to that of level 0 (1)")
-      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--views", count)->check(CLI::PositiveNumber);
+  app.add_option("--psnr", aim_db, "What each plan aims for, in dB")->check(CLI::Range(10.0, 48.0));
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
@@ -81,11 +87,11 @@ int main(int argc, char** argv) {
                                   threads);
   fmt::print("{} {}, blocks of {}: {:.2f} ms to summarize one\n", kind, side, block, volume.summarize_ms);
   fmt::print(
-      "| view            | blocks | level 1 | score | truth | bias 1 | bias 3 |   bias | work 0 | work 3 | pixels |  "
-      "cold |  "
-      "warm |\n");
-  const auto views = dlvr::make_views(kind, side, image);
-  double shortfall = 0;
-  for (const dlvr::NamedView& view : views) shortfall += dlvr::judge(volume, view, share_of_effort);
-  fmt::print("mean shortfall: {:.2f} dB\n", shortfall / views.size());
+      "| view            | blocks | expected | drawn | truth | spent | least | work 0 | work 3 | pixels | cold | warm "
+      "|\n");
+  std::map<std::string, std::vector<dlvr::Verdict>> by_transfer;
+  for (const dlvr::NamedView& view : dlvr::random_views(kind, side, image, seed, count)) {
+    by_transfer[view.name.substr(view.name.find(' ') + 1)].push_back(dlvr::judge(volume, view, aim_db));
+  }
+  for (const auto& [name, verdicts] : by_transfer) dlvr::print_summary(name, verdicts);
 }

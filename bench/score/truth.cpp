@@ -145,10 +145,12 @@ Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ran
   return ranking;
 }
 
-Picture draw_picture(const LoadedVolume& volume, const View& view, const std::vector<Level>& levels) {
+Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {
   Scene scene{volume.geometry.grid(), {}};
-  for (size_t id = 0; id < levels.size(); ++id)
-    scene.bricks.push_back(levels[id] == kMissing ? nullptr : volume.bricks[id][levels[id]]);
+  scene.bricks.resize(volume.bricks.size());
+  for (size_t place = 0; place < ranking.size(); ++place) {
+    scene.bricks[ranking[place].id] = volume.bricks[ranking[place].id][level_at(cuts, place)];
+  }
   const Caster caster(volume.geometry, view, make_optics(view.transfer), std::move(scene));
   Picture picture(static_cast<size_t>(view.width) * view.height);
   for_each_in_parallel(stripe_count(view.height), volume.threads, [&](int index) {

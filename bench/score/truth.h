@@ -1,8 +1,11 @@
 // What the score tries to predict, measured with the ray caster.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <vector>
 
+#include "plans.h"
 #include "render/caster.h"
 #include "score/ranking.h"
 #include "source/source.h"
@@ -26,10 +29,13 @@ Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ran
 // Red, green and blue of each pixel, in 8-bit levels.
 using Picture = std::vector<std::array<float, 3>>;
 
-// `levels` runs by block id.
-Picture draw_picture(const LoadedVolume& volume, const View& view, const std::vector<Level>& levels);
+Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts);
 
 // Over the foreground, for a black background.
 double mean_squared_error(const Picture& picture, const Picture& finest);
+
+// In dB, capped at 48 as a frame's quality is.
+inline double psnr(double squared_error) { return std::min(48.0, 10 * std::log10(255 * 255 / squared_error)); }
+inline double error_at_psnr(double db) { return 255 * 255 * std::pow(10, -db / 10); }
 
 }  // namespace dlvr

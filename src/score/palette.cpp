@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kInnerBins = 1024;
 constexpr size_t kMostGaps = 8;
-constexpr float kMostSquaredRipple = 1e4;
+constexpr float kMostRipple = 1e4;
 constexpr float kMostDepthPerBlock = 1e6;  // Far past opaque, and small enough to be squared in a float.
 
 TransferPoint point_at(const Transfer& transfer, double value) {
@@ -108,6 +108,12 @@ const Palette::Bin& Palette::bin_of(double value) const {
   return bins_[static_cast<int>(std::clamp<double>(bin, 0, kInnerBins + 1))];
 }
 
+Palette::Moments Palette::Bin::integral_to(double value) const {
+  Moments sum;
+  for (size_t n = 0; n < sum.size(); ++n) sum[n] = integral[n] + mean[n] * (value - start);
+  return sum;
+}
+
 bool Palette::is_clear(double low, double high) const {
   const auto next = std::ranges::upper_bound(shaded_, low, {}, &Interval::high);
   return next == shaded_.end() || next->low >= high;
@@ -117,28 +123,33 @@ BandOptics Palette::over_bands(const Summary& summary) const {
   const auto edges = band_edges(summary);
   std::array<const Bin*, kBands + 1> bins;
   std::ranges::transform(edges, bins.begin(), [&](double edge) { return &bin_of(edge); });
-
+  std::array<double, kBands> per_width;
   BandOptics optics;
-  std::array<float, kBands> squares;
+  const double per_range = 1 / (edges[kBands] - edges[0] + DBL_MIN);
   for (int band = 0; band < kBands; ++band) {
-    const Bin &low = *bins[band], &high = *bins[band + 1];
-    Moments mean = low.mean;
-    if (&high != &low) {
-      const double per_value = 1 / (edges[band + 1] - edges[band]);
-      const double into_low = edges[band] - low.start, into_high = edges[band + 1] - high.start;
-      for (size_t n = 0; n < mean.size(); ++n) {
-        mean[n] = (high.integral[n] - low.integral[n] + high.mean[n] * into_high - low.mean[n] * into_low) * per_value;
-      }
+    per_width[band] = 1 / (edges[band + 1] - edges[band] + DBL_MIN);
+    optics.width[band] = (edges[band + 1] - edges[band]) * per_range;
+    optics.share[band] = from_log_byte(summary.share[band]);
+  }
+
+  ByBand squares;
+  Moments below = bins[0]->integral_to(edges[0]);
+  for (int band = 0; band < kBands; ++band) {
+    const Moments above = bins[band + 1]->integral_to(edges[band + 1]);
+    Moments mean = bins[band]->mean;
+    if (bins[band + 1] != bins[band]) {
+      for (size_t n = 0; n < mean.size(); ++n) mean[n] = (above[n] - below[n]) * per_width[band];
     }
+    below = above;
     const Float4 light{static_cast<float>(mean[0]), static_cast<float>(mean[1]), static_cast<float>(mean[2]),
                        static_cast<float>(mean[3])};
     optics.light[band] = smaller(larger(light, Float4{}), Float4{} + kMostDepthPerBlock);
+    optics.opacity[band] = optics.light[band][3];
     squares[band] = mean[4];
   }
   for (int band = 0; band < kBands; ++band) {
-    const float opacity = optics.light[band][3];
-    optics.ripple[band] =
-        std::sqrt(std::clamp(squares[band] / (opacity * opacity + 1e-20f) - 1, 0.0f, kMostSquaredRipple));
+    const float opacity = optics.opacity[band];
+    optics.ripple[band] = std::clamp(squares[band] / (opacity * opacity + 1e-20f) - 1, 0.0f, kMostRipple);
   }
   return optics;
 }

@@ -15,7 +15,10 @@ struct Interval {
 // A transfer function's means over each band of a block's values.
 struct BandOptics {
   std::array<Float4, kBands> light;  // Red, green and blue, each times the opacity; then the opacity. Per block edge.
-  std::array<float, kBands> ripple;  // The opacity's standard deviation within the band, over its mean.
+  ByBand opacity;
+  ByBand ripple;  // The opacity's variance within the band, over its squared mean.
+  ByBand width;   // As a share of the block's range.
+  ByBand share;   // Of the block's volume.
 };
 
 // A transfer function, ready to be averaged over bands.
@@ -38,6 +41,7 @@ class Palette {
   struct Bin {
     double start;
     Moments mean, integral;  // The integral runs up to `start`.
+    Moments integral_to(double value) const;
   };
 
   double place_of(double value) const;

@@ -13,8 +13,6 @@ namespace {
 
 constexpr int kProbesPerVoxelOfEdge = 8;
 
-using ByBand = std::array<float, kBands>;
-
 // In level-0 voxels.
 struct Probe {
   Vec3 start, direction;

@@ -14,6 +14,15 @@ constexpr double kLargeShareOfPicture = 1.0 / 16;
 
 Vec3 absolute(const Vec3& v) { return {{std::abs(v[0]), std::abs(v[1]), std::abs(v[2])}}; }
 
+// Of the pixels 0 to `last`: -1 if there is none, and `last` for a NaN.
+int16_t last_pixel_up_to(double place, double last) {
+  return static_cast<int16_t>(static_cast<int>(std::max(-1.0, std::min(last, place + kPixelSlack)) + 1) - 1);
+}
+
+int16_t first_pixel_from(double place, double last) {
+  return static_cast<int16_t>(static_cast<int>(last) - last_pixel_up_to(last - place, last));
+}
+
 }  // namespace
 
 double block_length(const Geometry& geometry) {
@@ -155,9 +164,8 @@ std::optional<Footprint> Projection::footprint(const Index3& block) const {
   }
   const bool small = in_front && whole.area() < kLargeShareOfPicture * (last_column_ + 1) * (last_row_ + 1);
   const ScreenRect rect = small ? whole : rect_of_part_in_view(corners);
-  Footprint footprint{
-      {std::max(0.0, std::ceil(rect.left - kPixelSlack)), std::min(last_column_, std::floor(rect.right + kPixelSlack)),
-       std::max(0.0, std::ceil(rect.top - kPixelSlack)), std::min(last_row_, std::floor(rect.bottom + kPixelSlack))}};
+  Footprint footprint{{first_pixel_from(rect.left, last_column_), last_pixel_up_to(rect.right, last_column_),
+                       first_pixel_from(rect.top, last_row_), last_pixel_up_to(rect.bottom, last_row_)}};
   if (footprint.rect.left > footprint.rect.right || footprint.rect.top > footprint.rect.bottom) return std::nullopt;
   footprint.pixel_size = (perspective_ ? std::max(dot(centre, axes_.forward), 0.5) : 1) / zoom_;
   if (in_front) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -13,11 +14,13 @@ namespace dlvr {
 // The length that the score measures in: a block's edge, in the dataset's units.
 double block_length(const Geometry& geometry);
 
-// In pixels, where a pixel's centre is a whole number.
-struct ScreenRect {
-  double left = HUGE_VAL, right = -HUGE_VAL, top = HUGE_VAL, bottom = -HUGE_VAL;
+// In pixels, where a pixel's centre is a whole number. It starts empty.
+template <class Number>
+struct Rect {
+  Number left = std::numeric_limits<Number>::max(), right = std::numeric_limits<Number>::lowest();
+  Number top = left, bottom = right;
 
-  void include(const ScreenRect& other) {
+  void include(const Rect& other) {
     left = std::min(left, other.left);
     right = std::max(right, other.right);
     top = std::min(top, other.top);
@@ -27,8 +30,11 @@ struct ScreenRect {
   double area() const { return (right - left) * (bottom - top); }
 };
 
+using ScreenRect = Rect<double>;
+using PixelRect = Rect<int16_t>;  // Within the picture.
+
 struct Footprint {
-  ScreenRect rect;  // Holds every pixel whose ray meets the block, and lies within the picture.
+  PixelRect rect;  // Holds every pixel whose ray meets the block.
   // How many rays meet it, and their summed length in it. Good for blocks that look small, and 0 for those that reach
   // the camera's plane.
   float rays = 0, path = 0;

@@ -1,11 +1,10 @@
 #include "score/ranking.h"
 
-#include <boost/sort/spreadsort/integer_sort.hpp>
-
 #include <algorithm>
 #include <bit>
 #include <list>
 #include <mutex>
+#include <numeric>
 #include <ranges>
 
 #include "base/check.h"
@@ -18,13 +17,16 @@ namespace {
 constexpr size_t kKeptTransfers = 4;
 constexpr float kRaysForTrust = 48;  // With this many, the survey measures a block better than its centre does.
 
-// From a sum over three channels in 0..1 to a mean in 8-bit levels.  The factor is fitted.
-constexpr float kErrorScale = 0.8f * 255 * 255 / 3;
+// From a sum over three channels in 0..1 to a mean in 8-bit levels.
+constexpr float kErrorScale = 255 * 255 / 3.0f;
 
-// Some blocks that seem hidden show through a gap. Allowing for that makes their summed errors right, but their order
-// worse.
-float doubt_of(float seen) { return 1 / std::sqrt(std::sqrt(seen)); }
+// With this many rays, the survey tells as much as it misleads about whether the view meets a block's errors.
+constexpr float kRaysToPlaceErrors = 6;
 
+// Some blocks that seem hidden show through a gap, so the share that is seen counts to the power 3/4.
+float with_doubt(float seen) { return std::sqrt(seen * std::sqrt(seen)); }
+
+constexpr float kWeightOfLevel1 = 4;   // In the score, so that it counts about as much as level 2.
 constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
 
 // Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
@@ -57,7 +59,22 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
   return listed;
 }
 
-RankedBlock assess(const Listed& listed, const Looks& looks, const Survey& survey, float steps_per_edge) {
+// What lies around a block, on its rays.
+struct Setting {
+  float exposure = 0.5f;  // The share of its squared error that reaches the picture.
+  Float4 behind{}, heading{};
+};
+
+// The survey must have met the block.
+Setting setting_of(const Glimpse& glimpse) {
+  const float trust = glimpse.rays / (glimpse.rays + kRaysToPlaceErrors);
+  const float errors_met = 1 + trust * (glimpse.weight / glimpse.path - 1);
+  return {errors_met * with_doubt(glimpse.seen_weight / glimpse.weight), glimpse.behind / glimpse.seen_weight,
+          glimpse.heading / glimpse.path};
+}
+
+RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
+                   float steps_per_edge) {
   const Look& look = looks.shown[listed.look];
   const Glimpse& glimpse = survey.glimpses[listed.look];
   Footprint footprint = listed.footprint;
@@ -65,35 +82,38 @@ RankedBlock assess(const Listed& listed, const Looks& looks, const Survey& surve
     footprint.rays = glimpse.rays * survey.pixels_per_ray;
     footprint.path = glimpse.path * survey.pixels_per_ray;
   }
-  const bool met = glimpse.seen_weight > 0;
-  const float seen = met ? glimpse.seen_weight / glimpse.weight : 0.5f;
-  const Float4 behind = met ? glimpse.behind / glimpse.seen_weight : Float4{};
-  const float doubt = doubt_of(seen);
-  const float to_picture = kErrorScale * footprint.path * seen * doubt / survey.foreground_pixels;
+  const float to_picture = kErrorScale * footprint.path * setting.exposure / survey.foreground_pixels;
 
   RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, steps_per_edge)};
-  const auto errors = look.errors.in_front_of(behind);
+  const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
   for (Level level = 1; level < kLevels; ++level) {
     block.error[level] = bounded(to_picture * errors[level], block.error[level - 1]);
   }
   float coarser = 1;
   for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
   block.pixels = bounded(footprint.rays * looks.clouds[listed.look].covered);
-  block.first_stripe = static_cast<int>(footprint.rect.top) / kStripeRows;
-  block.end_stripe = static_cast<int>(footprint.rect.bottom) / kStripeRows + 1;
+  block.first_stripe = footprint.rect.top / kStripeRows;
+  block.end_stripe = footprint.rect.bottom / kStripeRows + 1;
 
-  // One order serves all three cuts, and that of the middle level serves them best. Blocks that lose nothing by
-  // coarsening go by their size.
-  const float gain = block.error[2] / doubt + 1e-18f * std::sqrt(footprint.path);
+  // One order serves all three cuts. Blocks that lose nothing by coarsening go by their size.
+  const float gain = block.error[2] + kWeightOfLevel1 * block.error[1] + 1e-18f * std::sqrt(footprint.path);
   block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
   return block;
 }
 
+// A stable radix sort, which takes a third of the time that spreadsort does here.
 Ranking sorted_by_score(const Ranking& blocks) {
-  // Scores are not negative, so their bits sort as they do. `blocks` runs by id.
-  std::vector<uint64_t> keys(blocks.size());
+  constexpr int kDigitBits = 11, kDigits = 1 << kDigitBits;
+  // Scores are not negative, so their bits sort as they do.
+  std::vector<uint64_t> keys(blocks.size()), dealt(blocks.size());
   for (size_t n = 0; n < keys.size(); ++n) keys[n] = uint64_t{~std::bit_cast<uint32_t>(blocks[n].score)} << 32 | n;
-  boost::sort::spreadsort::integer_sort(keys.begin(), keys.end());
+  for (int shift = 32; shift < 64; shift += kDigitBits) {
+    std::array<uint32_t, kDigits> places{};
+    for (const uint64_t key : keys) ++places[(key >> shift) % kDigits];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
+    for (const uint64_t key : keys) dealt[places[(key >> shift) % kDigits]++] = key;
+    keys.swap(dealt);
+  }
   Ranking sorted;
   sorted.reserve(keys.size());
   for (const uint64_t key : keys) sorted.push_back(blocks[static_cast<uint32_t>(key)]);
@@ -121,7 +141,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const Transfer& transfer
       return found->second;
     }
   }
-  auto looks = std::make_shared<const Looks>(summaries, Palette(transfer, block_length(geometry)));
+  auto looks = std::make_shared<const Looks>(geometry, summaries, Palette(transfer, block_length(geometry)));
 
   const std::scoped_lock lock(mutex);
   recent.emplace_front(transfer, looks);
@@ -142,14 +162,16 @@ Ranking Ranker::rank(const View& view) const {
   const std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
   if (listed.empty()) return {};
 
-  ScreenRect rect;
+  PixelRect rect;
   for (const Listed& block : listed) rect.include(block.footprint.rect);
   const Survey survey = take_survey(geometry.grid(), projection, rect, *looks, view.background);
   const float steps_per_edge = block_length(geometry) / std::ranges::min(geometry.spacing);
   Ranking blocks;
   blocks.reserve(listed.size());
+  Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
-    blocks.push_back(assess(block, *looks, survey, steps_per_edge));
+    if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
+    blocks.push_back(assess(block, setting, *looks, survey, steps_per_edge));
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

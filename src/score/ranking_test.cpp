@@ -191,6 +191,33 @@ TEST(Ranking, KnowsWhichPartOfABlockHidesWhat) {
   EXPECT_GT(error_of_far_block(false), 3 * error_of_far_block(true));
 }
 
+// The error at level 2 of one block of the row, seen along the row.
+float error_along_row(const std::vector<Summary>& summaries, const Transfer& transfer, BlockId id) {
+  View view = view_from({{-100, 8, 8}}, kMiddleOfRow, transfer);
+  view.camera.lens = Lens::orthographic;
+  view.camera.opening = 16;
+  const Ranking ranking = Ranker(kRow, summaries).rank(view);
+  return std::ranges::find(ranking, id, &RankedBlock::id)->error[2];
+}
+
+TEST(Ranking, ErrorsThatGoOneWayAddUpAlongRays) {
+  // Averaging wears away the ripples' crests, which alone show, so every rippled block grows darker.
+  const Transfer crests{Scale::linear, 64, {{0.3, {1, 1, 1}, 0}, {1, {1, 1, 1}, 0.3}}};
+  const auto error_of_first = [&](int rippled_blocks) {
+    const auto field = [&](int x, int y, int z) { return x < 16 * rippled_blocks ? ripples(x, y, z) : 0; };
+    return error_along_row(summarize_field(kRow, field), crests, 0);
+  };
+  EXPECT_GT(error_of_first(4), 1.2 * error_of_first(2));
+}
+
+TEST(Ranking, ASmoothBlockErrsBesideARoughOne) {
+  const auto error_of_first = [](float roughness) {
+    const auto field = [&](int x, int y, int z) { return x >= 28 && x < 32 ? roughness * ripples(x, y, z) : 0; };
+    return error_along_row(summarize_field(kRow, field), kFog, 0);
+  };
+  EXPECT_GT(error_of_first(2), 2 * error_of_first(0));
+}
+
 TEST(Ranking, ScoresDifferEvenForAConstant) {
   const Geometry geometry{{64, 64, 64}, 16};
   const auto summaries = summarize_field(geometry, [](int, int, int) { return 1.0f; });

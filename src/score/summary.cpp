@@ -89,6 +89,18 @@ const std::array<float, 256> kLogByteValues = [] {
   return values;
 }();
 
+std::array<int, kPatchKinds> PatchMap::counts() const {
+  constexpr uint64_t kLowBits = 0x5555'5555'5555'5555;
+  std::array<int, kPatchKinds> counts{};
+  for (const uint64_t word : std::bit_cast<std::array<uint64_t, 2>>(packed_kinds)) {
+    for (int kind = 0; kind < kPatchKinds; ++kind) {
+      const uint64_t differences = word ^ kind * kLowBits;
+      counts[kind] += std::popcount(~(differences | differences >> 1) & kLowBits);
+    }
+  }
+  return counts;
+}
+
 std::array<double, kBands + 1> band_edges(const Summary& summary) {
   const double knee = knee_of(summary);
   const double low = warp(summary.min, knee), width = (warp(summary.max, knee) - low) / kBands;

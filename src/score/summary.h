@@ -13,6 +13,7 @@
 namespace dlvr {
 
 constexpr int kBands = 16;
+using ByBand = std::array<float, kBands>;
 
 // The ray caster skips clear space in cells of this size.
 constexpr int kVoxelsPerCell = 4;
@@ -44,6 +45,7 @@ struct PatchMap {
   std::array<uint8_t, kPatchKinds> lows{}, highs{};  // A kind's typical range, in steps among the bands.
 
   int kind(int patch) const { return packed_kinds[patch / 4] >> (patch % 4 * 2) & 3; }
+  std::array<int, kPatchKinds> counts() const;  // Of the patches, by kind.
   bool operator==(const PatchMap&) const = default;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr double kRaysAcross = 48;
 constexpr int kSamplesInPatchyBlock = 3;
-constexpr float kFaintestDepth = 0.004f;  // What moves a pixel by one 8-bit level.
+constexpr float kFaintestDepth = 0.0056f;  // What moves a pixel by about one 8-bit level.
 
 // Close to exp(-depth) while that is large.
 float transmittance(float depth) { return 1 / (1 + depth * (1 + depth * (0.5f + depth * 0.25f))); }
@@ -22,7 +22,7 @@ float cross_patches(const Trail& trail, const Patchiness& patchiness, Passage& p
   passage.weight = 0;
   for (int n = 0; n < kSamplesInPatchyBlock; ++n) {
     const Float4 place = trail.entry + (passage.start + (n + 0.5f) * step) * trail.direction;
-    const Int4 patch = whole_parts(smaller(larger(place, Float4{}), Float4{} + 1e9f)) % kPatchesPerEdge;
+    const Int4 patch = whole_parts(smaller(larger(place, Float4{}), Float4{} + 1e9f)) & (kPatchesPerEdge - 1);
     const int kind = patchiness.map.kind(patch[0] + kPatchesPerEdge * (patch[1] + kPatchesPerEdge * patch[2]));
     depth += step * patchiness.depth_of_square[kind];
     passage.weight += step * patchiness.error_weight[kind];
@@ -36,8 +36,9 @@ float look_forward(const Trail& trail, const Looks& looks) {
   for (Passage& passage : trail.passages) {
     const Cloud& cloud = looks.clouds[passage.look];
     passage.weight = passage.length;
-    const float hiding = cloud.is_patchy ? cross_patches(trail, looks.shown[passage.look].patchiness, passage)
-                                         : cloud.depth_of_square * passage.length;
+    const float hiding = cloud.patchiness != Cloud::kEven
+                             ? cross_patches(trail, looks.patchy[cloud.patchiness], passage)
+                             : cloud.depth_of_square * passage.length;
     passage.seen_weight = seen * passage.weight;
     seen = std::max(seen * transmittance(hiding), 1e-12f);
     cover += cloud.covered * passage.length;
@@ -48,23 +49,26 @@ float look_forward(const Trail& trail, const Looks& looks) {
 
 void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, Float4 behind,
                std::span<Glimpse> glimpses) {
+  Float4 heading{};
   for (const Passage& passage : std::views::reverse(passages)) {
     const Cloud& cloud = clouds[passage.look];
     const float half = transmittance(cloud.depth * passage.length / 2);
-    const Float4 contrast = behind - cloud.colour;
+    const Float4 contrast = behind - cloud.colour, behind_middle = cloud.colour + half * contrast;
     Glimpse& glimpse = glimpses[passage.look];
     glimpse.rays += 1;
     glimpse.path += passage.length;
     glimpse.weight += passage.weight;
     glimpse.seen_weight += passage.seen_weight;
-    glimpse.behind += passage.seen_weight * (cloud.colour + half * contrast);
+    glimpse.behind += passage.seen_weight * behind_middle;
+    heading += passage.length * change_in_front_of(cloud.heading, behind_middle);
     behind = cloud.colour + half * half * contrast;
   }
+  for (const Passage& passage : passages) glimpses[passage.look].heading += passage.length * heading;
 }
 
 }  // namespace
 
-Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect, const Looks& looks,
+Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks,
                    const Rgb& background) {
   const double width = rect.right - rect.left + 1, height = rect.bottom - rect.top + 1;
   const int columns = std::min(width, kRaysAcross), rows = std::min(height, kRaysAcross);

@@ -12,6 +12,7 @@ struct Glimpse {
   float weight = 0;       // The path, weighted by where the block's error lies.
   float seen_weight = 0;  // That times the squared transmittance in front, as squared errors are.
   Float4 behind{};        // The colour behind the block's middle, weighted as seen_weight is.
+  Float4 heading{};       // The sum of the headings along the whole ray, weighted by the path.
 };
 
 struct Survey {
@@ -21,7 +22,7 @@ struct Survey {
 };
 
 // Spreads its rays over `rect`.
-Survey take_survey(const IndexBox& grid, const Projection& projection, const ScreenRect& rect, const Looks& looks,
+Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks,
                    const Rgb& background);
 
 }  // namespace dlvr
