@@ -1,5 +1,5 @@
-// What the kernel's passes hand each other. Each pass is a long, flat loop over many packets, so its lanes are full and
-// its branches are seldom guessed wrong, however short each ray's way through a block is.
+// What the kernel's passes hand each other. Each pass is a long, flat loop over many beams, so its lanes are full and
+// its branches are seldom guessed wrong, however short each ray's way through a box is.
 #if defined(DLVR_RENDER_BATCH_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_BATCH_INL_H
 #undef DLVR_RENDER_BATCH_INL_H
@@ -13,82 +13,98 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// A packet's way through one block. Times count steps of the block's level. Positions are in the brick, where the
+// A packet's way through one box. Times count steps of the box's level. Positions are in the brick, where the
 // voxels' centres are at whole numbers, and their axes are in the Grid's order.
 struct alignas(64) Crossing {
   float start[3][kLanes], direction[3][kLanes];
-  float enter[kLanes], leave[kLanes];  // Both kMissed in a lane that misses the block.
+  float enter[kLanes], leave[kLanes];  // Both kMissed in a lane that misses the box.
 };
 
 constexpr float kMissed = -1e30f;
 
-// An array that may be indexed from -kBefore.
-template <class T, int kBefore, int kSize>
-struct alignas(64) Padded {
-  T all[kBefore + kSize]{};
-
-  T& operator[](int64_t n) { return all[kBefore + n]; }
-  const T& operator[](int64_t n) const { return all[kBefore + n]; }
-};
-
-// A station is a crossing at one whole time. There each lane samples at that time, or at its entry or exit if that is
-// less than a step away. A step runs from one station to the next.
+// A station is where a beam's rays each take a sample, and a step runs from one station to the next. A whole station
+// lies at a whole time. Before it comes a cut for each face between the box's blocks that the beam passes since the
+// whole time before. A lane whose entry or exit is less than a step away samples there instead.
 //
-// A route lists the stations that one leg of some crossings needs, crossing by crossing.
+// A route lists the stations that one leg of some beams needs, beam by beam.
 struct Route {
-  static constexpr int kMaxCrossings = 32;
-  static constexpr int kLegStations = 64;
-  static constexpr int kRoom = kMaxCrossings * kLegStations + 128;
+  static constexpr int kMaxBeams = 32;
+  static constexpr int kMaxLegSteps = 63;
+  static constexpr int kMaxWholes = kMaxBeams * (kMaxLegSteps + 1) + 80;  // With room for whole vectors.
+  static constexpr int kMaxStations = 4 * kMaxWholes;
 
-  // An id is the crossing's index, shifted by this, plus the station's place in the leg.
-  static constexpr int kCrossingShift = 9;
-  // Flags of a window: its samples need a fourth plane of voxels, or are too far apart for any window.
-  static constexpr int32_t kDeep = 1 << 30, kScattered = std::numeric_limits<int32_t>::min();
+  // The lowest byte of a station.
+  enum Flag : uint8_t {
+    kStepEnd = 1,
+    kCut = 2,
+    kAtRim = 4,  // Some lane may be outside the box.
+    // How it is sampled, if not through a window of three planes.
+    kInCell = 8,
+    kAroundVoxel = 16,
+    kDeep = 32,
+    kScattered = 64,
+  };
+  // Above the flags, a station holds the axis of a cut, its beam, and its berth.
+  static constexpr int kAxisShift = 8, kBeamShift = 10, kBerthShift = 15;
 
-  Padded<int32_t, 16, kRoom> id;
-  float time[kRoom]{};
-  int32_t window[kRoom]{};     // The offset of its first voxel, and flags.
-  float window_bias[kRoom]{};  // Added to a cell's x + 4y + 16z, it leaves the place in the window in the lowest bits.
+  int32_t stations[kMaxStations];
+  uint8_t flags[kMaxStations];
   int count = 0;
 
-  Route() { id[-1] = -2; }  // So that no step ends at the first station.
+  // Berth n says when and where whole station n samples. Its cuts share berth kMaxWholes + n.
+  float time[2 * kMaxWholes];
+  int32_t window[2 * kMaxWholes];   // The offset of the first voxel to load,
+  float corner[3][2 * kMaxWholes];  // and its position.
+  // Of cuts alone. They lie between `time` and `cut_until`, on these faces of the stage.
+  float cut_until[kMaxWholes], cut_face[3][kMaxWholes];
+  int wholes = 0;
 };
 
-// Up to 64 stations of a route on their way to being light, so that a set of them is one word.
+struct Station {
+  int32_t bits;
+
+  int64_t axis() const { return bits >> Route::kAxisShift & 3; }
+  int64_t beam() const { return bits >> Route::kBeamShift & (Route::kMaxBeams - 1); }
+  int64_t berth() const { return bits >> Route::kBerthShift; }
+};
+
+// Some stations of a route on their way to being light. There are few enough that a set of them is one word, and that
+// their samples stay in the nearest cache.
+template <int kPackets>
 struct alignas(64) Batch {
-  static constexpr int kCapacity = 64;
+  static constexpr int kCapacity = std::min(64, 2048 / (kPackets * kLanes));
 
-  // Index -1 is the last station of the batch before.
-  Padded<float[kLanes], 1, kCapacity> values;  // Minus Curve::centre. NaN where there is no sample or no data.
-  Padded<float[kLanes], 1, kCapacity> sample_times;
-  Padded<float, 16, kCapacity> least, greatest;  // Of the values.
-  // The means over the step that ends at each station: colour times opacity, and opacity. All zero between batches.
-  float means[kCapacity][4][kLanes];
+  struct alignas(64) Samples {
+    // Both are NaN where there is no sample. Values are less Curve::centre, and NaN where there is no data.
+    float times[kPackets][kLanes], values[kPackets][kLanes];
+  };
+
+  // Station -1 is the last of the batch before.
+  Samples& operator[](int64_t station) { return samples[1 + station]; }
+
+  Samples samples[1 + kCapacity];
+  float lows[kCapacity][kLanes], highs[kCapacity][kLanes];  // Of a station's values, over its packets.
+  ValueRange last_range;                                    // Of station -1.
 };
-
-// The stations from whose index `test` makes a set lane.
-template <class Test>
-HWY_INLINE uint64_t stations_where(Test test) {
-  uint64_t bits = 0;
-  unrolled<Batch::kCapacity / kLanes>([&](int n) { bits |= bits_of(test(n * kLanes)) << (n * kLanes); });
-  return bits;
-}
 
 // Where a batch's stations are listed.
 struct Stations {
   const Route& route;
-  const Crossing* crossings;
-  int64_t first;
-  uint64_t all;
+  int64_t first, count;
 
-  int64_t crossing_index(int64_t station) const {
-    return static_cast<uint32_t>(route.id[first + station]) >> Route::kCrossingShift;
-  }
+  Station operator[](int64_t station) const { return {route.stations[first + station]}; }
+  uint64_t all() const { return ~uint64_t{0} >> (64 - count); }
 
-  // Those that directly follow the station before them.
-  HWY_INLINE uint64_t step_ends() const {
-    const int32_t* ids = &route.id[first];
-    return all & stations_where([&](int n) { return load(ids + n) == load(ids + n - 1) + splat_int(1); });
+  inline uint64_t with(uint8_t flag) const {
+    constexpr hn::CappedTag<uint8_t, 64> kBytes;
+    uint64_t bits = 0;
+    for (size_t n = 0; n < 64; n += hn::Lanes(kBytes)) {
+      uint64_t some = 0;
+      hn::StoreMaskBits(kBytes, hn::TestBit(hn::LoadU(kBytes, route.flags + first + n), hn::Set(kBytes, flag)),
+                        reinterpret_cast<uint8_t*>(&some));
+      bits |= some << n;
+    }
+    return bits & all();
   }
 };
 

@@ -45,10 +45,7 @@ HWY_INLINE void merge(const float* lows, const float* highs, int64_t stride, int
 template <int kSide, class Pick>
 HWY_INLINE Floats merge_along_row(const float* from, Pick pick) {
   const auto row = [&](int n) { return pick(load(from + n * kLanes), load(from + n * kLanes + 1)); };
-  if constexpr (kLanes > 1) return reduce_each<kSide>(row, pick);
-  Floats all = row(0);
-  for (int n = 1; n < kSide; ++n) all = pick(all, row(n));
-  return all;
+  return kLanes > 1 ? reduce_groups<kSide>(row, pick) : fold<kSide>(row, pick);
 }
 
 // Merges planes, then rows, then neighbours in a row, so that the passes over the most values are the simplest.

@@ -271,6 +271,39 @@ TEST_P(CasterTest, DrawsRaysInBlockFacesOnce) {
   }
 }
 
+// The picture all but jumps here, and a value between its sides would be wrong.
+TEST_P(CasterTest, GivesAGrazedEdgeOfADenseBlockItsTrueLength) {
+  const WholeVolume fog({{64, 64, 16}, 16}, [](const Index3&) { return 1.0f; });
+  std::vector<Level> levels(fog.geometry().block_count(), kMissing);
+  levels[fog.geometry().block_id({2, 1, 0})] = 0;
+  for (const double opacity : {1e4, 1e6, 1e9}) {
+    for (const double inside : {0.0, 2e-5, 1e-4, 1e-3}) {
+      for (double angle = 0.1; angle < 1.5; angle += 0.1) {
+        const Vec3 offset{{90 * std::cos(angle), 90 * std::sin(angle), 7}};
+        const View view{1, 1, looking_at({{32 + inside, 32 - inside, 8}}, offset, 30), white(opacity, 16)};
+        const double wanted = inside > 0 ? Reference(fog, view).trace(levels, 0, 0).colour[0] : 0;
+        ASSERT_NEAR(255 * draw_picture(fog, view, levels, 4)[0].colour[0], 255 * wanted, 0.3)
+            << opacity << ", " << inside << ", " << angle;
+      }
+    }
+  }
+}
+
+// Beams are large, and pass many faces between blocks.
+TEST_P(CasterTest, DrawsMagnifiedViews) {
+  const Vec3 spot{{31, 17, 15}};
+  for (Level level = 0; level < kLevels; ++level) {
+    const std::vector<Level> levels = uniform_levels(geometry_, level);
+    for (const double pitch : {0.02, 0.08, 0.2, 0.4}) {
+      SCOPED_TRACE(testing::Message() << int{level} << ", " << pitch);
+      const double height = 20 * pitch * (1 << level);
+      const Camera flat{spot + Vec3{{-70, 50, 40}}, spot, {{0, 0, 1}}, Lens::orthographic, height};
+      expect_right(nova_, {45, 20, looking_at(spot, {{40, 33, -25}}, height), smooth()}, levels);
+      expect_right(nova_, {45, 20, flat, level % 2 ? smooth() : shells(0.15, 10)}, levels);
+    }
+  }
+}
+
 TEST_P(CasterTest, DrawsTheFarCornerOfAHugeVolume) {
   const Geometry geometry{{8192, 8192, 8192}, 256};
   const IndexBox blocks = IndexBox::of({31, 31, 31});

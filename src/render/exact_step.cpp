@@ -6,6 +6,9 @@
 namespace dlvr {
 namespace {
 
+// In steps. A ray through an edge of a block only seems to cut it, by rounding and by the stage's nudge.
+constexpr double kLeastLength = 3e-8;
+
 struct StageRay {
   Vec3 start, direction;
 };
@@ -23,7 +26,7 @@ StageRay ray_through(const Stage& stage, int x, int y) {
   return ray;
 }
 
-double sample(const BlockToDraw& block, const Vec3& position) {
+double sample(const BoxToDraw& block, const Vec3& position) {
   const Voxels& voxels = block.brick->voxels;
   Index3 cell{};
   Vec3 weight{};
@@ -42,7 +45,7 @@ double sample(const BlockToDraw& block, const Vec3& position) {
 
 }  // namespace
 
-MeanOptics exact_step(const Stage& stage, const Curve& curve, const BlockToDraw& block, int x, int y, double end) {
+MeanOptics exact_step(const Stage& stage, const Curve& curve, const BoxToDraw& block, int x, int y, double end) {
   const StageRay ray = ray_through(stage, x, y);
   const int step = 1 << block.brick->voxels.level;
   double from = std::max((end - 1) * step, 0.0), to = end * step;
@@ -54,11 +57,13 @@ MeanOptics exact_step(const Stage& stage, const Curve& curve, const BlockToDraw&
     from = std::max(from, (low - ray.start[axis]) / ray.direction[axis]);
     to = std::min(to, (high - ray.start[axis]) / ray.direction[axis]);
   }
-  if (!(from < to) || !std::isfinite(dot(ray.start, ray.direction))) return {};
+  if (!(to - from > kLeastLength) || !std::isfinite(dot(ray.start, ray.direction))) return {};
   const double front = sample(block, ray.start + from * ray.direction) - curve.centre;
   const double back = sample(block, ray.start + to * ray.direction) - curve.centre;
   if (std::isnan(front + back)) return {};
-  return curve.mean(std::min(front, back), std::max(front, back));
+  MeanOptics sums = curve.mean(std::min(front, back), std::max(front, back));
+  for (double& sum : sums) sum *= (to - from) / step;
+  return sums;
 }
 
 }  // namespace dlvr

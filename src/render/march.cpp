@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
 
 #include "volume/effort.h"
 
@@ -10,10 +11,9 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "render/blending-inl.h"
-#include "render/planning-inl.h"
+#include "render/berthing-inl.h"
 #include "render/refining-inl.h"
-#include "render/shading-inl.h"
+#include "render/timing-inl.h"
 #include "render/window-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -22,127 +22,180 @@ namespace dlvr::HWY_NAMESPACE {
 // A thread's working memory, kept from stripe to stripe.
 struct Scratch {
   Rays rays;
-  Crossing crossings[Route::kMaxCrossings];
+  Crossing crossings[std::max(Route::kMaxBeams, kLanes* kMaxBeamPackets)];
   Candidates candidates;
   Route route;
-  Batch batch;
+  std::tuple<Batch<1>, Batch<2>, Batch<4>, Batch<8>> batches;
 };
 
-// Draws one block into every packet of a stripe that meets it.
-class BlockPainter {
+// Beams are checked for being opaque after each leg, and each leg costs a station. So legs are short only where rays
+// could end soon.
+int leg_steps_for(const ReachableOptics& optics) {
+  constexpr float kMostDepth = 32, kLeastSteps = 10;
+  const float steps = kMostDepth / (optics.most_opacity * optics.depth_per_step);
+  return steps < Route::kMaxLegSteps ? std::max(steps, kLeastSteps) : Route::kMaxLegSteps;
+}
+
+// Draws one box into every beam of a stripe that meets it.
+template <int kPackets>
+class BoxPainter {
  public:
-  BlockPainter(const Stage& stage, const Optics& optics, const BlockToDraw& block, Scratch& scratch, Stripe& stripe)
+  BoxPainter(const Stage& stage, const Optics& optics, const BoxToDraw& box, Scratch& scratch, Stripe& stripe)
       : stage_(stage),
         curve_(optics.curve),
-        block_(block),
-        site_(block, stage),
-        depth_per_step_(std::min(optics.depth_per_length * stage.step_length / site_.scale, 1e18)),
-        optics_(optics.reachable(block.brick->range, depth_per_step_)),
-        first_packet_((block.columns.first - stripe.first_column) * kPacketsPerColumn),
-        end_packet_((block.columns.end - stripe.first_column) * kPacketsPerColumn),
+        box_(box),
+        site_(box, stage),
+        gains_(box.optics->depth_per_step),
+        leg_steps_(leg_steps_for(*box.optics)),
+        beams_(measure_beams<kPackets>(scratch.rays)),
+        end_beam_(((box.columns.end - stripe.first_column) * kPacketsPerColumn + kPackets - 1) / kPackets),
         scratch_(scratch),
+        batch_(std::get<Batch<kPackets>>(scratch.batches)),
         stripe_(stripe) {}
 
-  Work paint(const std::atomic<bool>& cancelled) {
-    for (int first = first_packet_; first < end_packet_; first += Route::kMaxCrossings) paint_from(first, cancelled);
-    work_.effort = double{kEffortPerRay[block_.brick->voxels.level]} * work_.crossings +
-                   (kEffortPerClearStep + effort_per_spread_sample(block_.pitch)) * work_.samples +
+  HWY_NOINLINE HWY_FLATTEN Work paint(const std::atomic<bool>& cancelled) {
+    const int first_beam = (box_.columns.first - stripe_.first_column) * kPacketsPerColumn / kPackets;
+    for (int first = first_beam; first < end_beam_; first += kMaxBundles * kLanes) paint_from(first, cancelled);
+    work_.effort = double{kEffortPerRay[box_.brick->voxels.level]} * work_.crossings +
+                   (kEffortPerClearStep + effort_per_spread_sample(box_.pitch)) * work_.samples +
                    (1 - kEffortPerClearStep) * work_.pieces + kEffortPerExactStep * work_.exact_steps;
     return work_;
   }
 
  private:
-  static constexpr int kMaxBundles = Route::kMaxCrossings / kLanes;
+  static constexpr int kRays = kPackets * kLanes;
+  static constexpr int kMaxBundles = std::max(Route::kMaxBeams / kRays, 1);
 
-  // Takes as many packets as a route holds through the block, leg by leg.
+  // Takes as many beams as a route holds through the box, leg by leg.
   void paint_from(int first, const std::atomic<bool>& cancelled) {
-    const int bundle_count = std::min((end_packet_ - first + kLanes - 1) / kLanes, kMaxBundles);
+    const int bundle_count = std::min((end_beam_ - first + kLanes - 1) / kLanes, kMaxBundles);
     Bundle bundles[kMaxBundles];
     uint64_t open = 0;
     for (int n = 0; n < bundle_count; ++n) {
-      cross_bundle(site_, scratch_.rays, stripe_.tiles.data(), first + n * kLanes, end_packet_,
-                   scratch_.crossings + n * kLanes, bundles[n]);
+      cross_bundle<kPackets>(site_, scratch_.rays, beams_, stripe_.tiles.data(), first + n * kLanes, end_beam_,
+                             scratch_.crossings + n * kRays, bundles[n]);
       open |= bits_of(bundles[n].last_exit > hn::Zero(kFloats)) << (n * kLanes);
     }
-    work_.crossings += std::popcount(open) * kLanes;
+    work_.crossings += std::popcount(open) * kRays;
+    Route& route = scratch_.route;
     for (int leg = 0; open && !cancelled.load(std::memory_order_relaxed); ++leg) {
-      scratch_.route.count = 0;
+      route.count = route.wholes = 0;
       uint64_t going_on = 0;
       for (int n = 0; n < bundle_count; ++n) {
-        const Mask more = plan_leg(site_, bundles[n], mask_of(open >> (n * kLanes)), leg, n * kLanes,
-                                   scratch_.candidates, scratch_.route);
+        const Mask more = plan_leg<kPackets>(site_, bundles[n], mask_of(open >> (n * kLanes)), leg, leg_steps_,
+                                             n * kLanes, scratch_.candidates, route);
         going_on |= bits_of(more) << (n * kLanes);
       }
-      for (int station = 0; station < scratch_.route.count; station += Batch::kCapacity) paint_batch(first, station);
-      work_.samples += scratch_.route.count * kLanes;
-      open = 0;
-      for_each_bit(going_on, [&](int n) {
-        open |= uint64_t{!hn::AllFalse(kFloats, still_open(Pixels(stripe_.tiles.data(), first + n)))} << n;
-      });
+      paint_route(first * kPackets);
+      open = going_on;
+      if (route.count == 0) continue;
+      for_each_bit(going_on, [&](int n) { open ^= uint64_t{is_opaque(first + n)} << n; });
     }
   }
 
-  void paint_batch(int first_packet, int first_station) {
-    Batch& batch = scratch_.batch;
-    const int count = std::min(scratch_.route.count - first_station, Batch::kCapacity);
-    const Stations stations{scratch_.route, scratch_.crossings, first_station,
-                            ~uint64_t{0} >> (Batch::kCapacity - count)};
+  bool is_opaque(int beam) const {
+    const auto alpha = [&](int n) { return load(Pixels(stripe_.tiles.data(), beam * kPackets + n).alpha()); };
+    return hn::AllFalse(kFloats, fold<kPackets>(alpha, Least()) < splat(kOpaque));
+  }
+
+  void paint_route(int first_packet) {
+    Route& route = scratch_.route;
+    list_flags(route);
+    for (int first = 0, end = 0; first < route.count; first = end) {
+      end = std::min(first + Batch<kPackets>::kCapacity, route.count);
+      while (route.stations[end - 1] & Route::kCut) --end;
+      paint_batch(first_packet, {route, first, end - first});
+    }
+    work_.samples += route.count * kRays;
+  }
+
+  void paint_batch(int first_packet, const Stations& stations) {
+    time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
+    const Sampling sampling{site_.grid, curve_.centre, scratch_.crossings, stations};
     if (curve_.centre == 0) {
-      sample_stations<false>(site_.grid, curve_.centre, stations, batch);
+      sample_stations<kPackets, false>(sampling, batch_);
     } else {
-      sample_stations<true>(site_.grid, curve_.centre, stations, batch);
+      sample_stations<kPackets, true>(sampling, batch_);
     }
-    uint64_t steps = shade_steps(optics_, stations, batch, work_);
-    if (!optics_.delicate.empty()) steps |= refine(first_packet, stations);
-    const bool faint = optics_.most_opacity * depth_per_step_ <= kFaintDepth;
-    (faint ? blend_steps<true> : blend_steps<false>)(stations, steps, depth_per_step_, stripe_.tiles.data(),
-                                                     first_packet, batch);
-
-    constexpr int kLast = Batch::kCapacity - 1;
-    store(load(batch.values[kLast]), batch.values[-1]);
-    store(load(batch.sample_times[kLast]), batch.sample_times[-1]);
-    batch.least[-1] = batch.least[kLast], batch.greatest[-1] = batch.greatest[kLast];
+    const ReachableOptics& optics = *box_.optics;
+    TintedSteps tinted;
+    sort_steps(optics, curve_, stations, batch_, tinted);
+    const Run<kPackets> beams{batch_, {}, stripe_.tiles.data(), first_packet};
+    work_.pieces += kRays * (optics.needs_exact_steps() ? refine(stations, tinted, beams)
+                                                        : blend_steps(optics, gains_, tinted, beams));
+    batch_[-1] = batch_[stations.count - 1];
   }
 
-  HWY_NOINLINE uint64_t refine(int first_packet, const Stations& stations) {
-    const auto exact = [&](int64_t step, int lane) {
+  HWY_NOINLINE int refine(const Stations& stations, const TintedSteps& tinted, const Run<kPackets>& beams) {
+    const auto exact = [&](int64_t step, int packet, int lane) {
       ++work_.exact_steps;
-      const int pixel = (first_packet + stations.crossing_index(step)) * kLanes + lane;
+      const int pixel = (beams.first_packet + stations[step].beam() * kPackets + packet) * kLanes + lane;
       const auto [x, y] = pixel_of(stripe_, pixel);
-      return exact_step(stage_, curve_, block_, x, y, stations.route.time[stations.first + step]);
+      return exact_step(stage_, curve_, box_, x, y, stations.route.time[stations[step].berth()]);
     };
-    return refine_steps(optics_.delicate, stations, exact, scratch_.batch);
+    return blend_delicately(*box_.optics, gains_.any, stations, tinted, beams, exact);
   }
 
   const Stage& stage_;
   const Curve& curve_;
-  const BlockToDraw& block_;
+  const BoxToDraw& box_;
   Site site_;
-  float depth_per_step_;
-  ReachableOptics optics_;
-  int first_packet_, end_packet_;
+  Gains gains_;
+  int leg_steps_;
+  const Rays::Beams& beams_;
+  int end_beam_;
   Scratch& scratch_;
+  Batch<kPackets>& batch_;
   Stripe& stripe_;
   Work work_;
 };
 
+// The packets in a beam. Larger beams share more work, but reach more cells and more parts of the transfer function.
+int beam_packets(const BoxToDraw& box) {
+  struct Shape {
+    int rays;
+    float diagonal_pixels, most_pitch;
+  };
+  constexpr Shape kShapes[] = {{128, 16.6, 0.03}, {64, 9.9, 0.11}, {32, 7.62, 0.22}, {16, kLeastBeamPixels, 0.7}};
+  for (const Shape& shape : kShapes) {
+    const bool fits = box.pitch <= shape.most_pitch && shape.diagonal_pixels <= box.widest_beam_pixels;
+    if (fits) return std::min(shape.rays / kLanes, kMaxBeamPackets);
+  }
+  return 1;
+}
+
+template <int kPackets = kMaxBeamPackets>
+Work paint_box(int packets, const Stage& stage, const Optics& optics, const BoxToDraw& box,
+               const std::atomic<bool>& cancelled, Scratch& scratch, Stripe& stripe) {
+  if constexpr (kPackets > 1) {
+    if (packets < kPackets) return paint_box<kPackets / 2>(packets, stage, optics, box, cancelled, scratch, stripe);
+  }
+  return BoxPainter<kPackets>(stage, optics, box, scratch, stripe).paint(cancelled);
+}
+
 // The rough arithmetic can overshoot 0..1 by a hair.
-void clamp_light(Stripe& stripe) {
+DLVR_PASS void clamp_light(Stripe& stripe) {
   for (int packet = 0; packet < std::ssize(stripe.tiles) * kPacketsPerTile; ++packet) {
     const Pixels pixels(stripe.tiles.data(), packet);
     unrolled<4>([&](int c) { store(clamp(load(pixels.colour(c)), hn::Zero(kFloats), splat(1)), pixels.colour(c)); });
   }
 }
 
-HWY_FLATTEN Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
-                              const std::atomic<bool>& cancelled, Stripe& stripe) {
+Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+                  const std::atomic<bool>& cancelled, Stripe& stripe) {
   thread_local const auto scratch = std::make_unique<Scratch>();
+  // For the while, the stripe is a whole number of beams long.
+  const size_t tile_count = stripe.tiles.size();
+  size_t beam_tiles = 1;
+  for (const BoxToDraw& box : boxes) beam_tiles = std::max<size_t>(beam_tiles, beam_packets(box) / kPacketsPerTile);
+  stripe.tiles.resize((tile_count + beam_tiles - 1) / beam_tiles * beam_tiles);
   aim_rays(stage, stripe, scratch->rays);
   Work work;
-  for (const BlockToDraw& block : blocks) {
+  for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    work += BlockPainter(stage, optics, block, *scratch, stripe).paint(cancelled);
+    work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
   }
+  stripe.tiles.resize(tile_count);
   clamp_light(stripe);
   return work;
 }
@@ -155,9 +208,9 @@ namespace dlvr {
 
 HWY_EXPORT(march_stripe);
 
-Work march(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
+Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
            const std::atomic<bool>& cancelled, Stripe& stripe) {
-  return HWY_DYNAMIC_DISPATCH(march_stripe)(stage, optics, blocks, cancelled, stripe);
+  return HWY_DYNAMIC_DISPATCH(march_stripe)(stage, optics, boxes, cancelled, stripe);
 }
 
 }  // namespace dlvr

@@ -11,14 +11,23 @@
 
 namespace dlvr {
 
-struct BlockToDraw {
+// Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
+// If there are such faces, the brick needs no exact steps, and kLeastBeamPixels fit.
+struct BoxToDraw {
   const Brick* brick;
   const Occupancy* occupancy;  // Null if there is nothing to skip.
+  const ReachableOptics* optics;
   Columns columns;
-  // The block's faces, and the corner of the brick's first voxel, on the stage.
+  Index3 blocks;  // Along each axis.
+  // The box's faces, and the corner of the brick's first voxel, on the stage.
   std::array<float, 3> low, high, brick_corner;
   float pitch;  // Between neighbouring rays, in steps of the brick's level.
+  // Rays that are up to this many pixels apart never pass two inner faces of one axis within a step.
+  float widest_beam_pixels;
 };
+
+// From corner to corner of a tile.
+constexpr float kLeastBeamPixels = 4.25f;
 
 struct PixelPlace {
   int x, y;
@@ -31,8 +40,8 @@ inline PixelPlace pixel_of(const Stripe& stripe, int n) {
           stripe.index * kStripeRows + tile % kTilesPerColumn * kTileSide + in_tile / kTileSide};
 }
 
-// Blends `blocks`, which are in order from the front, behind the light in `stripe`, which spans all their columns.
-Work march(const Stage& stage, const Optics& optics, std::span<const BlockToDraw> blocks,
+// Blends `boxes`, which are in order from the front, behind the light in `stripe`, which spans all their columns.
+Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
            const std::atomic<bool>& cancelled, Stripe& stripe);
 
 }  // namespace dlvr

@@ -13,12 +13,8 @@ namespace {
 // figure for each such share. Then it shows if either end of a step lies on it, or within the margin of it.
 constexpr double kDelicateWidth = 0.01, kDelicateSteepness = 30, kDelicateMargin = 2e-3;
 
-template <class Part>
-std::span<const Part> parts_within(const std::vector<Part>& parts, const ValueRange& values) {
-  const auto first =
-      std::ranges::partition_point(parts, [&](const Part& part) { return part.tinted.high < values.low; });
-  return {first, std::find_if(first, parts.end(), [&](const Part& part) { return part.tinted.low > values.high; })};
-}
+// Of the longest short step. Below it, rounding moves a pixel by under 0.2 of a level.
+constexpr double kDenseDepth = 0.4;
 
 }  // namespace
 
@@ -42,11 +38,11 @@ void Optics::add(const OpticsPiece& piece) {
   } else {
     tinted.push_back(piece.tinted);
   }
-  if (const auto shell = pieces_.empty() ? std::nullopt : as_shell(pieces_.back(), piece)) {
-    pieces_.pop_back();
-    shells_.push_back(*shell);
+  const OpticsPiece* before = parts_.empty() ? nullptr : std::get_if<OpticsPiece>(&parts_.back().shape);
+  if (const auto shell = before ? as_shell(*before, piece) : std::nullopt) {
+    parts_.back() = {shell->tinted, {1, 0}, shell->most_opacity, kMaxPieceRatio, *shell};
   } else {
-    pieces_.push_back(piece);
+    parts_.push_back({piece.tinted, piece.covered, piece.most_opacity, to_float(gentle_ratio(piece, curve)), piece});
   }
 }
 
@@ -55,14 +51,16 @@ bool Optics::tints(const ValueRange& voxels) const {
                              [values = centred(voxels)](const ValueRange& range) { return range.meets(values); });
 }
 
-ReachableOptics Optics::reachable(const ValueRange& voxels, double depth_per_step) const {
+ReachableOptics Optics::reachable(const ValueRange& voxels, double step_length, double most_steps) const {
+  const double depth_per_step = std::min(depth_per_length * step_length, 1e18);
   const ValueRange values = centred(voxels);
-  ReachableOptics reachable{parts_within(pieces_, values), parts_within(shells_, values)};
-  for (const OpticsPiece& piece : reachable.pieces)
-    reachable.most_opacity = std::max(reachable.most_opacity, piece.most_opacity);
-  for (const Shell& shell : reachable.shells)
-    reachable.most_opacity = std::max(reachable.most_opacity, shell.most_opacity);
-  for (const Slope& slope : parts_within(slopes_, values)) {
+  ReachableOptics reachable{parts_within<OpticsPart>(parts_, values), static_cast<float>(depth_per_step)};
+  for (const OpticsPart& part : reachable.parts) {
+    reachable.most_opacity = std::max(reachable.most_opacity, part.most_opacity);
+    reachable.gentle_ratio = std::min(reachable.gentle_ratio, part.gentle_ratio);
+  }
+  reachable.dense = reachable.most_opacity * depth_per_step * most_steps * kShortStep > kDenseDepth;
+  for (const Slope& slope : parts_within<Slope>(slopes_, values)) {
     const auto [low, high] = slope.tinted;
     const double around = std::max(std::abs(low), std::min(values.high - high, low - values.low));
     const double change = depth_per_step * slope.opacity_change +

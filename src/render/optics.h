@@ -1,20 +1,46 @@
 // A transfer function, ready for the kernel. All values in it are voxel values minus the curve's centre.
 #pragma once
 
+#include <algorithm>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "render/pieces.h"
 
 namespace dlvr {
 
-// The part of a transfer function that one brick can reach.
+// A step's length is rounded by up to 2e-7 of its time. That can show only if it is shorter than this share of it.
+constexpr float kShortStep = 1e-4f;
+
+// Each tinted value lies in one part.
+struct OpticsPart {
+  ValueRange tinted;
+  ValueRange covered;  // As in OpticsPiece. Empty for a shell.
+  float most_opacity, gentle_ratio;
+  std::variant<OpticsPiece, Shell> shape;
+};
+
+// Those of some rising parts that meet `values`.
+template <class Part>
+std::span<const Part> parts_within(std::span<const Part> parts, const ValueRange& values) {
+  const auto first =
+      std::ranges::partition_point(parts, [&](const Part& part) { return part.tinted.high < values.low; });
+  return {first, std::find_if(first, parts.end(), [&](const Part& part) { return part.tinted.low > values.high; })};
+}
+
+// What one brick can reach of a transfer function.
 struct ReachableOptics {
-  std::span<const OpticsPiece> pieces;
-  std::span<const Shell> shells;
+  std::span<const OpticsPart> parts;
+  float depth_per_step;  // The optical depth of a whole step, at an opacity of 1.
   float most_opacity = 0;
+  float gentle_ratio = kMaxPieceRatio;  // The least of the parts'.
   // Values around slopes so steep that the rounding of a sample could show. Nearly always there are none.
   std::vector<ValueRange> delicate;
+  // So opaque that the rounding of a short step's length could show.
+  bool dense = false;
+
+  bool needs_exact_steps() const { return dense || !delicate.empty(); }
 };
 
 class Optics {
@@ -24,8 +50,8 @@ class Optics {
   // Whether some value of `voxels` has an opacity.
   bool tints(const ValueRange& voxels) const;
 
-  // `depth_per_step` is the optical depth of one step at an opacity of 1.
-  ReachableOptics reachable(const ValueRange& voxels, double depth_per_step) const;
+  // `step_length` is in the dataset's units, and no ray takes more than `most_steps`.
+  ReachableOptics reachable(const ValueRange& voxels, double step_length, double most_steps) const;
 
   Curve curve;
   double depth_per_length;         // At an opacity of 1.
@@ -40,9 +66,8 @@ class Optics {
   void add(const OpticsPiece& piece);
   ValueRange centred(const ValueRange& voxels) const { return {voxels.low - curve.centre, voxels.high - curve.centre}; }
 
-  // Rising. Each tinted value lies in one piece or one shell.
-  std::vector<OpticsPiece> pieces_;
-  std::vector<Shell> shells_;
+  // Both rising.
+  std::vector<OpticsPart> parts_;
   std::vector<Slope> slopes_;
 };
 

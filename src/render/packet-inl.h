@@ -25,23 +25,37 @@ struct alignas(64) Packet {
   float clip_enter[kLanes], clip_leave[kLanes];  // Only set if the stage has a clip box.
 };
 
+// A beam is 1, 2, 4 or 8 packets that follow each other in a stripe. Rays that lie close together are planned, given
+// voxels and sorted by the transfer function a beam at a time.
+constexpr int kBeamSizes = kHasWindows ? 4 : 1;
+constexpr int kMaxBeamPackets = 1 << (kBeamSizes - 1);
+
 // A stripe's packets, in the order of its tiles. The arrays are padded to be read a vector at a time.
 struct Rays {
-  // Over each packet's lanes.
+  // Over each beam's lanes.
   struct Extremes {
     std::vector<float> start[3], direction[3];
   };
+  struct Beams {
+    Extremes least, greatest;
+    bool measured = false;
+  };
 
   std::vector<Packet> packets;
-  Extremes least, greatest;
+  int count = 0;
+  Beams beams[kBeamSizes];
   bool clipped = false;
 
-  void make_room(size_t count) {
-    count += kLanes;
-    if (count <= packets.size()) return;
-    packets.resize(count);
-    for (Extremes* extremes : {&least, &greatest}) {
-      for (int axis = 0; axis < 3; ++axis) extremes->start[axis].resize(count), extremes->direction[axis].resize(count);
+  void reset(int packet_count) {
+    count = packet_count;
+    for (Beams& of_size : beams) of_size.measured = false;
+    const size_t room = count + kLanes * kMaxBeamPackets;
+    if (room <= packets.size()) return;
+    packets.resize(room);
+    for (Beams& of_size : beams) {
+      for (Extremes* extremes : {&of_size.least, &of_size.greatest}) {
+        for (int axis = 0; axis < 3; ++axis) extremes->start[axis].resize(room), extremes->direction[axis].resize(room);
+      }
     }
   }
 };
@@ -59,10 +73,10 @@ constexpr int kDoubleLanes = (kLanes + 1) / 2;
 constexpr hn::CappedTag<double, kDoubleLanes> kDoubles;
 using Doubles = hn::Vec<decltype(kDoubles)>;
 
-HWY_INLINE Doubles splat_double(double value) { return hn::Set(kDoubles, value); }
+inline Doubles splat_double(double value) { return hn::Set(kDoubles, value); }
 
 // Returns what the rounding lost.
-HWY_INLINE Doubles store_rounded(Doubles values, float* to) {
+inline Doubles store_rounded(Doubles values, float* to) {
   constexpr hn::Rebind<float, decltype(kDoubles)> kHalf;
   const auto rounded = hn::DemoteTo(kHalf, values);
   hn::StoreU(rounded, kHalf, to);
@@ -71,7 +85,7 @@ HWY_INLINE Doubles store_rounded(Doubles values, float* to) {
 
 // Aims the lanes from `lane` on at the image points (x, y).
 template <bool kOrthographic>
-HWY_INLINE void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Packet& packet) {
+inline void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Packet& packet) {
   const Doubles flat = splat_double(Stage::kFlat), one = splat_double(1);
   const Doubles creep = splat_double(1e-30);  // Too slow ever to reach a face.
   const Doubles shrink = kOrthographic ? one : one / hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, one)));
@@ -103,7 +117,7 @@ HWY_INLINE void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Pa
 
 // Sets up the kPacketsPerColumn packets of one column of a stripe.
 template <bool kOrthographic>
-HWY_INLINE void aim_column(const Stage& stage, int stripe_index, int column, Packet* HWY_RESTRICT packets) {
+inline void aim_column(const Stage& stage, int stripe_index, int column, Packet* HWY_RESTRICT packets) {
   static constexpr double kPixelX[kTilePixels] = {0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3, 0, 1, 2, 3};
   static constexpr double kPixelY[kTilePixels] = {0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3};
   for (int pixel = 0; pixel < kTilesPerColumn * kTilePixels; pixel += kDoubleLanes) {
@@ -115,36 +129,46 @@ HWY_INLINE void aim_column(const Stage& stage, int stripe_index, int column, Pac
   }
 }
 
-template <class Pick>
-HWY_INLINE void find_extremes(const Packet* packets, int first, Pick pick, Rays::Extremes& extremes) {
-  for (int axis = 0; axis < 3; ++axis) {
-    store(reduce_each([&](int n) { return load(packets[n].start[axis]); }, pick, first), &extremes.start[axis][first]);
-    store(reduce_each([&](int n) { return load(packets[n].direction[axis]); }, pick, first),
-          &extremes.direction[axis][first]);
+DLVR_PASS void aim_rays(const Stage& stage, const Stripe& stripe, Rays& rays) {
+  rays.reset(stripe.tiles.size() * kPacketsPerTile);
+  rays.clipped = stage.clip.has_value();
+  Packet* packets = rays.packets.data();
+  for (int first = 0, column = stripe.first_column; first < rays.count; first += kPacketsPerColumn, ++column) {
+    if (stage.orthographic) {
+      aim_column<true>(stage, stripe.index, column, packets + first);
+    } else {
+      aim_column<false>(stage, stripe.index, column, packets + first);
+    }
+  }
+  for (int n = 0; n < rays.count; ++n) {
+    unrolled<3>([&](int axis) { store(splat(1) / load(packets[n].direction[axis]), packets[n].slowness[axis]); });
   }
 }
 
-DLVR_PASS void aim_rays(const Stage& stage, const Stripe& stripe, Rays& rays) {
-  const int count = stripe.tiles.size() * kPacketsPerTile;
-  rays.make_room(count);
-  rays.clipped = stage.clip.has_value();
-  Packet* packets = rays.packets.data();
-  for (int first = 0, aimed = 0; first < count; first += kLanes) {
-    const int end = std::min(first + kLanes, count);
-    for (; aimed < end; aimed += kPacketsPerColumn) {
-      const int column = stripe.first_column + aimed / kPacketsPerColumn;
-      if (stage.orthographic) {
-        aim_column<true>(stage, stripe.index, column, packets + aimed);
-      } else {
-        aim_column<false>(stage, stripe.index, column, packets + aimed);
-      }
-    }
-    for (int n = first; n < end; ++n) {
-      unrolled<3>([&](int axis) { store(splat(1) / load(packets[n].direction[axis]), packets[n].slowness[axis]); });
-    }
-    find_extremes(packets, first, Least(), rays.least);
-    find_extremes(packets, first, Greatest(), rays.greatest);
+template <int kPackets, class Pick>
+inline void find_extremes(const Packet* packets, int first_beam, Pick pick, Rays::Extremes& extremes) {
+  const auto over_beams = [&](auto lanes_of) {
+    const auto over_packets = [&](int beam) {
+      return fold<kPackets>([&](int n) { return load(lanes_of(packets[beam * kPackets + n])); }, pick);
+    };
+    return reduce_each(over_packets, pick, first_beam);
+  };
+  for (int axis = 0; axis < 3; ++axis) {
+    store(over_beams([&](const Packet& packet) { return packet.start[axis]; }), &extremes.start[axis][first_beam]);
+    store(over_beams([&](const Packet& packet) { return packet.direction[axis]; }),
+          &extremes.direction[axis][first_beam]);
   }
+}
+
+template <int kPackets>
+DLVR_PASS const Rays::Beams& measure_beams(Rays& rays) {
+  Rays::Beams& beams = rays.beams[std::countr_zero<unsigned>(kPackets)];
+  for (int first = 0; !beams.measured && first * kPackets < rays.count; first += kLanes) {
+    find_extremes<kPackets>(rays.packets.data(), first, Least(), beams.least);
+    find_extremes<kPackets>(rays.packets.data(), first, Greatest(), beams.greatest);
+  }
+  beams.measured = true;
+  return beams;
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

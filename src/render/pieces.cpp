@@ -69,6 +69,20 @@ OpticsPiece make_piece(const Curve& curve, float start, float end) {
   return piece;
 }
 
+// Past the anchor a piece goes on while it stays on its slope and keeps half its opacity.
+ValueRange covered_by(const OpticsPiece& piece, const Curve& curve) {
+  ValueRange covered = piece.tinted;
+  if (!piece.logarithmic) return covered;
+  const size_t next = curve.next_point(piece.start);
+  const bool downward = piece.anchor == piece.start;
+  const double room = std::abs(curve.log_ratio(piece.anchor, curve.points[next - downward].value));
+  const double x =
+      std::min({room, std::log(kMaxPieceRatio), std::abs(double{piece.opacity} / piece.opacity_slope)}) / 2;
+  if (x > 0.1)
+    (downward ? covered.low : covered.high) = to_float(piece.scale * std::exp(downward ? -x : x) - curve.centre);
+  return covered;
+}
+
 // Up to this ratio between a flank's ends, a cubic follows the logarithm to within 0.03%.
 constexpr double kMaxFlankRatio = 1.45;
 
@@ -105,9 +119,29 @@ std::vector<OpticsPiece> cut_into_pieces(const Curve& curve) {
     const bool starts_clear = piece.anchor == piece.start && piece.opacity == 0;
     if (piece.end == kLargest) piece.end = kInfinity;
     piece.tinted = {starts_clear ? next_up(piece.start) : piece.start, next_down(piece.end)};
+    piece.covered = covered_by(piece, curve);
     pieces.push_back(piece);
   }
   return pieces;
+}
+
+// With r = (high - low) / (high + low), the terms left out are under 0.052 r^4 in the mean of x, and 0.165 r^4 in its
+// variance. A share e of error in optical depth changes a pixel by 0.37 e at most.
+double gentle_ratio(const OpticsPiece& piece, const Curve& curve) {
+  constexpr double kMostError = 2e-4;
+  double r = 0.25;
+  if (piece.logarithmic) {
+    const double slope = std::abs(piece.opacity_slope), width = curve.log_ratio(piece.start, piece.end);
+    const double least =
+        piece.covered.low < piece.start || piece.covered.high > piece.end ? piece.opacity / 2 : piece.opacity;
+    const double hue = std::abs(std::ranges::max(piece.colour_slope, {}, [](float value) { return std::abs(value); }));
+    const auto error = [&](double spread) {
+      const double gain = slope / (least + 0.9 * spread * slope);
+      return std::pow(spread, 4) * (0.052 * (0.37 * gain + hue) + 0.165 * gain * hue);
+    };
+    while (r > 1e-3 && !(error(std::min(r, width / 2)) <= kMostError)) r *= 0.9;
+  }
+  return (1 + r) / (1 - r);
 }
 
 std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& second) {

@@ -19,11 +19,16 @@ struct ValueRange {
 // The shader's series for a logarithm hold up to this ratio between a piece's ends.
 constexpr double kMaxPieceRatio = 5.1;
 
+// Three cuts for each point, and enough to cover all floats by that ratio.
+constexpr int kMaxParts = 3 * kMaxTransferPoints + 500;
+
 // The values from `start` up to `end`, over which opacity and colour are linear in a coordinate x. It is zero at
 // `anchor`, the fainter end, so that a faint opacity is never the difference of two strong ones.
 struct OpticsPiece {
   float start, end, anchor;
   ValueRange tinted;  // Without a clear `start`, and without `end`.
+  // The values that x can stand for. Where a slope is cut in several pieces, they reach some way past the anchor.
+  ValueRange covered;
   bool logarithmic;
   // If logarithmic, x = ln(1 + (value - anchor) / scale). Otherwise x = (value - anchor) * scale.
   float scale;
@@ -44,6 +49,9 @@ struct Shell {
   Flank rising, falling;
   std::array<float, 3> colour;
 };
+
+// A step whose ends differ by at most this ratio needs only the first term of each series for its spread.
+double gentle_ratio(const OpticsPiece& piece, const Curve& curve);
 
 // Rising, and without the clear ones.
 std::vector<OpticsPiece> cut_into_pieces(const Curve& curve);

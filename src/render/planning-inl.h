@@ -1,4 +1,4 @@
-// Which stations some crossings need, and where their voxels lie. Here each lane is a station.
+// Which whole stations some beams need. Here each lane is a station.
 #if defined(DLVR_RENDER_PLANNING_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_PLANNING_INL_H
 #undef DLVR_RENDER_PLANNING_INL_H
@@ -11,60 +11,70 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// Every station of one leg of a bundle's crossings, needed or not.
+// Whole stations of one leg of a bundle. Each has Route's kStepEnd flag and its beam, and in the place of a berth the
+// number of steps since the leg began.
 struct Candidates {
-  static constexpr int kRoom = (kLanes + 1) * Route::kLegStations;
+  static constexpr int kRoom = (kLanes + 1) * (Route::kMaxLegSteps + 1);
 
-  alignas(64) int32_t id[kRoom];
-  float time[kRoom];
-  int32_t window[kRoom];
-  float window_bias[kRoom];
+  alignas(64) int32_t ids[kRoom];
   // For each vector of them, the lanes at which a step ends that may have an opacity.
   uint32_t step_ends[kRoom / kLanes + 1];
   int count;
 };
 
-constexpr int32_t kPlaceInLeg = (1 << Route::kCrossingShift) - 1;
-
-HWY_INLINE void list_candidates(Ints station_counts, int first_crossing, Candidates& candidates) {
-  alignas(64) int32_t counts[kLanes];
-  store(station_counts, counts);
-  const int most = hn::GetLane(hn::MaxOfLanes(kInts, station_counts));
-  Ints first_ids = hn::Iota(kInts, first_crossing << Route::kCrossingShift);
-  int32_t* next = candidates.id;
-  for (const int count : counts) {
-    // The same number of turns for each crossing is cheaper than a wrong guess. The next one overwrites the excess.
-    Ints ids = first_ids;
-    for (int n = 0; n < most; n += kLanes, ids += splat_int(kLanes)) store(ids, next + n);
-    next += count;
-    first_ids += splat_int(1 << Route::kCrossingShift);
+// Gives each lane the bounds of its candidate's beam.
+class BeamLanes {
+ public:
+  inline BeamLanes(const Site& site, const Bundle& bundle, Floats first_times, Ints ids)
+      : site_(site),
+        beam_(hn::IndicesFromVec(kFloats, hn::ShiftRight<Route::kBeamShift>(ids) & splat_int(kLanes - 1))),
+        time(pick(first_times) + hn::ConvertTo(kFloats, hn::ShiftRight<Route::kBerthShift>(ids))),
+        first_entry(pick(bundle.first_entry)),
+        last_exit(pick(bundle.last_exit)) {
+    unrolled<3>([&](int axis) {
+      least_start[axis] = pick(bundle.least_start[axis]), least_direction[axis] = pick(bundle.least_direction[axis]);
+      greatest_start[axis] = pick(bundle.greatest_start[axis]);
+      greatest_direction[axis] = pick(bundle.greatest_direction[axis]);
+    });
   }
-  store(hn::Zero(kInts), next);
-  candidates.count = next - candidates.id;
-}
 
-// The cells, as in Spot, that a station's samples lie in.
-struct Extent {
-  Ints first[3], last[3];
+  inline Floats pick(Floats by_beam) const { return hn::TableLookupLanes(by_beam, beam_); }
+
+  // Of any ray's position between two times.
+  inline Floats least(int axis, Floats from, Floats until) const {
+    return hn::Min(hn::MulAdd(from, least_direction[axis], least_start[axis]),
+                   hn::MulAdd(until, least_direction[axis], least_start[axis]));
+  }
+  inline Floats greatest(int axis, Floats from, Floats until) const {
+    return hn::Max(hn::MulAdd(from, greatest_direction[axis], greatest_start[axis]),
+                   hn::MulAdd(until, greatest_direction[axis], greatest_start[axis]));
+  }
+
+  // The cells, each named for its first voxel, that samples inside the box lie in.
+  struct Extent {
+    Ints first[3], last[3];
+  };
+
+  inline Extent extent(Floats from, Floats until) const {
+    from = hn::Max(from, first_entry), until = hn::Min(until, last_exit);
+    Extent extent;
+    unrolled<3>([&](int axis) {
+      const Floats low = site_.in_brick(splat(site_.low[axis]), axis);
+      const Floats high = site_.in_brick(splat(site_.high[axis]), axis);
+      extent.first[axis] = whole_part(clamp(least(axis, from, until), low, high));
+      extent.last[axis] = whole_part(clamp(greatest(axis, from, until), low, high));
+    });
+    return extent;
+  }
+
+ private:
+  const Site& site_;
+  decltype(hn::IndicesFromVec(kFloats, Ints{})) beam_;
+
+ public:
+  Floats time, first_entry, last_exit;
+  Floats least_start[3], least_direction[3], greatest_start[3], greatest_direction[3];
 };
-
-// pick(vector of the bundle) gives each lane its crossing's value.
-template <class Pick>
-HWY_INLINE Extent extent_at(const Site& site, const Bundle& bundle, Pick pick, Floats time) {
-  const Floats earliest = hn::Max(clamp(pick(bundle.first_exit), time - splat(1), time), pick(bundle.first_entry));
-  const Floats latest = hn::Min(clamp(pick(bundle.last_entry), time, time + splat(1)), pick(bundle.last_exit));
-  Extent extent;
-  unrolled<3>([&](int axis) {
-    const auto bound = [&](Floats start, Floats direction, auto extreme) {
-      const Floats position = extreme(hn::MulAdd(earliest, direction, start), hn::MulAdd(latest, direction, start));
-      return whole_part(
-          clamp(position, site.in_brick(splat(site.low[axis]), axis), site.in_brick(splat(site.high[axis]), axis)));
-    };
-    extent.first[axis] = bound(pick(bundle.least_start[axis]), pick(bundle.least_direction[axis]), Least());
-    extent.last[axis] = bound(pick(bundle.greatest_start[axis]), pick(bundle.greatest_direction[axis]), Greatest());
-  });
-  return extent;
-}
 
 // An Occupancy, with axes in the Grid's order.
 struct CellMap {
@@ -78,7 +88,7 @@ struct CellMap {
     for (int n = 0; n < 3; ++n) strides[n] = by_axis[grid.axes[n]], bit_strides[n] = bits_by_axis[grid.axes[n]];
   }
 
-  HWY_INLINE uint64_t tints(const Extent& extent) const {
+  inline uint64_t tints(const BeamLanes::Extent& extent) const {
     Ints cell[3], reach[3];
     unrolled<3>([&](int axis) {
       cell[axis] = hn::ShiftRightSame(extent.first[axis], shift);
@@ -93,75 +103,48 @@ struct CellMap {
   }
 };
 
-HWY_INLINE void place_windows(const Site& site, const Extent& extent, int32_t* window, float* bias) {
-  Ints corner[3], reach[3];
-  unrolled<3>([&](int axis) {
-    corner[axis] = hn::Min(extent.first[axis], splat_int(site.size[axis] - kWindowSide + (axis == 2)));
-    reach[axis] = extent.last[axis] - corner[axis];
-  });
-  const auto scattered = hn::Max(hn::Max(reach[0], reach[1]), reach[2]) > splat_int(kWindowSide - 2);
-  const Ints offset = corner[0] + corner[1] * splat_int(site.grid.row) + corner[2] * splat_int(site.grid.plane);
-  const Ints flagged = hn::IfThenElse(reach[2] > splat_int(1), offset | splat_int(Route::kDeep), offset);
-  store(hn::IfThenElse(scattered, splat_int(Route::kScattered), flagged), window);
-  // Floats from 2^23 to 2^24 count in their lowest bit.
-  const Ints place = corner[0] + hn::ShiftLeft<2>(corner[1]) + hn::ShiftLeft<4>(corner[2]);
-  store(hn::BitCast(kFloats, hn::BitCast(kInts, splat(3 << 22)) - place), bias);
+inline void list_candidates(Ints station_counts, int first_beam, Candidates& candidates) {
+  alignas(64) int32_t counts[kLanes];
+  store(station_counts, counts);
+  const int most = hn::GetLane(hn::MaxOfLanes(kInts, station_counts));
+  const Ints places = hn::Iota(kInts, 0);
+  Ints first_ids = hn::ShiftLeft<Route::kBerthShift>(places) + splat_int(first_beam << Route::kBeamShift);
+  const Ints step_ends = bits_if(places > hn::Zero(kInts), Route::kStepEnd);
+  int32_t* next = candidates.ids;
+  for (const int count : counts) {
+    // The same number of turns for each beam is cheaper than a wrong guess. The next one overwrites the excess.
+    store(first_ids | step_ends, next);
+    Ints ids = first_ids | splat_int(Route::kStepEnd);
+    for (int n = kLanes; n < most; n += kLanes) store(ids += splat_int(kLanes << Route::kBerthShift), next + n);
+    next += count;
+    first_ids += splat_int(1 << Route::kBeamShift);
+  }
+  store(hn::Zero(kInts), next);
+  candidates.count = next - candidates.ids;
 }
 
-template <bool kSkips>
-DLVR_PASS void examine_candidates(const Site site, const Bundle& bundle, Floats first_times, Candidates& candidates) {
-  std::optional<CellMap> cells;
-  if (kSkips) cells.emplace(*site.occupancy, site.grid);
-  uint32_t tinted_before = 0;
+// Keeps the stations at both ends of each step that passes a tinted cell.
+DLVR_PASS void skip_clear_steps(const Site site, const Bundle& bundle, Floats first_times, Candidates& candidates) {
+  const CellMap cells(*site.occupancy, site.grid);
+  const int end = candidates.count;
   int vectors = 0;
-  for (int n = 0, count = candidates.count; n < count; n += kLanes) {
-    const Ints id = load(candidates.id + n), place = id & splat_int(kPlaceInLeg);
-    const auto crossing =
-        hn::IndicesFromVec(kFloats, hn::ShiftRight<Route::kCrossingShift>(id) & splat_int(kLanes - 1));
-    const auto pick = [&](Floats by_crossing) { return hn::TableLookupLanes(by_crossing, crossing); };
-    const Floats time = pick(first_times) + hn::ConvertTo(kFloats, place);
-    store(time, candidates.time + n);
-    const Extent extent = extent_at(site, bundle, pick, time);
-    if constexpr (kHasWindows) place_windows(site, extent, candidates.window + n, candidates.window_bias + n);
-    // Two neighbouring samples share a voxel, so a step between two clear cells is clear all along.
-    const uint32_t tinted = kSkips ? cells->tints(extent) : ~0u;
-    candidates.step_ends[vectors++] = (tinted | tinted << 1 | tinted_before) & bits_of(place > hn::Zero(kInts));
-    tinted_before = tinted >> (kLanes - 1);
+  for (int n = 0; n < end; n += kLanes) {
+    const Ints ids = load(candidates.ids + n);
+    const BeamLanes beam(site, bundle, first_times, ids);
+    candidates.step_ends[vectors++] = cells.tints(beam.extent(beam.time - splat(1), beam.time)) &
+                                      bits_of(hn::TestBit(ids, splat_int(Route::kStepEnd)));
   }
   candidates.step_ends[vectors] = 0;
-}
-
-// Appends the stations at both ends of each step.
-DLVR_PASS void append_to_route(const Candidates& candidates, Route& route) {
-  int count = route.count;
-  for (int n = 0, vector = 0, end = candidates.count; n < end; n += kLanes, ++vector) {
+  int count = 0;
+  for (int n = 0, vector = 0; n < end; n += kLanes, ++vector) {
     const uint32_t ends = candidates.step_ends[vector] | candidates.step_ends[vector + 1] << kLanes;
     const uint32_t needed = (ends | ends >> 1) & ((1 << kLanes) - 1);
-    const Compressor compress(needed);
-    store(compress(load(candidates.id + n)), &route.id[count]);
-    store(compress(load(candidates.time + n)), route.time + count);
-    if constexpr (kHasWindows) {
-      store(compress(load(candidates.window + n)), route.window + count);
-      store(compress(load(candidates.window_bias + n)), route.window_bias + count);
-    }
+    const Ints ids = hn::AndNot(bits_if(mask_of(~ends), Route::kStepEnd), load(candidates.ids + n));
+    store(Compressor(needed)(ids), candidates.ids + count);
     count += std::popcount(needed);
   }
-  route.count = count;
-}
-
-// Adds leg number `leg` of the `open` crossings to the route. Each leg starts at the last station of the one before.
-// Returns the crossings that go on after it.
-HWY_INLINE Mask plan_leg(const Site& site, const Bundle& bundle, Mask open, int leg, int first_crossing,
-                         Candidates& candidates, Route& route) {
-  constexpr float kLegSteps = Route::kLegStations - 1;
-  const Floats first_times = hn::Floor(bundle.first_entry) + splat(leg * kLegSteps);
-  const Floats steps = hn::Ceil(bundle.last_exit) - first_times;
-  list_candidates(whole_part(hn::IfThenElseZero(open, hn::Min(steps, splat(kLegSteps)) + splat(1))), first_crossing,
-                  candidates);
-  (site.occupancy ? examine_candidates<true> : examine_candidates<false>)(site, bundle, first_times, candidates);
-  append_to_route(candidates, route);
-
-  return hn::And(open, steps > splat(kLegSteps));
+  store(hn::Zero(kInts), candidates.ids + count);
+  candidates.count = count;
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

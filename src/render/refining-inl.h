@@ -1,4 +1,5 @@
-// Corrects the means of those rays whose steps end on a delicate slope of the transfer function.
+// Blending for the few transfer functions that single precision cannot resolve. Steps that end on a delicate slope, and
+// short steps of a dense function, are done again ray by ray.
 #if defined(DLVR_RENDER_REFINING_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_REFINING_INL_H
 #undef DLVR_RENDER_REFINING_INL_H
@@ -6,32 +7,51 @@
 #define DLVR_RENDER_REFINING_INL_H
 #endif
 
-#include "render/batch-inl.h"
+#include "render/blending-inl.h"
 #include "render/exact_step.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// exact(step, lane) gives a ray's MeanOptics. Returns the steps that it was asked about.
-template <class Exact>
-HWY_NOINLINE uint64_t refine_steps(std::span<const ValueRange> delicate, const Stations& stations, Exact exact,
-                                   Batch& batch) {
-  uint64_t refined = 0;
-  for_each_bit(stations.step_ends(), [&](int64_t step) {
-    const Floats front = load(batch.values[step - 1]), back = load(batch.values[step]);
+// exact(step, packet, lane) gives a ray's exact_step. Returns the number of parts that the steps reached.
+template <int kPackets, class Exact>
+DLVR_PASS int blend_delicately(const ReachableOptics& optics, const Gain& gain, const Stations& stations,
+                               const TintedSteps& tinted, const Run<kPackets>& beams, Exact exact) {
+  const auto correct = [&](int64_t end, int packet, const Step& step, Means& means) {
     Mask near = hn::FirstN(kFloats, 0);
-    for (const ValueRange& range : delicate) {
+    for (const ValueRange& range : optics.delicate) {
       const auto within = [&](Floats value) { return hn::And(value >= splat(range.low), value <= splat(range.high)); };
-      near = hn::Or(near, hn::Or(within(front), within(back)));
+      near = hn::Or(near, hn::Or(within(step.front), within(step.back)));
     }
     // Flat data is sampled exactly, and NaN adds nothing.
-    for_each_bit(bits_of(hn::And(near, hn::Or(front<back, front> back))), [&](int64_t lane) {
-      const MeanOptics mean = exact(step, lane);
-      for (int c = 0; c < 4; ++c) batch.means[step][c][lane] = mean[c];
-      refined |= uint64_t{1} << step;
+    Mask doubtful = hn::And(near, hn::Abs(step.back - step.front) > hn::Zero(kFloats));
+    if (optics.dense) {
+      const Floats longest = load(beams.batch[end].times[packet]) * splat(kShortStep);
+      doubtful = hn::Or(doubtful, hn::And(step.length < longest, is_tinted(means.channels[3])));
+    }
+    const uint64_t lanes = bits_of(hn::And(doubtful, step.length > hn::Zero(kFloats)));
+    if (!lanes) return;
+    float channels[4][kLanes], lengths[kLanes];
+    store(step.length, lengths);
+    unrolled<4>([&](int c) { store(means.channels[c], channels[c]); });
+    for_each_bit(lanes, [&](int64_t lane) {
+      const MeanOptics sums = exact(end, packet, lane);
+      for (int c = 0; c < 4; ++c) channels[c][lane] = sums[c] / lengths[lane];
     });
+    unrolled<4>([&](int c) { means.channels[c] = load(channels[c]); });
+  };
+  // A step that reaches no part may yet come too near to one.
+  int reached = 0, listed = 0;
+  for_each_bit(stations.with(Route::kStepEnd), [&](int32_t end) {
+    const Reach reach{listed < tinted.count && tinted.steps[listed] == end ? tinted.reaches[++listed] : 0};
+    const auto parts = optics.parts.subspan(reach.first_part(), reach.end_part() - reach.first_part());
+    Run<kPackets> run = beams;
+    run.steps = {&end, 1};
+    run.first_packet += stations[end].beam() * kPackets;
+    blend_in_parts(run, gain, parts, correct);
+    reached += parts.size();
   });
-  return refined;
+  return reached;
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

@@ -14,6 +14,11 @@ constexpr double kNudge = 1e-9;
 // How far outside a block's outline, in pixels, rounding might still let a ray touch it.
 constexpr double kOutlineSlack = 0.01;
 
+// Up to this far from the image, rounding stays well within that slack.
+constexpr double kFarOutsidePixels = 1e9;
+
+constexpr double kEndless = std::numeric_limits<double>::infinity();
+
 }  // namespace
 
 // The positions p with dot(normal, p) + offset >= 0.
@@ -42,13 +47,13 @@ struct Stage::HalfSpace {
 
 Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     : orthographic(view.camera.lens == Lens::orthographic),
+      block_edge(geometry.block),
       axes(view.camera),
       step_length(std::ranges::min(geometry.spacing)),
       centre_column((view.width - 1) / 2.0),
       centre_row((view.height - 1) / 2.0),
       pixel_size(2 * axes.half_height / view.height / (orthographic ? step_length : 1)),
       corner_(blocks.low),
-      block_(geometry.block),
       width_(view.width),
       height_(view.height) {
   const IndexBox voxels = geometry.voxels_of(blocks);
@@ -69,9 +74,9 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
     gap[axis] = (nearest - eye[axis]) / voxels_per_step[axis];
     cut.min[axis] = view.clip ? std::max(to_voxels(view.clip->min, axis), 0.0) : 0;
     cut.max[axis] = view.clip ? std::min(to_voxels(view.clip->max, axis), size_[axis]) : size_[axis];
-    unclipped_.low[axis] = static_cast<int>(std::min(cut.min[axis], size_[axis]) / block_);
-    unclipped_.high[axis] = cut.max[axis] > cut.min[axis] ? static_cast<int>(std::ceil(cut.max[axis] / block_)) : 0;
-    nearest_[axis] = nearest >= 0 ? static_cast<int>(nearest / block_) : 0;
+    unclipped_.low[axis] = static_cast<int>(std::min(cut.min[axis], size_[axis]) / block_edge);
+    unclipped_.high[axis] = cut.max[axis] > cut.min[axis] ? static_cast<int>(std::ceil(cut.max[axis] / block_edge)) : 0;
+    nearest_[axis] = nearest >= 0 ? static_cast<int>(nearest / block_edge) : 0;
   }
   if (cut != Box{{}, size_}) clip = cut;
   const auto thickness = [&](int axis) {
@@ -81,7 +86,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   constexpr double kLongestStep = 1 << kCoarsest;
   const double distance = orthographic ? std::max(dot(gap, axes.forward), 0.0) : length(gap);
   skipped_steps = std::floor(distance / kLongestStep) * kLongestStep;
-  rows_ = outline({{}, size_}, 1);
+  rows_ = outline();
 }
 
 Stage::HalfSpace Stage::frustum_side(int axis, double sign, double limit) const {
@@ -106,7 +111,7 @@ void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
       frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)), frustum_side(0, 1, image_x(-kOutlineSlack)),
       frustum_side(0, -1, image_x(width_ - 1 + kOutlineSlack)), HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}};
   for (HalfSpace& side : frustum) {
-    side = side.of_cubes(block_);
+    side = side.of_cubes(block_edge);
     if (!std::isfinite(side.offset)) return;  // A camera beyond the range of numbers sees nothing.
   }
   front_to_back(2, unclipped_.low[2], unclipped_.high[2], [&](int z) {
@@ -120,37 +125,82 @@ void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
   });
 }
 
-Stage::PixelRange Stage::outline(Box box, int image_axis) const {
+std::array<Vec3, 8> Stage::corners_in_view(Box box) const {
   for (int axis = 0; axis < 3 && clip; ++axis) {
     box.min[axis] = std::max(box.min[axis], clip->min[axis]), box.max[axis] = std::min(box.max[axis], clip->max[axis]);
   }
-  const double side = image_axis == 0 ? width_ : height_, middle = (side - 1) / 2;
-  const double pixels_per_step = (image_axis == 0 ? 1 : -1) / pixel_size;
-  double least = std::numeric_limits<double>::infinity(), most = -least;
-  for (int n = 0; n < 8; ++n) {
-    const Vec3 offset =
-        Vec3{{n & 1 ? box.max[0] : box.min[0], n & 2 ? box.max[1] : box.min[1], n & 4 ? box.max[2] : box.min[2]}} - eye;
-    const double depth = orthographic ? 1 : dot(camera_rows_[2], offset);
-    if (!(depth > 0)) return {0, side - 1};
-    const double pixel = middle + pixels_per_step * dot(camera_rows_[image_axis], offset) / depth;
-    least = std::min(least, pixel), most = std::max(most, pixel);
+  std::array<Vec3, 8> corners{};
+  for (int row = 0; row < 3; ++row) corners[0][row] = dot(camera_rows_[row], box.min - eye);
+  if (orthographic) corners[0][2] = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    const Vec3 along{{camera_rows_[0][axis], camera_rows_[1][axis], orthographic ? 0 : camera_rows_[2][axis]}};
+    for (int n = 0; n < 1 << axis; ++n) corners[n + (1 << axis)] = corners[n] + (box.max[axis] - box.min[axis]) * along;
   }
-  return {std::max(0.0, std::ceil(least - kOutlineSlack)), std::min(side - 1, std::floor(most + kOutlineSlack))};
+  return corners;
 }
 
-Columns Stage::columns_of(const Index3& block) const {
-  const auto [first, last] = outline(bounds_of(block), 0);
+Stage::PixelRange Stage::outline() const {
+  PixelRange rows{kEndless, -kEndless};
+  for (const Vec3& corner : corners_in_view({{}, size_})) {
+    if (!(corner[2] > 0)) return {0, height_ - 1.0};
+    const double row = centre_row - corner[1] / (corner[2] * pixel_size);
+    rows = {std::min(rows.first, row - kOutlineSlack), std::max(rows.last, row + kOutlineSlack)};
+  }
+  return rows;
+}
+
+// The box's outline is made of its edges, so it is enough to cut each of them to the stripe.
+Columns Stage::columns_of(const Box& box, int stripe_index) const {
+  std::array<Vec3, 8> corners = corners_in_view(box);
+  const Columns all{0, static_cast<int16_t>((width_ + kTileSide - 1) / kTileSide)};
+  const double middle_row = stripe_index * kStripeRows + (kStripeRows - 1) / 2.0;
+  for (Vec3& corner : corners) {
+    if (!(corner[2] > 0)) return all;
+    const double scale = 1 / (corner[2] * pixel_size);
+    corner = {{centre_column + corner[0] * scale, centre_row - middle_row - corner[1] * scale}};
+    if (!(std::abs(corner[0]) + std::abs(corner[1]) < kFarOutsidePixels)) return all;
+  }
+  constexpr double kReach = (kStripeRows - 1) / 2.0 + kOutlineSlack;
+  double least = kEndless, most = -kEndless;
+  for (int axis = 0; axis < 3; ++axis) {
+    for (int n = 0; n < 8; ++n) {
+      const Vec3 &from = corners[n], &to = corners[n | 1 << axis];
+      if (&from == &to || std::min(from[1], to[1]) > kReach || std::max(from[1], to[1]) < -kReach) continue;
+      const double slope = from[1] == to[1] ? 0 : (to[0] - from[0]) / (to[1] - from[1]);
+      for (const Vec3* end : {&from, &to}) {
+        const double x = (*end)[0] + slope * (std::clamp((*end)[1], -kReach, kReach) - (*end)[1]);
+        least = std::min(least, x), most = std::max(most, x);
+      }
+    }
+  }
+  const double first = std::max(0.0, std::ceil(least - kOutlineSlack));
+  const double last = std::min(width_ - 1.0, std::floor(most + kOutlineSlack));
   if (first > last) return {};
   return {static_cast<int16_t>(first / kTileSide), static_cast<int16_t>(last / kTileSide + 1)};
 }
 
-Box Stage::bounds_of(const Index3& block) const {
+Box Stage::bounds_of(const IndexBox& blocks) const {
   Box box;
   for (int axis = 0; axis < 3; ++axis) {
-    box.min[axis] = (block[axis] - corner_[axis]) * block_;
-    box.max[axis] = std::min(box.min[axis] + block_, size_[axis]);
+    box.min[axis] = (blocks.low[axis] - corner_[axis]) * block_edge;
+    box.max[axis] = std::min<double>((blocks.high[axis] - corner_[axis]) * block_edge, size_[axis]);
   }
   return box;
+}
+
+double Stage::widest_pitch_in(const Box& box) const {
+  if (orthographic) return pixel_size;
+  Vec3 farthest{};
+  for (int axis = 0; axis < 3; ++axis) {
+    farthest[axis] = std::max(eye[axis] - box.min[axis], box.max[axis] - eye[axis]) / voxels_per_step[axis];
+  }
+  return pixel_size * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
+}
+
+double Stage::longest_time() const {
+  Vec3 diagonal{};
+  for (int axis = 0; axis < 3; ++axis) diagonal[axis] = size_[axis] / voxels_per_step[axis];
+  return length(diagonal) + (1 << kCoarsest);
 }
 
 double Stage::pitch_at(const Vec3& position) const {

@@ -25,17 +25,27 @@ class Stage {
   // Appends, front to back, the blocks that the stripe's rays may cross.
   void find_blocks(int stripe_index, std::vector<Index3>& found) const;
 
-  // Those in which a block may show, in any stripe.
-  Columns columns_of(const Index3& block) const;
+  // Whether rays meet the blocks below `plane` along an axis before those from it on, if they meet both.
+  bool low_side_first(int axis, int plane) const { return nearest_[axis] < plane - corner_[axis]; }
 
-  Box bounds_of(const Index3& block) const;
+  // Those in which a box may show in a stripe.
+  Columns columns_of(const Box& box, int stripe_index) const;
+
+  Box bounds_of(const IndexBox& blocks) const;
 
   // The distance between neighbouring rays at a position, in steps.
   double pitch_at(const Vec3& position) const;
 
+  // No less than that distance, anywhere in a box.
+  double widest_pitch_in(const Box& box) const;
+
+  // No ray leaves the scene later.
+  double longest_time() const;
+
   Index3 axis_order() const { return {0, 3 - thin_axis, thin_axis}; }
 
   bool orthographic;
+  int block_edge;
   CameraAxes axes;
   Vec3 eye{};
   Vec3 voxels_per_step{};
@@ -56,8 +66,12 @@ class Stage {
     double first, last;
   };
 
-  // The pixels that the part of `box` inside the clip box may cover, along the image's x (0) or y (1).
-  PixelRange outline(Box box, int image_axis) const;
+  // Those of the part of `box` inside the clip box, in steps from the eye: to the right, up and forward. Without
+  // perspective the last is 1.
+  std::array<Vec3, 8> corners_in_view(Box box) const;
+
+  // The rows that the scene may cover.
+  PixelRange outline() const;
 
   // The side of the frustum where sign * (image coordinate `axis` - limit) >= 0.
   HalfSpace frustum_side(int axis, double sign, double limit) const;
@@ -69,7 +83,6 @@ class Stage {
   Index3 corner_;       // The scene's lowest block.
   IndexBox unclipped_;  // The blocks that the clip box leaves, counted from there.
   Index3 nearest_{};    // Likewise. It may lie just outside the scene.
-  int block_;
   Vec3 size_{};
   std::array<Vec3, 3> camera_rows_{};  // They turn an offset from the eye into steps to the right, up and forward.
   int width_, height_;
