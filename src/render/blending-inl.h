@@ -141,8 +141,6 @@ inline void blend_run(const Run<kPackets>& run, const AnyGain& gain, std::span<c
   } else if (!piece->logarithmic) {
     reach.within() ? blend_in_piece<Course::linear, true>(run, gain, *piece)
                    : blend_in_piece<Course::linear, false>(run, gain, *piece);
-  } else if (kPackets >= 2 && reach.gentle()) {
-    blend_in_piece<Course::gentle, true>(run, gain, *piece);
   } else {
     reach.within() ? blend_in_piece<Course::logarithmic, true>(run, gain, *piece)
                    : blend_in_piece<Course::logarithmic, false>(run, gain, *piece);

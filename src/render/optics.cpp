@@ -40,9 +40,9 @@ void Optics::add(const OpticsPiece& piece) {
   }
   const OpticsPiece* before = parts_.empty() ? nullptr : std::get_if<OpticsPiece>(&parts_.back().shape);
   if (const auto shell = before ? as_shell(*before, piece) : std::nullopt) {
-    parts_.back() = {shell->tinted, {1, 0}, shell->most_opacity, kMaxPieceRatio, *shell};
+    parts_.back() = {shell->tinted, {1, 0}, shell->most_opacity, *shell};
   } else {
-    parts_.push_back({piece.tinted, piece.covered, piece.most_opacity, to_float(gentle_ratio(piece, curve)), piece});
+    parts_.push_back({piece.tinted, piece.covered, piece.most_opacity, piece});
   }
 }
 
@@ -57,7 +57,6 @@ ReachableOptics Optics::reachable(const ValueRange& voxels, double step_length, 
   ReachableOptics reachable{parts_within<OpticsPart>(parts_, values), static_cast<float>(depth_per_step)};
   for (const OpticsPart& part : reachable.parts) {
     reachable.most_opacity = std::max(reachable.most_opacity, part.most_opacity);
-    reachable.gentle_ratio = std::min(reachable.gentle_ratio, part.gentle_ratio);
   }
   reachable.dense = reachable.most_opacity * depth_per_step * most_steps * kShortStep > kDenseDepth;
   for (const Slope& slope : parts_within<Slope>(slopes_, values)) {

@@ -17,7 +17,7 @@ constexpr float kShortStep = 1e-4f;
 struct OpticsPart {
   ValueRange tinted;
   ValueRange covered;  // As in OpticsPiece. Empty for a shell.
-  float most_opacity, gentle_ratio;
+  float most_opacity;
   std::variant<OpticsPiece, Shell> shape;
 };
 
@@ -34,7 +34,6 @@ struct ReachableOptics {
   std::span<const OpticsPart> parts;
   float depth_per_step;  // The optical depth of a whole step, at an opacity of 1.
   float most_opacity = 0;
-  float gentle_ratio = kMaxPieceRatio;  // The least of the parts'.
   // Values around slopes so steep that the rounding of a sample could show. Nearly always there are none.
   std::vector<ValueRange> delicate;
   // So opaque that the rounding of a short step's length could show.

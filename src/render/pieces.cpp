@@ -125,25 +125,6 @@ std::vector<OpticsPiece> cut_into_pieces(const Curve& curve) {
   return pieces;
 }
 
-// With r = (high - low) / (high + low), the terms left out are under 0.052 r^4 in the mean of x, and 0.165 r^4 in its
-// variance. A share e of error in optical depth changes a pixel by 0.37 e at most.
-double gentle_ratio(const OpticsPiece& piece, const Curve& curve) {
-  constexpr double kMostError = 2e-4;
-  double r = 0.25;
-  if (piece.logarithmic) {
-    const double slope = std::abs(piece.opacity_slope), width = curve.log_ratio(piece.start, piece.end);
-    const double least =
-        piece.covered.low < piece.start || piece.covered.high > piece.end ? piece.opacity / 2 : piece.opacity;
-    const double hue = std::abs(std::ranges::max(piece.colour_slope, {}, [](float value) { return std::abs(value); }));
-    const auto error = [&](double spread) {
-      const double gain = slope / (least + 0.9 * spread * slope);
-      return std::pow(spread, 4) * (0.052 * (0.37 * gain + hue) + 0.165 * gain * hue);
-    };
-    while (r > 1e-3 && !(error(std::min(r, width / 2)) <= kMostError)) r *= 0.9;
-  }
-  return (1 + r) / (1 - r);
-}
-
 std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& second) {
   if (first.end != second.start || first.colour != second.colour) return {};
   if (first.anchor != first.start || second.anchor != second.end) return {};

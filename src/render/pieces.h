@@ -50,9 +50,6 @@ struct Shell {
   std::array<float, 3> colour;
 };
 
-// A step whose ends differ by at most this ratio needs only the first term of each series for its spread.
-double gentle_ratio(const OpticsPiece& piece, const Curve& curve);
-
 // Rising, and without the clear ones.
 std::vector<OpticsPiece> cut_into_pieces(const Curve& curve);
 

@@ -13,7 +13,7 @@ HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
 // How x follows the value over a step.
-enum class Course { linear, logarithmic, gentle };  // The last is logarithmic, within the piece's gentle_ratio.
+enum class Course { linear, logarithmic };
 
 // The means of opacity, and of opacity times x.
 struct Opacity {
@@ -33,12 +33,9 @@ inline Opacity opacity_over(const OpticsPiece& piece, Floats from, Floats width)
   } else {
     const Floats value = middle + scale, z = rough_quotient(middle, value + scale);
     const Floats spread = rough_quotient(width, value), q = spread * spread;
-    constexpr bool kGentle = kCourse == Course::gentle;
-    const Floats sag = q * (kGentle ? splat(-1.0f / 24) : series(q, -0.04173065f, -0.0028507299f, -0.00064118592f));
+    const Floats sag = q * series(q, -0.04173065f, -0.0028507299f, -0.00064118592f);
     mean = hn::MulAdd(z, series(z * z, 1.9997921f, 0.6803166f, 0.26415005f, 0.68005857f), sag);
-    variance_times_slope =
-        q *
-        (kGentle ? splat(slope / 12) : series(q, 0.083960174f * slope, 0.0078397259f * slope, 0.0029302505f * slope));
+    variance_times_slope = q * series(q, 0.083960174f * slope, 0.0078397259f * slope, 0.0029302505f * slope);
   }
   const Floats plain = hn::MulAdd(splat(slope), mean, splat(piece.opacity));
   return {plain, hn::MulAdd(plain, mean, variance_times_slope)};

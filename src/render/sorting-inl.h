@@ -15,7 +15,6 @@ namespace dlvr::HWY_NAMESPACE {
 struct Reach {
   static constexpr int kEndShift = 12, kBeamShift = 24;
   static constexpr int32_t kWithin = 1 << 29;  // One piece covers all its values.
-  static constexpr int32_t kGentle = 1 << 30;  // Besides, they lie within that piece's gentle_ratio.
   static_assert(kMaxParts < 1 << kEndShift);
 
   int32_t bits;
@@ -24,7 +23,6 @@ struct Reach {
   int end_part() const { return bits >> kEndShift & ((1 << kEndShift) - 1); }
   int beam() const { return bits >> kBeamShift & (Route::kMaxBeams - 1); }
   bool within() const { return bits & kWithin; }
-  bool gentle() const { return bits & kGentle; }
 };
 
 // The steps that reach any part, each named for the station at its end.
@@ -36,7 +34,6 @@ struct TintedSteps {
 };
 
 // Zero for steps that reach no part. `low` and `high` are less `curve.centre`.
-template <bool kSeeksGentle>
 inline Ints reach_of(const ReachableOptics& optics, const Curve& curve, Floats low, Floats high) {
   constexpr size_t kPartsWorthASearch = 24;
   std::span<const OpticsPart> parts = optics.parts;
@@ -56,8 +53,7 @@ inline Ints reach_of(const ReachableOptics& optics, const Curve& curve, Floats l
   if (curve.logarithmic) {
     within = hn::And(within, hn::RebindMask(kInts, true_high <= hn::Abs(true_low) * splat(kMaxPieceRatio)));
   }
-  Ints in_piece = hn::ShiftLeft<Reach::kEndShift>(cover_end) + cover_end + splat_int(Reach::kWithin - 1);
-  if (kSeeksGentle) in_piece |= bits_if(true_high <= true_low * splat(optics.gentle_ratio), Reach::kGentle);
+  const Ints in_piece = hn::ShiftLeft<Reach::kEndShift>(cover_end) + cover_end + splat_int(Reach::kWithin - 1);
   return hn::IfThenElseZero(end > first,
                             hn::IfThenElse(within, in_piece, first | hn::ShiftLeft<Reach::kEndShift>(end)));
 }
@@ -78,8 +74,7 @@ DLVR_PASS void sort_steps(const ReachableOptics& optics, const Curve& curve, con
   int count = 0;
   for (int first = 0; first < stations.count; first += kLanes) {
     const float *low = lows + kLanes + first, *high = highs + kLanes + first;
-    const Ints reach = reach_of<(kPackets >= 2)>(optics, curve, hn::Min(load(low), load(low - 1)),
-                                                 hn::Max(load(high), load(high - 1)));
+    const Ints reach = reach_of(optics, curve, hn::Min(load(low), load(low - 1)), hn::Max(load(high), load(high - 1)));
     const Ints beam =
         load(stations.route.stations + stations.first + first) & splat_int((Route::kMaxBeams - 1) << Route::kBeamShift);
     const uint64_t chosen = bits_of(reach > hn::Zero(kInts)) & step_ends >> first;
