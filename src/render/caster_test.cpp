@@ -92,6 +92,10 @@ TEST_P(CasterTest, DrawsHugeOpacities) {
   for (const double opacity : {1e3, 1e9, 1e200}) expect_right_all_round(nova_, shells(0.3, opacity), finest_);
 }
 
+TEST_P(CasterTest, DrawsWideSlopesOfGreatOpacity) {
+  expect_right_at_every_level(nova_, {Scale::log, 1, {{0.1, {0, 0, 1}, 0}, {1, {1, 0, 0}, 0.5}, {30, {0, 1, 0}, 900}}});
+}
+
 TEST_P(CasterTest, DrawsTheMostPoints) {
   std::mt19937 random(1);
   std::uniform_real_distribution<double> any;

@@ -27,18 +27,18 @@ DLVR_PASS int blend_delicately(const ReachableOptics& optics, const Gain& gain, 
     Mask doubtful = hn::And(near, hn::Abs(step.back - step.front) > hn::Zero(kFloats));
     if (optics.dense) {
       const Floats longest = load(beams.batch[end].times[packet]) * splat(kShortStep);
-      doubtful = hn::Or(doubtful, hn::And(step.length < longest, is_tinted(means.channels[3])));
+      doubtful = hn::Or(doubtful, hn::And(step.length < longest, is_tinted(means[3])));
     }
     const uint64_t lanes = bits_of(hn::And(doubtful, step.length > hn::Zero(kFloats)));
     if (!lanes) return;
     float channels[4][kLanes], lengths[kLanes];
     store(step.length, lengths);
-    unrolled<4>([&](int c) { store(means.channels[c], channels[c]); });
+    unrolled<4>([&](int c) { store(means[c], channels[c]); });
     for_each_bit(lanes, [&](int64_t lane) {
       const MeanOptics sums = exact(end, packet, lane);
       for (int c = 0; c < 4; ++c) channels[c][lane] = sums[c] / lengths[lane];
     });
-    unrolled<4>([&](int c) { means.channels[c] = load(channels[c]); });
+    unrolled<4>([&](int c) { means[c] = load(channels[c]); });
   };
   // A step that reaches no part may yet come too near to one.
   int reached = 0, listed = 0;
@@ -46,9 +46,13 @@ DLVR_PASS int blend_delicately(const ReachableOptics& optics, const Gain& gain, 
     const Reach reach{listed < tinted.count && tinted.steps[listed] == end ? tinted.reaches[++listed] : 0};
     const auto parts = optics.parts.subspan(reach.first_part(), reach.end_part() - reach.first_part());
     Run<kPackets> run = beams;
-    run.steps = {&end, 1};
     run.first_packet += stations[end].beam() * kPackets;
-    blend_in_parts(run, gain, parts, correct);
+    const auto step_of = [&](int packet) { return run.step(end, packet); };
+    Means means[kPackets];
+    for (Means& of_packet : means) of_packet.fill(hn::Zero(kFloats));
+    for (const OpticsPart& part : parts) add_part<false>(part, step_of, means);
+    for (int packet = 0; packet < kPackets; ++packet) correct(end, packet, step_of(packet), means[packet]);
+    blend_means(run, gain, end, means);
     reached += parts.size();
   });
   return reached;

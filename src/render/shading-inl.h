@@ -90,29 +90,33 @@ inline Floats share_of(const Shell& shell, const Step& step) {
 }
 
 // The means over a step of colour times opacity, and of opacity.
-struct Means {
-  Floats channels[4];
-};
+using Means = std::array<Floats, 4>;
 
-inline Means means_over(std::span<const OpticsPart> parts, const Step& step) {
-  Means means{hn::Zero(kFloats), hn::Zero(kFloats), hn::Zero(kFloats), hn::Zero(kFloats)};
-  const auto add = [&](Floats weight, const std::array<float, 3>& colour) {
-    unrolled<3>([&](int c) { means.channels[c] = hn::MulAdd(weight, splat(colour[c]), means.channels[c]); });
-  };
-  for (const OpticsPart& part : parts) {
-    if (const auto* piece = std::get_if<OpticsPiece>(&part.shape)) {
-      const Opacity opacity =
-          piece->logarithmic ? share_of<Course::logarithmic>(*piece, step) : share_of<Course::linear>(*piece, step);
-      add(opacity.plain, piece->colour), add(opacity.times_x, piece->colour_slope);
-      means.channels[3] += opacity.plain;
-    } else {
-      const Shell& shell = *std::get_if<Shell>(&part.shape);
-      const Floats opacity = share_of(shell, step);
-      add(opacity, shell.colour);
-      means.channels[3] += opacity;
+// Adds a part's share to the means of a beam's packets, or starts them with it. step_of(packet) gives the Step.
+template <bool kStarts, int kPackets, class StepOf>
+inline void add_part(const OpticsPart& part, StepOf step_of, Means (&means)[kPackets]) {
+  const auto add = [&](const std::array<float, 3>& colour, const std::array<float, 3>* colour_slope, auto shade) {
+#pragma GCC unroll 2
+    for (int packet = 0; packet < kPackets; ++packet) {
+      const Opacity opacity = shade(step_of(packet));
+      Means& sums = means[packet];
+      unrolled<3>([&](int c) {
+        sums[c] = kStarts ? opacity.plain * splat(colour[c]) : hn::MulAdd(opacity.plain, splat(colour[c]), sums[c]);
+        if (colour_slope) sums[c] = hn::MulAdd(opacity.times_x, splat((*colour_slope)[c]), sums[c]);
+      });
+      sums[3] = kStarts ? opacity.plain : sums[3] + opacity.plain;
     }
+  };
+  if (const auto* shell = std::get_if<Shell>(&part.shape)) {
+    return add(shell->colour, nullptr, [&](const Step& step) { return Opacity{share_of(*shell, step)}; });
   }
-  return means;
+  const OpticsPiece& piece = *std::get_if<OpticsPiece>(&part.shape);
+  if (piece.logarithmic) {
+    add(piece.colour, &piece.colour_slope,
+        [&](const Step& step) { return share_of<Course::logarithmic>(piece, step); });
+  } else {
+    add(piece.colour, &piece.colour_slope, [&](const Step& step) { return share_of<Course::linear>(piece, step); });
+  }
 }
 
 }  // namespace dlvr::HWY_NAMESPACE

@@ -13,6 +13,7 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <tuple>
 
 // A loop that gets the registers to itself.
 #undef DLVR_PASS

@@ -49,7 +49,8 @@ inline Ints reach_of(const ReachableOptics& optics, const Curve& curve, Floats l
     cover_end = hn::IfThenElse(hn::RebindMask(kInts, covered), next, cover_end);
   }
   const Floats true_low = low + splat(curve.centre), true_high = high + splat(curve.centre);
-  IntMask within = cover_end > hn::Zero(kInts);
+  // Where there are exact steps, each part takes only its own share of a step.
+  IntMask within = cover_end > splat_int(optics.needs_exact_steps() ? kMaxParts : 0);
   if (curve.logarithmic) {
     within = hn::And(within, hn::RebindMask(kInts, true_high <= hn::Abs(true_low) * splat(kMaxPieceRatio)));
   }
