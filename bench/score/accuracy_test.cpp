@@ -17,8 +17,9 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
     const Picture finest = draw_picture(volume, view, predicted, kAllFinest);
     for (Level level = 0; level < kLevels; ++level) {
       SCOPED_TRACE(name + " at level " + std::to_string(level));
-      const double effort =
-          ratio_of_sums(predicted, measured, [&](const RankedBlock& block) { return block.effort[level]; });
+      double effort = 0;
+      for (const RankedBlock& block : predicted) effort += block.effort[level];
+      effort /= measure_effort(volume, view, predicted, level);
       EXPECT_GT(effort, 1 / 1.5);
       EXPECT_LT(effort, 2);
       // A few blocks are too few to average over.

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <mutex>
 #include <ranges>
 
 #include "base/parallel.h"
+#include "render/brick.h"
 #include "score/lanes.h"
+#include "volume/keys.h"
 
 namespace dlvr {
 namespace {
@@ -91,6 +94,16 @@ int weigh_pieces(std::vector<Piece>& pieces, int pixel_count) {
   return std::ranges::count_if(behind, [](Float4 c) { return 255 * std::max({c[0], c[1], c[2]}) >= 0.5f; });
 }
 
+std::shared_ptr<const Brick> join_bricks(const LoadedVolume& volume, const IndexBox& blocks, Level level) {
+  Voxels joined{level, volume.geometry.voxels_of(blocks, level, kBorder), {}};
+  joined.values.resize(joined.box.count());
+  for (int64_t n = 0; n < blocks.count(); ++n) {
+    const Voxels& part = volume.bricks[volume.geometry.block_id(blocks.at(n))][level]->voxels;
+    copy_overlap(part.box, part.values, joined.box, joined.values);
+  }
+  return make_brick(volume.geometry, std::move(joined));
+}
+
 }  // namespace
 
 LoadedVolume::LoadedVolume(const VolumeSource& source, int block, int threads)
@@ -143,6 +156,28 @@ Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ran
     for (float& error : block.error) error /= std::max(foreground, 1);
   }
   return ranking;
+}
+
+double measure_effort(const LoadedVolume& volume, const View& view, const Ranking& listed, Level level) {
+  const Geometry& geometry = volume.geometry;
+  std::map<IndexBox, std::vector<BlockId>> by_scene;
+  for (const RankedBlock& block : listed) {
+    const int edge = level == 0 ? 2 : region_edge(geometry.block, level);
+    by_scene[geometry.cell_around(geometry.block_at(block.id), edge)].push_back(block.id);
+  }
+  const auto optics = make_optics(view.transfer);
+  double effort = 0;
+  Stripe stripe;
+  for (const auto& [blocks, ids] : by_scene) {
+    Scene scene{blocks, std::vector<std::shared_ptr<const Brick>>(blocks.count())};
+    const auto region = level == 0 ? nullptr : join_bricks(volume, blocks, level);
+    for (const BlockId id : ids)
+      scene.bricks[blocks.offset(geometry.block_at(id))] = region ? region : volume.bricks[id][0];
+    const Caster caster(geometry, view, optics, std::move(scene));
+    for (int index = 0; index < stripe_count(view.height); ++index)
+      effort += caster.draw(index, kNeverCancelled, stripe);
+  }
+  return effort;
 }
 
 Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {

@@ -26,6 +26,9 @@ struct LoadedVolume {
 // predicted ones. The order stays.
 Ranking measure_blocks(const LoadedVolume& volume, const View& view, Ranking ranking);
 
+// Of drawing all the listed blocks at one level, in the scenes that holders get: regions, or at level 0 small cubes.
+double measure_effort(const LoadedVolume& volume, const View& view, const Ranking& listed, Level level);
+
 // Red, green and blue of each pixel, in 8-bit levels.
 using Picture = std::vector<std::array<float, 3>>;
 

@@ -56,9 +56,9 @@ class BoxPainter {
   HWY_NOINLINE HWY_FLATTEN Work paint(const std::atomic<bool>& cancelled) {
     const int first_beam = (box_.columns.first - stripe_.first_column) * kPacketsPerColumn / kPackets;
     for (int first = first_beam; first < end_beam_; first += kMaxBundles * kLanes) paint_from(first, cancelled);
-    work_.effort = double{kEffortPerRay[box_.brick->voxels.level]} * work_.crossings +
-                   (kEffortPerClearStep + effort_per_spread_sample(box_.pitch)) * work_.samples +
-                   (1 - kEffortPerClearStep) * work_.pieces + kEffortPerExactStep * work_.exact_steps;
+    const double steps = kEffortPerClearStep * work_.samples + (1 - kEffortPerClearStep) * work_.pieces;
+    work_.effort = kEffortPerCrossing * work_.crossings + effort_share_in_beams(box_.pitch) * steps +
+                   effort_per_spread_sample(box_.pitch) * work_.samples + kEffortPerExactStep * work_.exact_steps;
     return work_;
   }
 
@@ -190,7 +190,7 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
   for (const BoxToDraw& box : boxes) beam_tiles = std::max<size_t>(beam_tiles, beam_packets(box) / kPacketsPerTile);
   stripe.tiles.resize((tile_count + beam_tiles - 1) / beam_tiles * beam_tiles);
   aim_rays(stage, stripe, scratch->rays);
-  Work work;
+  Work work{.effort = kEffortPerRay * kTilePixels * stripe.tiles.size()};
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
     work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);

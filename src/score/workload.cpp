@@ -4,18 +4,25 @@
 #include <bit>
 
 #include "volume/effort.h"
+#include "volume/keys.h"
 
 namespace dlvr {
 namespace {
 
 // The caster moves rays in packets, and pays for every lane while any has work. These were fitted to its counts.
-constexpr float kOverhangPixels = 2.3f;      // How much wider packets make a block look.
-constexpr float kStepOverhangPixels = 4.7f;  // The same for steps, as a packet's rays also enter and leave apart.
-constexpr float kEndSamples = 2.2f;          // For each ray, beyond one a step.
+constexpr float kOverhangPixels = 2.8f;      // How much wider beams make a block look.
+constexpr float kStepOverhangPixels = 5.8f;  // The same for steps, as a beam's rays also enter and leave apart.
+constexpr float kMeanOutlineArea = 1.5f;     // Of a cube, in faces.
+constexpr float kEndSteps = 1.3f;            // For each ray, as faces cut its steps.
 constexpr float kCellOddsGain = 1.25f;       // A step at a tinted cell's edge is sampled too.
 constexpr float kLeastReachVoxels = 0.2f;    // From a tinted value to a step that is blended with it.
 
 constexpr float kPiecesPerStep = 1.15f;
+
+// Level 0 is drawn in cubes of this many blocks a side, each from its own brick. The others are drawn from regions,
+// where a ray goes through many blocks in one go, unless blocks that are left out come between.
+constexpr int kFinestCubeEdge = 2;
+constexpr float kStartsWithinRegions = 0.15f;
 
 constexpr Float4 kWayToCoarsest{0, 0.22f, 0.53f, 1};  // For the share of straddling cells, by level.
 
@@ -64,13 +71,25 @@ Fullness fullness_of(const Summary& summary, const Palette& palette) {
   return {std::max(1 - clear_volume, 0.0f), std::bit_cast<std::array<float, kLevels>>(clamp_to_unit(1 - clear_cells))};
 }
 
-std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, float steps_per_edge) {
-  const auto widened = [&](float pixels) {
-    return (1 + pixels * footprint.pixel_size) * (1 + pixels * footprint.pixel_size);
-  };
-  const Float4 steps_by_level = steps_per_edge * Float4{1, 0.5f, 0.25f, 0.125f};
+Drawing::Drawing(const Geometry& geometry, const IndexBox& unclipped) {
+  const float blocks_across = std::cbrt(static_cast<float>(unclipped.count()));
+  for (Level level = 0; level < kLevels; ++level) {
+    steps_per_edge[level] = block_length(geometry) / std::ranges::min(geometry.spacing) / (1 << level);
+    const int scene_edge = level == 0 ? kFinestCubeEdge : region_edge(geometry.block, level);
+    aims_per_block[level] = std::min(1.0f / scene_edge + 1 / blocks_across, 1.0f);
+    starts_per_block[level] = level == 0 ? 1 : std::min(aims_per_block[level] + kStartsWithinRegions, 1.0f);
+  }
+}
+
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
+                                          const Drawing& drawing) {
+  // A block that the clip box cuts looks smaller than its distance says.
+  const float pixels_across = std::max(std::sqrt(footprint.rays / kMeanOutlineArea), 1.0f);
+  const auto widened = [&](float pixels) { return (1 + pixels / pixels_across) * (1 + pixels / pixels_across); };
+  const Float4 steps_by_level = drawing.steps_per_edge;
   const float lanes = footprint.rays * widened(kOverhangPixels);
-  const Float4 samples = footprint.path * widened(kStepOverhangPixels) * steps_by_level + kEndSamples * lanes;
+  const Float4 starts = drawing.starts_per_block * lanes;
+  const Float4 steps = footprint.path * widened(kStepOverhangPixels) * steps_by_level + kEndSteps * lanes;
 
   const Float4 cells = std::bit_cast<Float4>(fullness.of_cells);
   const Float4 sampled = kCellOddsGain * cells / (1 + (kCellOddsGain - 1) * cells);
@@ -78,12 +97,14 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
   const Float4 blended = fullness.of_volume + (sampled - fullness.of_volume) * reach / (1 + reach);
 
   constexpr float kPerClear = kEffortPerClearStep;
-  Float4 per_sample{};
+  Float4 in_beams{}, spread{};
   for (Level level = 0; level < kLevels; ++level) {
-    per_sample[level] = kPerClear + effort_per_spread_sample(footprint.pixel_size * steps_by_level[level]);
+    const float pitch = footprint.pixel_size * steps_by_level[level];
+    in_beams[level] = effort_share_in_beams(pitch), spread[level] = effort_per_spread_sample(pitch);
   }
-  const Float4 total = std::bit_cast<Float4>(kEffortPerRay) * lanes + per_sample * samples * sampled +
-                       (1 - kPerClear) * kPiecesPerStep * (samples - lanes) * blended;
+  const Float4 total = float{kEffortPerRay} * drawing.aims_per_block * lanes + float{kEffortPerCrossing} * starts +
+                       (kPerClear * in_beams + spread) * (steps + starts) * sampled +
+                       (1 - kPerClear) * in_beams * kPiecesPerStep * steps * blended;
   return std::bit_cast<std::array<float, kLevels>>(total);
 }
 

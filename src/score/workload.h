@@ -1,6 +1,7 @@
 // Predicts the effort that the ray caster will count.
 #pragma once
 
+#include "score/lanes.h"
 #include "score/palette.h"
 #include "score/projection.h"
 
@@ -14,7 +15,17 @@ struct Fullness {
 
 Fullness fullness_of(const Summary& summary, const Palette& palette);
 
-// By level. `steps_per_edge` is for level 0.
-std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, float steps_per_edge);
+// How holders will draw a view's blocks.
+struct Drawing {
+  // `unclipped` are the blocks that the clip box leaves.
+  Drawing(const Geometry& geometry, const IndexBox& unclipped);
+
+  // By level.
+  Float4 steps_per_edge{};
+  Float4 aims_per_block{}, starts_per_block{};  // The shares of blocks for which a ray is aimed anew, and starts anew.
+};
+
+// By level.
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, const Drawing& drawing);
 
 }  // namespace dlvr

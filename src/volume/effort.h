@@ -1,21 +1,25 @@
 // Effort is drawing work, counted the same way on every machine. One unit is one shaded step of one ray, among rays
-// that lie close together. The ray caster counts it, the score predicts it, and a holder's speed is the effort that it
-// gets through in a second. The weights were fitted to CPU time with bench/kernel.
+// that lie half a voxel apart. The ray caster counts it, the score predicts it, and a holder's speed is the effort that
+// it gets through in a second. The weights were fitted to CPU time with bench/kernel.
 #pragma once
 
 #include <algorithm>
-#include <array>
-
-#include "base/ids.h"
 
 namespace dlvr {
 
-// Starting one ray in one block, by level. Coarser levels are drawn in larger scenes, whose blocks share their rays.
-constexpr std::array<float, kLevels> kEffortPerRay{5, 3, 2.2f, 1.6f};
+// Aiming one ray at a scene.
+constexpr double kEffortPerRay = 6;
+
+// Starting it in one box of blocks. Neighbours that are drawn from one brick mostly share a box.
+constexpr double kEffortPerCrossing = 2.5;
 
 // A step that is sampled, but turns out to be clear. Shading it adds the rest of a unit, for each piece of the
 // transfer function that it reaches.
 constexpr double kEffortPerClearStep = 0.5;
+
+// The share of those costs that is left where neighbouring rays are this many of their level's voxels apart. Close rays
+// are drawn in wide beams.
+constexpr double effort_share_in_beams(double pitch) { return std::min(0.52 + 1.3 * pitch, 1.0); }
 
 // What a sample costs besides, where neighbouring rays are this many of its level's voxels apart and so share few.
 constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pitch - 0.5) / 0.4, 0.0, 1.0); }
