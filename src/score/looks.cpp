@@ -47,6 +47,7 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 
 Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const Palette& palette) {
   int32_t count = 0;
+  index_of_block.reserve(summaries.size());
   for (const Summary& summary : summaries) {
     index_of_block.push_back(summary.has_data() && !palette.is_clear(summary.min, summary.max) ? count++ : kClear);
   }
@@ -56,7 +57,13 @@ Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const
   for (size_t block = 0; block < summaries.size(); ++block) {
     if (index_of_block[block] != kClear) add(summaries[block], palette, model);
   }
+  patchy.shrink_to_fit();
   meet_neighbours(geometry.grid());
+}
+
+size_t Looks::bytes() const {
+  const auto of = [](const auto& items) { return std::span(items).size_bytes(); };
+  return of(index_of_block) + of(clouds) + of(shown) + of(patchy);
 }
 
 void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel& model) {

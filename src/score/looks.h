@@ -35,6 +35,9 @@ struct Look {
 struct Looks {
   Looks(const Geometry& geometry, std::span<const Summary> summaries, const Palette& palette);
 
+  static constexpr size_t kMostBytesPerBlock = sizeof(int32_t) + sizeof(Cloud) + sizeof(Look) + sizeof(Patchiness);
+  size_t bytes() const;
+
   static constexpr int32_t kClear = -1;
   std::vector<int32_t> index_of_block;  // Into `clouds` and `shown`, or kClear.
   std::vector<Cloud> clouds;
