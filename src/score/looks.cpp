@@ -7,7 +7,7 @@ namespace dlvr {
 namespace {
 
 // Fitted to true errors: see journal/score.md.
-constexpr float kCoverGain = 1.7f;
+constexpr float kCoverGain = 1.25f;
 constexpr float kPatchMarginBands = 0.55f;  // A patch holds little of the values at the ends of its range.
 constexpr float kPatchSharpness = 6;
 constexpr float kPatchDepthGain = 3.4f;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr double kRaysAcross = 48;
 constexpr int kSamplesInPatchyBlock = 3;
+constexpr float kForegroundGain = 1.3f;    // Fitted.
 constexpr float kFaintestDepth = 0.0056f;  // What moves a pixel by about one 8-bit level.
 
 // Close to exp(-depth) while that is large.
@@ -44,7 +45,7 @@ float look_forward(const Trail& trail, const Looks& looks) {
     cover += cloud.covered * passage.length;
     depth += cloud.depth * passage.length;
   }
-  return (1 - transmittance(cover)) * std::min(depth / kFaintestDepth, 1.0f);
+  return (1 - transmittance(kForegroundGain * cover)) * std::min(depth / kFaintestDepth, 1.0f);
 }
 
 void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, Float4 behind,
