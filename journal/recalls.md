@@ -36,6 +36,8 @@ would take over 3 s, and would fail whenever half of the holders were down. Whil
 - **Waiting inside the `DELETE` is enough.** Its gateway can die in the wait. The client then gets a 404 elsewhere, makes the dataset again, and the first fault is back.
   So the recall is a record, which any gateway settles, and which blocks the name.
 - **The holders that a gateway still hears are the electorate.** Then the near side of any partition is unanimous. The set is frozen when the catalog last answered.
+- **A gateway without a lease can hold requests for a whole term**, to look like a stalled one. In a partition between real sites that made ten frames late, since the
+  admin token's probes were still answered. It now hangs up after half a second, and so does its `/healthz`.
 
 ## A gateway that starts without the catalog
 

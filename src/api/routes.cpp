@@ -36,7 +36,11 @@ Async<Answer> get_file(Call& call) {
   co_return Answer{200, std::string(file->second), types.at(name.substr(name.rfind('.')))};
 }
 
-Async<Answer> get_health(Call&) { co_return done(); }
+Async<Answer> get_health(Call& call) {
+  co_await call.api.keeper.require_lease();
+  co_return done();
+}
+
 Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.keeper.gateways()); }
 Async<Answer> get_user(Call& call) { co_return json_answer(call.user); }
 Async<Answer> get_status(Call& call) { co_return json_answer(co_await call.api.keeper.status()); }

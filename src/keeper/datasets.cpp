@@ -12,7 +12,6 @@ std::string subject_of(const std::string& dataset) { return "dataset/" + dataset
 
 Async<> create_dataset(Context& context, Recalls& recalls, Dataset description) {
   validate(description);
-  const DatasetId id = random_id();
   const std::string subject = subject_of(description.name);
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
@@ -23,7 +22,8 @@ Async<> create_dataset(Context& context, Recalls& recalls, Dataset description) 
     const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
-    txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, id, edge}.encode()});
+    // A new id each time: an earlier attempt may have worked, and been deleted since.
+    txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, random_id(), edge}.encode()});
   };
   do {
     co_await recalls.settled(subject);

@@ -86,6 +86,8 @@ Keeper::~Keeper() = default;
 
 bool Keeper::started() const { return parts_->lease.has_begun(); }
 
+Async<void> Keeper::require_lease() const { return parts_->lease.require(); }
+
 Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
   try {
     co_return co_await parts_->known_timestep(name, timestep);

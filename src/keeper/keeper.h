@@ -75,6 +75,8 @@ class Keeper {
 
   // Whether this gateway has read the catalog since it started.
   bool started() const;
+  // Returns if it may answer from memory, and otherwise throws the kCutOff Fault.
+  Async<void> require_lease() const;
 
   Async<ClusterStatus> status();
 

@@ -109,6 +109,8 @@ def test_holders_that_restarted_cannot_vouch_for_a_gateway(start_cluster: StartC
             holder.restart()
     with pytest.raises(http.client.RemoteDisconnected):
         doomed.frame(gateway=1)
+    with pytest.raises(http.client.RemoteDisconnected):
+        cluster.call("GET", "/healthz", gateway=1)
     assert http_call(cluster.gateways[1].status_url, "GET", "/healthz").status == 503
     cluster.catalog[0].resume()
     cluster.wait_until_serving()
