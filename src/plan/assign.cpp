@@ -168,7 +168,7 @@ Assigner::Bricks Assigner::bricks_of(const Sketch& sketch, Level region) const {
 
 Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
-  const double grain_s = kGrainSeconds[static_cast<int>(priority)], stretch = kStretch[static_cast<int>(priority)];
+  const double grain_s = kGrainSeconds[static_cast<int>(priority)] + crowding_s() / 2, stretch = kStretch[static_cast<int>(priority)];
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;

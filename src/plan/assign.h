@@ -66,12 +66,16 @@ class Assigner {
   void book(const Sharing& sharing, Priority priority, Time now);
 
   const Lineup& lineup() const { return lineup_; }
+  // Small tasks cost more in all. They are not worth it while everyone waits this long anyway.
+  double crowding_s() const { return std::max(fleet_.urgent_backlog_s() - kUsualUrgentWaitSeconds, 0.0); }
   // About how long the whole view at the coarsest level would fill the gateway's link.
   double floor_link_seconds() const {
     return expected_bytes(lineup_.marks().back(), kCoarsest, *rates_) / fleet_.link_bytes_per_s;
   }
 
  private:
+  static constexpr double kUsualUrgentWaitSeconds = 0.1;
+
   struct Bricks;
   Bricks bricks_of(const Sketch& sketch, Level region) const;
   std::array<double, kStripePeriod> part_by_bit(const Sketch& sketch) const;

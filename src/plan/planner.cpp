@@ -88,7 +88,7 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
     if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
   }
   const double longest_s =
-      kLongestPieceSeconds[static_cast<int>(terms.priority)] + kWeightOfLink * assigner.floor_link_seconds();
+      kLongestPieceSeconds[static_cast<int>(terms.priority)] + kWeightOfLink * assigner.floor_link_seconds() + assigner.crowding_s();
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
   while (!waiting.empty()) {
     Allotment allotment{waiting.top()};

@@ -5,8 +5,9 @@
 namespace dlvr {
 namespace {
 
-// After this many timeouts for each of its holders, a drawing is given up.
-constexpr size_t kMostTimeouts = 6;
+// A drawing is given up after this many timeouts, or after its first once the frame has sent this many times the tasks
+// that it planned. Without a bound, declined work would circle among overloaded holders and keep them so.
+constexpr size_t kMostTimeouts = 18, kMostTasksPerPlanned = 2, kSpareTasks = 100;
 constexpr Duration kShortestTask = std::chrono::milliseconds(20);
 
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
@@ -60,6 +61,7 @@ void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Due due
       } else {
         dispatcher_.order(id, allotment.sharing, plan.priority, due, now);
       }
+      planned_tasks_ += allotment.sharing.shares.size();
       if (allotment.sharing.shares.empty()) unassigned.push_back(id);
     }
   }
@@ -120,7 +122,8 @@ void FrameWork::retry(DrawingId id, Time now) {
     return dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, priority, now);
   };
   const size_t timeouts = std::ranges::count(drawing.setbacks, EventKind::timeout, &Setback::kind);
-  if (timeouts > kMostTimeouts * candidates.size()) return dispatcher_.abandon(id);
+  const bool is_spent = dispatcher_.attempts().size() > kMostTasksPerPlanned * planned_tasks_ + kSpareTasks;
+  if (timeouts > (is_spent ? 0 : kMostTimeouts)) return dispatcher_.abandon(id);
   const auto round_trip = [&](const Drawer& drawer) { return fleet_.holders()[drawer.holder].round_trip; };
   const Duration soonest = round_trip(std::ranges::max(candidates, {}, round_trip)) + kShortestTask;
   if (!drawing.setbacks.empty() && now + soonest >= times_.finish) return;  // There is no hope of a result.

@@ -22,6 +22,9 @@ constexpr Duration kOverlap = 15ms;
 // A longer gap between ticks means that this gateway itself stood still.
 constexpr Duration kStall = 250ms;
 
+// Gaps are weighted by their length, as a request meets them. One stall alone does not reach the limit.
+constexpr double kGapMemorySeconds = 0.5, kLongestUsualGapSeconds = 0.04;
+
 constexpr double kLagMemorySeconds = 2, kComposeMemorySeconds = 9;
 
 double megapixels(const View& view) { return std::max(view.width * view.height / 1e6, 0.25); }
@@ -76,8 +79,12 @@ std::optional<Outlet::Png> Outlet::take(Time now) {
 void Outlet::note_tick(Duration gap, Time now) {
   ticked_ = now;
   if (gap > kStall) woke_ = now;
-  lag_s_ = std::max(lag_s_, to_seconds(std::min(gap, kStall / 2)));
+  const double gap_s = to_seconds(std::min(gap, kStall / 2));
+  lag_s_ = std::max(lag_s_, gap_s);
+  usual_gap_s_ += (gap_s - usual_gap_s_) * gap_s / kGapMemorySeconds;
 }
+
+bool Outlet::is_lagging() const { return usual_gap_s_ > kLongestUsualGapSeconds; }
 
 void Outlet::note_composed(const View& view, Time begun, Time now) {
   if (begun < woke_ || now > ticked_ + kStall) return;
@@ -88,6 +95,7 @@ void Outlet::note_composed(const View& view, Time begun, Time now) {
 void Outlet::fade(Duration elapsed) {
   const auto kept = [&](double memory_s) { return std::exp(-to_seconds(elapsed) / memory_s); };
   lag_s_ *= kept(kLagMemorySeconds);
+  usual_gap_s_ *= kept(kLagMemorySeconds);
   compose_s_per_megapixel_ -=
       (1 - kept(kComposeMemorySeconds)) * std::max(compose_s_per_megapixel_ - kUsualComposeSPerMegapixel, 0.0);
 }

@@ -47,6 +47,8 @@ class Outlet {
 
   // Each gap between ticks, while there are frames, shows how far the gateway's loop lags.
   void note_tick(Duration gap, Time now);
+  // Whether it has lately lagged so far that more work would make frames late.
+  bool is_lagging() const;
   void note_composed(const View& view, Time begun, Time now);
   // Refused frames teach nothing, so an estimate that refuses them all has to fade by itself.
   void fade(Duration elapsed);
@@ -61,7 +63,7 @@ class Outlet {
   std::map<Ticket, Png> waiting_;
   Time sent_by_;  // When the link will have carried the PNGs that have left, if it is as fast outwards as inwards.
   Time ticked_, woke_;
-  double lag_s_ = 0;
+  double lag_s_ = 0, usual_gap_s_ = 0;
   double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
 };
 

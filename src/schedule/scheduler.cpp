@@ -17,6 +17,9 @@ constexpr Duration kShortestDrawing = 300ms;
 // On a link that a usual floor fills for the second of these, a frame waits while others have booked it for the first.
 constexpr double kLongestLinkQueueSeconds = 0.35, kNarrowLinkSeconds = 0.08;
 
+// With no more frames than this, a lagging loop is not their doing.
+constexpr size_t kFewFrames = 4;
+
 // A preview is not worth making other frames wait on the link for longer.
 constexpr Duration kLongestPreviewWait = 150ms;
 
@@ -92,7 +95,10 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   frame.refine_at = arrived + (is_drag ? std::min(since_last * 3 / 2, (frame.times.finish - arrived) / 4) : 0s);
   stream.last_request = arrived;
   stream.frames.push_back(frame.id);
-  start_if_due(frame, now);
+    // Even to plan it would make the others late. A long limit can bear the lag.
+  const bool is_overrun = outlet_.is_lagging() && frames_.size() > kFewFrames && frame.request.limit_ms <= kLongestInteractiveMs;
+  if (is_overrun && refuse(frame, kLongestInteractiveMs * 1ms, now)) return;
+start_if_due(frame, now);
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its first picture, so that a dragging user sees
