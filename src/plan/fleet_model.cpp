@@ -131,6 +131,8 @@ void FleetModel::sample(Time now) {
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
   last_urgent_backlog_s_ = backlog_s(Priority::urgent, kLongestUsualWait, now);
   usual_urgent_backlog_s_ += weight * (last_urgent_backlog_s_ - usual_urgent_backlog_s_);
+  effort_refined_ *= 1 - weight;
+  effort_declined_ *= 1 - weight;
   usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
 }
 

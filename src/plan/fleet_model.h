@@ -63,6 +63,12 @@ class FleetModel {
   // The mean wait at this priority, weighted by speed, counting no holder's as more than `most_s`.
   double backlog_s(Priority priority, double most_s, Time now) const;
 
+  // The share of refinement that holders have lately handed back.
+  void note_refinement(double effort, bool declined) { (declined ? effort_declined_ : effort_refined_) += effort; }
+  double declined_share() const {
+    return effort_declined_ / (effort_declined_ + effort_refined_ + usual_floor_.effort + 1);
+  }
+
   // Keeps the running means below. Call it several times a second.
   void sample(Time now);
   // Call it as a frame begins, before any of its work is booked.
@@ -91,7 +97,7 @@ class FleetModel {
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
   Demand usual_floor_;
-  double last_urgent_backlog_s_ = 0;
+  double last_urgent_backlog_s_ = 0, effort_refined_ = 0, effort_declined_ = 0;
   double recent_bytes_ = 0;
   Time received_, sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;

@@ -127,6 +127,9 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
       drawing.parts.push_back({std::make_shared<const std::string>(std::move(result.packed)), fresh});
   }
   attempt.owed &= ~result.stripes;
+  if (attempt.priority == Priority::normal && result.kind != ResultKind::progress) {
+    fleet_.note_refinement(attempt.part * drawing.sketch.raw_effort, result.kind == ResultKind::declined);
+  }
 
   if (!attempt.owed) {
     const Sketch& sketch = drawing.sketch;

@@ -16,9 +16,16 @@ constexpr double kCheapFloor = 0.22, kCheapLinkSeconds = 0.05;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 constexpr double kTightFloor = 0.7;  // Of the time that is left.
 
-// Holders' usual wait for urgent work. Past the second, floors leave refinement no time, and it would all be handed
-// back.
-constexpr double kCrowdedSeconds = 0.3, kSwampedSeconds = 0.4;
+// Floors push refinement aside when urgent work usually waits this long, or nearly so long and holders have been
+// handing back this share of it.
+struct Crowd {
+  double wait_s = 0, shorter_wait_s = 0, declined_share = 0;
+
+  bool is_in(const FleetModel& fleet) const {
+    return fleet.urgent_backlog_s() > (fleet.declined_share() > declined_share ? shorter_wait_s : wait_s);
+  }
+};
+constexpr Crowd kCrowded{0.3, 0.08, 0.2}, kSwamped{0.4, 0.12, 0.45};
 
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;
@@ -51,7 +58,7 @@ RefinementTerms Opener::refinement_terms() const {
 
 PassPlan Opener::plan_refinement() const {
   const RefinementTerms terms = refinement_terms();
-  const bool is_swamped = terms.pass.priority == Priority::normal && fleet_.urgent_backlog_s() > kSwampedSeconds;
+  const bool is_swamped = terms.pass.priority == Priority::normal && kSwamped.is_in(fleet_);
   return policy_.one_level || is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
 }
 
@@ -71,7 +78,7 @@ bool Opener::needs_floor(const PassPlan& floor) const {
   const RefinementTerms terms = refinement_terms();
   if (terms.pass.priority != Priority::normal || may_be_large(timestep_.facts->geometry, 0, 0) ||
       now_ >= times_.rescue || times_.finish - times_.rescue < kShortestRescue ||
-      floor.finish - now_ > kTightFloor * (times_.finish - now_) || fleet_.urgent_backlog_s() > kCrowdedSeconds) {
+      floor.finish - now_ > kTightFloor * (times_.finish - now_) || kCrowded.is_in(fleet_)) {
     return true;
   }
   const Quote quote = get_quote(lineup_, fleet_, terms);

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client. It covers
 // the usual lag of the loop too.
 constexpr Duration kSafety = 125ms;
-constexpr double kUsualLagSeconds = 0.03, kLagsOnTheWay = 3;
+constexpr double kUsualLagSeconds = 0.015, kLagsOnTheWay = 3;
 
 constexpr double kPngBytesPerPixel = 1.5;
 
