@@ -12,6 +12,9 @@ namespace dlvr {
 
 using Colour = std::array<float, 3>;
 
+// For a number that is not negative. std::lround would be a call.
+constexpr int nearest_whole(float number) { return static_cast<int>(2 * number + 1) / 2; }
+
 // Three turns, of axes 0 and 1, 0 and 2, and 1 and 2.
 struct Turns {
   static constexpr unsigned kFewestBits = 4, kMostBits = 10;
@@ -81,7 +84,7 @@ class ColourAxes {
 
   [[gnu::always_inline]] uint32_t turn_towards(int a, int b, float x, float y, unsigned bits) {
     const float place = y / std::copysign(std::abs(x) + std::abs(y) + 1e-10F, x);
-    const auto angle = static_cast<uint32_t>((place + 1) * static_cast<float>(1 << (bits - 1)) + 0.5F) % (1 << bits);
+    const uint32_t angle = nearest_whole((place + 1) * static_cast<float>(1 << (bits - 1))) % (1 << bits);
     turn(a, b, angle, bits);
     return angle;
   }

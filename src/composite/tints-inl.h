@@ -61,8 +61,8 @@ HWY_INLINE Base split(const Tile* tiles, Planes& planes, Plane& white) {
     }
   }
   const float scale = kBaseWhite / sum_of(whites);
-  return {static_cast<int>(sum_of(sums[0]) * scale + 0.5F), static_cast<int>(sum_of(sums[1]) * scale + 0.5F),
-          static_cast<int>(sum_of(sums[2]) * scale + 0.5F)};
+  return {nearest_whole(sum_of(sums[0]) * scale), nearest_whole(sum_of(sums[1]) * scale),
+          nearest_whole(sum_of(sums[2]) * scale)};
 }
 
 // Without `kWithMoments`, returns zeros.

@@ -40,7 +40,7 @@ HWY_INLINE void make_dither(uint32_t seed, Planes& dither) {
 
 // Even frequencies take the sums of mirrored pixels, and odd ones their differences.
 // Inlined, this and its inverse would have their factors spilled to the stack.
-HWY_NOINLINE void analyse_across(const Plane& in, const Basis& basis, Plane& out) {
+static HWY_NOINLINE void analyse_across(const Plane& in, const Basis& basis, Plane& out) {
   constexpr int kLeftTiles = kPatchTiles / 2;
   alignas(64) float folded[2][kLeftTiles][kTilePixels];
 #pragma GCC unroll 4
@@ -95,7 +95,7 @@ HWY_INLINE void analyse_down(const Plane& in, const Basis& basis, const Plane& d
   }
 }
 
-HWY_NOINLINE void synthesise_across(const Plane& in, const Basis& basis, Plane& out) {
+static HWY_NOINLINE void synthesise_across(const Plane& in, const Basis& basis, Plane& out) {
   constexpr int kLeftTiles = kPatchTiles / 2;
   for (size_t n = 0; n < kTilePixels; n += kLanes) {
     Floats sums[2][kLeftTiles]{};  // Of the even frequencies, and of the odd.

@@ -86,6 +86,7 @@ class Node:
         self.log = cluster_dir / "logs" / f"{self.id}.log"
         self._snapshot = cluster_dir / "snapshots" / self.id
         self._child: subprocess.Popen[bytes] | None = None
+        self._killed = False  # Its process id may since have gone to another process.
 
     def __repr__(self) -> str:
         return self.id
@@ -98,6 +99,8 @@ class Node:
     def running(self) -> bool:
         if self._child:
             return self._child.poll() is None
+        if self._killed:
+            return False
         try:
             fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
         except OSError:
@@ -113,6 +116,7 @@ class Node:
         if self.running:
             os.kill(self.pid, signal.SIGKILL)
         wait_for(lambda: not self.running, f"{self.id} to die")
+        self._killed = True
 
     def pause(self) -> None:
         os.kill(self.pid, signal.SIGSTOP)
