@@ -1,5 +1,8 @@
 # Packing partial images
 
+The first four sections are about version 3. [Version 4](#version-4-fewer-bytes-for-narrow-links) replaced its predictor and its
+entropy code.
+
 ## The problem
 
 A 1024² frame has 1 to 34 million tinted partial pixels. A gateway's link carries 75 MB a frame at 1 Gbit/s and 7.5 MB at
@@ -59,7 +62,7 @@ Wrong guesses:
   mispredicted branches a channel. Running each stage over eight patches did less than I hoped.
 - `std::ranges::copy` from a `string_view` copied byte by byte, and took a sixth of the decoder's time.
 - I wrote that four layers could never reach 0.65. A search over alphas and colours gave 0.74, though with a chance of
-  2 in 10 million. [The page](../docs/partial-images.md#precision) now states the bound as one of chance.
+  2 in 10 million. The bound has been stated as one of chance since.
 
 ## The PNG
 
@@ -75,15 +78,75 @@ On busier frames, of 0.5 to 2 MB, the first and last were within 7% of each othe
 for the whole 25 ms that a PNG took. Much of it was the Paeth filter, which the compiler had not vectorised; written on
 vectors of bytes it takes under 1 ms.
 
-## Left on the table
+## Version 4: fewer bytes for narrow links
 
-All modelled, with 4³ blocks at level 1:
+A gateway on 100 Mbit/s could not carry its floors. The aims were half the bytes, and less time. **Both are missed:** floors take a
+quarter fewer bytes for more time, or a few more bytes for a little less time.
 
-| idea | fewer bytes | why not |
+### What is there to be had
+
+Modelled in C++ on every 16th stripe of real partial images, with ideal entropy codes and version 3's steps. MB, summed over the
+benchmark's eight views at level 3:
+
+| | MB | |
 |---|---|---|
-| Rotate each patch's colours to their principal axes | 3–8% in fog and layers, 14–17% in opaque views and shells | More time, and a channel's error is no longer bounded by half a step. |
-| Predict two colours from the strongest | 0–9% | More time. |
-| Second differences along a patch's top and left edges | 0–5% | Small. |
+| version 3, as built | 24.1 | |
+| its predictor with an ideal code | 22.3 | |
+| the same, channels turned to each patch's axes | 19.2 | |
+| 8×8 DCT, dithered | 19.4 | |
+| **the same, tints turned** | 16.8 | |
+| the same without dither | 15.7 | Identical layers would add up their errors. |
+| dithered and turned, steps twice as long | 13.5 | Outside the margin. |
+| dithered and turned, with the true transmittance in front of each patch | 13.7 | No holder knows it. |
+| version 3, with the whole volume as one partial image | 8.1 | Measured. Too few holders could carry such a region. |
 
-Layers that are nearly hidden could have far longer steps. But a holder does not know what lies in front of it, and a
-wrong guess would break the picture's promise.
+I expected level 3 to be very smooth, since a voxel is 8 pixels wide. Only fog is. Every voxel face, step boundary and corner of the
+transfer function leaves a kink, and a layer is held to about 1 part in 700, so shells cost 10 bits a pixel whatever the basis. For the
+same reason a coarse grid with residuals was not built. I also expected hidden layers to be the great waste, and perfect knowledge of
+them is worth 18%. Bytes follow the number of layers.
+
+Smaller choices, all modelled:
+
+| option | bytes | kept |
+|---|---|---|
+| A basis nearer to polynomials than the DCT is | −3% | yes |
+| Patches 16 wide | −3% (fog −15%, shells +2%) | yes |
+| One reflection in place of three turns | +4% | no |
+| Keep the last patch's axes while they fit (built) | −0.6% | no, it costs time |
+| Plain alpha, with a step for each patch | −4% | no: the clear pixels beside an opaque one would pile up errors in depth |
+| The root of alpha plus a constant | 0 to +2% | no |
+| The lowest frequencies coded one by one | −1.6% | no |
+
+### The error
+
+Version 3's error was uniform, so one or two layers could never pass the margin. After a transform it is nearly normal, and the bound is
+one of chance at every depth. So the worst standard deviation went down from 0.16 to 0.13, which costs an estimated 4% of the bytes. The shape of
+the steps came from a search with the recursion that is now `precision_test.cpp`. Over 3·10⁹ channels of opaque white, the deviation was 0.121,
+15 passed 0.7, and the worst was 0.78. A bound that is certain would need steps shorter by about the root of the number of layers.
+
+In return nothing depends on the number of layers any more, so tasks do not state it.
+
+### Two codes
+
+Every 16th stripe of twelve views, best of 12 runs, on a busy machine. Times are ns a tinted pixel, with AVX2 alone in brackets.
+
+| | level 3, MB | level 0, MB | pack | unpack |
+|---|---|---|---|---|
+| version 3 (`7900bbe`) | 36.7 | 150 | 2.4 (3.1) | 1.8 (2.4) |
+| Huffman, group by group in scalar code (not committed) | 26.9 | 130 | about twice version 3's | 2.5 times |
+| **thrifty: a vector's lanes are groups** | 26.0 | 127 | 3.6 (4.8) | 5.1 (5.5) |
+| **quick: the same front half, and fixed widths** | 38.4 | 173 | 2.0 (3.0) | 2.1 (3.0) |
+
+The thrifty code alone would have cost holders an estimated 4% of their time where links have room. Keeping version 3 beside it would have meant two
+whole codecs. The quick code shares all but 100 lines.
+
+Wrong guesses:
+
+- By a count of instructions the thrifty code would be no slower than version 3, and the quick one would take 1.5 ns.
+- Unpacking the thrifty code is one chain of table look-ups. Giving the tops their own stream took it from about 7 ns to 5.
+- g++ 12 spilled a 16-bit AVX-512 mask and read it back as 64 bits, which gave wrong signs. They are now gathered by arithmetic.
+
+### The PNG again
+
+On eight 1024² frames, choosing each band's filter saved 0 to 4%, and libdeflate's slowest level between −3 and 9%. Neither is worth its time
+on the path of a first picture. The dither's noise makes the PNG of a faint overview of fog 18% larger, and others no larger.

@@ -34,6 +34,46 @@ are reasoned, not measured against each other:
 A client that is far slower than the gateway's others can still get its first two large frames late. Its own timer then
 reports that.
 
+## Lost packets, and new connections
+
+`large-frames-lossy` of `bench/sites/trials.py` had late frames. To see why, a temporary trace set each send's foreseen time against the
+time until its last byte was acknowledged: 773 sends of over 100 kB, 40 to 80 ms away, with BBR, on a busy machine.
+
+| sends | round trips beyond what was foreseen: median / 90% / 99% |
+|---|---|
+| with no packet lost | −0.2 / 0.8 / 4.6 |
+| with loss, on a connection that had lost before | 0.4 / 1.7 / 5.6 |
+| a connection's first with loss | 0.3 / 4.0 / 10.1 |
+
+I had blamed the onset of loss. The largest misses were connections' first frames, with or without it: a window took 1 to 1.3 round trips
+to double as a rule, and up to 3, where the model rounded down from 1. It now takes 1.25. Loss cannot be foreseen, so every frame keeps three
+round trips for it. That is capped at an eighth of the limit, or distant users' short limits would all be refused.
+
+| late answers of 275, in each run | |
+|---|---|
+| before, on a busy machine | 0, 1, 0, 0 |
+| after, on a busy machine | **10**, 0, 0 |
+| after, with other work held back | 0, 0 |
+
+So these runs do not show a gain, and the change rests on the trace. The run with 10 also had 35 refusals, on several gateways at once, while
+I ran other clusters beside it. The trial's forwarder takes 50 to 100% of a core even when it is left alone, so it probably fell behind; that
+was not measured in that run. One user's first frame, from 80 ms away, was late in two runs. Allowing for the slowest windows would leave such a frame
+a third of its limit to be drawn in, so that is left.
+
+A gateway that had sent nothing yet took every client for 100 Mbit/s, and refused a 4096² frame that it could deliver in 0.7 s. A client under
+1 ms away is now taken for 1 Gbit/s. That is wrong for a tunnel that ends on the gateway's machine, but so are the timed writes.
+
+## What the libraries do not promise
+
+Found by reading our use of Asio and Beast against their headers:
+
+| | before | after |
+|---|---|---|
+| Asio cannot cancel a name look-up. `dlvr render` with a limit of 0.5 s and a silent name server ended after | 10.3 s | 0.73 s |
+| Beast asks its buffer for the whole rest of a message before each read, and a string zeroes it. The gateway's CPU for 4 MB in pieces of 500 bytes | 0.54 s | 0.39 s |
+
+Besides, the write of `100 Continue` had no time limit, and clients named an IP address as a TLS server name.
+
 ## Order without a queue
 
 A request for a cold timestep waits for the catalog, and the next may not. Taking requests one at a time would keep their
