@@ -138,7 +138,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
         {attempt.effort_seen, attempt.part * sketch.raw_effort, attempt.bytes_seen, attempt.part * sketch.pixels});
     end(attempt);
   } else if (result.kind == ResultKind::declined) {
-    drawing.setbacks.push_back({EventKind::timeout, holder, attempt.sent, now});
+    drawing.setbacks.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
     // It does not say which copy it lacks, so only a single block can be named.

@@ -23,6 +23,7 @@ struct Setback {
   HolderId holder = 0;
   std::optional<Time> sent;
   Time ended;
+  Priority priority = Priority::normal;
 };
 
 // A sketch on its way to being a partial image.

@@ -5,9 +5,10 @@
 namespace dlvr {
 namespace {
 
-// A drawing is given up after this many timeouts, or after its first once the frame has sent this many times the tasks
-// that it planned. Without a bound, declined work would circle among overloaded holders and keep them so.
-constexpr size_t kMostTimeouts = 18, kMostTasksPerPlanned = 2, kSpareTasks = 100;
+// Without a bound, declined work would circle among overloaded holders and keep them so. A drawing is given up after
+// this many timeouts. Once its frame has sent this many times the tasks that it planned, one timeout is enough, unless
+// nothing coarser stands behind it.
+constexpr size_t kMostTimeouts = 18, kMostLastTries = 5, kMostTasksPerPlanned = 2, kSpareTasks = 100;
 constexpr Duration kShortestTask = std::chrono::milliseconds(20);
 
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
@@ -107,6 +108,18 @@ void FrameWork::attend(DrawingId id, Time now) {
   canvas_.close(place);
 }
 
+bool FrameWork::is_spent() const {
+  return dispatcher_.attempts().size() > kMostTasksPerPlanned * planned_tasks_ + kSpareTasks;
+}
+
+bool FrameWork::is_tried_enough(const Drawing& drawing) const {
+  const bool is_last = drawing.sketch.finest == kCoarsest;
+  const size_t timeouts = std::ranges::count_if(drawing.setbacks, [&](const Setback& setback) {
+    return setback.kind == EventKind::timeout && (!is_last || setback.priority == floor_priority_);
+  });
+  return timeouts > (!is_spent() ? kMostTimeouts : is_last ? kMostLastTries : 0);
+}
+
 // Sends the stripes that nobody is drawing to the holders that can still do them, or gives the drawing up.
 void FrameWork::retry(DrawingId id, Time now) {
   const Drawing& drawing = dispatcher_.drawing(id);
@@ -121,15 +134,13 @@ void FrameWork::retry(DrawingId id, Time now) {
   const auto share = [&](Priority priority) {
     return dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, priority, now);
   };
-  const size_t timeouts = std::ranges::count(drawing.setbacks, EventKind::timeout, &Setback::kind);
-  const bool is_spent = dispatcher_.attempts().size() > kMostTasksPerPlanned * planned_tasks_ + kSpareTasks;
-  if (timeouts > (is_spent ? 0 : kMostTimeouts)) return dispatcher_.abandon(id);
+  if (is_tried_enough(drawing)) return dispatcher_.abandon(id);
   const auto round_trip = [&](const Drawer& drawer) { return fleet_.holders()[drawer.holder].round_trip; };
   const Duration soonest = round_trip(std::ranges::max(candidates, {}, round_trip)) + kShortestTask;
   if (!drawing.setbacks.empty() && now + soonest >= times_.finish) return;  // There is no hope of a result.
   // A prediction alone is no excuse.
   if (const Sharing sharing = share(drawing.priority);
-      sharing.finish <= times_.at(drawing.due) || drawing.setbacks.empty()) {
+      (sharing.finish <= times_.at(drawing.due) && !is_spent()) || drawing.setbacks.empty()) {
     dispatcher_.order(id, sharing, drawing.priority, drawing.due, now);
     return;
   }

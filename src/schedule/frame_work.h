@@ -39,6 +39,8 @@ class FrameWork {
  private:
   void start(const PassPlan& plan, std::array<bool, 2> in_pass, Due due, Time now);
   void attend(DrawingId id, Time now);
+  bool is_spent() const;
+  bool is_tried_enough(const Drawing& drawing) const;
   void retry(DrawingId id, Time now);
   void regroup(PlaceId place, Time now);
   bool may_back_up(Time now) const;
