@@ -11,7 +11,7 @@ namespace dlvr {
 namespace {
 
 // Another holder is brought in only if that ends the work this much sooner.
-constexpr std::array<double, kPriorities> kGrainSeconds{0.05, 0.15, 0.2};
+constexpr std::array<double, kPriorities> kGrainSeconds{0.03, 0.15, 0.2};
 
 // Work that comes later but is more urgent will stretch a wait by about this much.
 constexpr std::array<double, kPriorities> kStretch{1, 1.35, 1.6};
@@ -168,7 +168,8 @@ Assigner::Bricks Assigner::bricks_of(const Sketch& sketch, Level region) const {
 
 Sharing Assigner::share(const Sketch& sketch, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
-  const double grain_s = kGrainSeconds[static_cast<int>(priority)] + crowding_s() / 2, stretch = kStretch[static_cast<int>(priority)];
+  const double grain_s = kGrainSeconds[static_cast<int>(priority)] + crowding_s() / 2,
+               stretch = kStretch[static_cast<int>(priority)];
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;

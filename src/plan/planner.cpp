@@ -24,6 +24,8 @@ constexpr double kWidelyLate = 0.25;
 
 constexpr int kMostTrials = 7;
 constexpr double kBurstFrames = 3;
+// Bytes count as pending while they are still being drawn, and only about this share of them is in anyone's way.
+constexpr double kLinkBookedShare = 0.5;
 
 bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
@@ -46,7 +48,8 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort, effort},
-      .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
+      .link = {fleet.pending_bytes / link_bytes,
+               kLinkBookedShare * fleet.usual_link_backlog_s() / (terms.link_part * seconds),
                (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
@@ -87,8 +90,8 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
   for (const Piece& piece : pieces) {
     if (piece.size() > 0) waiting.push(assigner.sketch(piece, cuts));
   }
-  const double longest_s =
-      kLongestPieceSeconds[static_cast<int>(terms.priority)] + kWeightOfLink * assigner.floor_link_seconds() + assigner.crowding_s();
+  const double longest_s = kLongestPieceSeconds[static_cast<int>(terms.priority)] +
+                           kWeightOfLink * assigner.floor_link_seconds() + assigner.crowding_s();
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
   while (!waiting.empty()) {
     Allotment allotment{waiting.top()};
@@ -111,6 +114,16 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
     plan.allotments.push_back(std::move(allotment));
   }
   return plan;
+}
+
+PassPlan plan_floor(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet, Level level,
+                    const PassTerms& terms, const PassPlan& finer) {
+  std::vector<HolderModel> holders = fleet.holders();
+  Assigner assigner(lineup, timestep, fleet, holders, terms.seed);
+  for (const Allotment& allotment : finer.allotments) {
+    if (allotment.sketch.finest < kCoarsest) assigner.book(allotment.sharing, finer.priority, terms.now);
+  }
+  return cover(assigner, {lineup.whole()}, Cuts::all_at(level), terms);
 }
 
 Quote get_quote(const Lineup& lineup, const FleetModel& fleet, const RefinementTerms& terms) {

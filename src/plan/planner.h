@@ -33,6 +33,11 @@ struct PassTerms {
 // Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
 PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts& cuts, const PassTerms& terms);
 
+// A floor is the whole view at one level. It keeps off the holders that `finer`, which will run beside it, needs.
+// Books nothing.
+PassPlan plan_floor(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet, Level level,
+                    const PassTerms& terms, const PassPlan& finer = {});
+
 struct RefinementTerms {
   PassTerms pass;
   double steepness = 0, favour = 0;  // See Market.

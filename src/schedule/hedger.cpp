@@ -6,11 +6,11 @@ namespace dlvr {
 namespace {
 
 // How much longer than expected a task has taken, as a share of the expected time.
-constexpr double kOverdue = 0.33, kStuck = 3;
+constexpr double kOverdue = 0.15, kStuck = 3;
 constexpr Duration kNoise = std::chrono::milliseconds(40);
 
 // Hedging a floor shows it sooner only when little else of it is out.
-constexpr double kTailShare = 0.1;
+constexpr double kTailShare = 0.2;
 
 bool is_past(const Attempt& attempt, double share, Time now) {
   return now > attempt.expected + from_seconds(share * to_seconds(attempt.expected - attempt.sent)) + kNoise;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "plan/floor.h"
-
 namespace dlvr {
 namespace {
 
