@@ -213,8 +213,8 @@ INSTANTIATE_TEST_SUITE_P(Targets, CodecTest,
 
 TEST(Packing, ThatIsThriftyTakesFarFewerBytes) {
   const Stripe waves = paint(200, [](int pixel) {
-    const auto x = static_cast<float>(pixel / 32 * 4 + pixel % 4), y = static_cast<float>(pixel % 32 / 4);
-    const float value = 0.5F + 0.4F * std::sin(0.11F * x + 0.07F * y);
+    const int x = pixel / 32 * 4 + pixel % 4, y = pixel % 32 / 4;
+    const float value = 0.5F + 0.4F * std::sin(static_cast<float>(11 * x + 7 * y) / 100);
     return Tint{{value, 1 - value, 0.3F * value}, value * value};
   });
   EXPECT_LT(pack(waves, Packing::thrifty).size(), 0.7 * pack(waves, Packing::quick).size());
