@@ -18,8 +18,8 @@ constexpr double kSafeShare = 0.6;
 constexpr double kPreciousStake = 0.3;
 
 // Backups are urgent, so in a crowd they push out other frames' refinement, which calls for more backups. While urgent
-// work waits this long, or the link is full, a frame's backups stop at this share of its own effort.
-constexpr double kCrowdedSeconds = 0.2, kBackupShareInCrowd = 0.08;
+// work waits this long and holders hand back this much, a frame's backups stop at this share of its own effort.
+constexpr double kCrowdedSeconds = 0.2, kCrowdedDeclinedShare = 0.35, kBackupShareInCrowd = 0.08;
 
 }  // namespace
 
@@ -96,9 +96,12 @@ void FrameWork::attend(DrawingId id, Time now) {
   if (dispatcher_.unclaimed(id)) retry(id, now);
   if (!canvas_.places()[place].open) return;
   if (canvas_.coarsest(place).abandoned) {
-    const bool is_hopeless = !may_back_up(now) && !canvas_.places()[place].in_pass[kFloorPass] && !canvas_.best(place);
-    if (is_hopeless && has_floor_) return drop_refinement();
-    fall_back(place, is_hopeless ? kCoarsest : 0, now);
+    if (may_back_up() || canvas_.places()[place].in_pass[kFloorPass] || canvas_.best(place)) {
+      fall_back(place, 0, now);
+    } else if (!fall_back(place, 0, now, Haste::none)) {
+      if (has_floor_) return drop_refinement();
+      fall_back(place, kCoarsest, now);
+    }
   }
   for (const DrawingId other : canvas_.places()[place].drawings) {
     const Drawing& drawing = dispatcher_.drawing(other);
@@ -148,7 +151,7 @@ void FrameWork::retry(DrawingId id, Time now) {
   // It may still be done by passing the queues, and taking some of the time that is kept for backups.
   const Sharing hurried = share(Priority::urgent);
   const bool may_hurry = drawing.priority != Priority::background && hurried.finish <= times_.finish &&
-                         (totals_.hedge_budget > 0 || sketch.stake > kPreciousStake) && may_back_up(now);
+                         (totals_.hedge_budget > 0 || sketch.stake > kPreciousStake) && may_back_up();
   if (!may_hurry && sketch.finest < kCoarsest) return dispatcher_.abandon(id);
   const double effort = dispatcher_.order(id, hurried, Priority::urgent, Due::finish, now);
   backup_effort_ += effort;
@@ -165,13 +168,20 @@ void FrameWork::regroup(PlaceId place, Time now) {
   start(cover(assigner, lineup_->split(planned.sketch.piece), planned.sketch.cuts, terms), in_pass, planned.due, now);
 }
 
-bool FrameWork::may_back_up(Time now) const {
-  return backup_effort_ < kBackupShareInCrowd * planned_effort_ ||
-         (fleet_.urgent_backlog_s() < kCrowdedSeconds && !fleet_.is_link_full(now));
+bool FrameWork::has_backups_left() const { return backup_effort_ < kBackupShareInCrowd * planned_effort_; }
+
+bool FrameWork::may_back_up() const {
+  return has_backups_left() || fleet_.urgent_backlog_s() < kCrowdedSeconds ||
+         fleet_.declined_share() < kCrowdedDeclinedShare;
 }
 
-// Adds the finest coarser drawing that is safe to count on.
-void FrameWork::fall_back(PlaceId place, Level least, Time now) {
+// Behind a full link, what is still out has mostly been drawn, and is on its way.
+bool FrameWork::may_draw_twice(Time now) const {
+  return has_backups_left() || (may_back_up() && !fleet_.is_link_full(now));
+}
+
+// Adds the finest coarser drawing that is safe to count on, and tells whether there is one.
+bool FrameWork::fall_back(PlaceId place, Level least, Time now, Haste haste) {
   Assigner& assigner = dispatcher_.assigner();
   const Drawing& last = canvas_.coarsest(place);
   const Time safe = now + from_seconds(kSafeShare * to_seconds(times_.finish - now));
@@ -181,15 +191,17 @@ void FrameWork::fall_back(PlaceId place, Level least, Time now) {
     if (candidates.empty()) continue;
     for (const Priority priority : {last.priority, Priority::urgent}) {
       const bool is_urgent = priority == Priority::urgent;
+      if (is_urgent && haste == Haste::none) continue;
       const Sharing sharing = assigner.share(sketch, sketch.stripes, candidates, priority, now);
       if (sharing.finish > (is_urgent ? safe : times_.rescue) && !(is_urgent && level == kCoarsest)) continue;
       if (!last.abandoned) totals_.hedged += assigner.effort(sketch);
       const Due due = is_urgent ? Due::finish : Due::rescue;
       dispatcher_.order(canvas_.add_drawing(place, sketch, priority, due), sharing, priority, due, now);
       if (is_urgent) backup_effort_ += assigner.effort(sketch);
-      return;
+      return true;
     }
   }
+  return false;
 }
 
 void FrameWork::tick(Time now) {
@@ -201,11 +213,11 @@ void FrameWork::tick(Time now) {
 // Whatever refinement is still out gets a coarser backup, and a second holder if there is time for that too.
 void FrameWork::rescue(Time now) {
   const size_t attempts_before = dispatcher_.attempts().size();
-  for (PlaceId place = 0; place < canvas_.places().size() && may_back_up(now); ++place) {
+  for (PlaceId place = 0; place < canvas_.places().size() && may_draw_twice(now); ++place) {
     const Drawing& last = canvas_.coarsest(place);
     if (canvas_.places()[place].open && last.due == Due::rescue && !last.is_complete()) fall_back(place, 0, now);
   }
-  for (TaskId task = 0; task < attempts_before && may_back_up(now); ++task) {
+  for (TaskId task = 0; task < attempts_before && may_draw_twice(now); ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
     const Drawing& drawing = dispatcher_.drawing(attempt.drawing);
     if (!attempt.owed || drawing.due == Due::finish) continue;
@@ -220,8 +232,7 @@ void FrameWork::insure(Time now) {
   backup_effort_ = 0;
   for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
     if (!canvas_.places()[place].open || !canvas_.places()[place].in_pass[kFinePass] || canvas_.best(place)) continue;
-    // Behind a full link, what is still out has mostly been drawn, and is on its way.
-    if (!may_back_up(now) && (has_floor_ || fleet_.is_link_full(now))) return;
+    if (!may_draw_twice(now) && (has_floor_ || fleet_.is_link_full(now))) return;
     if (canvas_.coarsest(place).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
     for (const TaskId task : std::vector(canvas_.coarsest(place).tasks)) {
       if (dispatcher_.attempts()[task].owed) hedger_.hedge(task, Priority::urgent, Due::finish, Time::max(), now);

@@ -37,14 +37,18 @@ class FrameWork {
   Post take_post() { return dispatcher_.take_post(); }
 
  private:
+  enum class Haste { none, if_needed };
+
   void start(const PassPlan& plan, std::array<bool, 2> in_pass, Due due, Time now);
   void attend(DrawingId id, Time now);
   bool is_spent() const;
   bool is_tried_enough(const Drawing& drawing) const;
   void retry(DrawingId id, Time now);
   void regroup(PlaceId place, Time now);
-  bool may_back_up(Time now) const;
-  void fall_back(PlaceId place, Level least, Time now);
+  bool has_backups_left() const;
+  bool may_back_up() const;
+  bool may_draw_twice(Time now) const;
+  bool fall_back(PlaceId place, Level least, Time now, Haste haste = Haste::if_needed);
   void rescue(Time now);
   void insure(Time now);
   Picture picture(Pass pass, Time now) const;
