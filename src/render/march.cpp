@@ -104,9 +104,22 @@ class BoxPainter {
     for (int first = 0, end = 0; first < route.count; first = end) {
       end = std::min(first + Batch<kPackets>::kCapacity, route.count);
       while (route.stations[end - 1] & Route::kCut) --end;
+      prefetch_voxels(first == 0 ? 0 : end, std::min(end + Batch<kPackets>::kCapacity, route.count));
       paint_batch(first_packet, {route, first, end - first});
     }
     work_.samples += route.count * kRays;
+  }
+
+  // A holder may draw only a few stripes from a brick, so most of its voxels come from memory.
+  void prefetch_voxels(int first_station, int end_station) const {
+    const Grid& grid = site_.grid;
+    for (int n = first_station; kHasWindows && n < end_station; ++n) {
+      const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.berth()];
+      unrolled<4>([&](int corner) {
+        const int y = corner % 2, z = corner / 2;
+        __builtin_prefetch(window + 2 * ((y ^ z) + y * grid.row + z * grid.plane));
+      });
+    }
   }
 
   void paint_batch(int first_packet, const Stations& stations) {
