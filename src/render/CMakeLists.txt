@@ -2,6 +2,3 @@ dlvr_folder(render USES volume LINKS hwy::hwy TEST_USES verify source)
 # The kernel keeps whole packets in fixed arrays, which rules out the targets whose vectors have no fixed size.
 target_compile_definitions(dlvr_render PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128|HWY_RVV)")
-# This interleaves the long chains of neighbouring packets, and saves about 5%.
-set_source_files_properties(march.cpp PROPERTIES COMPILE_OPTIONS
-  "$<$<CXX_COMPILER_ID:GNU>:-fschedule-insns;-fsched-pressure>")
