@@ -172,7 +172,9 @@ Ranking Ranker::rank(const View& view) const {
   PixelRect rect;
   for (const Listed& block : listed) rect.include(block.footprint.rect);
   const Survey survey = take_survey(geometry.grid(), projection, rect, *looks, view.background);
-  const Drawing drawing(geometry, projection.blocks());
+  const bool has_gaps =
+      std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
+  const Drawing drawing(geometry, projection.blocks(), has_gaps);
   Ranking blocks;
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.

@@ -22,7 +22,7 @@ constexpr float kPiecesPerStep = 1.15f;
 // Level 0 is drawn in cubes of this many blocks a side, each from its own brick. The others are drawn from regions,
 // where a ray goes through many blocks in one go, unless blocks that are left out come between.
 constexpr int kFinestCubeEdge = 2;
-constexpr float kStartsWithinRegions = 0.15f;
+constexpr float kStartsAmongGaps = 0.27f;
 
 constexpr Float4 kWayToCoarsest{0, 0.22f, 0.53f, 1};  // For the share of straddling cells, by level.
 
@@ -71,13 +71,15 @@ Fullness fullness_of(const Summary& summary, const Palette& palette) {
   return {std::max(1 - clear_volume, 0.0f), std::bit_cast<std::array<float, kLevels>>(clamp_to_unit(1 - clear_cells))};
 }
 
-Drawing::Drawing(const Geometry& geometry, const IndexBox& unclipped) {
+Drawing::Drawing(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps) {
   const float blocks_across = std::cbrt(static_cast<float>(unclipped.count()));
+  const float clipped = unclipped == geometry.grid() ? 0 : 1 / blocks_across;
+  const float restarts = has_gaps ? kStartsAmongGaps : 0;
   for (Level level = 0; level < kLevels; ++level) {
     steps_per_edge[level] = block_length(geometry) / std::ranges::min(geometry.spacing) / (1 << level);
     const int scene_edge = level == 0 ? kFinestCubeEdge : region_edge(geometry.block, level);
-    aims_per_block[level] = std::min(1.0f / scene_edge + 1 / blocks_across, 1.0f);
-    starts_per_block[level] = level == 0 ? 1 : std::min(aims_per_block[level] + kStartsWithinRegions, 1.0f);
+    aims_per_block[level] = std::clamp(1.0f / scene_edge + clipped, 1 / blocks_across, 1.0f);
+    starts_per_block[level] = level == 0 ? 1 : std::min(aims_per_block[level] + restarts, 1.0f);
   }
 }
 

@@ -17,8 +17,8 @@ Fullness fullness_of(const Summary& summary, const Palette& palette);
 
 // How holders will draw a view's blocks.
 struct Drawing {
-  // `unclipped` are the blocks that the clip box leaves.
-  Drawing(const Geometry& geometry, const IndexBox& unclipped);
+  // `unclipped` are the blocks that the clip box leaves. With gaps in the transfer function, some are left out.
+  Drawing(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
 
   // By level.
   Float4 steps_per_edge{};
