@@ -56,6 +56,11 @@ Threads and queues were flat. One gateway was level for the last ten minutes, an
 slow leak is not ruled out. The member's folder grew steadily to 471 MB. etcd trims its log only at a snapshot, every 10,000 entries, and
 the run did not show that happening.
 
+The gateways' creep is the allocator's. In a later soak of 8 minutes they went from 40 and 20 MB to 48 and 29, while what was allocated
+(`dlvr_heap_bytes`) went from 7 MB to under 9. That figure includes the freed pieces that each of 34 threads keeps. With those caches off
+(`GLIBC_TUNABLES=glibc.malloc.tcache_count=0`), a gateway's 3.2 MB grew by 21 kB over 1,800 POSTs, 1 kB over 180 streams that hung up in
+mid-drag, 21 kB over 72 datasets made and deleted, and nothing over 15 restarts of holders. A leak of a few hundred bytes a dataset is not ruled out.
+
 ## Sanitizers
 
 The `tsan` preset's program crashed before `main`: `target_clones` in the PNG writer runs its resolver before the sanitizer has started.
