@@ -13,13 +13,11 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
   const LoadedVolume volume(Nova({256, 256, 256}), 32, 2);
   const Ranker ranker(volume.geometry, volume.summaries);
   for (const auto& [name, view] : make_views("nova", 256, 256)) {
-    const Ranking predicted = ranker.rank(view), measured = measure_blocks(volume, view, predicted);
+    const Ranking predicted = ranker.rank(view);
     const Picture finest = draw_picture(volume, view, predicted, kAllFinest);
     for (Level level = 0; level < kLevels; ++level) {
       SCOPED_TRACE(name + " at level " + std::to_string(level));
-      double effort = 0;
-      for (const RankedBlock& block : predicted) effort += block.effort[level];
-      effort /= measure_effort(volume, view, predicted, level);
+      const double effort = summed_effort(predicted, level) / measure_effort(volume, view, predicted, level);
       EXPECT_GT(effort, 1 / 1.5);
       EXPECT_LT(effort, 2);
       // A few blocks are too few to average over.

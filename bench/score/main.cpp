@@ -43,13 +43,14 @@ Verdict judge(const LoadedVolume& volume, const NamedView& named, double aim_db)
   const double expected = psnr(summed_error(predicted, cuts)), drawn = drawn_db(predicted, cuts);
   const double best = drawn_db(ideal, best_cuts(ideal, share));
   const double least_share = share_of_effort(ideal, cuts_to_reach(ideal, summed_error(measured, cuts)));
+  const auto work = [&](Level level) {
+    return summed_effort(predicted, level) / measure_effort(volume, view, predicted, level);
+  };
 
   fmt::print(
       "| {:15} | {:6} | {:8.1f} | {:5.1f} | {:5.1f} | {:5.2f} | {:5.2f} | {:6.2f} | {:6.2f} | {:6.2f} | {:4.1f} | "
       "{:4.1f} |\n",
-      named.name, measured.size(), expected, drawn, best, share, least_share,
-      ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[0]; }),
-      ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.effort[kCoarsest]; }),
+      named.name, measured.size(), expected, drawn, best, share, least_share, work(0), work(kCoarsest),
       ratio_of_sums(predicted, measured, [](const RankedBlock& block) { return block.pixels; }), cold_ms, warm_ms);
   std::fflush(stdout);
   return {expected - drawn, best - drawn};

@@ -61,6 +61,12 @@ double summed_error(const Ranking& ranking, const Cuts& cuts) {
   return sum;
 }
 
+double summed_effort(const Ranking& ranking, Level level) {
+  double sum = 0;
+  for (const RankedBlock& block : ranking) sum += block.effort[level];
+  return sum;
+}
+
 Ranking order_by_error(const Ranking& ranking, double share) {
   std::vector<Ranking> orders;
   for (Level level = 1; level < kLevels; ++level) {

@@ -22,6 +22,7 @@ Cuts cuts_to_reach(const Ranking& ranking, double error);
 double share_of_effort(const Ranking& ranking, const Cuts& cuts);
 
 double summed_error(const Ranking& ranking, const Cuts& cuts);
+double summed_effort(const Ranking& ranking, Level level);
 
 // Sorted by the error that level 0 removes for each unit of effort, against whichever level gives the best plan.
 Ranking order_by_error(const Ranking& ranking, double share);
