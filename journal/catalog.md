@@ -67,8 +67,19 @@ but only the first move is urgent. A single damaged block is refilled in place, 
 
 The goal was five times one link. The first run gave 7.1 to 7.2 for the fullest of 60 holders, and 2.3 to 3.3 for a middling one of 35 MB. The guess was the auditor's 250 ms
 turn, and fast targets drawing two jobs while others idled. Changing both made no difference that shows above the noise: 5.5 to 5.8, and 2.7 to 2.8. Timing the two parts apart showed
-that about a second is fixed: 0.3 to 0.5 s to dial the holder and audit it, and 0.5 s for even one round of dialling, copying, syncing, confirming and recording. So the goal is met from about 100 MB
-up, and missed for smaller losses. Nothing was measured beyond 234 MB.
+that about a second is fixed: 0.3 to 0.5 s to dial the holder and audit it, and 0.5 s for even one round of dialling, copying, syncing, confirming and recording.
 
-Repair's cost to frames was measured on `desk` with seeds 1 and 2, wiping a holder every 4 s, seven in all. The headline was 48.0 dB with and without. That is the cap, so it shows only that
-repair costs less than that workload has to spare. The share of blocks at level 0 was the same too, at 63.6% and 67.7%.
+Counting round trips then found five delays, and none was bandwidth: a redial every 250 ms, the auditor's polling, listing a disk that was known to be empty, a director that could
+sleep through the audit's result, and a confirmation that the fetch had just given. Without them 30 MB is copied at 5.0 to 5.6 times one link, or 3.4 to 4.1 from the start of the holder's
+process. What is left is seven round trips and one cube's time on one link, 0.39 s, which is all that the goal allows for 24 MB. Dialling sources while a holder is still absent would save two of
+them. I did not build it: real losses are terabytes.
+
+## What repair costs frames
+
+The first measurement gave 48.0 dB with and without repair. That is the cap, so it showed nothing. With `desk`'s limit cut to 700 ms the headline can move (`docs/storage.md` has the table).
+One wiped holder changed it by −0.8, +2.0 and +2.5 dB: nothing that shows above the noise. But that repair takes a second or two of thirty. Wiping ten or eleven holders in turn cost 4.6, −1.4 and 7.3 dB.
+
+That is not all repair's doing. The same kills without the wipes cost 1.6 and −1.7 dB (seeds 1 and 2). And a wiped holder has no blocks to draw until it is refilled, so by the end a sixth of the fleet is mostly idle.
+I suspected the links, and did find a fault: lanes put frames first only within a connection, so each copy that a holder was sending took as much of its link as a gateway did. `BulkGate` ends that.
+Afterwards, with a newer scheduler too, ten wipes still cost 3.4 and 2.4 dB (seeds 1 and 3, at `d891536`). So the links were not shown to be the cause. These runs shared a machine at a load of 35 to 60,
+and telling 1 dB from none needs a quiet one and far more frames.
