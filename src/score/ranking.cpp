@@ -76,7 +76,7 @@ Setting setting_of(const Glimpse& glimpse) {
 }
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
-                   const Drawing& drawing) {
+                   const SceneLayout& layout) {
   const Look& look = looks.shown[listed.look];
   const Glimpse& glimpse = survey.glimpses[listed.look];
   Footprint footprint = listed.footprint;
@@ -86,7 +86,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   }
   const float to_picture = kErrorScale * footprint.path * setting.exposure / survey.foreground_pixels;
 
-  RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, drawing)};
+  RankedBlock block{.id = listed.id, .effort = predict_effort(footprint, look.fullness, layout)};
   const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
   for (Level level = 1; level < kLevels; ++level) {
     block.error[level] = bounded(to_picture * errors[level], block.error[level - 1]);
@@ -174,13 +174,13 @@ Ranking Ranker::rank(const View& view) const {
   const Survey survey = take_survey(geometry.grid(), projection, rect, *looks, view.background);
   const bool has_gaps =
       std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
-  const Drawing drawing(geometry, projection.blocks(), has_gaps);
+  const SceneLayout layout(geometry, projection.blocks(), has_gaps);
   Ranking blocks;
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
     if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
-    blocks.push_back(assess(block, setting, *looks, survey, drawing));
+    blocks.push_back(assess(block, setting, *looks, survey, layout));
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

@@ -71,7 +71,7 @@ Fullness fullness_of(const Summary& summary, const Palette& palette) {
   return {std::max(1 - clear_volume, 0.0f), std::bit_cast<std::array<float, kLevels>>(clamp_to_unit(1 - clear_cells))};
 }
 
-Drawing::Drawing(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps) {
+SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps) {
   const float blocks_across = std::cbrt(static_cast<float>(unclipped.count()));
   const float clipped = unclipped == geometry.grid() ? 0 : 1 / blocks_across;
   const float restarts = has_gaps ? kStartsAmongGaps : 0;
@@ -84,13 +84,13 @@ Drawing::Drawing(const Geometry& geometry, const IndexBox& unclipped, bool has_g
 }
 
 std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
-                                          const Drawing& drawing) {
+                                          const SceneLayout& layout) {
   // A block that the clip box cuts looks smaller than its distance says.
   const float pixels_across = std::max(std::sqrt(footprint.rays / kMeanOutlineArea), 1.0f);
   const auto widened = [&](float pixels) { return (1 + pixels / pixels_across) * (1 + pixels / pixels_across); };
-  const Float4 steps_by_level = drawing.steps_per_edge;
+  const Float4 steps_by_level = layout.steps_per_edge;
   const float lanes = footprint.rays * widened(kOverhangPixels);
-  const Float4 starts = drawing.starts_per_block * lanes;
+  const Float4 starts = layout.starts_per_block * lanes;
   const Float4 steps = footprint.path * widened(kStepOverhangPixels) * steps_by_level + kEndSteps * lanes;
 
   const Float4 cells = std::bit_cast<Float4>(fullness.of_cells);
@@ -104,7 +104,7 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
     const float pitch = footprint.pixel_size * steps_by_level[level];
     in_beams[level] = effort_share_in_beams(pitch), spread[level] = effort_per_spread_sample(pitch);
   }
-  const Float4 total = float{kEffortPerRay} * drawing.aims_per_block * lanes + float{kEffortPerCrossing} * starts +
+  const Float4 total = float{kEffortPerRay} * layout.aims_per_block * lanes + float{kEffortPerCrossing} * starts +
                        (kPerClear * in_beams + spread) * (steps + starts) * sampled +
                        (1 - kPerClear) * in_beams * kPiecesPerStep * steps * blended;
   return std::bit_cast<std::array<float, kLevels>>(total);

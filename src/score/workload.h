@@ -16,9 +16,9 @@ struct Fullness {
 Fullness fullness_of(const Summary& summary, const Palette& palette);
 
 // How holders will draw a view's blocks.
-struct Drawing {
+struct SceneLayout {
   // `unclipped` are the blocks that the clip box leaves. With gaps in the transfer function, some are left out.
-  Drawing(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
+  SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
 
   // By level.
   Float4 steps_per_edge{};
@@ -26,6 +26,7 @@ struct Drawing {
 };
 
 // By level.
-std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, const Drawing& drawing);
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
+                                          const SceneLayout& layout);
 
 }  // namespace dlvr
