@@ -70,7 +70,7 @@ turn, and fast targets drawing two jobs while others idled. Changing both made n
 that about a second is fixed: 0.3 to 0.5 s to dial the holder and audit it, and 0.5 s for even one round of dialling, copying, syncing, confirming and recording.
 
 Counting round trips then found five delays, and none was bandwidth: a redial every 250 ms, the auditor's polling, listing a disk that was known to be empty, a director that could
-sleep through the audit's result, and a confirmation that the fetch had just given. Without them 30 MB is copied at 5.0 to 5.6 times one link, or 3.4 to 4.1 from the start of the holder's
+sleep through the audit's result, and a confirmation that the fetch had just given. Without them 25 to 34 MB are copied at 4.5 to 5.7 times one link, or 2.9 to 4.1 from the start of the holder's
 process. What is left is seven round trips and one cube's time on one link, 0.39 s, which is all that the goal allows for 24 MB. Dialling sources while a holder is still absent would save two of
 them. I did not build it: real losses are terabytes.
 
