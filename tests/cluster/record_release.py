@@ -1,0 +1,63 @@
+#!/usr/bin/python3
+"""Has a released build store some data, and keeps the bytes for test_upgrade.py.
+
+DLVR=RELEASED_PROGRAM tests/cluster/record_release.py tests/cluster/releases/VERSION.tar.xz
+"""
+
+from __future__ import annotations
+
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from harness import Cluster, dlvr, wait_for
+from uploads import block_bytes_on
+
+BLOCK = 16
+GRID = (2, 3, 9)  # z, y, x. Long enough for all three tiers of regions.
+
+
+def fill(cluster: Cluster, kept: Path) -> None:
+    coarse = np.random.default_rng(1).integers(0, 16, [2 * side for side in GRID]).astype(np.float32) / 16
+    values = np.kron(coarse, np.ones((BLOCK // 2,) * 3, np.float32))
+    np.save(kept / "values.npy", values)
+    cluster.run("ingest", "--dataset", "deleted", "--block", BLOCK, kept / "values.npy")
+    assert cluster.call("DELETE", "/v1/datasets/deleted").status < 300
+    wait_for(lambda: not any(map(block_bytes_on, cluster.holders)), "the deleted blocks to go")
+    cluster.run("ingest", "--dataset", "whole", "--block", BLOCK, kept / "values.npy")
+
+    # A block that is uploaded alone has a pack of its own kind. The second timestep stays empty.
+    description = {"shape": [BLOCK] * 3, "block": BLOCK, "timesteps": 2}
+    assert cluster.call("PUT", "/v1/datasets/partial", description).status < 300
+    voxels = values[:BLOCK, :BLOCK, :BLOCK].tobytes()
+    assert cluster.call("PUT", "/v1/datasets/partial/timesteps/0/blocks/0", voxels).status < 300
+
+    for user in "kept", "revoked":
+        (kept / f"{user}.token").write_text(cluster.run("token create", user).stdout.strip())
+    cluster.run("token revoke", "revoked")
+    dlvr("backup", "--config", cluster.gateways[0].config_file, kept / "catalog.db")
+
+
+def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+    return entry
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as kept:
+        cluster = Cluster(Path(folder))
+        cluster.up()
+        try:
+            fill(cluster, Path(kept))
+        finally:
+            cluster.down()
+        with tarfile.open(sys.argv[1], "w:xz") as archive:
+            for path in [*Path(kept).iterdir(), *(holder.dir for holder in cluster.holders)]:
+                archive.add(path, path.name, filter=without_owner)
+
+
+if __name__ == "__main__":
+    main()

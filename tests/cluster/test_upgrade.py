@@ -1,0 +1,70 @@
+"""What each release stored opens whole in this build. record_release.py made the archives."""
+
+from __future__ import annotations
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
+from record_release import BLOCK, GRID
+from uploads import Noise, status_of
+
+RELEASES = Path(__file__).with_name("releases")
+
+
+def adopt(cluster: Cluster, stored: Path) -> None:
+    """etcd's own files name their peers' ports, so the catalog comes as a back-up."""
+    cluster.down()
+    for member in cluster.catalog:
+        member.wipe()
+        dlvr("restore", "--config", member.config_file, stored / "catalog.db")
+    for holder in cluster.holders:
+        holder.wipe()
+        shutil.copytree(stored / holder.id, holder.dir, dirs_exist_ok=True)
+    cluster.up()
+
+
+def regions_are_whole(cluster: Cluster) -> bool:
+    regions = status_of(cluster)["regions"]
+    return bool(regions["copies"] == regions["wanted"] > 0)
+
+
+def expect_true_frame(cluster: Cluster, token: str, level: int) -> None:
+    request = {"dataset": "whole", "width": 96, "height": 48, "limit_ms": 10_000, "full_detail": level == 0}
+    answer = cluster.call("POST", "/v1/frames", request, token=token)
+    assert answer.status == 200, answer
+    assert set(manifest_of(answer.body)["blocks"]["level"]) == {level}
+    (cluster.dir / "frame.png").write_bytes(answer.body)
+    cluster.run("verify", cluster.dir / "frame.png")
+
+
+@pytest.mark.parametrize("release", ["0.1.0"])
+def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
+    shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
+    values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
+    cluster = start_cluster()
+    adopt(cluster, tmp_path)
+
+    assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()] == ["partial", "whole"]
+    assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
+    for dataset, grid in ("whole", GRID), ("partial", (1, 1, 1)):
+        for block, corner in enumerate(np.ndindex(grid)):
+            path = f"/v1/datasets/{dataset}/timesteps/0/blocks/{block}"
+            voxels = values[tuple(slice(n * BLOCK, (n + 1) * BLOCK) for n in corner)].tobytes()
+            assert cluster.call("GET", path).body == voxels, path
+            assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
+    expect_true_frame(cluster, token, level=0)
+
+    cluster.down()
+    cluster.up("--set", "schedule=level:3")
+    wait_for(lambda: regions_are_whole(cluster), "the regions")
+    expect_true_frame(cluster, token, level=3)
+    Noise(cluster).put_all().wait_until_whole()
+    for holder in cluster.holders:
+        assert holder.metrics()["dlvr_damaged_copies"] == 0
+        assert (holder.dir / "identity").read_bytes() == (tmp_path / holder.id / "identity").read_bytes()
+        of_saved_blocks = {path.name for path in (tmp_path / holder.id).glob("*.blocks")}
+        assert of_saved_blocks <= {path.name for path in holder.dir.iterdir()}
