@@ -3,8 +3,7 @@
 // before:
 //  - either every gateway has added its name to the record,
 //  - or a majority of the holders has kept the recall for a whole term of the lease (keeper/lease.h). Leases from
-//  before
-//    have then run out, and whoever renews one has asked the catalog or one of those holders.
+//    before have then run out, and whoever renews one has asked the catalog or one of those holders.
 // Every gateway works on every recall, so it does not matter whether the one that made it lives.
 #pragma once
 
