@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRescueTime = 380ms;
+constexpr Duration kRescueTime = 430ms;
 
 // A refusal must leave within this, or the frame has to be drawn as well as it can be.
 constexpr Duration kLatestRefusal = 140ms;
@@ -19,6 +19,9 @@ constexpr double kLongestLinkQueueSeconds = 0.35, kNarrowLinkSeconds = 0.08;
 
 // With no more frames than this, a lagging loop is not their doing.
 constexpr size_t kFewFrames = 4;
+
+// Noise does not compress. Anything more is a small picture's manifest.
+constexpr double kMostPngExcess = 2;
 
 // A preview is not worth making other frames wait on the link for longer.
 constexpr Duration kLongestPreviewWait = 150ms;
@@ -70,11 +73,11 @@ Time Scheduler::latest_finish(const Frame& frame) const {
 }
 
 void Scheduler::ask_client_time(Frame& frame) {
-  const FrameSink& sink = *streams_.at(frame.stream).sink;
+  const Stream& stream = streams_.at(frame.stream);
   // A short limit cannot afford the whole allowance for loss: a distant user would only get refusals.
   const Duration most_to_mend = std::chrono::milliseconds(frame.request.limit_ms) / 8;
-  frame.client_time =
-      sink.time_to_send(Outlet::png_bytes(frame.request.view)) + std::min(sink.time_to_mend(), most_to_mend);
+  frame.client_time = stream.sink->time_to_send(stream.png_excess * Outlet::png_bytes(frame.request.view)) +
+                      std::min(stream.sink->time_to_mend(), most_to_mend);
 }
 
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
@@ -95,10 +98,11 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   frame.refine_at = arrived + (is_drag ? std::min(since_last * 3 / 2, (frame.times.finish - arrived) / 4) : 0s);
   stream.last_request = arrived;
   stream.frames.push_back(frame.id);
-    // Even to plan it would make the others late. A long limit can bear the lag.
-  const bool is_overrun = outlet_.is_lagging() && frames_.size() > kFewFrames && frame.request.limit_ms <= kLongestInteractiveMs;
+  // Even to plan it would make the others late. A long limit can bear the lag.
+  const bool is_overrun =
+      outlet_.is_lagging() && frames_.size() > kFewFrames && frame.request.limit_ms <= kLongestInteractiveMs;
   if (is_overrun && refuse(frame, kLongestInteractiveMs * 1ms, now)) return;
-start_if_due(frame, now);
+  start_if_due(frame, now);
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its first picture, so that a dragging user sees
@@ -322,6 +326,8 @@ void Scheduler::deliver(Time now) {
     Stream& stream = streams_.at(frame.stream);
     while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
     frame.shown = true;
+    const double excess = static_cast<double>(png->bytes.size()) / Outlet::png_bytes(frame.request.view);
+    if (png->final) stream.png_excess = std::clamp(std::max(excess, 0.9 * stream.png_excess), 1.0, kMostPngExcess);
     stream.sink->frame(frame.seq, png->final, std::move(png->bytes));
     if (png->final) {
       end(frame);

@@ -85,6 +85,7 @@ class Scheduler {
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
     Duration picture_step{};              // How often the fleet and the link can spare a picture like the last.
+    double png_excess = 1;                // How far its recent PNGs were above the usual allowance.
     Duration patience = Duration::max();  // How long a view may wait: less, the tighter the last one was.
   };
 
