@@ -11,7 +11,6 @@ namespace dlvr {
 constexpr int kPatchColumns = 4;
 constexpr int kPatchWidth = kPatchColumns * kTileSide;
 constexpr int kPatchTiles = kPatchColumns * kTilesPerColumn;
-constexpr int kPatchPixels = kPatchTiles * kTilePixels;
 
 // Alpha's root, and three tints.
 constexpr int kChannels = 4;
