@@ -21,6 +21,8 @@ std::vector<BlockId> Cubes::blocks_of(CubeId cube) const {
 
 int automatic_cluster_edge(const Geometry& geometry, size_t holders) {
   constexpr size_t kCubesForEachHolder = 4;
+  constexpr int kLargestBlock = 256;
+  if (geometry.block == kLargestBlock) return 1;
   return Cubes(geometry, 2).count() >= kCubesForEachHolder * std::max<size_t>(holders, kCopies) ? 2 : 1;
 }
 

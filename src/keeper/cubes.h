@@ -24,7 +24,8 @@ class Cubes {
   IndexBox grid_;
 };
 
-// 2 where that leaves enough cubes to give each holder its share, and otherwise 1.
+// 2 where that leaves enough cubes to give each holder its share, and otherwise 1. Blocks of 64 MB stay single,
+// since reading eight of them would take a disk longer than a frame has.
 int automatic_cluster_edge(const Geometry& geometry, size_t holders);
 
 }  // namespace dlvr

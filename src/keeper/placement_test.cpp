@@ -50,6 +50,10 @@ TEST(Cubes, AreSingleBlocksWhenHoldersWouldGetTooFew) {
   EXPECT_EQ(automatic_cluster_edge(geometry, 17), 1);
 }
 
+TEST(Cubes, AreSingleBlocksOf64Megabytes) {
+  EXPECT_EQ(automatic_cluster_edge({.shape = {8192, 8192, 8192}, .block = 256}, 600), 1);
+}
+
 TEST(FairShares, FollowSpeed) {
   const std::vector<Candidate> holders = {{0, 0, 1, 99}, {1, 1, 2, 99}, {2, 2, 3, 99}, {3, 3, 4, 99}, {4, 4, 5, 99}};
   EXPECT_THAT(fair_shares(holders, 50), Pointwise(DoubleNear(1e-6), {10, 20, 30, 40, 50}));

@@ -60,6 +60,7 @@ struct Offer {
     }
     if (cold_bytes + coming_bytes == 0) return;
     const double processor_s = cold_bytes * holder.read_effort_per_byte / holder.speed;
+    share.cold_bytes = cold_bytes;
     share.disk_seconds = std::min(cold_bytes * holder.cold_s_per_byte, 1e4);
     const auto backlog_s = [&](Priority of) { return to_seconds(holder.disk_free_for(of, now) - now); };
     // What is coming may be for less urgent work, and would then be moved up.

@@ -29,7 +29,7 @@ struct Share {
   Drawer by;
   StripeMask stripes = 0;
   double part = 0;  // Of the sketch's effort and pixels.
-  double seconds = 0, disk_seconds = 0;
+  double seconds = 0, disk_seconds = 0, cold_bytes = 0;
   std::vector<BrickTag> cold;  // The large bricks that it has to read.
   Time finish;                 // When the answer should be back.
 };

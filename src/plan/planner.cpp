@@ -22,6 +22,8 @@ size_t most_hopeful_of(size_t blocks) { return std::max({0.025 * blocks, std::mi
 // With more of the effort late than this, the plan is too big as a whole, and not only in a few hot spots.
 constexpr double kWidelyLate = 0.25;
 
+constexpr double kMostColdRegionBytes = 16e6;
+
 constexpr int kMostTrials = 7;
 constexpr double kBurstFrames = 3;
 // Bytes count as pending while they are still being drawn, and only about this share of them is in anyone's way.
@@ -31,11 +33,19 @@ bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
 }
 
+// The parts of a region lie on other disks too, where they can be read side by side, and only those that are wanted.
+bool reads_much_of_regions(const Sharing& sharing) {
+  double bytes = 0;
+  for (const Share& share : sharing.shares) bytes += share.by.region ? share.cold_bytes : 0;
+  return bytes > kMostColdRegionBytes;
+}
+
 bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& candidates, const PassTerms& terms,
                      double longest_s) {
   if (candidates.empty()) return true;
   const Sharing& sharing = allotment.sharing;
-  if (has_region_holder(candidates)) return allotment.late || sharing.least_seconds > longest_s;
+  if (has_region_holder(candidates))
+    return allotment.late || sharing.least_seconds > longest_s || reads_much_of_regions(sharing);
   // Its parts have no other holders, but the most important of them may fit alone.
   return allotment.late && terms.priority != Priority::urgent &&
          sharing.finish - from_seconds(0.7 * sharing.least_seconds) < terms.deadline;

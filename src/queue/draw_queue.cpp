@@ -261,7 +261,9 @@ HolderLoad DrawQueue::load() const {
   for (const Entry& entry : entries_) {
     const Forecast::Ends ends = forecast.with(entry);
     forecast.accept(entry, ends);
-    for (int later = static_cast<int>(entry.job->task.priority); later < kPriorities; ++later) {
+    // The urgent backlog is what a floor would wait for.
+    const Priority priority = entry.yields_to_floors ? Priority::normal : entry.job->task.priority;
+    for (int later = static_cast<int>(priority); later < kPriorities; ++later) {
       load.backlog_s[later] = ends.processor_s;
       load.read_backlog_s[later] = ends.disk_s;
     }

@@ -100,6 +100,7 @@ TEST_F(ReadingTest, AnUrgentReadPassesOneThatHasBegunAndNeitherIsRepeated) {
 
 TEST_F(ReadingTest, AFloorIsReadBeforeAFineBackupThatIsDueSooner) {
   add(1, 1, 10s, Priority::urgent);
+  EXPECT_EQ(queue.load().read_backlog_s[0], 0);
   add(2, 1, 20s, Priority::urgent, kCoarsest);
   work_until_idle();
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
