@@ -37,8 +37,8 @@ inline Ranking made_up_ranking(const Geometry& geometry, size_t count, uint64_t 
 }
 
 // 4 x 4 x 4 blocks. Each cube of eight lies on holders 0 to 2, 3 to 5, or 6 to 8.
-inline ReadyTimestep test_timestep() {
-  const Geometry geometry{{128, 128, 128}, 32};
+inline ReadyTimestep test_timestep(int block = 32) {
+  const Geometry geometry{{4 * block, 4 * block, 4 * block}, block};
   std::vector<Homes> homes;
   std::vector<Fingerprint> fingerprints;
   for (BlockId id = 0; id < geometry.block_count(); ++id) {
