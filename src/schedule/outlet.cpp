@@ -38,23 +38,29 @@ void Outlet::release(const Ticket& ticket) {
   waiting_.erase(ticket);
 }
 
-Time Outlet::latest_finish(const Ticket& ticket, const View& view, Duration client_time) const {
+// When its PNG has to be ready to leave.
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
   Time taken_from = Time::max();
-  size_t largest_other = 0;
-  for (const auto& [other, bytes] : std::views::reverse(slots_)) {
-    if (other > ticket) taken_from = std::min(taken_from, other.due) - on_link(bytes);
-    if (other != ticket) largest_other = std::max(largest_other, bytes);
+  size_t in_the_way = 0;  // Another frame's PNG may have just begun to leave.
+  for (const auto& [other, others] : std::views::reverse(slots_)) {
+    if (other == ticket) continue;
+    if (other > ticket) taken_from = std::min(taken_from, other.due) - on_link(others.bytes);
+    const bool can_give_way = other.due - std::max(on_link(others.bytes), others.client_time) > ticket.due;
+    in_the_way = std::max(in_the_way, can_give_way ? std::min(others.bytes, slot.bytes) : others.bytes);
   }
-  // Another frame's PNG may have just begun to leave when this one is ready.
-  const Time leaves = std::min(std::min(taken_from, ticket.due) - on_link(png_bytes(view)), ticket.due - client_time) -
-                      on_link(largest_other);
+  const Time leaves = std::min(std::min(taken_from, ticket.due) - on_link(slot.bytes), ticket.due - slot.client_time);
   const double lag_s = kLagsOnTheWay * std::max(lag_s_ - kUsualLagSeconds, 0.0);
-  return leaves - kSafety - from_seconds(lag_s + compose_s_per_megapixel_ * megapixels(view));
+  return leaves - on_link(in_the_way) - kSafety - from_seconds(lag_s);
+}
+
+Time Outlet::latest_finish(const Ticket& ticket, const View& view, Duration client_time) const {
+  return latest_start(ticket, {png_bytes(view), client_time}) -
+         from_seconds(compose_s_per_megapixel_ * megapixels(view));
 }
 
 Duration Outlet::time_to_clear(const Ticket& ticket, Time now) const {
   double bytes = 0;
-  for (const auto& [other, size] : slots_) bytes += other < ticket ? size : 0;
+  for (const auto& [other, slot] : slots_) bytes += other < ticket ? slot.bytes : 0;
   return std::max(sent_by_, now) - now + on_link(bytes);
 }
 
@@ -69,9 +75,20 @@ void Outlet::put(const Ticket& ticket, Png png) {
   if (found == waiting_.end() || png.final) waiting_[ticket] = std::move(png);
 }
 
+bool Outlet::must_give_way(const Ticket& ticket, size_t bytes, Time now) const {
+  const auto is_overrun = [&](const auto& entry) {
+    const auto& [other, slot] = entry;
+    return other < ticket && bytes > slot.bytes && now + on_link(bytes - slot.bytes) > latest_start(other, slot);
+  };
+  return std::ranges::any_of(slots_, is_overrun) && now < latest_start(ticket, slots_.at(ticket));
+}
+
 std::optional<Outlet::Png> Outlet::take(Time now) {
-  if (waiting_.empty() || sent_by_ > now + kOverlap) return std::nullopt;
-  Png png = std::move(waiting_.extract(waiting_.begin()).mapped());
+  if (sent_by_ > now + kOverlap) return std::nullopt;
+  const auto next = std::ranges::find_if_not(
+      waiting_, [&](const auto& entry) { return must_give_way(entry.first, entry.second.bytes.size(), now); });
+  if (next == waiting_.end()) return std::nullopt;
+  Png png = std::move(waiting_.extract(next).mapped());
   sent_by_ = std::max(sent_by_, now) + on_link(png.bytes.size());
   return png;
 }

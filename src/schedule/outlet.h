@@ -29,11 +29,14 @@ class Outlet {
   // What a view's PNG is allowed for.
   static size_t png_bytes(const View& view);
 
-  void reserve(const Ticket& ticket, const View& view) { slots_[ticket] = png_bytes(view); }
+  // `client_time` is what the PNG needs on the client's own link.
+  void reserve(const Ticket& ticket, const View& view, Duration client_time) {
+    slots_[ticket] = {png_bytes(view), client_time};
+  }
   // Also drops its PNG, if one is waiting.
   void release(const Ticket& ticket);
 
-  // When drawing must stop. `client_time` is what the PNG needs on the client's own link.
+  // When drawing must stop.
   Time latest_finish(const Ticket& ticket, const View& view, Duration client_time) const;
   // How long the link would need for all that it is sending and all the frames up to this one.
   Duration time_to_clear(const Ticket& ticket, Time now) const;
@@ -41,6 +44,7 @@ class Outlet {
   Duration backlog(Time now) const;
 
   // PNGs leave one at a time, the most pressing first, since sharing the link would make them all late.
+  // A large one waits for a gap between the slots of smaller, more pressing frames, or else for its own slot.
   // A frame's final picture takes the place of its preview.
   void put(const Ticket& ticket, Png png);
   std::optional<Png> take(Time now);
@@ -56,10 +60,17 @@ class Outlet {
  private:
   static constexpr double kUsualComposeSPerMegapixel = 0.04;
 
+  struct Slot {
+    size_t bytes = 0;
+    Duration client_time{};
+  };
+
   Duration on_link(double bytes) const { return from_seconds(bytes / fleet_.link_bytes_per_s); }
+  Time latest_start(const Ticket& ticket, const Slot& slot) const;
+  bool must_give_way(const Ticket& ticket, size_t bytes, Time now) const;
 
   const FleetModel& fleet_;
-  std::map<Ticket, size_t> slots_;
+  std::map<Ticket, Slot> slots_;
   std::map<Ticket, Png> waiting_;
   Time sent_by_;  // When the link will have carried the PNGs that have left, if it is as fast outwards as inwards.
   Time ticked_, woke_;

@@ -15,7 +15,7 @@ class NarrowOutlet : public testing::Test {
   NarrowOutlet() { fleet.link_bytes_per_s = 10.0 * Outlet::png_bytes(view); }
 
   Outlet::Ticket reserve(FrameId frame, Duration due) {
-    outlet.reserve({kTestStart + due, frame}, view);
+    outlet.reserve({kTestStart + due, frame}, view, {});
     return {kTestStart + due, frame};
   }
   Time finish(const Outlet::Ticket& ticket) const { return outlet.latest_finish(ticket, view, {}); }
@@ -50,6 +50,22 @@ TEST_F(NarrowOutlet, PngsLeaveOneAtATimeAndTheMostPressingFirst) {
   EXPECT_EQ(outlet.take(kTestStart + 100ms).value_or(Outlet::Png()).frame, 3);
   EXPECT_FALSE(outlet.take(kTestStart + 150ms));
   EXPECT_EQ(outlet.take(kTestStart + 200ms).value_or(Outlet::Png()).frame, 2);
+}
+
+TEST_F(NarrowOutlet, ALargePatientPngCostsOthersNoMoreThanASmallOneAndGivesWayUntilItsOwnSlot) {
+  const auto pressing = reserve(1, 2000ms);
+  const Time alone = finish(pressing);
+  const View large{.width = 400, .height = 400};
+  const Outlet::Ticket patient{kTestStart + 60s, 2};
+  outlet.reserve(patient, large, {});
+  EXPECT_NEAR(to_seconds(alone - finish(pressing)), 0.1, 1e-3);
+
+  outlet.put(patient, {patient.frame, true, std::string(Outlet::png_bytes(large), 0)});
+  EXPECT_FALSE(outlet.take(kTestStart + 1s));
+  outlet.release(pressing);
+  reserve(3, 58s);
+  EXPECT_FALSE(outlet.take(kTestStart + 57s));
+  EXPECT_TRUE(outlet.take(outlet.latest_finish(patient, large, {}) + 20ms));
 }
 
 TEST_F(NarrowOutlet, AFinalPictureTakesThePlaceOfItsPreviewWhicheverIsMadeFirst) {

@@ -17,6 +17,9 @@ constexpr Duration kShortestDrawing = 300ms;
 // On a link that a usual floor fills for the second of these, a frame waits while others have booked it for the first.
 constexpr double kLongestLinkQueueSeconds = 0.35, kNarrowLinkSeconds = 0.08;
 
+// Later frames' slots on the link may take this share of an admitted frame's time. Beyond it they are refused.
+constexpr double kShareForLaterFrames = 0.25;
+
 // With no more frames than this, a lagging loop is not their doing.
 constexpr size_t kFewFrames = 4;
 
@@ -134,7 +137,6 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
   frame.started = true;
   stream.last_start = now;
-  outlet_.reserve(ticket_of(frame), frame.request.view);
   host_.line_up(frame.id, frame.request.view, frame.timestep);
 }
 
@@ -196,8 +198,24 @@ Opener Scheduler::opener_for(const Frame& frame, Time now) const {
   return {frame.work->lineup(), frame.timestep, fleet_, policy_, frame.times, wishes, seed_for(frame), now};
 }
 
+// Gives the most by which the slot cuts into the time that an admitted frame was promised.
+Duration Scheduler::reserve_slot(const Frame& frame) {
+  std::vector<std::pair<const Frame*, Time>> promises;
+  for (const auto& [id, other] : frames_) {
+    if (!other.promised_finish || other.final_begun) continue;
+    promises.emplace_back(&other, std::min(*other.promised_finish, latest_finish(other)));
+  }
+  outlet_.reserve(ticket_of(frame), frame.request.view, frame.client_time);
+  Duration taken{};
+  for (const auto& [other, finish] : promises) taken = std::max(taken, finish - latest_finish(*other));
+  return taken;
+}
+
 bool Scheduler::admit(Frame& frame, Duration needed, Time now) {
-  const Duration lacking = now + needed - frame.times.finish;
+  const Duration taken = reserve_slot(frame);
+  const Duration lacking = std::max(now + needed - frame.times.finish, taken > 0s ? taken : Duration::min());
+  frame.promised_finish =
+      frame.times.finish - from_seconds(kShareForLaterFrames * to_seconds(frame.times.finish - now));
   Stream& stream = streams_.at(frame.stream);
   if (lacking > 0s && refuse(frame, lacking + needed / 2, now)) {
     stream.patience = 0s;

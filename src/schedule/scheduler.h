@@ -67,11 +67,12 @@ class Scheduler {
     ReadyTimestep timestep;
     std::optional<int64_t> seq;
     FrameTimes times;
-    Duration client_time{};           // For its PNG to cross the client's own link.
-    std::optional<LinkWait> waiting;  // While it waits for room on the link.
-    std::optional<Time> refine_at;    // Until its refinement has been planned or dropped.
-    bool started = false;             // Otherwise it waits behind an older view's picture.
-    bool outdated = false;            // A newer view has come, and this one only owes its floor.
+    Duration client_time{};               // For its PNG to cross the client's own link.
+    std::optional<LinkWait> waiting;      // While it waits for room on the link.
+    std::optional<Time> refine_at;        // Until its refinement has been planned or dropped.
+    std::optional<Time> promised_finish;  // Once admitted: the soonest that later frames may make it stop.
+    bool started = false;                 // Otherwise it waits behind an older view's picture.
+    bool outdated = false;                // A newer view has come, and this one only owes its floor.
     bool shown = false;
     std::optional<Time> preview_begun, final_begun;
     std::shared_ptr<const Subject> subject;
@@ -102,6 +103,7 @@ class Scheduler {
   bool is_link_booked() const;
   void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
   void stop_waiting(Frame& frame);
+  Duration reserve_slot(const Frame& frame);
   bool admit(Frame& frame, Duration needed, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
   void refuse_unranked(Time now);

@@ -66,6 +66,26 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Delivery::final));
 }
 
+TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
+  scheduler.fleet().link_bytes_per_s = 12.5e6;
+  // While it is ranked; too late for its own limit; with a slot that would displace the other; and long after it.
+  for (const auto& [is_ranked, limit_ms] : {std::pair{false, 2000}, {true, 2000}, {true, 3000}, {true, 60'000}}) {
+    ranks = true;
+    const Time asked = now;
+    request(std::nullopt);
+    const StreamId other = scheduler.open("", *this, now);
+    ranks = is_ranked;
+    request_on(other, 1, limit_ms, 4096);
+    run_for(2200ms, none_answers);
+    const auto own = std::ranges::find(delivered, Delivery::final, &Delivery::kind);
+    ASSERT_NE(own, delivered.end());
+    EXPECT_GT(own->at - asked, 1900ms) << limit_ms;
+    scheduler.close(other);
+    delivered.clear();
+    now += 60s;
+  }
+}
+
 TEST_F(Endings, AClientFarAwayIsRefusedToo) {
   send_time = 250ms;
   request(1, 100);

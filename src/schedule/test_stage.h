@@ -48,9 +48,10 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
 
   ScriptedScheduler() { add_test_holders(scheduler.fleet()); }
 
-  void request(std::optional<int64_t> seq, int limit_ms = 2000) {
-    const FrameRequest request{.limit_ms = limit_ms, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
-    scheduler.request(stream, request, timestep, seq, now, now);
+  void request(std::optional<int64_t> seq, int limit_ms = 2000) { request_on(stream, seq, limit_ms, 320); }
+  void request_on(StreamId on, std::optional<int64_t> seq, int limit_ms, int side) {
+    const FrameRequest request{.limit_ms = limit_ms, .view = {.width = side, .height = side, .camera = kTestCamera}};
+    scheduler.request(on, request, timestep, seq, now, now);
     settle();
   }
 
