@@ -126,8 +126,7 @@ void FrameService::take_report(const Connection& from, wire::Report report) {
   TaskResult result = from_wire(std::move(*report.mutable_result()));
   link_probe_.received(result.packed.size(), now);
   const View* view = scheduler_.view_of(result.frame);
-  if (!view) return;
-  if (!is_well_formed(result.packed, view->width, view->height)) {
+  if (view && !is_well_formed(result.packed, view->width, view->height)) {
     spdlog::warn("{} sent a malformed partial image", member->name);
     result = {result.frame, result.task, ResultKind::absent};
   }

@@ -16,9 +16,7 @@ constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
 constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
 
 // Frames that find no room get nothing but their floors, so the last of it is dear where a few frames can fill it.
-constexpr double kBrimPrice = 3e6, kBrimPower = 6;
-
-constexpr double kUnfeltPressure = 0.005;
+constexpr double kBrimPrice = 1e7, kBrimPower = 6;
 
 // A frame with this mean squared error (35 dB) pays the price as it stands. Worse frames pay less, and better ones
 // more.
@@ -61,10 +59,10 @@ class Shop {
   // Whether `price` covers what taking `own` of a resource does to other frames.
   bool is_fair(double price, const Pressure& pressure, double own, double error, double full) const {
     const double soon = pressure.now + own;
-    const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - kUnfeltPressure;
-    const double brim = kBrimPrice * pressure.burst * pressure.burst * std::pow(soon + pressure.burst, kBrimPower);
-    const double going =
-        market_.company * std::max({std::expm1(market_.steepness * felt), kSurgePrice * std::pow(soon, 3), brim});
+    const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - pressure.unfelt;
+    const double surge = kSurgePrice * std::pow(std::max(soon - 2 * pressure.unfelt, 0.0), 3);
+    const double brim = kBrimPrice * std::pow(pressure.burst, 3) * std::pow(soon + pressure.burst, kBrimPower);
+    const double going = market_.company * std::max({std::expm1(market_.steepness * felt), surge, brim});
     const double need = std::pow((error + 1) / kParError, market_.favour);
     return soon <= full && price * need >= going;
   }

@@ -21,8 +21,9 @@ struct Cuts {
 // How full something is that all frames share, as a share of what it can do in this frame's time.
 struct Pressure {
   double now = 0, usually = 0;
-  double burst = 0;  // What the floors of a few more frames would add.
-  double size = 1;   // What it can do in this frame's time: effort, or bytes.
+  double burst = 0;   // What the floors of a few more frames would add.
+  double unfelt = 0;  // Lasting pressure up to this harms nobody, and nor does a burst up to twice this.
+  double size = 1;    // What it can do in this frame's time: effort, or bytes.
 };
 
 // No plan fills more than these shares.

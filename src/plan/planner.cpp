@@ -26,8 +26,9 @@ constexpr double kMostColdRegionBytes = 16e6;
 
 constexpr int kMostTrials = 7;
 constexpr double kBurstFrames = 3;
-// Bytes count as pending while they are still being drawn, and only about this share of them is in anyone's way.
-constexpr double kLinkBookedShare = 0.5;
+// A fleet's backlog lies on a few hot holders, so even a little is felt. Bytes count as pending while they are still
+// being drawn, when they are in nobody's way.
+constexpr double kUnfeltByHolders = 0.005, kUnfeltByLink = 0.14;
 
 bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });
@@ -57,10 +58,11 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   const double effort = fleet.capacity() * seconds;
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
-                  fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort, effort},
-      .link = {fleet.pending_bytes / link_bytes,
-               kLinkBookedShare * fleet.usual_link_backlog_s() / (terms.link_part * seconds),
-               (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, link_bytes},
+                  fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort,
+                  kUnfeltByHolders, effort},
+      .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
+               (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, kUnfeltByLink,
+               link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,
       .company = fleet.company()};
