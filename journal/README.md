@@ -13,6 +13,7 @@ One page for each key design decision: the problem, the options with their numbe
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
+| | [cold-disks](cold-disks.md) | How are 64 MB bricks read in time? |
 | | [network](network.md) | How do nodes talk? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |

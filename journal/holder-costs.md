@@ -32,3 +32,15 @@ pages were five times dearer than small ones here (13 µs against 2.6 for each 4
 
 - That the injected round trip added a timer to each of a holder's sends. It is applied at the gateway's end alone.
 - That caching could only help.
+
+## A second look
+
+A profile of 40 out of 100 slowed holders under load, with blocks of 32³, found about 73% of their time in drawing and packing, 15% in the kernel (over half of it
+waking up, and waking the gateway), 5% in the C library and 2% in TLS. No other fixed cost reached 1.5%.
+
+One was a plain mistake. GCC 12 compiles `std::ranges::copy` from const bytes to a loop over single bytes, and every packet went through that on both sides. It was 0.9% of a holder.
+
+TURNS
+
+Straight after a load, a fast holder still had the freed memory of its batches: 34 MB against 15 at rest, among 100 holders. It went back after 3 to 6 s of quiet,
+and now goes back after 0.5 to 1 s.

@@ -53,6 +53,16 @@ def test_frames_keep_their_promises_while_holders_fail(
     assert {"final", "preview", "superseded"} <= {answer.status for one in record.exchanges for answer in one.answers}
 
 
+def test_frames_keep_their_promises_when_large_bricks_do_not_fit_the_cache(start_cluster: StartCluster) -> None:
+    volume = "--shape", 250, "--block", 128
+    cluster = start_cluster("--set", "log_level=debug", "--set", "holder.cache_mb=20", "--slowdown", "1:8", holders=6)
+    cluster.run("synth", "--dataset", "nova", *volume)
+    record = Record(cluster)
+    run(record, Traffic(timesteps=1), 8, 1, partial(trouble, record, ["pause", "kill", "slow"], 1))
+    assert broken_promises(record, "--synth", "nova", *volume) == []
+    assert any(0 in frame.fields["blocks"]["level"] for one in record.exchanges for frame in one.frames)
+
+
 def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: StartCluster) -> None:
     record = start(start_cluster, "--slowdown", "5:5", *NO_REGIONS)
     homes = [record.cluster.node(name) for name in homes_of(record.cluster, 21)]
