@@ -1,7 +1,7 @@
 # The ray caster
 
-The picture's quality follows the steps that holders can take, so this is where speed pays most directly. `docs/ray-caster.md`
-describes the result. Times here are CPU milliseconds for a whole 1024² frame of the 1024³ supernova in blocks of 32,
+The picture's quality follows the steps that holders can take, so this is where speed pays most directly. This page is
+about the first ray caster, whose passes [beams.md](beams.md) builds on. Times here are CPU milliseconds for a whole 1024² frame of the 1024³ supernova in blocks of 32,
 scaled up from a fixed sample of its scenes (one in 37 at level 0).
 
 The machine was shared, and one binary's time moved by a factor of two from minute to minute. The first comparisons, run one
@@ -102,7 +102,9 @@ Rays are set up in double precision and rebased to the scene, so floats suffice 
 | g++'s scheduling before register allocation | +2% to +8% |
 | `-mtune=znver3 -mno-vzeroupper` | 0 to +4% |
 
-## What is left
+## What was left
+
+[beams.md](beams.md) takes this up.
 
 Sampling is 45% of a level-0 zoom. At level 3, crossing and planning are 30%, and packets of 8×8 rays could share them. Rays are aimed again for every
 scene, which is 7% at level 0.

@@ -15,9 +15,13 @@
 #include <limits>
 #include <tuple>
 
-// A loop that gets the registers to itself.
+// A loop that gets the registers to itself. With all that it calls inside it, a sanitizer would take ages to compile it.
 #undef DLVR_PASS
+#if HWY_IS_ASAN || HWY_IS_TSAN
+#define DLVR_PASS [[maybe_unused]] static
+#else
 #define DLVR_PASS [[maybe_unused]] static HWY_NOINLINE HWY_FLATTEN
+#endif
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {

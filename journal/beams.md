@@ -1,0 +1,88 @@
+# Beams and boxes
+
+## The problem
+
+With [the first ray caster](ray-caster.md), a floor cost a third of level 0 ([floors.md](floors.md)). On a Zen 3, which has no AVX-512,
+floors alone filled the fleet. And the worst frames were close views, whose few cubes only three holders can draw. All three cases
+have voxels that are 8 to 100 pixels wide.
+
+The profile was flat. A floor in fog took 83 cycles for 16 samples: 22 to sample, 16 to shade, 14 to blend, 12 to cross blocks, and the
+rest in planning and finding ranges. Without AVX-512, sampling was 43%. No single pass could give a factor of two, so neighbouring rays
+had to share more of every pass.
+
+## How it was measured
+
+Figures are speed-ups in CPU time, over the four views and four transfer functions of `kernel_bench`. On the shared Zen 5, variants were built
+as shared libraries and timed in turn on each scene, which resolves about 3%. The Zen 3 was a quiet machine, with three runs of each
+variant. Variants without a commit were compiler switches, and were not kept.
+
+## Options
+
+| option | verdict |
+|---|---|
+| **Beams**: up to 8 vectors share planning, voxels and the choice of the transfer function's part | built (2886fb0) |
+| **Boxes**: rays pass the faces between blocks of one level without starting anew | built (2886fb0) |
+| Casting a ray in four, where a bound on the second derivative allows | Not built. By my estimate, kinks at cells' faces alone use the whole margin above 0.05 voxels a pixel, so only the nearest 45 voxels of a view in fog qualify. |
+| Each lane running free through its own faces | Not built. It takes 1.4 samples a voxel against 1.6 to 2.0, but lanes drift a step apart and no longer share a cell. |
+| Running integrals in tables | Not built, for the first version's reasons. Zen 3's gathers make it worse. |
+| 16-bit arithmetic | Not built. Optical depth must be right to about 3e-4, which leaves no bits for the range. |
+
+## What was built
+
+**Boxes.** A face between blocks becomes one more station, at which each lane has its own time. Where a step passes two or three faces, lanes
+sort those times for themselves. A floor in fog went from 61 million crossings to 3, and from 282 million samples to 247. A block that the
+plan leaves out may lie inside a box only if the brick is clear there, and otherwise the box is halved.
+
+**Polynomials for cells.** A beam narrower than a voxel lies in the eight cells around one voxel. Their eight terms are worked out once, and
+each lane picks its own by the three signs of its offset. That is about 30 operations a vector with AVX2, against 80 through a window. It is the
+main reason why AVX2 gains most.
+
+**Runs.** Colour is linear over one piece of the transfer function. So a run of steps within one piece keeps two sums in registers, and colours them
+once. A wide logarithmic slope is cut into several pieces, and each now covers some of its neighbour's values, so fewer steps need both.
+
+| against the first ray caster | level 3 | level 2 | level 1 | level 0 | close cubes at level 0 |
+|---|---|---|---|---|---|
+| Zen 5, AVX-512 | 1.5 | 1.2 | 1.05 | 1.07 | 1.4 to 1.5 |
+| Zen 5, AVX2 alone | 1.9 | 1.45 | 1.2 | 1.25 | 1.95 |
+| Zen 3 (before the last 4% in shading, and prefetching) | 2.0 | 1.65 | 1.3 | 1.05 | 1.5 to 1.7 |
+
+The aim was 2 everywhere in the first and last columns. With AVX-512, floors of an overview on shells or opaque surfaces gain nothing: they are mostly
+boxes' edges, and joining blocks takes a tenth of their time.
+
+## Wrong guesses
+
+- **That the first build would be twice as fast.** By my count of operations it should have been. With AVX2 it was slower than before, because g++ does not flatten
+  through functions that are marked `always_inline`, and left the sampler as a call. Plain `inline` under `flatten` mended that.
+- **That long chains starved the processor.** Profiles pile up at the ends of the chains, as if they did. But the loop for one piece already runs at three quarters of
+  the multipliers' rate, and no way of interleaving helped. Zen 3, ms for a fixed set of floors:
+
+  | one vector at a time | two | four (kept) | shading and blending in two loops | Estrin's scheme | g++'s early scheduling | a part at a time over the beam (kept) |
+  |---|---|---|---|---|---|---|
+  | 340 | 334 | 333 | 327 | 329 | 328 | 310 |
+
+- **That boxes which fall apart cost samples.** Leaving blocks out triples the crossings of a zoom on layers, but changes its samples by under 1%. So I built no
+  masks for blocks that are left out.
+
+## Tried, and not worth their code
+
+| | change |
+|---|---|
+| a shorter series for steps whose value hardly changes (2886fb0) | 0 to 3% slower, as it splits runs |
+| g++'s early scheduling (removed in cf134e9) | 1 to 2% faster, and it stopped clang-tidy |
+| beams chosen at half or 1.5 times the pitch | within 3% |
+| joining no blocks where rays are over 0.2 voxels apart | 5% slower at level 2 |
+| prefetching one row or all nine of a window, not four | 2 to 4% slower from cold memory |
+
+## Two wrong pixels
+
+A fault test drew a ray through a block's edge with an opacity of a million. Rounding gave the ray a sliver of 1e-6 voxels, and so a colour that neither side of the
+jump has. Dropping short stretches would only move that error to the threshold. Where the opacity is high enough for a length's rounding to show, steps shorter than
+1e-4 of their time are now redone in double precision.
+
+That path at first lost the values that a piece covers beyond its start. The fixed seed of the random scenes passed, and 8 of 200 other seeds did not (f879f1a). Run
+other seeds after any change to the kernel.
+
+## What is left
+
+Shading and blending are now 40 to 55% of floors and close views, and are bound by multiplications. On shells, two samples in three still end only clear steps. Bounding a
+beam's values before sampling it would save about a sixth there, by my estimate. Aiming is 8% of a close view.
