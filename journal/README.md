@@ -11,6 +11,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
+| speed | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
 | | [cold-disks](cold-disks.md) | How are 64 MB bricks read in time? |

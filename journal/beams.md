@@ -7,7 +7,7 @@ floors alone filled the fleet. And the worst frames were close views, whose few 
 have voxels that are 8 to 100 pixels wide.
 
 The profile was flat. A floor in fog took 83 cycles for 16 samples: 22 to sample, 16 to shade, 14 to blend, 12 to cross blocks, and the
-rest in planning and finding ranges. Without AVX-512, sampling was 43%. No single pass could give a factor of two, so neighbouring rays
+rest in planning and finding ranges. Without AVX-512, sampling was 40%. No single pass could give a factor of two, so neighbouring rays
 had to share more of every pass.
 
 ## How it was measured
@@ -54,11 +54,11 @@ boxes' edges, and joining blocks takes a tenth of their time.
 - **That the first build would be twice as fast.** By my count of operations it should have been. With AVX2 it was slower than before, because g++ does not flatten
   through functions that are marked `always_inline`, and left the sampler as a call. Plain `inline` under `flatten` mended that.
 - **That long chains starved the processor.** Profiles pile up at the ends of the chains, as if they did. But the loop for one piece already runs at three quarters of
-  the multipliers' rate, and no way of interleaving helped. Zen 3, ms for a fixed set of floors:
+  the multipliers' rate, and no way of interleaving helped. Zen 3, median ms for a fixed set of floors:
 
   | one vector at a time | two | four (kept) | shading and blending in two loops | Estrin's scheme | g++'s early scheduling | a part at a time over the beam (kept) |
   |---|---|---|---|---|---|---|
-  | 340 | 334 | 333 | 327 | 329 | 328 | 310 |
+  | 343 | 335 | 334 | 327 | 331 | 334 | 316 |
 
 - **That boxes which fall apart cost samples.** Leaving blocks out triples the crossings of a zoom on layers, but changes its samples by under 1%. So I built no
   masks for blocks that are left out.
@@ -69,7 +69,7 @@ boxes' edges, and joining blocks takes a tenth of their time.
 |---|---|
 | a shorter series for steps whose value hardly changes (2886fb0) | 0 to 3% slower, as it splits runs |
 | g++'s early scheduling (removed in cf134e9) | 1 to 2% faster, and it stopped clang-tidy |
-| beams chosen at half or 1.5 times the pitch | within 3% |
+| beams chosen at half or 1.5 times the pitch | within 3%, and 7% on close cubes |
 | joining no blocks where rays are over 0.2 voxels apart | 5% slower at level 2 |
 | prefetching one row or all nine of a window, not four | 2 to 4% slower from cold memory |
 

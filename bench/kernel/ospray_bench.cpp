@@ -1,12 +1,16 @@
 // Draws one volume with the ray caster and with OSPRay in turn: the same view, step and number of threads.
 // OSPRay has only linear transfer functions, so both draw the logarithm of the volume.
 #include <CLI/CLI.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <fmt/core.h>
 #include <ospray/ospray.h>
 #include <ospray/ospray_util.h>
 
 #include <chrono>
 #include <fstream>
+#include <latch>
+#include <utility>
 
 #include "base/machine.h"
 #include "protocol/frame_json.h"
@@ -135,9 +139,15 @@ Scene whole_scene(const Geometry& geometry, const Voxels& volume) {
   return scene;
 }
 
-void draw(const Geometry& geometry, const View& view, const Scene& scene, int threads, std::vector<Stripe>& stripes) {
+// Both sides keep their threads from frame to frame, as a holder does.
+void draw(const Geometry& geometry, const View& view, const Scene& scene, boost::asio::thread_pool& pool,
+          std::vector<Stripe>& stripes) {
   const Caster caster(geometry, view, make_optics(view.transfer), scene);
-  in_parallel(stripes.size(), threads, [&](int n) { caster.draw(n, false, stripes[n]); });
+  std::latch drawn(std::ssize(stripes));
+  for (int n = 0; n < std::ssize(stripes); ++n) {
+    boost::asio::post(pool, [&, n] { caster.draw(n, false, stripes[n]), drawn.count_down(); });
+  }
+  drawn.wait();
 }
 
 // Shows that both drew the same thing. OSPRay takes point samples, so thin shells differ most.
@@ -196,6 +206,7 @@ int main(int argc, char** argv) {
   });
   const Scene scene = whole_scene(geometry, volume);
   Peer peer(volume, threads);
+  boost::asio::thread_pool pool(threads);
 
   std::ofstream requests(requests_file);
   fmt::print("threads view     transfer ospray_ms  dlvr_ms  ratio  worst  psnr_db\n");
@@ -213,7 +224,7 @@ int main(int argc, char** argv) {
       double worst = std::numeric_limits<double>::infinity();
       for (int run = 0; run < runs; ++run) {
         theirs.push_back(time_ms([&] { peer.draw(); }));
-        ours.push_back(time_ms([&] { draw(geometry, view, scene, threads, stripes); }));
+        ours.push_back(time_ms([&] { draw(geometry, view, scene, pool, stripes); }));
         worst = std::min(worst, theirs.back() / ours.back());
       }
       std::ranges::sort(theirs), std::ranges::sort(ours);

@@ -18,7 +18,7 @@
 // A loop that gets the registers to itself. With all that it calls inside it, a sanitizer would take ages to compile it.
 #undef DLVR_PASS
 #if HWY_IS_ASAN || HWY_IS_TSAN
-#define DLVR_PASS [[maybe_unused]] static
+#define DLVR_PASS [[maybe_unused]] static HWY_NOINLINE
 #else
 #define DLVR_PASS [[maybe_unused]] static HWY_NOINLINE HWY_FLATTEN
 #endif
