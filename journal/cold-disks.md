@@ -1,7 +1,8 @@
 # Bricks of 64 MB on cold disks
 
 Unless it says otherwise, a figure is from the simulator at true size (600 holders, 500 MB/s disks, 3 GB of cache each, 10 frames a second for
-30 s; [the command](../docs/separate-machines.md)), as a headline in dB for each seed. Level 3 alone gives 10.0.
+30 s; [the command](../docs/separate-machines.md)), as a headline in dB for each seed. Level 3 alone gave 10.0. The score, the ray caster and the
+scheduler changed meanwhile (level 3 now gives 11.7), so compare figures only within a table.
 
 ## The problem
 
@@ -20,7 +21,7 @@ a gateway guessed that a brick was warm if it had asked for it itself, so five o
 | floors before backups that need a fine brick (`7900bbe`) | 24.3, 26.3 | 17.5, 17.5 | 0 of 600 |
 
 The first step's three parts went in together, so their shares are not known. On real processes, the outside checker's `fullsize` went from 26.7
-to 33.6 with it, in one run each.
+to 33.6 with it, and to 48 by `e0fda47`, which has a faster ray caster too. Those are single runs on a busy machine, from the system's cache.
 
 Tracing each hole gave the later steps:
 
@@ -36,7 +37,22 @@ Asking the kernel to read ahead, with no thread of our own, was not built. The c
 
 ## Which blocks share a disk
 
-CUBES
+Cubes of 2³ save tasks and bytes, but at this size links are idle, and one cube is 550 MB on three disks.
+
+| `--cluster-edge` | 1 timestep | 120 timesteps |
+|---|---|---|
+| 2 | 24.1, 26.6, 24.4 | 17.6, 17.4, 17.5 |
+| 1 (chosen for blocks of 256³) | 30.3, 34.7, 34.8 | 8.5 (6 refused), 16.1, 16.1 |
+
+That is a real trade-off, and `policy.cluster_edge` keeps both. We chose the larger gain. Why single blocks lose at 120 is not known. A guess was that
+more of their levels 1 and 2 come from regions, whose 69 MB are read for a few blocks. Splitting such pieces won back only a part:
+
+| a piece that would read over 16 MB of regions (one seed) | 1 timestep | 120 timesteps | first picture at 120, ms (p50) |
+|---|---|---|---|
+| is drawn whole | 29.2 | 15.0 | 465 |
+| is split if it reads 1.5 times its own blocks' bytes | 29.6 | 15.6 | 420 |
+| is always split (chosen) | 29.8 | 15.6 | 310 |
+| the same, with cubes of 2³ | | 17.2 | 307 |
 
 ## Fresh pages
 
@@ -49,9 +65,10 @@ The simulator still assumes 41 ms.
 
 | idea | 1 timestep | 120 timesteps | why |
 |---|---|---|---|
-| as it stood | 24.3, 26.3 | 17.5, 17.5 | |
+| as it stood (`7900bbe`) | 24.3, 26.3 | 17.5, 17.5 | |
 | Add each block's bytes to its price, as effort. | 20.8, 23.9 (at 0.01 a byte) | 13.1, 12.4 (at 0.3) | The hardest views bought less, and the disks stood idle. The trial against each holder's disk already limits a plan. |
 | Steer urgent reads away from disks with other work. | | 17.4, 17.4 | No gain, and first pictures came later. |
+| Leave the disks out of the fleet's urgent backlog, or always allow backups. | 29.2 against 29.2 | 15.0 and 14.8 against 15.2 | A wrong guess at why frames had begun to end as their floors. |
 
 These were a line or two each, and were not committed.
 

@@ -40,7 +40,8 @@ waking up, and waking the gateway), 5% in the C library and 2% in TLS. No other 
 
 One was a plain mistake. GCC 12 compiles `std::ranges::copy` from const bytes to a loop over single bytes, and every packet went through that on both sides. It was 0.9% of a holder.
 
-TURNS
+Turns of 20 ms instead of 50 brought the simulated first picture from 218 to 198 ms at the median, and from 448 to 431 at the 95th percentile, for 0.4 dB
+(one seed). The simulator does not even charge for their wake-ups, so turns stay at 50 ms.
 
-Straight after a load, a fast holder still had the freed memory of its batches: 34 MB against 15 at rest, among 100 holders. It went back after 3 to 6 s of quiet,
-and now goes back after 0.5 to 1 s.
+Straight after a load, a fast holder still has the freed memory of its batches. Among 100 holders the largest heap was 34 MB, against 15 at rest, and took about 4 s
+to fall. It is now trimmed after half a second of quiet, and fell from 46 to 17 MB within a second. That shortens the peak, and does not lower it.

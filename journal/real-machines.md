@@ -44,7 +44,7 @@ forwarder, or the busy machine.
 
 In simulation, 69% of frames have holes once users spread over 120 timesteps of 64 MB blocks. Slow disks seemed the cause, but ten
 times faster ones leave 55%. Level 3 alone leaves 7%, with holders busy 17% of the time against 87%. That suggests that finer work
-crowds out the floors, and admission refuses nothing meanwhile. Start there.
+crowds out the floors, and admission refuses nothing meanwhile. [cold-disks.md](cold-disks.md) has the cause.
 
 ## Checking at full size
 
