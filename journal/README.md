@@ -9,9 +9,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
 | | [pricing](pricing.md) | Which frames get the fleet's time? Plan once, or in waves? |
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
+| | [previews](previews.md) | How does a first picture come at once, without costing detail? |
+| | [overload](overload.md) | What collapses under five times the load, or on a narrow link? |
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
-| speed | [beams](beams.md) | How much can neighbouring rays share? |
+| | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
 | | [cold-disks](cold-disks.md) | How are 64 MB bricks read in time? |

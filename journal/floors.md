@@ -1,5 +1,7 @@
 # Whether every frame needs a floor
 
+This was the first version's choice. [previews.md](previews.md) tells how most of its cost went away.
+
 ## The problem
 
 The starting design covers every view at level 3 first, shows that, and then refines. We expected the floor to cost an

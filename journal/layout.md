@@ -30,8 +30,8 @@ requests) decides nothing. Small datasets get single blocks, since they have too
 ## Blending on other nodes
 
 It was not built. At 1 Gbit/s a gateway's link is 9% busy. At 100 Mbit/s it binds hard: floors alone are 1 to 6 MB, and
-fill 60% of it. Frames also share that link fairly and not by deadline, so a later floor makes an earlier one late. Holding
-back a frame's orders until the link has room would be the first thing to try, and blending elsewhere the second.
+fill 60% of it. Frames also share that link fairly and not by deadline, so a later floor makes an earlier one late. [overload.md](overload.md)
+has what was done about that.
 
 ## Wrong guess
 

@@ -1,5 +1,7 @@
 # Who gets the fleet's time
 
+[previews.md](previews.md) has the later finding that these prices were far too high.
+
 ## The problem
 
 The headline is the worst 5% of frames, and views differ enormously. At 1024² a fog zoom reaches 33 dB between levels 3 and
