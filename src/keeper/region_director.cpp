@@ -24,6 +24,11 @@ constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
 
 TierKey key_of(const Ledger& ledger, const RegionTier& tier) { return {ledger.key(), tier.finest, ledger.content()}; }
 
+// A little short of where the holder itself refuses regions, at nine tenths.
+bool has_room(const Roster::Member& member) {
+  return !member.room_bytes || *member.room_bytes > (*member.room_bytes + member.used_bytes) / 9;
+}
+
 std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
   std::vector<HolderId> kept;
   std::ranges::copy_if(holders, std::back_inserter(kept),
@@ -213,7 +218,8 @@ std::vector<RegionHost> RegionDirector::hosts() const {
   for (const auto& [id, member] : context_.roster.members()) {
     if (member.draining || member.has_failed_since(grace_began)) continue;
     const auto avoided = avoided_until_.find(id);
-    const bool can_take = member.is_live() && (avoided == avoided_until_.end() || avoided->second < now);
+    const bool can_take =
+        member.is_live() && has_room(member) && (avoided == avoided_until_.end() || avoided->second < now);
     hosts.push_back({id, member.group, member.speed(), can_take, member.has_been_up_since(grace_began)});
   }
   return hosts;
