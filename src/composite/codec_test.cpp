@@ -17,8 +17,8 @@
 namespace dlvr {
 namespace {
 
-// The codec's share of the margin, in 8-bit levels.
-constexpr double kShare = 0.7;
+// In 8-bit levels. The codec's share of the margin is 0.7, and these seeded cases stay a little within it.
+constexpr double kShare = 0.65;
 
 // Not premultiplied.
 struct Tint {

@@ -82,8 +82,11 @@ class FleetModel {
 
   // What the gateway can take in, until it has been measured.
   double link_bytes_per_s = 50e6;
-  double pending_bytes = 0;  // What its frames still expect.
-  double waiting_bytes = 0;  // The floors of the frames that wait for room on the link.
+  double pending_bytes = 0;     // What its frames still expect.
+  double background_bytes = 0;  // Those of them that holders draw only in their spare time.
+  double waiting_bytes = 0;     // The floors of the frames that wait for room on the link.
+  // The pending bytes that would delay an interactive frame's. Those of the background do only once they fill the link.
+  double pressing_bytes(Time now) const { return pending_bytes - (is_link_full(now) ? 0 : background_bytes); }
   void note_received(size_t bytes, Time now);
   // Whether it has lately been taking in nearly all that it can.
   bool is_link_full(Time now) const;

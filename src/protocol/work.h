@@ -20,7 +20,7 @@ using TaskId = uint32_t;   // Unique within one frame.
 enum class Priority : uint8_t {
   urgent,      // Floors, and backups near a deadline.
   normal,      // Refinement.
-  background,  // Refinement with a long limit, or beyond its user's share.
+  background,  // Refinement and heavy floors with a long limit, and work beyond its user's share.
 };
 constexpr int kPriorities = 3;
 

@@ -62,6 +62,7 @@ void Dispatcher::send(DrawingId id, const Sharing& sharing, Priority priority, D
     const double bytes = share.part * assigner_.bytes(drawing.sketch);
     attempts_.push_back({id, share.by.holder, priority, due, share.stripes, now, share.finish, share.part, bytes});
     fleet_.pending_bytes += bytes;
+    if (priority == Priority::background) fleet_.background_bytes += bytes;
     drawing.tasks.push_back(task.id);
     post_.tasks[share.by.holder].push_back(std::move(task));
   }
@@ -80,6 +81,8 @@ double Dispatcher::order(DrawingId id, const Sharing& sharing, Priority priority
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
   fleet_.pending_bytes = std::max(fleet_.pending_bytes - attempt.bytes, 0.0);
+  if (attempt.priority != Priority::background) return;
+  fleet_.background_bytes = std::max(fleet_.background_bytes - attempt.bytes, 0.0);
 }
 
 void Dispatcher::cancel(TaskId id) {

@@ -38,7 +38,8 @@ FrameWork::FrameWork(std::shared_ptr<const Lineup> lineup, ReadyTimestep timeste
 
 void FrameWork::start_floor(const PassPlan& plan, Time now) {
   has_floor_ = true;
-  start(plan, {true, false}, Due::finish, now);
+  // One that is less urgent than it may be leaves time to be hurried.
+  start(plan, {true, false}, plan.priority > floor_priority_ ? Due::rescue : Due::finish, now);
 }
 
 void FrameWork::start_refinement(PassPlan plan, Time now) {
@@ -206,7 +207,7 @@ bool FrameWork::fall_back(PlaceId place, Level least, Time now, Haste haste) {
 
 void FrameWork::tick(Time now) {
   hedger_.hedge_stragglers(times_, now);
-  if (refining_ && now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
+  if (now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
   if (refining_ && now >= times_.last_chance() && !std::exchange(insured_, true)) insure(now);
 }
 

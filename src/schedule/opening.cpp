@@ -28,6 +28,10 @@ constexpr Crowd kCrowded{0.3, 0.08, 0.2}, kSwamped{0.4, 0.12, 0.45};
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;
 
+// With urgent work for this long, a frame that can wait would get interactive ones refused. Its floor goes to the
+// background if it is expected there within this share of its time, or if no interactive frame could be as heavy.
+constexpr double kHeavyFloorSeconds = 0.25, kPatientShareOfTime = 0.7, kHeaviestUrgentSeconds = 5;
+
 }  // namespace
 
 Opener::Opener(const Lineup& lineup, const ReadyTimestep& timestep, const FleetModel& fleet,
@@ -42,8 +46,17 @@ Opener::Opener(const Lineup& lineup, const ReadyTimestep& timestep, const FleetM
       now_(now) {}
 
 PassPlan Opener::plan_floor(const PassPlan& finer) const {
-  const PassTerms terms{wishes_.beyond_share ? Priority::background : Priority::urgent, now_, times_.finish, seed_};
-  return dlvr::plan_floor(lineup_, timestep_, fleet_, policy_.one_level.value_or(kCoarsest), terms, finer);
+  const auto plan = [&](Priority priority) {
+    const PassTerms terms{priority, now_, times_.finish, seed_};
+    return dlvr::plan_floor(lineup_, timestep_, fleet_, policy_.one_level.value_or(kCoarsest), terms, finer);
+  };
+  if (wishes_.beyond_share) return plan(Priority::background);
+  PassPlan urgent = plan(Priority::urgent);
+  const double own_s = std::max(urgent.effort / fleet_.capacity(), urgent.bytes / fleet_.link_bytes_per_s);
+  if (!wishes_.in_background || own_s < kHeavyFloorSeconds) return urgent;
+  PassPlan patient = plan(Priority::background);
+  const bool fits = time_needed(patient) < kPatientShareOfTime * (times_.finish - now_);
+  return fits || own_s > kHeaviestUrgentSeconds ? patient : urgent;
 }
 
 RefinementTerms Opener::refinement_terms() const {
@@ -62,13 +75,13 @@ PassPlan Opener::plan_refinement() const {
 
 Duration Opener::time_needed(const PassPlan& floor) const {
   const double left_s = std::max(to_seconds(times_.finish - now_), 1e-3);
-  const double wait_s =
-      wishes_.beyond_share ? fleet_.backlog_s(Priority::background, left_s, now_) : fleet_.urgent_backlog_s();
+  const bool is_urgent = floor.priority == Priority::urgent;
+  const double wait_s = is_urgent ? fleet_.urgent_backlog_s() : fleet_.backlog_s(floor.priority, left_s, now_);
+  const double bytes_ahead = (is_urgent ? fleet_.pressing_bytes(now_) : fleet_.pending_bytes) + fleet_.waiting_bytes;
   const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
   const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
-  return from_seconds(
-      std::max(margin * to_seconds(floor.finish - now_),
-               kLinkMargin * (fleet_.pending_bytes + fleet_.waiting_bytes + floor.bytes) / fleet_.link_bytes_per_s));
+  return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
+                               kLinkMargin * (bytes_ahead + floor.bytes) / fleet_.link_bytes_per_s));
 }
 
 // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues and quick reads.

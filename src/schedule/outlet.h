@@ -48,6 +48,8 @@ class Outlet {
   // A frame's final picture takes the place of its preview.
   void put(const Ticket& ticket, Png png);
   std::optional<Png> take(Time now);
+  // When the link will have carried the PNGs that have left, if it is as fast outwards as inwards.
+  Time sent_by() const { return sent_by_; }
 
   // Each gap between ticks, while there are frames, shows how far the gateway's loop lags.
   void note_tick(Duration gap, Time now);
@@ -72,8 +74,7 @@ class Outlet {
   const FleetModel& fleet_;
   std::map<Ticket, Slot> slots_;
   std::map<Ticket, Png> waiting_;
-  Time sent_by_;  // When the link will have carried the PNGs that have left, if it is as fast outwards as inwards.
-  Time ticked_, woke_;
+  Time sent_by_, ticked_, woke_;
   double lag_s_ = 0, usual_gap_s_ = 0;
   double compose_s_per_megapixel_ = kUsualComposeSPerMegapixel;  // Nearer the worst of late than the mean.
 };

@@ -151,24 +151,25 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
                                   seed_for(*frame), is_beyond_share(*frame) ? Priority::background : Priority::urgent);
   const Opener opener = opener_for(*frame, now);
   PassPlan floor = opener.plan_floor();
-  fleet_.note_arrival({floor.effort, floor.bytes}, are_others_about(frame->stream, now), now);
   const double link_bytes = std::max<double>(floor.bytes, Outlet::png_bytes(frame->request.view));
   streams_.at(frame->stream).picture_step =
       from_seconds(std::max(floor.effort / (kDragShareOfFleet * fleet_.capacity()),
                             link_bytes / (kDragShareOfLink * fleet_.link_bytes_per_s)));
   if (!admit(*frame, std::max(opener.time_needed(floor), outlet_.time_to_clear(ticket_of(*frame), now)), now)) return;
+  if (floor.priority == frame->work->floor_priority())
+    fleet_.note_arrival({floor.effort, floor.bytes}, are_others_about(frame->stream, now), now);
 
   const Duration own_time = std::max(floor.finish - now, from_seconds(floor.bytes / fleet_.link_bytes_per_s));
   const Time latest_start = frame->times.rescue - 2 * own_time;
-  if (now >= latest_start || (!is_link_booked() && fleet_.waiting_bytes == 0))
+  if (now >= latest_start || (!is_link_booked(now) && fleet_.waiting_bytes == 0))
     return begin(*frame, opener, std::move(floor), now);
   frame->waiting = {floor.bytes, latest_start};
   fleet_.waiting_bytes += floor.bytes;
 }
 
 // Connections share a link evenly, so a later frame's answers would make an earlier one's late.
-bool Scheduler::is_link_booked() const {
-  return fleet_.pending_bytes > kLongestLinkQueueSeconds * fleet_.link_bytes_per_s &&
+bool Scheduler::is_link_booked(Time now) const {
+  return fleet_.pressing_bytes(now) > kLongestLinkQueueSeconds * fleet_.link_bytes_per_s &&
          fleet_.usual_floor().bytes > kNarrowLinkSeconds * fleet_.link_bytes_per_s;
 }
 
@@ -228,8 +229,10 @@ bool Scheduler::admit(Frame& frame, Duration needed, Time now) {
 
 // Gives false, and does nothing, if a refusal would be late.
 bool Scheduler::refuse(Frame& frame, Duration lacking, Time now) {
-  FrameSink& sink = *streams_.at(frame.stream).sink;
-  if (policy_.one_level || now + sink.time_to_drain() > frame.times.arrived + kLatestRefusal) return false;
+  const Stream& stream = streams_.at(frame.stream);
+  FrameSink& sink = *stream.sink;
+  const Time leaves = std::max(now + sink.time_to_drain(), stream.sent_by);
+  if (policy_.one_level || leaves > frame.times.arrived + kLatestRefusal) return false;
   const int64_t retry_limit_ms = frame.request.limit_ms + lacking / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   end(frame);
@@ -291,7 +294,7 @@ void Scheduler::tick(Time now) {
     if (now > frame.times.rescue) ask_client_time(frame);
     frame.times.finish_by(latest_finish(frame));
     if (frame.waiting) {
-      if (is_link_booked() && now < std::min(frame.waiting->latest_start, frame.times.rescue)) continue;
+      if (is_link_booked(now) && now < std::min(frame.waiting->latest_start, frame.times.rescue)) continue;
       stop_waiting(frame);
       const Opener opener = opener_for(frame, now);
       begin(frame, opener, opener.plan_floor(), now);
@@ -344,6 +347,7 @@ void Scheduler::deliver(Time now) {
     Stream& stream = streams_.at(frame.stream);
     while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
     frame.shown = true;
+    stream.sent_by = outlet_.sent_by();
     const double excess = static_cast<double>(png->bytes.size()) / Outlet::png_bytes(frame.request.view);
     if (png->final) stream.png_excess = std::clamp(std::max(excess, 0.9 * stream.png_excess), 1.0, kMostPngExcess);
     stream.sink->frame(frame.seq, png->final, std::move(png->bytes));

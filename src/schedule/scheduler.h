@@ -85,8 +85,9 @@ class Scheduler {
     Time opened;
     std::deque<FrameId> frames;  // The oldest first.
     std::optional<Time> last_request, last_start;
-    Duration picture_step{};              // How often the fleet and the link can spare a picture like the last.
-    double png_excess = 1;                // How far its recent PNGs were above the usual allowance.
+    Time sent_by;             // When its last PNG will have crossed the gateway's link. A notice cannot pass it.
+    Duration picture_step{};  // How often the fleet and the link can spare a picture like the last.
+    double png_excess = 1;    // How far its recent PNGs were above the usual allowance.
     Duration patience = Duration::max();  // How long a view may wait: less, the tighter the last one was.
   };
 
@@ -100,7 +101,7 @@ class Scheduler {
   bool is_beyond_share(const Frame& frame) const;
   uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
   Opener opener_for(const Frame& frame, Time now) const;
-  bool is_link_booked() const;
+  bool is_link_booked(Time now) const;
   void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
   void stop_waiting(Frame& frame);
   Duration reserve_slot(const Frame& frame);

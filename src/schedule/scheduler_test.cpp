@@ -86,6 +86,16 @@ TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
   }
 }
 
+TEST_F(Endings, AHeavyFloorThatCanWaitDoesNotGetInteractiveFramesRefused) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  request_on(scheduler.open("", *this, now), 7, 600'000, 4096);
+  ASSERT_THAT(sent, testing::Not(IsEmpty()));
+  for (const SentTask& task : sent) EXPECT_EQ(task.task.priority, Priority::background);
+  run_for(100ms, none_answers);
+  request(1, 5000);
+  EXPECT_THAT(kinds_for(1), IsEmpty());
+}
+
 TEST_F(Endings, AClientFarAwayIsRefusedToo) {
   send_time = 250ms;
   request(1, 100);
