@@ -16,16 +16,46 @@ from datetime import datetime
 from functools import partial
 from pathlib import Path
 
-from harness import Cluster
+from harness import Cluster, Json
 from promises import broken_promises
 from recording import Record
-from traffic import Traffic, run, trouble
+from traffic import Traffic, run, some_transfer, trouble
 
 SECONDS = 25
 CLUSTER = "--holders 18 --gateways 2 --groups 6 --faults --link-mbit 100 --rtt-ms 40 --set log_level=debug"
 VOLUME = "--shape 192 --block 16"
 LIMITS_MS = 100, 150, 300, 700, 2000, 2000, 8000
 SIZES = (1, 1), (97, 61), (512, 512), (1, 4096), (4096, 3), (1024, 768)
+
+
+def odd_transfer(dice: random.Random) -> Json:
+    value, width = 10 ** dice.uniform(-2, 1), 10 ** dice.uniform(-7, 0)
+    opacity = 10 ** dice.choice([-3, 0, 2, 5, 12])
+    spike = [[value, 1, 0, 0, 0], [value * (1 + width), 0, 1, 0, opacity], [value * (1 + 2 * width), 0, 0, 1, 0]]
+    vast = [[1e-30, 1, 0, 0, 0], [1e30, 0, 1, 1, opacity]]
+    ragged = [[1e-3 * 1.1**n, dice.random(), n % 2, 1, dice.choice([0, 0, opacity])] for n in range(120)]
+    points = dice.choice([spike, spike, vast, ragged, [[1, 1, 0.5, 0, opacity]]])
+    return {"scale": dice.choice(["log", "linear"]), "unit_length": 10 ** dice.uniform(-1, 3), "points": points}
+
+
+def odd_view(dice: random.Random) -> Json:
+    """Cameras and clip boxes on blocks' faces, edges and corners, with extreme lenses."""
+
+    def place() -> list[float]:
+        return [16 * dice.randint(0, 12) + dice.choice([0, 0, 1e-4, 0.5, 7.3]) for _ in range(3)]
+
+    direction = dice.choice([(1, 0, 0), (0, -1, 0), (1, 1, 0), (1, -1, 1), (1, 1e-6, 0), (0.3, 0.8, -0.5)])
+    target, distance = place(), dice.choice([16, 64, 400, 1e5])
+    lens = dice.choice([{"fov_deg": fov} for fov in (0.05, 30, 90, 170)] + [{"ortho_height": h} for h in (1, 64, 512)])
+    position = [at - distance * step for at, step in zip(target, direction, strict=True)]
+    view = {
+        "camera": {"position": position, "target": target, "up": dice.choice([[0, 0, 1], [0.1, 0.2, -1]]), **lens},
+        "transfer": dice.choice([odd_transfer, odd_transfer, some_transfer])(dice),
+        "background": dice.choice([[0, 0, 0], [1, 1, 1]]),
+    }
+    low, sides = place(), dice.sample([0.01, 1, 16, 200, 200, 200], 3)
+    clip = {"min": low, "max": [at + side for at, side in zip(low, sides, strict=True)]}
+    return view | dice.choice([{}, {}, {"clip": clip}])
 
 
 @dataclass
@@ -35,6 +65,8 @@ class Scenario:
     faults: str = "pause kill cut slow"
     most_out: int = 2
     gateway_faults: str = ""
+    catalog_faults: str = ""
+    pixels: int = 16  # Of each frame are held against the reference.
 
 
 SCENARIOS = {
@@ -45,6 +77,11 @@ SCENARIOS = {
     "narrow": Scenario("--slowdown 4:40 --gateway-mbit 30"),
     "overload": Scenario("--slowdown 20:200", Traffic(24, 4, (300, 1000, 2000), ((512, 512), (1024, 768)))),
     "gateways": Scenario(gateway_faults="pause cut pause"),
+    "catalog": Scenario(gateway_faults="pause pause", catalog_faults="pause kill"),
+    "odd": Scenario(
+        traffic=Traffic(6, 4, (150, 700, 2000), ((1, 1), (33, 33), (64, 64)), change=odd_view), pixels=1024
+    ),
+    "figures": Scenario(traffic=Traffic(6, 2, (300, 2000, 2000, 15_000), (*SIZES, (3000, 3000)))),
 }
 
 
@@ -53,6 +90,14 @@ def trouble_gateways(record: Record, kinds: list[str], dice: random.Random, _: f
         time.sleep(dice.uniform(2, 5))
         with record.outage(kind, dice.choice(record.cluster.gateways)):
             time.sleep(dice.uniform(0.5, 3))
+
+
+def trouble_catalog(record: Record, kinds: list[str], dice: random.Random, _: float) -> None:
+    """All of it, for longer than a gateway's lease."""
+    for kind in kinds:
+        time.sleep(dice.uniform(1, 3))
+        with record.outage(kind, *record.cluster.catalog):
+            time.sleep(dice.uniform(6, 9))
 
 
 def note_stalls(_: random.Random, end: float) -> None:
@@ -68,7 +113,8 @@ def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
     record = Record(cluster)
     holders = partial(trouble, record, scenario.faults.split(), scenario.most_out)
     gateways = partial(trouble_gateways, record, scenario.gateway_faults.split())
-    run(record, scenario.traffic, SECONDS, seed, holders, gateways, note_stalls)
+    catalog = partial(trouble_catalog, record, scenario.catalog_faults.split())
+    run(record, scenario.traffic, SECONDS, seed, holders, gateways, catalog, note_stalls)
     cluster.down()
     answers = [answer for exchange in record.exchanges for answer in exchange.answers]
     frames = [answer.fields for answer in answers if isinstance(answer.body, bytes)]
@@ -76,7 +122,7 @@ def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
     counts.update(event["kind"] for frame in frames for event in frame["events"])
     counts["holed"] = sum(-1 in frame["blocks"]["level"] for frame in frames)
     print(f"{len(record.exchanges)} requests: {dict(counts)}")
-    return broken_promises(record, "--synth", "nova", *VOLUME.split())
+    return broken_promises(record, "--synth", "nova", *VOLUME.split(), pixels=scenario.pixels)
 
 
 def main() -> int:

@@ -119,7 +119,7 @@ def check_manifests(record: Record) -> Iterator[str]:
                 yield f"{describe(exchange)}: another frame of this view has other scores"
 
 
-def check_pictures(record: Record, *truth: object) -> Iterator[str]:
+def check_pictures(record: Record, *truth: object, pixels: int) -> Iterator[str]:
     """The pixels, the listing, the holes and the order rule. `truth` is what `dlvr verify` needs to know the voxels."""
     frames = [(exchange, frame) for exchange in record.exchanges for frame in exchange.frames]
 
@@ -129,7 +129,7 @@ def check_pictures(record: Record, *truth: object) -> Iterator[str]:
             assert isinstance(frame.body, bytes)
             file.write(frame.body)
             file.flush()
-            done = dlvr("verify", file.name, "--json", "--pixels", 16, "--seed", number, *truth, check=False)
+            done = dlvr("verify", file.name, "--json", "--pixels", pixels, "--seed", number, *truth, check=False)
         assert done.stdout, done.stderr
         return [f"{describe(exchange)}: {violation}" for violation in json.loads(done.stdout)["violations"]]
 
@@ -173,7 +173,8 @@ def check_events(record: Record) -> Iterator[str]:
                     break
 
 
-def broken_promises(record: Record, *truth: object) -> list[str]:
+def broken_promises(record: Record, *truth: object, pixels: int = 16) -> list[str]:
     streams = (line for user in record.users for line in check_stream(record, user))
     checks = check_time, check_refusals, check_manifests, check_events
-    return [*streams, *(line for check in checks for line in check(record)), *check_pictures(record, *truth)]
+    pictures = check_pictures(record, *truth, pixels=pixels)
+    return [*streams, *(line for check in checks for line in check(record)), *pictures]

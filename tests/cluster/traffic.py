@@ -21,6 +21,7 @@ class Traffic:
     sizes: Sequence[tuple[int, int]] = ((1, 1), (97, 61), (256, 256), (3, 700))
     drag_steps_s: Sequence[float] = (0.02, 0.1, 0.25)
     timesteps: int = 2
+    change: Callable[[random.Random], Json] = lambda _: {}  # Gives keys that replace the request's own.
 
 
 def some_transfer(dice: random.Random) -> Json:
@@ -47,7 +48,7 @@ def some_request(dice: random.Random, traffic: Traffic) -> Json:
         "height": height,
         "camera": camera,
         "transfer": some_transfer(dice),
-    }
+    } | traffic.change(dice)
 
 
 def explore(record: Record, traffic: Traffic, gateway: int, dice: random.Random, end: float) -> None:
@@ -56,7 +57,9 @@ def explore(record: Record, traffic: Traffic, gateway: int, dice: random.Random,
         while time.time() < end:
             request, step_s = some_request(dice, traffic), dice.choice(traffic.drag_steps_s)
             for turn in range(dice.choice([1, 1, 1, 4, 12])):
-                camera = {**request["camera"], "azimuth_deg": request["camera"]["azimuth_deg"] + turn // 2}
+                camera = dict(request["camera"])
+                if "azimuth_deg" in camera:
+                    camera["azimuth_deg"] += turn // 2
                 exchange = user.send({**request, "camera": camera, "limit_ms": dice.choice(traffic.limits_ms)})
                 time.sleep(step_s)
             time.sleep(max(0, min(exchange.due - time.time(), dice.uniform(0.3, 3))))
