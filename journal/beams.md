@@ -46,7 +46,7 @@ once. A wide logarithmic slope is cut into several pieces, and each now covers s
 | Zen 5, AVX2 alone | 1.9 | 1.45 | 1.2 | 1.25 | 1.95 |
 | Zen 3 (before the last 4% in shading, and prefetching) | 2.0 | 1.65 | 1.3 | 1.05 | 1.5 to 1.7 |
 
-The aim was 2 everywhere in the first and last columns. With AVX-512, floors of an overview on shells or opaque surfaces gain nothing: they are mostly
+The aim was 2 everywhere in the first and last columns. With AVX-512, floors of an overview on shells or opaque surfaces gain nothing, or lose up to a tenth: they are mostly
 boxes' edges, and joining blocks takes a tenth of their time.
 
 ## Wrong guesses
@@ -81,6 +81,11 @@ jump has. Dropping short stretches would only move that error to the threshold. 
 
 That path at first lost the values that a piece covers beyond its start. The fixed seed of the random scenes passed, and 8 of 200 other seeds did not (f879f1a). Run
 other seeds after any change to the kernel.
+
+## Sanitizers
+
+Four sizes of beam on four targets took the kernel's compile under ASan and UBSan from 105 s to over six minutes. Neither `-O1` nor dropping the checks of
+scopes and pointers was enough alone. Together they take about a minute.
 
 ## What is left
 
