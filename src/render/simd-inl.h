@@ -15,7 +15,7 @@
 #include <limits>
 #include <tuple>
 
-// A loop that gets the registers to itself. With all that it calls inside it, a sanitizer would take ages to compile it.
+// A loop that gets the registers to itself. Flattened, it would take a sanitizer minutes to compile.
 #undef DLVR_PASS
 #if HWY_IS_ASAN || HWY_IS_TSAN
 #define DLVR_PASS [[maybe_unused]] static HWY_NOINLINE
