@@ -8,15 +8,13 @@ from __future__ import annotations
 
 import random
 import sys
-import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
-from pathlib import Path
 
-from harness import Cluster, Json
+from harness import Cluster, Json, temporary_cluster
 from promises import broken_promises
 from recording import Record
 from traffic import Traffic, run, some_transfer, trouble
@@ -128,16 +126,11 @@ def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
 def main() -> int:
     seed, status = int(sys.argv[1]), 0
     for name in sys.argv[2:] or SCENARIOS:
-        with tempfile.TemporaryDirectory() as folder:
-            cluster = Cluster(Path(folder))
-            cluster.up(*CLUSTER.split(), *SCENARIOS[name].options.split(), "--seed", seed)
-            print(name, end=": ")
-            try:
-                for line in audit(cluster, SCENARIOS[name], seed):
-                    print("  ", line, flush=True)
-                    status = 1
-            finally:
-                cluster.down()
+        print(name, end=": ")
+        with temporary_cluster(*CLUSTER.split(), *SCENARIOS[name].options.split(), "--seed", seed) as cluster:
+            for line in audit(cluster, SCENARIOS[name], seed):
+                print("  ", line, flush=True)
+                status = 1
     return status
 
 

@@ -12,19 +12,17 @@ import http.client
 import io
 import random
 import sys
-import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 from PIL import Image
 
-from harness import Answer, Cluster, Json, Node
+from harness import Answer, Cluster, Json, Node, temporary_cluster
 from recording import Record
 
 # Two blocks, both filled with the number of their generation. The picture's red is four times that.
@@ -124,13 +122,8 @@ def audit(cluster: Cluster, seed: int, seconds: float) -> list[str]:
 
 
 def main() -> int:
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder))
-        cluster.up("--holders", 9, "--gateways", 3, "--groups", 3, "--faults", "--rtt-ms", 20)
-        try:
-            broken = audit(cluster, int(sys.argv[1]), float(sys.argv[2]) if sys.argv[2:] else 90)
-        finally:
-            cluster.down()
+    with temporary_cluster("--holders", 9, "--gateways", 3, "--groups", 3, "--faults", "--rtt-ms", 20) as cluster:
+        broken = audit(cluster, int(sys.argv[1]), float(sys.argv[2]) if sys.argv[2:] else 90)
     print(*broken, sep="\n")
     return int(bool(broken))
 

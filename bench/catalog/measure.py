@@ -10,12 +10,11 @@ import argparse
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests/cluster"))
-from harness import DLVR, Cluster, Node, wait_for
+from harness import DLVR, Cluster, Node, temporary_cluster, wait_for
 
 
 def memory_mb(pid: int, field: str = "VmRSS") -> int:
@@ -79,15 +78,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--timesteps", type=int, default=120)
     timesteps = parser.parse_args().timesteps
-    with tempfile.TemporaryDirectory() as folder, socket.socket() as refusing:
+    with socket.socket() as refusing:
         refusing.bind(("127.0.0.1", 0))
-        cluster = Cluster(Path(folder))
-        cluster.up("--holders", 3, "--set", "repair_grace_s=3600")
-        try:
+        with temporary_cluster("--holders", 3, "--set", "repair_grace_s=3600") as cluster:
             measure(cluster, timesteps, f"127.0.0.1:{refusing.getsockname()[1]}")
-        finally:
-            for node in cluster.nodes:
-                node.kill()
 
 
 if __name__ == "__main__":

@@ -5,12 +5,11 @@ from __future__ import annotations
 
 import argparse
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests/cluster"))
-from harness import Cluster, Node, wait_for
+from harness import Cluster, Node, temporary_cluster, wait_for
 from uploads import block_bytes_on, status_of
 
 LINK_MBIT = 100
@@ -42,20 +41,14 @@ def main() -> None:
     parser.add_argument("--holders", type=int, default=60)
     parser.add_argument("--timesteps", type=int, default=1, help="of 512^3 voxels, each 2.3 GB of disk")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder))
-        settings = "--set", "repair_grace_s=600", "--set", "region_copies=0,0,0"
-        injected = "--link-mbit", LINK_MBIT, "--rtt-ms", 40, "--slowdown", "2:20", "--seed", 1
-        cluster.up("--holders", options.holders, "--groups", 6, *settings, *injected)
-        try:
-            cluster.run("synth", "--dataset", "nova", "--shape", 512, "--block", 32, "--timesteps", options.timesteps)
-            by_size = sorted(cluster.holders, key=block_bytes_on)
-            middle = len(by_size) // 2
-            for holder in *by_size[middle - 2 : middle + 2], *by_size[-2:]:
-                measure(cluster, holder)
-        finally:
-            for node in cluster.nodes:
-                node.kill()
+    settings = "--set", "repair_grace_s=600", "--set", "region_copies=0,0,0"
+    injected = "--link-mbit", LINK_MBIT, "--rtt-ms", 40, "--slowdown", "2:20", "--seed", 1
+    with temporary_cluster("--holders", options.holders, "--groups", 6, *settings, *injected) as cluster:
+        cluster.run("synth", "--dataset", "nova", "--shape", 512, "--block", 32, "--timesteps", options.timesteps)
+        by_size = sorted(cluster.holders, key=block_bytes_on)
+        middle = len(by_size) // 2
+        for holder in *by_size[middle - 2 : middle + 2], *by_size[-2:]:
+            measure(cluster, holder)
 
 
 if __name__ == "__main__":

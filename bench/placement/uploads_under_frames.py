@@ -5,13 +5,12 @@ from __future__ import annotations
 
 import contextlib
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[2] / "tests/cluster"))
-from harness import Cluster
+from harness import Cluster, temporary_cluster
 from uploads import Noise, meanwhile
 
 USERS = 6
@@ -36,26 +35,19 @@ def upload(cluster: Cluster, name: str) -> None:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder))
-        cluster.up(
-            "--holders", 3, "--groups", 3, "--link-mbit", 100, "--slowdown", "4:4", "--set", "region_copies=0,0,0"
-        )
-        try:
-            cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 64)
-            print("idle")
-            upload(cluster, "idle")
-            request = {"dataset": "nova", "limit_ms": 5000}
-            with contextlib.ExitStack() as users:
-                for _ in range(USERS):
-                    users.enter_context(meanwhile(lambda _: cluster.call("POST", "/v1/frames", request)))
-                print("busy")
-                time.sleep(3)
-                timed(cluster, "no upload", lambda: time.sleep(8))
-                upload(cluster, "busy")
-        finally:
-            for node in cluster.nodes:
-                node.kill()
+    injected = "--link-mbit", 100, "--slowdown", "4:4"
+    with temporary_cluster("--holders", 3, "--groups", 3, "--set", "region_copies=0,0,0", *injected) as cluster:
+        cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 64)
+        print("idle")
+        upload(cluster, "idle")
+        request = {"dataset": "nova", "limit_ms": 5000}
+        with contextlib.ExitStack() as users:
+            for _ in range(USERS):
+                users.enter_context(meanwhile(lambda _: cluster.call("POST", "/v1/frames", request)))
+            print("busy")
+            time.sleep(3)
+            timed(cluster, "no upload", lambda: time.sleep(8))
+            upload(cluster, "busy")
 
 
 if __name__ == "__main__":

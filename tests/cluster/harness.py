@@ -11,9 +11,10 @@ import shutil
 import signal
 import struct
 import subprocess
+import tempfile
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -188,6 +189,15 @@ class Cluster:
     def down(self) -> None:
         self.run("down")
 
+    def back_up(self, file: Path) -> None:
+        dlvr("backup", "--config", self.gateways[0].config_file, file)
+
+    def restore(self, file: Path) -> None:
+        """Kills every catalog member, and puts the back-up in place of its folder."""
+        for member in self.catalog:
+            member.wipe()
+            dlvr("restore", "--config", member.config_file, file)
+
     def run(self, command: str, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
         """Runs a command that takes --dir. `command` may be two words, such as "token add"."""
         return dlvr(*command.split(), "--dir", self.dir, *arguments, check=check)
@@ -225,6 +235,18 @@ class Cluster:
             return healthy and gateway.metrics()["dlvr_holders_ready"] == sum(node.running for node in self.holders)
 
         wait_for(lambda: all(serves(gateway) for gateway in self.gateways if gateway.running), "the gateways to serve")
+
+
+@contextlib.contextmanager
+def temporary_cluster(*options: object) -> Iterator[Cluster]:
+    """For scripts. Tests have the fixtures of conftest.py, which keep the logs."""
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder))
+        cluster.up(*options)
+        try:
+            yield cluster
+        finally:
+            cluster.down()
 
 
 StartCluster = Callable[..., Cluster]

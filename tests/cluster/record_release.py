@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from harness import Cluster, dlvr, wait_for
+from harness import Cluster, temporary_cluster, wait_for
 from uploads import block_bytes_on
 
 BLOCK = 16
@@ -38,7 +38,7 @@ def fill(cluster: Cluster, kept: Path) -> None:
     for user in "kept", "revoked":
         (kept / f"{user}.token").write_text(cluster.run("token create", user).stdout.strip())
     cluster.run("token revoke", "revoked")
-    dlvr("backup", "--config", cluster.gateways[0].config_file, kept / "catalog.db")
+    cluster.back_up(kept / "catalog.db")
 
 
 def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
@@ -47,13 +47,9 @@ def without_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
 
 
 def main() -> None:
-    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as kept:
-        cluster = Cluster(Path(folder))
-        cluster.up()
-        try:
-            fill(cluster, Path(kept))
-        finally:
-            cluster.down()
+    with temporary_cluster() as cluster, tempfile.TemporaryDirectory() as kept:
+        fill(cluster, Path(kept))
+        cluster.down()
         with tarfile.open(sys.argv[1], "w:xz") as archive:
             for path in [*Path(kept).iterdir(), *(holder.dir for holder in cluster.holders)]:
                 archive.add(path, path.name, filter=without_owner)

@@ -166,7 +166,7 @@ def test_a_backup_restores_a_catalog_that_was_lost(cluster: Cluster, tmp_path: P
     assert cluster.call("PUT", "/v1/datasets/kept", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}).status < 300
     assert cluster.call("PUT", block, voxels).status < 300
     put(cluster.catalog[0], "before")
-    dlvr("backup", "--config", cluster.gateways[0].config_file, tmp_path / "catalog.db")
+    cluster.back_up(tmp_path / "catalog.db")
     put(cluster.catalog[0], "after")
 
     cluster.down()

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import numpy.typing as npt
 
-from harness import Cluster, Json, Node, StartCluster, dlvr, manifest_of, wait_for
+from harness import Cluster, Json, Node, StartCluster, manifest_of, wait_for
 
 Volume = npt.NDArray[np.float32]
 
@@ -222,16 +222,14 @@ def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartClust
     cluster, backup = start_cluster(), "catalog.db"
     description = {"shape": [BLOCK * side for side in GRID], "block": BLOCK, "timesteps": 1}
     assert cluster.call("PUT", "/v1/datasets/rot", description).status < 300
-    dlvr("backup", "--config", cluster.gateways[0].config_file, cluster.dir / backup)
+    cluster.back_up(cluster.dir / backup)
     ingest(cluster, volume(8))
     wait_for_regions(cluster)
     sleeper = max(cluster.holders, key=lambda holder: len(files([holder], ".region")))
     stale = files([sleeper], ".region")
 
     cluster.down()
-    for member in cluster.catalog:
-        member.wipe()
-        dlvr("restore", "--config", member.config_file, cluster.dir / backup)
+    cluster.restore(cluster.dir / backup)
     for node in cluster.nodes:
         if node is not sleeper:
             node.restart()

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import subprocess
-
-from harness import Cluster, StartCluster, dlvr, wait_for
+from harness import Cluster, StartCluster, etcdctl, wait_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
 
 
@@ -50,18 +48,14 @@ def test_uploads_go_on_whichever_two_members_stall(start_cluster: StartCluster) 
     noise.wait_until_whole(range(len(cluster.catalog)))
 
 
-def etcdctl(cluster: Cluster, *arguments: str) -> int:
-    """Gives the catalog's revision, where the command prints it."""
-    config = cluster.gateways[0].config
-    keys = cluster.gateways[0].config_file.parent / config["keys_dir"]
-    command = ["etcdctl", f"--endpoints=https://{config['catalog']['endpoints'][0]}", "--write-out=fields"]
-    command += [f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"]
-    fields = subprocess.run([*command, *arguments], capture_output=True, text=True, check=False).stdout
+def revision_after(cluster: Cluster, *arguments: str) -> int:
+    """Runs an etcdctl command. Gives 0 if it fails, or prints no revision."""
+    fields = etcdctl(cluster.catalog[0], "--write-out=fields", *arguments).stdout
     return next((int(line.split()[-1]) for line in fields.splitlines() if "Revision" in line), 0)
 
 
 def forget_history(cluster: Cluster) -> None:
-    etcdctl(cluster, "compaction", "--physical", str(etcdctl(cluster, "get", "none")))
+    revision_after(cluster, "compaction", "--physical", str(revision_after(cluster, "get", "none")))
 
 
 def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: StartCluster) -> None:
@@ -70,7 +64,7 @@ def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: Start
     cluster.gateways[0].pause()
     for member in cluster.catalog:  # Ends the paused gateway's watch.
         member.restart()
-    wait_for(lambda: etcdctl(cluster, "del", "--prefix", "dlvr/1/live/directory/token/"), "the catalog")
+    wait_for(lambda: revision_after(cluster, "del", "--prefix", "dlvr/1/live/directory/token/"), "the catalog")
     forget_history(cluster)
     cluster.gateways[0].resume()
     wait_for(lambda: cluster.call("GET", "/v1/datasets", token=token).status == 401, "the token to end", timeout_s=30)
@@ -79,14 +73,12 @@ def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: Start
 def test_a_gateway_that_outlives_a_restore_stops_writing(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     noise, backup = Noise(cluster), cluster.dir / "catalog.db"
-    dlvr("backup", "--config", cluster.gateways[0].config_file, backup)
+    cluster.back_up(backup)
     noise.put_all()
-    for member in cluster.catalog:
-        member.wipe()
-        dlvr("restore", "--config", member.config_file, backup)
+    cluster.restore(backup)
     for member in cluster.catalog:
         member.restart()
-    wait_for(lambda: etcdctl(cluster, "get", "none"), "the catalog")
+    wait_for(lambda: revision_after(cluster, "get", "none"), "the catalog")
     assert noise.put(0) == 503
     noise.assert_reads_back()
     cluster.gateways[0].restart()
@@ -97,16 +89,14 @@ def test_a_gateway_that_stalls_through_a_restore_stops_writing(start_cluster: St
     """When it wakes, the restored catalog's revision is past its own, so that alone gives nothing away."""
     cluster = start_cluster()
     noise, backup = Noise(cluster), cluster.dir / "catalog.db"
-    dlvr("backup", "--config", cluster.gateways[0].config_file, backup)
+    cluster.back_up(backup)
     assert is_saved(noise.put(0))
     cluster.gateways[0].pause()
-    revision = etcdctl(cluster, "get", "none")
-    for member in cluster.catalog:
-        member.wipe()
-        dlvr("restore", "--config", member.config_file, backup)
+    revision = revision_after(cluster, "get", "none")
+    cluster.restore(backup)
     for member in cluster.catalog:
         member.restart()
-    wait_for(lambda: etcdctl(cluster, "put", "dlvr/1/live/beacon", "") > revision + 5, "the revision to pass")
+    wait_for(lambda: revision_after(cluster, "put", "dlvr/1/live/beacon", "") > revision + 5, "the revision to pass")
     cluster.gateways[0].resume()
     assert [noise.put(block) for block in range(3)] == [503] * 3
 

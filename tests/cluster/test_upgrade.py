@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
+from harness import Cluster, StartCluster, manifest_of, wait_for
 from record_release import BLOCK, GRID
 from uploads import Noise, status_of
 
@@ -18,9 +18,7 @@ RELEASES = Path(__file__).with_name("releases")
 def adopt(cluster: Cluster, stored: Path) -> None:
     """etcd's own files name their peers' ports, so the catalog comes as a back-up."""
     cluster.down()
-    for member in cluster.catalog:
-        member.wipe()
-        dlvr("restore", "--config", member.config_file, stored / "catalog.db")
+    cluster.restore(stored / "catalog.db")
     for holder in cluster.holders:
         holder.wipe()
         shutil.copytree(stored / holder.id, holder.dir, dirs_exist_ok=True)
