@@ -55,6 +55,12 @@ def was_out(record: Record, node: Node, began: float, ended: float) -> bool:
     )
 
 
+def hears_from(record: Record, holder: Node, sent_at: float) -> float:
+    """What is sent to a holder that is paused or cut off, or is about to be, reaches it only when it is back."""
+    held = (outage for outage in record.outages if outage.node is holder and outage.kind in ("pause", "cut"))
+    return max([sent_at, *(outage.ended for outage in held if outage.began <= sent_at + TRANSIT_S)])
+
+
 def lost_with_gateway(record: Record, exchange: Exchange) -> bool:
     return any(
         outage.node is exchange.gateway and outage.began <= exchange.due and exchange.sent_at <= outage.ended + 1
@@ -140,10 +146,11 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
     holder, request = record.cluster.node(event["holder"]), exchange.request
     sent_at = exchange.sent_at + (event["sent_ms"] or 0) / 1000 - ROUNDING_S
     blocks = {f"{block}@{event['level']}" for block in event["blocks"]}
+    asked_by = hears_from(record, holder, sent_at) + TRANSIT_S
     tasks = [
         task
         for task in logged
-        if sent_at <= task.asked_at <= sent_at + TRANSIT_S
+        if sent_at <= task.asked_at <= asked_by
         and (task.gateway, task.timestep) == (exchange.gateway.id, request["timestep"])
         and blocks <= task.blocks
     ]
