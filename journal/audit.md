@@ -102,3 +102,38 @@ paused or cut holder that declined on its return would explain them. The logs we
 | `dlvr verify` also looks 1e-7 pixels aside for a jump | Within the hundredth of a pixel that is allowed, and it accepts nothing new away from a jump. |
 | `dlvr bench --gateways-may-fail` counts silence from the first unanswered deadline | Sound: a stream that speaks again still owes its ending. |
 | Two upload tests: a larger array, and no wait for regions | As strict as before. |
+
+## The third round
+
+The scheduler, the codec, the ray caster and deletion had all been reworked. A new auditor began at `eafa194` (seeds 1301, 1311 and 1312),
+and added four scenarios: odd views and extreme transfer functions, large figures among small frames, the whole catalog down, and
+deletions and revocations while nodes of every role stall.
+
+The early `timeout`s of the second round were a real fault, and the new scheduler had made it far worse. The question that found it was:
+*what can one request do to another that has already been admitted?*
+
+| fault | seen | fix |
+|---|---|---|
+| A request got its slot on the outgoing link before it was admitted, and every other frame allowed for its whole PNG. A frame's time never moves back. | A **refused** 4096² request ended another user's 2 s frame after 113 ms, with 96 blocks missing. On 30 Mbit/s, frames of 700 ms had `timeout`s that ended after 20 to 56 ms. | Slots are reserved on admission. A request that would take over a quarter of an admitted frame's time is refused. A large PNG that can wait gives way (`50005c5`). |
+| Every floor was urgent, and admission counted all pending bytes, whatever their deadline. | While one 4096² frame with a limit of 60 s was drawn, every 2 s frame was refused, and was told to ask for 50 to 136 s. | A patient frame's heavy floor goes to the background, whose bytes count only once the link is full (`777bc55`). |
+| A refused floor counted as a usual one. | After a refused 4096² request, an idle cluster drew the next two frames mostly at level 3. | Only admitted floors count. |
+| The wait behind a stream's own PNG was guessed from the client's link, and not the gateway's. | On 30 Mbit/s, nine refusals in two runs came after 229 to 626 ms. | The scheduler knows when that PNG will have left. |
+
+The simulator's figures for the default load were the same before and after each fix. On 100 Mbit/s the first moved the headline by 0.4 dB at most.
+
+My first fix for the second fault fell back to an urgent floor whenever the background looked too slow. That is just the case of the heaviest
+floors, and the refusals stayed. One that needs over 5 s of the whole fleet is now never urgent.
+
+**On 30 Mbit/s the judge still reports `timeout`s that end 320 to 680 ms before the limit**, in 7 of 146 final frames. That is what two
+PNGs of 1024×768 are allowed on that link, and the work had really been sent. The judge knows nothing of links, and I left its limit alone.
+
+The second round's guess about `timeout`s with no decline was right. With holders paused for 1.3 s, one read its task on its return and
+declined it, and the judge had looked for it for only a second. It now counts that second from the holder's return.
+
+| test that its author had changed | verdict |
+|---|---|
+| The score's error, against the drawn picture rather than the sum of blocks' errors | As strict, and the better truth. |
+| The score's effort, against the scenes that holders draw | As strict. Coarse levels without regions are no longer covered. |
+| The codec's share, from 0.65 to 0.7 | A weakening, and not needed: all 72 cases meet 0.65. It is back. |
+| The viewer's refusal, on holders ten times slower | As strict. It tests the banner, and had relied on a slow ray caster. |
+| Partition trials that let any stream break | The old trials were wrong, since a gateway that is cut off may hang up. But only those on the cut-off side may. |
