@@ -24,9 +24,9 @@ constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
 
 TierKey key_of(const Ledger& ledger, const RegionTier& tier) { return {ledger.key(), tier.finest, ledger.content()}; }
 
-// A little short of where the holder itself refuses regions, at nine tenths.
-bool has_room(const Roster::Member& member) {
-  return !member.room_bytes || *member.room_bytes > (*member.room_bytes + member.used_bytes) / 9;
+// A holder refuses regions once it is nine tenths full, but only after it has fetched them.
+double spare_bytes(const Roster::Member& member) {
+  return member.room_bytes ? *member.room_bytes - 0.1 * (*member.room_bytes + member.used_bytes) : HUGE_VAL;
 }
 
 std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
@@ -119,6 +119,11 @@ Async<> RegionDirector::review_due_tiers() {
 }
 
 Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts) {
+  const double region_bytes = static_cast<double>(tier.bytes) / tier.corners.size();
+  for (RegionHost& host : hosts) {
+    const auto member = context_.roster.members().find(host.id);
+    if (member != context_.roster.members().end()) host.room = spare_bytes(member->second) / region_bytes;
+  }
   std::vector<RegionPlacement> placements;
   placements.reserve(tier.corners.size());
   for (const BlockId corner : tier.corners) {
@@ -219,7 +224,7 @@ std::vector<RegionHost> RegionDirector::hosts() const {
     if (member.draining || member.has_failed_since(grace_began)) continue;
     const auto avoided = avoided_until_.find(id);
     const bool can_take =
-        member.is_live() && has_room(member) && (avoided == avoided_until_.end() || avoided->second < now);
+        member.is_live() && spare_bytes(member) > 0 && (avoided == avoided_until_.end() || avoided->second < now);
     hosts.push_back({id, member.group, member.speed(), can_take, member.has_been_up_since(grace_began)});
   }
   return hosts;

@@ -126,6 +126,7 @@ class Placer {
     using Bid = std::tuple<double, uint64_t, HolderId>;
     std::priority_queue<Bid, std::vector<Bid>, std::greater<>> bids;
     const auto bid = [&](HolderId id) {
+      if (taken_[id] + 1 > shares_.at(id).host->room) return;
       if (blocked[id]++ < needy_.size()) bids.emplace(shares_.at(id).load(0.5), scramble(salt_ ^ id), id);
     };
     for (const RegionHost& host : hosts_) {
@@ -137,6 +138,7 @@ class Placer {
       bids.pop();
       takers.push_back(&shares_.at(id));
       ++takers.back()->regions;
+      ++taken_[id];
       bid(id);
     }
     return takers;
@@ -170,6 +172,7 @@ class Placer {
   std::span<const RegionHost> hosts_;
   uint64_t salt_;
   Shares shares_;
+  std::unordered_map<HolderId, int> taken_;
   std::set<Need> needy_;
 };
 

@@ -62,6 +62,17 @@ TEST(PlaceRegions, UsesEveryHostWhenThereAreFewAndNoneThatCannotTake) {
   }
 }
 
+TEST(PlaceRegions, GivesWhatFastHostsHaveNoRoomForToSlowerOnes) {
+  auto hosts = tenfold_hosts(60, 6);
+  for (RegionHost& host : hosts) host.room = host.speed > 3 ? 2.5 : 1000;
+  std::map<HolderId, int> counts;
+  for (const RegionPlacement& region : placed(200, 4, hosts)) {
+    EXPECT_EQ(region.have.size(), 4);
+    for (const HolderId id : region.have) ++counts[id];
+  }
+  for (const RegionHost& host : hosts) EXPECT_LE(counts[host.id], host.room);
+}
+
 TEST(PlaceRegions, MovesNothingWhenSpeedsChangeAndReplacesOnlyWhatIsLost) {
   auto hosts = tenfold_hosts(60, 6);
   auto regions = placed(64, 10, hosts);
