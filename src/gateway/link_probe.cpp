@@ -31,14 +31,22 @@ constexpr double kGrowth = 1.15;
 
 }  // namespace
 
-LinkProbe::LinkProbe(Node& node, Scheduler& scheduler) : fleet_(node.fleet()), scheduler_(scheduler) {
+LinkProbe::LinkProbe(Node& node, Scheduler& scheduler)
+    : fleet_(node.fleet()),
+      scheduler_(scheduler),
+      most_bytes_per_s_(node.config().gateway.link_mbit > 0 ? node.config().gateway.link_mbit * 125e3 : HUGE_VAL) {
+  believe(scheduler.fleet().link_bytes_per_s);
   spawn(node.loop(), run());
+}
+
+void LinkProbe::believe(double bytes_per_s) {
+  scheduler_.fleet().link_bytes_per_s = std::min(bytes_per_s, most_bytes_per_s_);
 }
 
 void LinkProbe::received(size_t bytes, Time now) {
   if (now - window_start_ >= kWindow) {
-    double& rate = scheduler_.fleet().link_bytes_per_s;
-    rate = std::max(rate, kTrustedShare * window_bytes_ / to_seconds(now - window_start_));
+    const double rate = scheduler_.fleet().link_bytes_per_s;
+    believe(std::max(rate, kTrustedShare * window_bytes_ / to_seconds(now - window_start_)));
     window_start_ = now;
     window_bytes_ = 0;
   }
@@ -70,14 +78,14 @@ Async<> LinkProbe::run() {
 // A probe mostly measures TCP's slow start, unless another has just opened the windows. So they follow one another for
 // as long as the figure grows.
 Async<> LinkProbe::measure() {
-  double& rate = scheduler_.fleet().link_bytes_per_s;
+  const double rate = scheduler_.fleet().link_bytes_per_s;
   const double kept = measured_ ? kKeptPerProbe * rate : 0;
   double best = 0;
   for (bool grew = true; grew && is_idle();) {
     const double found = co_await probe(std::max(best, kept));
     grew = found > kGrowth * best;
     best = std::max(best, found);
-    rate = std::max(best, kept);
+    believe(std::max(best, kept));
     measured_ = true;
   }
 }

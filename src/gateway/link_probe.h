@@ -18,10 +18,12 @@ class LinkProbe {
   Async<> measure();
   Async<double> probe(double expected_bytes_per_s);
   bool is_idle() const;
+  void believe(double bytes_per_s);
   std::vector<const FleetMember*> fastest_holders() const;
 
   Fleet& fleet_;
   Scheduler& scheduler_;
+  const double most_bytes_per_s_;
   bool measured_ = false;
   Time window_start_;
   double window_bytes_ = 0;
