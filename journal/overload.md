@@ -53,7 +53,7 @@ socket cannot be recalled.
 | bytes learnt for each transfer function; frames take turns (`1c4325a`) | 5.6% | 1.3% | 24.0 |
 | answers to ended frames counted as traffic (`a8ccd68`) | 2.0% | 0.5% | 24.4 |
 
-The last was a plain bug. A link that was full of stale answers looked idle, so every task seemed to straggle, and the twins
+In the first two runs the holders' speeds did not match their shares of the blocks. The last change was of a plain bug. A link that was full of stale answers looked idle, so every task seemed to straggle, and the twins
 kept it full for 15 s.
 
 Letting a frame that could buy little ask again 150 ms later (`1c4325a`, removed in `2e968a7`) gave 15.2 dB against 15.1.

@@ -23,7 +23,7 @@ class Correction {
 
 // For tasks with the same finest level.
 struct Rate {
-  explicit Rate(double effort = 1, double bytes_per_pixel = 1.5)
+  explicit Rate(double effort = 1, double bytes_per_pixel = 2)
       : effort(effort, 1e8), bytes_per_pixel(bytes_per_pixel, 1e6) {}
 
   Correction effort, bytes_per_pixel;
