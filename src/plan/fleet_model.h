@@ -76,8 +76,10 @@ class FleetModel {
   const Demand& usual_floor() const { return usual_floor_; }
   double company() const { return company_; }
   double usual_backlog_s() const { return usual_backlog_s_; }
-  // It rises at once, and falls slowly.
-  double urgent_backlog_s() const { return std::max(usual_urgent_backlog_s_, last_urgent_backlog_s_); }
+  // A burst counts at once, but only by half, since it may pass.
+  double urgent_backlog_s() const {
+    return std::max(usual_urgent_backlog_s_, (usual_urgent_backlog_s_ + last_urgent_backlog_s_) / 2);
+  }
   double usual_link_backlog_s() const { return usual_link_backlog_s_; }
 
   // What the gateway can take in, until it has been measured.

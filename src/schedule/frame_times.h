@@ -15,7 +15,7 @@ struct FrameTimes {
   Time finish;  // Whatever has come by this is the picture.
 
   Time at(Due due) const { return due == Due::rescue ? rescue : finish; }
-  Time last_chance() const { return rescue + (finish - rescue) * 2 / 5; }
+  Time last_chance() const { return rescue + (finish - rescue) / 4; }
 
   // Holders have been told the times, so they never move back.
   void finish_by(Time latest) {

@@ -16,9 +16,11 @@ constexpr double kSafeShare = 0.6;
 
 // A piece that would lose more mean squared error than this by falling back may pass the queues whatever the budget.
 constexpr double kPreciousStake = 0.3;
+// One that would lose less than this is backed up at the coarsest level, which is the cheapest and the surest.
+constexpr double kNotableStake = 0.01;
 
 // Backups are urgent, so in a crowd they push out other frames' refinement, which calls for more backups. While urgent
-// work waits this long and holders hand back this much, a frame's backups stop at this share of its own effort.
+// work usually waits this long and holders hand back this much, a frame's backups stop at this share of its own effort.
 constexpr double kCrowdedSeconds = 0.2, kCrowdedDeclinedShare = 0.35, kBackupShareInCrowd = 0.08;
 
 }  // namespace
@@ -216,7 +218,8 @@ void FrameWork::rescue(Time now) {
   const size_t attempts_before = dispatcher_.attempts().size();
   for (PlaceId place = 0; place < canvas_.places().size() && may_draw_twice(now); ++place) {
     const Drawing& last = canvas_.coarsest(place);
-    if (canvas_.places()[place].open && last.due == Due::rescue && !last.is_complete()) fall_back(place, 0, now);
+    if (canvas_.places()[place].open && last.due == Due::rescue && !last.is_complete())
+      fall_back(place, last.sketch.stake > kNotableStake ? 0 : kCoarsest, now);
   }
   for (TaskId task = 0; task < attempts_before && may_draw_twice(now); ++task) {
     const Attempt& attempt = dispatcher_.attempts()[task];
@@ -228,16 +231,13 @@ void FrameWork::rescue(Time now) {
   }
 }
 
-// The last chance: whatever has no picture at all yet is drawn at the coarsest level, by two holders if need be.
+// The last chance: whatever has no picture at all yet is drawn at the coarsest level.
 void FrameWork::insure(Time now) {
   backup_effort_ = 0;
   for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
     if (!canvas_.places()[place].open || !canvas_.places()[place].in_pass[kFinePass] || canvas_.best(place)) continue;
     if (!may_draw_twice(now) && (has_floor_ || fleet_.is_link_full(now))) return;
     if (canvas_.coarsest(place).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
-    for (const TaskId task : std::vector(canvas_.coarsest(place).tasks)) {
-      if (dispatcher_.attempts()[task].owed) hedger_.hedge(task, Priority::urgent, Due::finish, Time::max(), now);
-    }
   }
 }
 

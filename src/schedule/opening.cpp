@@ -23,7 +23,7 @@ struct Crowd {
     return fleet.urgent_backlog_s() > (fleet.declined_share() > declined_share ? shorter_wait_s : wait_s);
   }
 };
-constexpr Crowd kCrowded{0.3, 0.08, 0.2}, kSwamped{0.4, 0.12, 0.45};
+constexpr Crowd kCrowded{0.3, 0.08, 0.2}, kSwamped{0.4, 0.15, 0.45};
 
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;

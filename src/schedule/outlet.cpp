@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 // Of the grace, this much is kept for what cannot be measured: stalls here, on the way and at the client. It covers
 // the usual lag of the loop too.
 constexpr Duration kSafety = 125ms;
-constexpr double kUsualLagSeconds = 0.015, kLagsOnTheWay = 3;
+// A PNG needs several turns of the loop, but only one of them is likely to be as long as the worst.
+constexpr double kUsualLagSeconds = 0.01, kLagsOnTheWay = 5;
 
 constexpr double kPngBytesPerPixel = 1.5;
 
@@ -49,7 +50,7 @@ Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
     in_the_way = std::max(in_the_way, can_give_way ? std::min(others.bytes, slot.bytes) : others.bytes);
   }
   const Time leaves = std::min(std::min(taken_from, ticket.due) - on_link(slot.bytes), ticket.due - slot.client_time);
-  const double lag_s = kLagsOnTheWay * std::max(lag_s_ - kUsualLagSeconds, 0.0);
+  const double lag_s = std::max({kLagsOnTheWay * (usual_gap_s_ - kUsualLagSeconds), lag_s_ - kUsualLagSeconds, 0.0});
   return leaves - on_link(in_the_way) - kSafety - from_seconds(lag_s);
 }
 
