@@ -26,7 +26,9 @@ TierKey key_of(const Ledger& ledger, const RegionTier& tier) { return {ledger.ke
 
 // A holder refuses regions once it is nine tenths full, but only after it has fetched them.
 double spare_bytes(const Roster::Member& member) {
-  return member.room_bytes ? *member.room_bytes - 0.1 * (*member.room_bytes + member.used_bytes) : HUGE_VAL;
+  if (!member.room_bytes) return HUGE_VAL;
+  const double free_bytes = static_cast<double>(*member.room_bytes) - member.region_bytes;
+  return free_bytes - 0.1 * (free_bytes + member.used_bytes);
 }
 
 std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {

@@ -147,6 +147,7 @@ Async<wire::Inventory> Roster::take_inventory(HolderId id, wire::TakeInventory r
   auto reply = co_await call<wire::Inventory>(id, std::move(request), lane, kAnswerTimeout);
   Member& member = members_.at(id);
   member.room_bytes = reply.message.room_bytes();
+  member.region_bytes = reply.message.region_bytes();
   member.used_bytes = reply.message.block_bytes() + reply.message.region_bytes();
   co_return std::move(reply.message);
 }

@@ -21,8 +21,8 @@ class Roster {
     int group = 0;                      // Numbers the groups, on this gateway only.
     bool draining = false;
     double joining_speed = 0;
-    std::optional<uint64_t> room_bytes;  // Unknown until it has told.
-    uint64_t used_bytes = 0;
+    std::optional<uint64_t> room_bytes;         // For blocks, which may push regions out. Unknown until it has told.
+    uint64_t used_bytes = 0, region_bytes = 0;  // The first includes the second.
     bool had_failed = false;
     Time failure_changed = Clock::now();  // When has_failed() last did.
 
