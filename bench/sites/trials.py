@@ -88,15 +88,20 @@ class Trial:
     strike: Callable[[Faults], None]
     gateways_fail: bool = False  # Users lose their gateway, so streams may break.
     size: int = 384
+    cut_off: tuple[int, ...] = ()  # Sites whose gateways lose their lease, and so must hang up on their users.
+
+    def forgives(self, violation: dict[str, str], cluster: Deployment) -> bool:
+        on_cut_off = any(f"//{cluster.gateways[site].address}:" in violation["detail"] for site in self.cut_off)
+        return on_cut_off and violation["kind"] in ("stream.broke", "time.no_ending")
 
 
 TRIALS = {
     "calm": Trial(lambda faults: None),
     "power-of-three": Trial(Faults.power_of_three),
     "power-everywhere": Trial(lambda faults: power_cycle(faults.cluster.machines), gateways_fail=True),
-    "partition": Trial(lambda faults: faults.weather(cuts(range(2), range(2, SITES)))),
-    "one-way-out": Trial(lambda faults: faults.weather(cuts([0], range(1, SITES), both_ways=False))),
-    "one-way-in": Trial(lambda faults: faults.weather(cuts(range(1, SITES), [1], both_ways=False))),
+    "partition": Trial(lambda faults: faults.weather(cuts(range(2), range(2, SITES))), cut_off=(0, 1)),
+    "one-way-out": Trial(lambda faults: faults.weather(cuts([0], range(1, SITES), both_ways=False)), cut_off=(0,)),
+    "one-way-in": Trial(lambda faults: faults.weather(cuts(range(1, SITES), [1], both_ways=False)), cut_off=(1,)),
     "packet-loss": Trial(lambda faults: faults.weather(Weather(loss=0.01))),
     "stalling-disks": Trial(Faults.stalling_disks),
     "new-holder-disk": Trial(lambda faults: faults.replace(faults.cluster.holders[4])),
@@ -122,7 +127,11 @@ def hold_trial(name: str, cluster: Deployment, uploads: Uploads) -> bool:
     unreadable = uploads.unreadable(uploads.acknowledged[acknowledged_before:])
     crashed = [node for machine in cluster.machines for node in machine.crashed()]
     print(json.dumps(result | frames.result() | {"unreadable": unreadable, "crashed": crashed}), flush=True)
-    return frames.result().get("violations") == [] and not unreadable and not crashed
+    if "violations" not in frames.result():
+        return False
+    broken = [violation for violation in frames.result()["violations"] if not trial.forgives(violation, cluster)]
+    # A request that never ended on one gateway counts as late unless another has answered it in time.
+    return not (broken or frames.result()["outcomes"]["late"] or unreadable or crashed)
 
 
 def main() -> int:
