@@ -14,9 +14,6 @@ constexpr Duration kLatestRefusal = 140ms;
 // A view that is still being ranked at about that time is refused, unless this much would be left to draw it.
 constexpr Duration kShortestDrawing = 300ms;
 
-// On a link that a usual floor fills for the second of these, a frame waits while others have booked it for the first.
-constexpr double kLongestLinkQueueSeconds = 0.35, kNarrowLinkSeconds = 0.08;
-
 // Later frames' slots on the link may take this share of an admitted frame's time. Beyond it they are refused.
 constexpr double kShareForLaterFrames = 0.25;
 
@@ -29,17 +26,8 @@ constexpr double kMostPngExcess = 2;
 // A preview is not worth making other frames wait on the link for longer.
 constexpr Duration kLongestPreviewWait = 150ms;
 
-// Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
-constexpr Duration kDragStep = 260ms, kDragPictureStep = 190ms;
-constexpr double kDragStepsPerBacklog = 3;
-// A drag takes at most these shares.
-constexpr double kDragShareOfFleet = 0.3, kDragShareOfLink = 0.2;
-// Long enough for a drag's next view to take a waiting one's place, and short enough to refuse it after all.
-constexpr Duration kTightWait = 110ms;
-
 // With this many other streams lately opened or used, more frames are likely to come even if the fleet is idle.
 constexpr int kFewestOthers = 2;
-constexpr Duration kRecently = 10s;
 
 // Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
 constexpr int kLongestInteractiveMs = 5000;
@@ -57,7 +45,7 @@ const View* Scheduler::view_of(FrameId frame) const {
 }
 
 StreamId Scheduler::open(const std::string& user, FrameSink& sink, Time now) {
-  streams_[++last_id_] = {user, &sink, now};
+  streams_.emplace(++last_id_, Stream{user, &sink, StreamPace(now)});
   return last_id_;
 }
 
@@ -95,11 +83,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   const Time finish = latest_finish(frame);
   const Duration limit = std::chrono::milliseconds(frame.request.limit_ms);
   frame.times = {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
-  // In a drag the next view is about to come, so refinement waits to see whether it does.
-  const Duration since_last = stream.last_request ? arrived - *stream.last_request : Duration::max();
-  const bool is_drag = since_last < kDragStep;
-  frame.refine_at = arrived + (is_drag ? std::min(since_last * 3 / 2, (frame.times.finish - arrived) / 4) : 0s);
-  stream.last_request = arrived;
+  frame.refine_at = arrived + stream.pace.note_request(arrived, finish - arrived);
   stream.frames.push_back(frame.id);
   // Even to plan it would make the others late. A long limit can bear the lag.
   const bool is_overrun =
@@ -108,10 +92,14 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   start_if_due(frame, now);
 }
 
+bool Scheduler::is_one_pass(const Frame& frame) const {
+  return frame.work && !inlet_.is_waiting(frame.id) && !frame.work->has_floor();
+}
+
 // An outdated view that has begun and has shown nothing yet finishes its first picture, so that a dragging user sees
 // pictures.
 void Scheduler::outdate(Frame& frame) {
-  if (frame.final_begun || (frame.work && !frame.waiting && !frame.work->has_floor())) return;
+  if (frame.final_begun || is_one_pass(frame)) return;
   if (!frame.started || frame.shown) return supersede(frame);
   frame.outdated = true;
   frame.refine_at.reset();
@@ -122,21 +110,15 @@ void Scheduler::outdate(Frame& frame) {
 
 void Scheduler::start_if_due(Frame& frame, Time now) {
   Stream& stream = streams_.at(frame.stream);
-  // Waiting is safe only behind a picture that will come in time to stand in for this one. A long wait also passes the
-  // moment to refuse, so it is for streams whose last view was well within what the fleet can do.
+  // Waiting is safe only behind a picture that will come in time to stand in for this one.
   const Frame& oldest = frames_.at(stream.frames.front());
-  const Duration longest_wait = std::min((frame.times.finish - frame.times.arrived) / 4, stream.patience);
-  const bool can_wait =
-      oldest.id != frame.id && oldest.times.finish <= frame.times.finish && now - frame.times.arrived < longest_wait;
-  // On a busy fleet or a slow link, a drag's pictures would crowd out everyone else's.
-  const double backlog_s =
-      std::max({fleet_.usual_backlog_s(), fleet_.usual_link_backlog_s(), to_seconds(outlet_.backlog(now))});
-  const Duration step =
-      std::max({kDragPictureStep, stream.picture_step, from_seconds(kDragStepsPerBacklog * backlog_s)});
-  const bool is_slow_picture = oldest.work && !oldest.waiting && !oldest.work->has_floor() && stream.frames.size() == 2;
-  if (can_wait && !is_slow_picture && (now < *stream.last_start + step || stream.frames.size() > 3)) return;
+  const bool can_wait = oldest.id != frame.id && oldest.times.finish <= frame.times.finish &&
+                        now - frame.times.arrived < stream.pace.longest_wait(frame.times.finish - frame.times.arrived);
+  const bool is_slow_picture = is_one_pass(oldest) && stream.frames.size() == 2;
+  const bool is_too_soon = stream.pace.is_too_soon(fleet_, outlet_.backlog(now), now) || stream.frames.size() > 3;
+  if (can_wait && !is_slow_picture && is_too_soon) return;
   frame.started = true;
-  stream.last_start = now;
+  stream.pace.note_start(now);
   host_.line_up(frame.id, frame.request.view, frame.timestep);
 }
 
@@ -152,31 +134,12 @@ void Scheduler::lined_up(FrameId id, std::shared_ptr<const Lineup> lineup, Time 
   const Opener opener = opener_for(*frame, now);
   PassPlan floor = opener.plan_floor();
   const double link_bytes = std::max<double>(floor.bytes, Outlet::png_bytes(frame->request.view));
-  streams_.at(frame->stream).picture_step =
-      from_seconds(std::max(floor.effort / (kDragShareOfFleet * fleet_.capacity()),
-                            link_bytes / (kDragShareOfLink * fleet_.link_bytes_per_s)));
+  streams_.at(frame->stream).pace.note_cost({floor.effort, link_bytes}, fleet_);
   if (!admit(*frame, std::max(opener.time_needed(floor), outlet_.time_to_clear(ticket_of(*frame), now)), now)) return;
   if (floor.priority == frame->work->floor_priority())
     fleet_.note_arrival({floor.effort, floor.bytes}, are_others_about(frame->stream, now), now);
 
-  const Duration own_time = std::max(floor.finish - now, from_seconds(floor.bytes / fleet_.link_bytes_per_s));
-  const Time latest_start = frame->times.rescue - 2 * own_time;
-  if (now >= latest_start || (!is_link_booked(now) && fleet_.waiting_bytes == 0))
-    return begin(*frame, opener, std::move(floor), now);
-  frame->waiting = {floor.bytes, latest_start};
-  fleet_.waiting_bytes += floor.bytes;
-}
-
-// Connections share a link evenly, so a later frame's answers would make an earlier one's late.
-bool Scheduler::is_link_booked(Time now) const {
-  return fleet_.pressing_bytes(now) > kLongestLinkQueueSeconds * fleet_.link_bytes_per_s &&
-         fleet_.usual_floor().bytes > kNarrowLinkSeconds * fleet_.link_bytes_per_s;
-}
-
-void Scheduler::stop_waiting(Frame& frame) {
-  frame.waiting.reset();
-  fleet_.waiting_bytes = 0;
-  for (const auto& [id, other] : frames_) fleet_.waiting_bytes += other.waiting ? other.waiting->floor_bytes : 0;
+  if (!inlet_.enter(id, floor, frame->times.rescue, now)) begin(*frame, opener, std::move(floor), now);
 }
 
 void Scheduler::begin(Frame& frame, const Opener& opener, PassPlan floor, Time now) {
@@ -217,13 +180,14 @@ bool Scheduler::admit(Frame& frame, Duration needed, Time now) {
   const Duration lacking = std::max(now + needed - frame.times.finish, taken > 0s ? taken : Duration::min());
   frame.promised_finish =
       frame.times.finish - from_seconds(kShareForLaterFrames * to_seconds(frame.times.finish - now));
-  Stream& stream = streams_.at(frame.stream);
+  using enum StreamPace::Admission;
+  StreamPace& pace = streams_.at(frame.stream).pace;
   if (lacking > 0s && refuse(frame, lacking + needed / 2, now)) {
-    stream.patience = 0s;
+    pace.note_admission(refused);
     return false;
   }
   // If it was too late to refuse this view, it will be for the next ones, and they had better wait to be superseded.
-  stream.patience = lacking <= 0s && lacking + needed > 0s ? kTightWait : Duration::max();
+  pace.note_admission(lacking <= 0s && lacking + needed > 0s ? tight : easy);
   return true;
 }
 
@@ -250,9 +214,7 @@ void Scheduler::refuse_unranked(Time now) {
 }
 
 bool Scheduler::are_others_about(StreamId own, Time now) const {
-  const auto is_about = [&](const auto& entry) {
-    return entry.first != own && now < entry.second.last_request.value_or(entry.second.opened) + kRecently;
-  };
+  const auto is_about = [&](const auto& entry) { return entry.first != own && entry.second.pace.is_about(now); };
   return std::ranges::count_if(streams_, is_about) >= kFewestOthers;
 }
 
@@ -269,7 +231,7 @@ bool Scheduler::is_beyond_share(const Frame& frame) const {
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
   fleet_.note_received(result.packed.size(), now);
   Frame* frame = find(result.frame);
-  if (!frame || !frame->work || frame->waiting) return;
+  if (!frame || !frame->work || inlet_.is_waiting(frame->id)) return;
   frame->work->take(holder, std::move(result), now);
   advance(*frame, now);
 }
@@ -293,9 +255,9 @@ void Scheduler::tick(Time now) {
     if (!frame.work || frame.final_begun) continue;
     if (now > frame.times.rescue) ask_client_time(frame);
     frame.times.finish_by(latest_finish(frame));
-    if (frame.waiting) {
-      if (is_link_booked(now) && now < std::min(frame.waiting->latest_start, frame.times.rescue)) continue;
-      stop_waiting(frame);
+    if (inlet_.is_waiting(id)) {
+      if (!inlet_.is_turn(id, now) && now < frame.times.rescue) continue;
+      inlet_.leave(id);
       const Opener opener = opener_for(frame, now);
       begin(frame, opener, opener.plan_floor(), now);
     }
@@ -377,7 +339,7 @@ void Scheduler::end(Frame& frame) {
     frame.work->drop_all();
     post(frame);
   }
-  if (frame.waiting) stop_waiting(frame);
+  inlet_.leave(frame.id);
   outlet_.release(ticket_of(frame));
   std::erase(streams_.at(frame.stream).frames, frame.id);
   frames_.erase(FrameId{frame.id});

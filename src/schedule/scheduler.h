@@ -7,8 +7,10 @@
 
 #include "schedule/frame_work.h"
 #include "schedule/frames.h"
+#include "schedule/inlet.h"
 #include "schedule/opening.h"
 #include "schedule/outlet.h"
+#include "schedule/stream_pace.h"
 
 namespace dlvr {
 
@@ -55,11 +57,6 @@ class Scheduler {
   void tick(Time now);
 
  private:
-  struct LinkWait {
-    double floor_bytes = 0;
-    Time latest_start;
-  };
-
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -68,7 +65,6 @@ class Scheduler {
     std::optional<int64_t> seq;
     FrameTimes times;
     Duration client_time{};               // For its PNG to cross the client's own link.
-    std::optional<LinkWait> waiting;      // While it waits for room on the link.
     std::optional<Time> refine_at;        // Until its refinement has been planned or dropped.
     std::optional<Time> promised_finish;  // Once admitted: the soonest that later frames may make it stop.
     bool started = false;                 // Otherwise it waits behind an older view's picture.
@@ -82,28 +78,24 @@ class Scheduler {
   struct Stream {
     std::string user;
     FrameSink* sink = nullptr;
-    Time opened;
+    StreamPace pace;
     std::deque<FrameId> frames;  // The oldest first.
-    std::optional<Time> last_request, last_start;
-    Time sent_by;             // When its last PNG will have crossed the gateway's link. A notice cannot pass it.
-    Duration picture_step{};  // How often the fleet and the link can spare a picture like the last.
-    double png_excess = 1;    // How far its recent PNGs were above the usual allowance.
-    Duration patience = Duration::max();  // How long a view may wait: less, the tighter the last one was.
+    Time sent_by;                // When its last PNG will have crossed the gateway's link. A notice cannot pass it.
+    double png_excess = 1;       // How far its recent PNGs were above the usual allowance.
   };
 
   Frame* find(FrameId frame);
   static Outlet::Ticket ticket_of(const Frame& frame);
   Time latest_finish(const Frame& frame) const;
   void ask_client_time(Frame& frame);
+  bool is_one_pass(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   bool are_others_about(StreamId own, Time now) const;
   bool is_beyond_share(const Frame& frame) const;
   uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
   Opener opener_for(const Frame& frame, Time now) const;
-  bool is_link_booked(Time now) const;
   void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
-  void stop_waiting(Frame& frame);
   Duration reserve_slot(const Frame& frame);
   bool admit(Frame& frame, Duration needed, Time now);
   bool refuse(Frame& frame, Duration lacking, Time now);
@@ -120,6 +112,7 @@ class Scheduler {
   const uint64_t seed_;
   FleetModel fleet_;
   WorkTotals totals_;
+  Inlet inlet_{fleet_};
   Outlet outlet_{fleet_};
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;
