@@ -1,7 +1,5 @@
 #include "api/outbox.h"
 
-#include <fmt/core.h>
-
 #include "protocol/frame_json.h"
 
 namespace dlvr {
@@ -15,14 +13,6 @@ Outbox::Message superseded_notice(int64_t seq) {
 }
 
 }  // namespace
-
-Json no_time_json(int retry_limit_ms) {
-  Json json = refusal_json(Fault(
-      FaultKind::unavailable, "no_time",
-      fmt::format("at this load even the coarsest picture needs more time: try a limit of {} ms", retry_limit_ms)));
-  json["retry_limit_ms"] = retry_limit_ms;
-  return json;
-}
 
 void Outbox::add_frame(int64_t seq, bool final, std::string png) {
   std::erase_if(messages_, [](const Message& message) { return message.kind == Kind::preview; });

@@ -10,9 +10,6 @@
 
 namespace dlvr {
 
-// The 503 of a frame that cannot be drawn in time.
-Json no_time_json(int retry_limit_ms);
-
 // What waits to be written to one stream. It holds one frame at most, however slowly its client reads: a newer frame
 // drops a waiting preview, and turns a waiting final frame into `superseded`.
 class Outbox {

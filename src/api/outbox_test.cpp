@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/frame_json.h"
+
 namespace dlvr {
 namespace {
 
@@ -26,7 +28,7 @@ TEST(Outbox, ANewerFrameDropsAWaitingPreview) {
 TEST(Outbox, AWaitingFinalFrameStillGetsAnEnding) {
   Outbox outbox;
   outbox.add_frame(1, true, "final 1");
-  outbox.add_refusal(std::nullopt, no_time_json(900));
+  outbox.add_refusal(std::nullopt, refusal_json(NoTime(900)));
   outbox.add_frame(2, false, "preview 2");
   EXPECT_THAT(drained(outbox), testing::ElementsAre("superseded 1", "refused null", "preview 2"));
 }

@@ -29,7 +29,7 @@ class PostedFrame final : public FrameSink {
     if (final) finish({200, std::move(png), "image/png"});
   }
   void refused(std::optional<int64_t>, int retry_limit_ms) override {
-    finish({static_cast<int>(FaultKind::unavailable), dump(no_time_json(retry_limit_ms))});
+    finish({static_cast<int>(FaultKind::unavailable), dump(refusal_json(NoTime(retry_limit_ms)))});
   }
   void superseded(int64_t) override { stop_on_bug("a POST has no newer request"); }
   Duration time_to_send(size_t bytes) const override { return caller_.time_to_send(bytes); }
@@ -55,7 +55,7 @@ Async<Answer> post_frame(Call& call) {
   const Tally share = api.quotas.open_stream(call.user.name);
   Json request = parse_json(call.body, "the request");
   if (request.is_object()) request.erase("seq");
-  ResolvedRequest resolved = co_await api.resolver.resolve(std::move(request));
+  ResolvedRequest resolved = co_await api.resolver.resolve_frame(std::move(request), api.frames.link_bytes_per_s());
 
   PostedFrame sink(call.caller);
   const auto stream = api.frames.open(call.user.name, sink);

@@ -1,10 +1,13 @@
 #include "api/resolver.h"
 
 #include "base/fault.h"
+#include "protocol/frame_json.h"
 
 namespace dlvr {
 
 constexpr size_t kMaxKeptHistograms = 512;
+// Summaries travel as text and share the link, and half of the limit should be left for drawing.
+constexpr double kLimitPerTransfer = 6;
 
 Async<ResolvedRequest> Resolver::resolve(Json request) {
   const std::string dataset = JsonField(request)["dataset"].text();
@@ -22,6 +25,18 @@ Async<ResolvedRequest> Resolver::resolve(Json request) {
     expansion = expand(std::move(request), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
   }
   co_return ResolvedRequest{std::move(*expansion), std::move(ready)};
+}
+
+Async<ResolvedRequest> Resolver::resolve_frame(Json request, double link_bytes_per_s) {
+  const JsonField fields(request);
+  const auto timestep = fields.find("timestep"), limit = fields.find("limit_ms");
+  const size_t bytes =
+      keeper_.fetch_summaries(fields["dataset"].text(), timestep ? timestep->integer(0, UINT32_MAX) : 0);
+  const double needed_ms = 1000 * kLimitPerTransfer * bytes / link_bytes_per_s;
+  if (bytes > 0 && needed_ms > (limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs)) {
+    throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
+  }
+  co_return co_await resolve(std::move(request));
 }
 
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {

@@ -22,6 +22,8 @@ class Resolver {
 
   // Throws the Fault to refuse it with.
   Async<ResolvedRequest> resolve(Json request);
+  // The same, but it refuses at once if its timestep's summaries would take too long to come over this link.
+  Async<ResolvedRequest> resolve_frame(Json request, double link_bytes_per_s);
 
   Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
 

@@ -55,7 +55,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     flush();
   }
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
-    outbox_.add_refusal(seq, no_time_json(retry_limit_ms));
+    outbox_.add_refusal(seq, refusal_json(NoTime(retry_limit_ms)));
     flush();
   }
   void superseded(int64_t seq) override {
@@ -77,7 +77,8 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       seq = JsonField(request)["seq"].integer(INT64_MIN, INT64_MAX);
       request.erase("seq");
       const std::string user = co_await admit(*seq, text.size(), arrived);
-      ResolvedRequest resolved = co_await api_.resolver.resolve(std::move(request));
+      ResolvedRequest resolved =
+          co_await api_.resolver.resolve_frame(std::move(request), api_.frames.link_bytes_per_s());
       start(std::move(resolved), user, *seq, arrived);
     } catch (const Fault& fault) {
       if (fault.reason == kCutOff) co_return close();

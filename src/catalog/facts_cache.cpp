@@ -44,6 +44,18 @@ Async<FactsCache::Facts> FactsCache::get(Ledger ledger) {
   co_return entry.facts;
 }
 
+Async<> FactsCache::prefetch(Ledger ledger) {
+  try {
+    co_await get(std::move(ledger));
+  } catch (const Fault& fault) {
+    spdlog::warn("reading summaries: {}", fault.what());
+  }
+}
+
+size_t FactsCache::missing_bytes(const Ledger& ledger) const {
+  return entries_.contains(ledger.key()) ? 0 : bytes_of(ledger.geometry());
+}
+
 Async<FactsCache::Facts> FactsCache::read(Ledger ledger) {
   const BlockId blocks = ledger.geometry().block_count();
   std::vector<Summary> summaries(blocks);
@@ -79,13 +91,9 @@ Async<> FactsCache::read_ahead() {
       co_await catalog_.changed().wait();
       continue;
     }
-    try {
-      co_await get(next->second);
-      continue;
-    } catch (const Fault& fault) {
-      spdlog::warn("reading summaries: {}", fault.what());
-    }
-    co_await sleep_for(kRetryPause);
+    const TimestepKey key = next->first;
+    co_await prefetch(next->second);
+    if (!entries_.contains(key)) co_await sleep_for(kRetryPause);
   }
 }
 

@@ -18,6 +18,11 @@ class FactsCache {
   // The ledger must be complete. Does not wait if the timestep is here already.
   Async<Facts> get(Ledger ledger);
 
+  // The same, for later. A failure is only logged.
+  Async<> prefetch(Ledger ledger);
+  // The bytes that `get` would have to read.
+  size_t missing_bytes(const Ledger& ledger) const;
+
   size_t size() const { return entries_.size(); }
 
  private:

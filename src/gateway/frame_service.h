@@ -16,6 +16,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   explicit FrameService(Node& node);
 
   std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) override;
+  double link_bytes_per_s() const override { return scheduler_.fleet().link_bytes_per_s; }
 
  private:
   class Stream;

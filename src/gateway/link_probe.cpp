@@ -80,9 +80,11 @@ Async<> LinkProbe::run() {
 Async<> LinkProbe::measure() {
   const double rate = scheduler_.fleet().link_bytes_per_s;
   const double kept = measured_ ? kKeptPerProbe * rate : 0;
-  double best = 0;
+  double best = 0, expected = kept;
+  // The very first probe is so small that a link's burst allowance flatters it. It only sizes the next.
+  if (!measured_) believe(expected = co_await probe(0));
   for (bool grew = true; grew && is_idle();) {
-    const double found = co_await probe(std::max(best, kept));
+    const double found = co_await probe(std::max(best, expected));
     grew = found > kGrowth * best;
     best = std::max(best, found);
     believe(std::max(best, kept));

@@ -98,6 +98,17 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
   co_return co_await parts_->known_timestep(name, timestep);
 }
 
+size_t Keeper::fetch_summaries(const std::string& name, uint32_t timestep) {
+  const Catalog& catalog = parts_->context.catalog;
+  const auto dataset = catalog.directory().datasets.find(name);
+  if (dataset == catalog.directory().datasets.end()) return 0;
+  const auto ledger = catalog.replica().ledgers().find({dataset->second->id, timestep});
+  if (ledger == catalog.replica().ledgers().end() || !ledger->second.is_complete()) return 0;
+  const size_t bytes = parts_->facts.missing_bytes(ledger->second);
+  if (bytes > 0) spawn(parts_->context.node.loop(), parts_->facts.prefetch(ledger->second));
+  return bytes;
+}
+
 Async<DatasetState> Keeper::create_dataset(Dataset description) {
   co_await dlvr::create_dataset(parts_->context, parts_->recalls, description);
   const DatasetPtr created = co_await parts_->context.find_dataset(description.name);

@@ -133,7 +133,7 @@ void FleetModel::sample(Time now) {
   usual_urgent_backlog_s_ += weight * (last_urgent_backlog_s_ - usual_urgent_backlog_s_);
   effort_refined_ *= 1 - weight;
   effort_declined_ *= 1 - weight;
-  usual_link_backlog_s_ += weight * (pending_bytes / link_bytes_per_s - usual_link_backlog_s_);
+  usual_link_backlog_s_ += weight * (pressing_bytes(now) / link_bytes_per_s - usual_link_backlog_s_);
 }
 
 }  // namespace dlvr

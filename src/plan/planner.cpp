@@ -44,6 +44,7 @@ bool reads_much_of_regions(const Sharing& sharing) {
 bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& candidates, const PassTerms& terms,
                      double longest_s) {
   if (candidates.empty()) return true;
+  if (terms.deadline <= terms.now) return false;  // No piece is small enough.
   const Sharing& sharing = allotment.sharing;
   if (has_region_holder(candidates))
     return allotment.late || sharing.least_seconds > longest_s || reads_much_of_regions(sharing);
@@ -60,7 +61,10 @@ Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort,
                   kUnfeltByHolders, effort},
-      .link = {fleet.pending_bytes / link_bytes, fleet.usual_link_backlog_s() / (terms.link_part * seconds),
+      .link = {(terms.pass.priority == Priority::background ? fleet.pending_bytes
+                                                            : fleet.pressing_bytes(terms.pass.now)) /
+                   link_bytes,
+               fleet.usual_link_backlog_s() / (terms.link_part * seconds),
                (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, kUnfeltByLink,
                link_bytes},
       .steepness = terms.steepness,

@@ -27,4 +27,10 @@ Manifest manifest_of(std::string_view png);
 // {"status": "refused", "reason": ..., "message": ...}
 Json refusal_json(const Fault& fault);
 
+// The refusal of a frame that cannot be drawn in time.
+struct NoTime : Fault {
+  explicit NoTime(int retry_limit_ms);
+  int retry_limit_ms;
+};
+
 }  // namespace dlvr

@@ -43,6 +43,9 @@ class FrameSource {
 
   // Streams with the same `user` split one share. An empty user has a share for each stream.
   virtual std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) = 0;
+
+  // What the gateway can take in, as measured.
+  virtual double link_bytes_per_s() const = 0;
 };
 
 }  // namespace dlvr

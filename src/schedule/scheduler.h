@@ -37,6 +37,7 @@ class Scheduler {
       : host_(host), policy_(policy), seed_(seed) {}
 
   FleetModel& fleet() { return fleet_; }
+  const FleetModel& fleet() const { return fleet_; }
   const WorkTotals& totals() const { return totals_; }
   size_t frame_count() const { return frames_.size(); }
   // Null once the frame has ended.

@@ -142,6 +142,25 @@ def test_a_refusal_names_its_cause(
     assert named in message
 
 
+def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=1)
+    cluster.run("synth", "--dataset", "nova", "--shape", 256, "--block", 16, "--timesteps", 2)
+    gateway = cluster.gateways[0]
+    gateway.kill()
+    config = gateway.config_file
+    config.write_text(config.read_text().replace("[gateway]", "[gateway]\nsummaries_mb = 1\nlink_mbit = 8"))
+    gateway.restart()
+    cluster.wait_until_serving()
+    # Only one timestep's summaries fit.
+    wait_for(lambda: gateway.metrics()["dlvr_timesteps_in_memory"] == 1, "reading ahead")
+    request = SMALL | {"timestep": 1, "limit_ms": 2000}
+    refused = cluster.call("POST", "/v1/frames", request)
+    assert (refused.status, refused.json()["reason"]) == (503, "no_time")
+    patient = request | {"limit_ms": refused.json()["retry_limit_ms"]}
+    assert cluster.call("POST", "/v1/frames", patient).status == 200
+    assert cluster.call("POST", "/v1/frames", request).status == 200
+
+
 def test_malformed_or_oversized_http_is_refused(cluster: Cluster) -> None:
     assert refusal(raw_call(cluster, b"\x16\x03\x01 hello\r\n\r\n"))[0] == 400
     assert refusal(raw_call(cluster, head(cluster, "GET /v1/user", "Padding: " + "x" * 20_000)))[0] == 413
