@@ -12,10 +12,11 @@ import random
 import signal
 import subprocess
 import time
-import tomllib
 import urllib.request
 from pathlib import Path
 from typing import Any
+
+import tomllib
 
 TROUBLE_S = (3, 8)
 STRAGGLER_FACTOR = 10
