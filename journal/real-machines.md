@@ -1,52 +1,88 @@
-# Real machines, and what stood in for them
+# What real machines taught
 
-The plan was a rehearsal on about 40 machines, and then 600. Four requests for machines (48, 37, 19 and 10) were all turned
-down for lack of any, so nothing here was learnt from real ones. [The figures](../docs/separate-machines.md) are from
-a stand-in.
+[The figures](../docs/separate-machines.md) come from a rehearsal on 25 virtual machines, and then 612. Every fault below had
+passed all tests on one machine.
 
-## The stand-in
+## Why one machine was not enough
 
 | option | shows | hides |
 |---|---|---|
 | `dlvr up` with injected delay and cuts | The scheduler, at 600 holders. | TCP never sees the delay or a lost packet, a cut is always two-way, and a killed node keeps its page cache. |
-| Namespaces with `netem` | Real TCP. | This kernel has no `netem`. |
-| **Namespaces with a forwarder of our own, and ext4 images** (`bench/sites`) | Real TCP, one-way cuts, lost unsynced writes, and the manual's keys. | Separate processors, disks and clocks. One Python process carries every packet, so it must stay small. |
+| Namespaces with a forwarder of our own, and ext4 images (`bench/sites`) | Real TCP, one-way cuts, lost unsynced writes, and the manual's keys. | Separate processors, disks and clocks. One Python process carries every packet, so it must stay small. Its kernel allowed BBR but not CUBIC. |
+| **Separate machines** | All of that, and 64 MB blocks on full disks. | Their network was a tunnel that takes processor time. |
 
-The kernel did not permit CUBIC in the namespaces, so only BBR was tried.
+The namespaces had found two faults. A gateway listened before the catalog was back after a power cut, and now hangs up until it
+has read it (`f2a0390`; a 503 was built first, and broke the promise that only lack of time is refused). Grants expired by the
+holder's clock, and now do by the gateway's (`689820a`).
 
-The first power cut left its holders unable to start. That was the stand-in: `ip netns exec` copies the mounts, so other
-nodes kept the dead file system alive. `nsenter --net` does not.
+## TCP
 
-## What it found
+**Which congestion control?** 18 holders, 1024² frames, 275 requests. The two rows are some commits apart.
 
-**A gateway is back before the catalog.** After a power cut everywhere, gateways listened at once, and the catalog took
-seconds to choose its newest logs. Requests waited for it, and two frames came after 2354 and 2327 ms. The second was sent
-after the catalog seemed to be back, so it may have had another cause.
+| frames travel by | headline when calm | at 1% loss |
+|---|---|---|
+| CUBIC, Debian's default | 9.1 dB | 20 late, 143 refused |
+| **BBR** (`b6a4b56`) | 40.9 dB | none late or refused, 36.5 dB |
 
-| option | result |
-|---|---|
-| Refuse with a 503 after 140 ms. | Built first. The promise check failed it, rightly: a frame may be refused only for lack of time, with a limit that would do. It would also have kept users on a useless gateway. |
-| **Hang up until the catalog has been read** (`f2a0390`). | Clients already leave a dead gateway. No frame was late in the one run since. |
+CUBIC starts slowly again after every pause, and frames are all pauses. But BBR is wrong for copies between holders. On links of
+100 Mbit/s they sent 25% of their bytes twice, and the frames' connections beside them lost 4 to 7%. Under CUBIC it was 0.2%. So
+each connection gets its own: BBR if one end is a gateway, and otherwise the system's.
 
-**Grants needed clocks that agree.** This came from reading the code for the clock trial. A holder judged a grant's hour by its
-own clock, so one that was over an hour ahead would refuse every load and every repair, while its frames looked well. Telling operators
-to run NTP is weak for loaned machines. Pings now carry each gateway's clock, which never jumps, and a grant expires by that
-(`689820a`).
+**The link probe measured itself.** Each probe was sized by the last one's result, and lasted a few round trips, so it saw slow
+start and stayed at 9 to 16 MB/s on a link of 125. The namespaces had shown the same figure, and the forwarder was suspected. Probes
+now follow one another while the result grows. That gave 18 to 43 MB/s from 18 busy holders, and 85 to 130 from 600.
 
-**Sudden loss makes large frames late, and this is open.** With 1% loss, frames of 384² were all on time, and 12 of 1024² were
-not. All 12 were planned before the loss began or just after. A term for a connection's retransmissions would have known nothing
-yet. A wider margin on every distant frame would help, at a cost to every frame's quality. Measure that on a quiet machine first.
+**A stream's first frames were up to 800 ms late.** The gateway trusted its congestion window, and the client's receive window had
+not grown. It now assumes a first window until it has timed two sends. Packets of 60,000 bytes made this far worse, because the
+receive window then stuck at one packet, so they were not used for any figure. [slow-clients.md](slow-clients.md#lost-packets-and-new-connections)
+has the margin for lost packets.
 
-**The simulator is about twice too quick** against real TCP at 1024². It is not known how much of that is TCP's windows, the
-forwarder, or the busy machine.
+## A cut-off gateway held requests past their deadline
 
-## A wrong guess
+Without its lease a gateway held each request for 3 s, in the hope of renewing it. In a partition 11 requests were late, and
+`dlvr render` was late four times running, because its probe with the admin token was still answered. With a hold of 0.5 s every
+request was answered in time by another gateway.
 
-In simulation, 69% of frames have holes once users spread over 120 timesteps of 64 MB blocks. Slow disks seemed the cause, but ten
-times faster ones leave 55%. Level 3 alone leaves 7%, with holders busy 17% of the time against 87%. That suggests that finer work
-crowds out the floors, and admission refuses nothing meanwhile. [cold-disks.md](cold-disks.md) has the cause.
+## Loading
+
+**Fast holders hung up on loaders.** 14 blocks in flight passed the 1 GiB that a holder keeps for clients without a certificate.
+Loaders took that for a failure, made the block again and sent it elsewhere. A larger limit would only move the cliff, so a
+connection now waits its turn unread. 1,000 blocks from 18 machines had taken over 6 minutes. Afterwards 32,768 from 600 took 8.5, of which the
+last 2 went on the last 3%.
+
+**Disks that are nearly full starve the fastest holders of regions.** Shares follow speed, so the fastest fill first, and a full
+holder takes no regions. Blocks now leave 28% of the room. Even so the director went on planning regions by speed alone, and a holder
+refuses one only after fetching it: 4,000 copies of 77 MB were ordered in vain, round after round. Two fixes failed, because
+the room that a holder reports is the room for *blocks*, which may push regions out. The third subtracts its regions (`1be4881`), and
+they were then all made within 3 minutes. Most runs were taken before that, and their first pictures came two to three times later.
+
+## The bottleneck is the gateway's machine
+
+The guess had been the holders' disks. But their backlog was 80 ms, while a gateway's event loop took 40 to 90% of a core and its
+machine's tunnel 60 to 90%. A final frame takes over a thousand tasks. The loop's profile is
+flat: 38% kernel, 14% TLS, 15% the C library.
+
+| tried, on seed 2 | late | headline, dB |
+|---|---|---|
+| Ordinary packets, and the measured link | 33 | 0 |
+| Ordinary packets, and a gateway that plans for 300 Mbit/s (`e5a9526`) | 1 | 25.9 |
+| Jumbo packets | 0 | 29.1 |
+| Jumbo packets, once the regions were all made | 0 | 32.8 |
+
+The rows are some commits apart. The cap is a config key and not automatic, because a rule that lowers the link's figure under
+delay could not be tried against a starved host in the time that the machines were there.
+
+What is left to try: a price for each task, since the planner counts only bytes and effort; lowering the link's figure when
+round trips to all holders rise together; and more than one thread for the holders' connections.
+
+## The simulator
+
+Given the fleet's measured speed it has the latencies within 20%, and the headline within 1 dB. It puts 25% of blocks at level 0, and
+the real run 7%. The likely cause, untested, is that its summaries come from a volume of 512³, whose coarse levels lose far more than
+those of 8192³: its median at level 3 is 16 dB, and the real one 28. No constant was fitted to close the gap.
 
 ## Checking at full size
 
-A run's pixels cost a core-hour, which is too long to hold 600 machines for. Fewer pixels bias the headline down, and separate seeds
-change the traffic's favourites. So `dlvr bench --part` deals one plan's users among machines, and `--log` lets their results be joined.
+A run's pixels cost a core-hour. Fewer pixels bias the headline down, and separate seeds change the traffic's favourites. So
+`dlvr bench --part` deals one plan's users among machines, and `--log` lets their results be joined. On 48 cores, at idle priority,
+one run was checked during the next.
