@@ -54,7 +54,7 @@ last 2 went on the last 3%.
 holder takes no regions. Blocks now leave 28% of the room. Even so the director went on planning regions by speed alone, and a holder
 refuses one only after fetching it: 4,000 copies of 77 MB were ordered in vain, round after round. Two fixes failed, because
 the room that a holder reports is the room for *blocks*, which may push regions out. The third subtracts its regions (`1be4881`), and
-they were then all made within 3 minutes. Most runs were taken before that, and their first pictures came two to three times later.
+they were then all made in about 3 minutes. Most runs were taken before that, and their first pictures came two to three times later.
 
 ## The bottleneck is the gateway's machine
 
@@ -69,7 +69,7 @@ flat: 38% kernel, 14% TLS, 15% the C library.
 | Jumbo packets | 0 | 29.1 |
 | Jumbo packets, once the regions were all made | 0 | 32.8 |
 
-The rows are some commits apart. The cap is a config key and not automatic, because a rule that lowers the link's figure under
+The rows are some commits apart, and the second had less copying beside it than the first. The cap is a config key and not automatic, because a rule that lowers the link's figure under
 delay could not be tried against a starved host in the time that the machines were there.
 
 What is left to try: a price for each task, since the planner counts only bytes and effort; lowering the link's figure when
