@@ -136,4 +136,15 @@ declined it, and the judge had looked for it for only a second. It now counts th
 | The score's effort, against the scenes that holders draw | As strict. Coarse levels without regions are no longer covered. |
 | The codec's share, from 0.65 to 0.7 | A weakening, and not needed: all 72 cases meet 0.65. It is back. |
 | The viewer's refusal, on holders ten times slower | As strict. It tests the banner, and had relied on a slow ray caster. |
-| Partition trials that let any stream break | The old trials were wrong, since a gateway that is cut off may hang up. But only those on the cut-off side may. |
+| Partition trials that let any stream break | The old trials were wrong, since a gateway that is cut off may hang up. But only those on the cut-off side may. As committed, the trials forgive only those, and no late request. |
+
+### On the final code
+
+All ten scenarios ran again on the sources of `b0d2051`, with seeds 1421 and 1422, at a load average of up to 105. Of 5,790 requests none was
+late or out of order. No picture was wrong, in 16 pixels of each frame, or 1,024 for odd views. Every event was borne out by a holder's log or
+a recorded outage. With seed 1423, 32 deletions and revocations held for all 18,633 requests.
+
+- **One frame on the 30 Mbit/s link still fails the judge.** Its `timeout` ended after 1,064 of 2,000 ms. That fits the two PNGs and the
+  quarter that later frames may take, but I did not trace it. Allowing for a PNG's likely size, rather than 1.5 bytes a pixel, would give most of that time back.
+- **Admission is still too hopeful.** 8 to 21% of the pictures had missing blocks in five scenarios, 29% in overload and 34% without regions.
+  Those with a narrow link, huge frames or odd views had 4% or less. All had true events, and holders were failing throughout.
