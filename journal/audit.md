@@ -61,6 +61,17 @@ The gateways' creep is the allocator's. In a later soak of 8 minutes they went f
 (`GLIBC_TUNABLES=glibc.malloc.tcache_count=0`), a gateway's 3.2 MB grew by 21 kB over 1,800 POSTs, 1 kB over 180 streams that hung up in
 mid-drag, 21 kB over 72 datasets made and deleted, and nothing over 15 restarts of holders. A leak of a few hundred bytes a dataset is not ruled out.
 
+Thirty minutes at `ac5bcc5` again had 5,400 settled requests, with no broken promise and no refusal. By sixths of the run:
+
+| | first | fourth | last |
+|---|---|---|---|
+| two gateways, MB allocated | 8.0 and 7.3 | 9.6 and 8.7 | 9.7 and 8.7 |
+| four holders with caches of 32 MB, MB allocated | 14 to 21 | 16 to 28 | 18 to 29 |
+| a catalog member, MB of memory and of disk | 102 and 143 | 199 and 268 | 245 and 390 |
+
+Descriptors, threads and queues were flat. The holders still gained up to 2.2 MB in the last third, which their caches would explain. The member made
+four snapshots and deleted its oldest log file. It had five of 64 MB left, which is as many as etcd keeps.
+
 ## Sanitizers
 
 The `tsan` preset's program crashed before `main`: `target_clones` in the PNG writer runs its resolver before the sanitizer has started.
@@ -70,6 +81,11 @@ That build now has no clones. At `a1fb0c8` neither build then reported anything:
 |---|---|---|
 | address and undefined behaviour | 144, in api, cases, disks, ingest, keeping_records, promises, repair, saving and security | 143 passed. One had late frames, just as a much larger job of higher priority took the machine. It was not run again. |
 | thread, with the resolver's hooks patched out by hand | 82, in api, disks, ingest, keeping_records, promises and saving | All passed. |
+
+At `dbd0269` both builds ran all 202 cluster tests but those of the viewer and the package, side by side, at load averages of up to 120. Neither reported
+anything, and each failed one test. Under the thread sanitizer, a refusal came after 290 ms and timeouts came early. Under the address sanitizer,
+`test_an_old_frame_never_replaces_a_new_one` got a black frame while its holders were slowed a hundredfold for 4.7 s. Its blocks probably ran out of time, but
+its manifest was not kept, and four more runs that printed the manifests did not repeat it.
 
 ## The second round
 

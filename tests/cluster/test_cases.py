@@ -280,4 +280,4 @@ def test_an_old_frame_never_replaces_a_new_one(start_cluster: StartCluster) -> N
     assert seqs == sorted(seqs)
     for manifest, pixels in frames:
         assert manifest["request"]["timestep"] == manifest["seq"]
-        assert np.abs(pixels[100:412, 100:412] - 25.5 * (manifest["seq"] + 1)).max() <= 1.5
+        assert np.abs(pixels[100:412, 100:412] - 25.5 * (manifest["seq"] + 1)).max() <= 1.5, manifest["blocks"]
