@@ -13,6 +13,7 @@ below is one real run of `collaboratory`'s first 25 or 40 s, on a machine that h
 | `a2c48bc` | 36 | 24 | | 16% |
 | backups limited in a crowd (`2e968a7`), on a busier machine | 774 | 23 | 1,330,000 | 74% |
 | retries bounded, and requests shed when the loop lags (`fbd7c1d`) | 1 | 39 | 163,000 | 12% |
+| floors alone once refinement is handed back (`138ddfc`) | 0 | 49 | 36,000 | 0 |
 
 Three loops fed themselves, and each needed its own bound.
 
@@ -52,9 +53,13 @@ socket cannot be recalled.
 | no twins behind a full link (`9ec412a`), and the thrifty code | 10% | 0.8% | 22.2 |
 | bytes learnt for each transfer function; frames take turns (`1c4325a`) | 5.6% | 1.3% | 24.0 |
 | answers to ended frames counted as traffic (`a8ccd68`) | 2.0% | 0.5% | 24.4 |
+| a first probe that flattered the link is ignored (`b0d2051`) | 0.2% | 0.8% | 24.1 |
 
-In the first two runs the holders' speeds did not match their shares of the blocks. The last change was of a plain bug. A link that was full of stale answers looked idle, so every task seemed to straggle, and the twins
+In the first two runs the holders' speeds did not match their shares of the blocks. The fourth change was of a plain bug. A link that was full of stale answers looked idle, so every task seemed to straggle, and the twins
 kept it full for 15 s.
+
+A run between the last two had two frames 0.5 and 0.6 s late. The gateways had just restarted, and took 7 s to read the summaries
+over their narrow links. Such a frame is now refused. The last run began 4 s later, so it does not show that fix: a test does.
 
 Letting a frame that could buy little ask again 150 ms later (`1c4325a`, removed in `2e968a7`) gave 15.2 dB against 15.1.
 

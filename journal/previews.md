@@ -39,7 +39,7 @@ anyway. It was then empty when a true straggler held up the last piece, or when 
 
 ## Wrong guesses
 
-- That the steepness set the price. Between 5 and 60 it changed nothing, since the term for bursts was always the larger.
+- That the steepness set the price. Between 5 and 60 it changed nothing on this machine, since the term for bursts was always the larger.
   The earlier search had found the result "flat" for that reason.
 - That a gateway's 1 Gbit/s could be priced like the holders. It is 14% busy, and yet its price was what kept fog coarse.
   Bytes count as pending while they are still being drawn, so only a large share of them is now felt.
@@ -47,6 +47,23 @@ anyway. It was then empty when a true straggler held up the last piece, or when 
   for nothing that could be seen, just as six close views arrived. Other streams that are open and recent now count as company.
 - That two seeds' runs showed hot cubes on very slow triples. They were run on a kept cluster, whose speeds the new seed had
   dealt afresh. So they measured something else: placement that ignores speed costs about 3 dB (38 against 41).
+
+## On slower cores
+
+The lower prices were tuned at one speed, with a steepness of 30. Timed in turn with the first version on cores of half that speed,
+`3b757ce` had a median 7 dB better, and a **headline 3 dB worse** on all three seeds (13.8, 12.9 and 15.6 against 16.4, 16.7 and 19.2).
+The fleet ran so full that refinement was handed back, the [overload rules](overload.md) took over, and hard views ended as their floors.
+
+| simulated headline, four seeds | at 1.5e8 a core | at 3.6e8 |
+|---|---|---|
+| steepness 30 | 14.2 | 44.1 |
+| fewer previews (`preview:3`) | 19.8 | |
+| later overload rules, and fewer previews | 24.1 | |
+| steepness 45 | 24.2 | 42.9 |
+| steepness 55, and `preview:15` | 24.6 | 42.0 |
+| steepness 60, from a backlog of 5% on | 22.5 | 43.7 |
+
+`4436b3f` has 55, from 2.5% on. The wrong guess was the first version's again: that a figure tuned on one machine holds on another.
 
 ## What is left
 
