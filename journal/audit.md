@@ -164,3 +164,8 @@ a recorded outage. With seed 1423, 32 deletions and revocations held for all 18,
   quarter that later frames may take, but I did not trace it. Allowing for a PNG's likely size, rather than 1.5 bytes a pixel, would give most of that time back.
 - **Admission is still too hopeful.** 8 to 21% of the pictures had missing blocks in five scenarios, 29% in overload and 34% without regions.
   Those with a narrow link, huge frames or odd views had 4% or less. All had true events, and holders were failing throughout.
+
+**After the price's change (`4436b3f`) the audit fails in two of ten scenarios.** Each ran once, with seed 2207, three at a time, at a load average of up to 57. Of 6,248 requests none was late or out of order. No finding was traced or run again.
+- **`odd` drew a picture that differs from the reference**, one of 864: a 33×33 frame with 63 of 1,024 checked pixels off. Pixel (5, 17) is 255, 128, 0, and the reference is 0, 0, 0.
+- **`narrow` has four `timeout`s with time left and no decline.** They ended after 1,514 of 2,000 ms (512×512), and after 1,047 and 1,053 of 2,000 ms and 121 of 700 ms (1024×768). The last audit had one.
+- Pictures with missing blocks, previews included: 75% in `overload` (29% before), 54% in `bare` (34%), 12% in `narrow` (at most 4%), 15 to 22% in five others, 2% in `huge` and none in `odd`. The seed and the load differ too, so this does not show that the change is the cause.
