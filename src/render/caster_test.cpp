@@ -293,6 +293,15 @@ TEST_P(CasterTest, GivesAGrazedEdgeOfADenseBlockItsTrueLength) {
   }
 }
 
+TEST_P(CasterTest, ARayThatLeavesFromTheVolumesFaceMeetsNothing) {
+  const WholeVolume fog({{64, 64, 16}, 16}, [](const Index3&) { return 1.0f; });
+  const std::vector<Level> levels = uniform_levels(fog.geometry(), 0);
+  for (const double fall : {1e-3, 1.0}) {
+    const View view{1, 1, {{{20, 30, 0}}, {{36, 30, -fall}}, {{0, 0, 1}}}, white(1e12, 16)};
+    EXPECT_EQ(draw_picture(fog, view, levels, 4)[0].colour[0], 0) << fall;
+  }
+}
+
 // Beams are large, and pass many faces between blocks.
 TEST_P(CasterTest, DrawsMagnifiedViews) {
   const Vec3 spot{{31, 17, 15}};

@@ -63,7 +63,8 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   Vec3 gap{};  // From the eye to the scene's nearest point, in steps.
   Box cut{};
   for (int axis = 0; axis < 3; ++axis) {
-    eye[axis] = to_voxels(view.camera.position, axis) + kNudge;
+    exact_eye[axis] = to_voxels(view.camera.position, axis);
+    eye[axis] = exact_eye[axis] + kNudge;
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];

@@ -48,6 +48,7 @@ class Stage {
   int block_edge;
   CameraAxes axes;
   Vec3 eye{};
+  Vec3 exact_eye{};  // Without the nudge, which would give a ray that leaves from a face a length behind it.
   Vec3 voxels_per_step{};
   double step_length;  // In the dataset's units.
   double centre_column, centre_row;
