@@ -63,7 +63,7 @@ The fleet ran so full that refinement was handed back, the [overload rules](over
 | steepness 55, and `preview:15` | 24.6 | 42.0 |
 | steepness 60, from a backlog of 5% on | 22.5 | 43.7 |
 
-`4436b3f` has 55, from 2.5% on. The wrong guess was the first version's again: that a figure tuned on one machine holds on another.
+`4436b3f` has 55, from 2.5% on, and gave 24.1, 27.2 and 28.1 on those cores. The wrong guess was the first version's again: that a figure tuned on one machine holds on another.
 
 ## What is left
 
