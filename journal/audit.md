@@ -169,3 +169,7 @@ a recorded outage. With seed 1423, 32 deletions and revocations held for all 18,
 - **`odd` drew a picture that differs from the reference**, one of 864: a 33×33 frame with 63 of 1,024 checked pixels off. Pixel (5, 17) is 255, 128, 0, and the reference is 0, 0, 0.
 - **`narrow` has four `timeout`s with time left and no decline.** They ended after 1,514 of 2,000 ms (512×512), and after 1,047 and 1,053 of 2,000 ms and 121 of 700 ms (1024×768). The last audit had one.
 - Pictures with missing blocks, previews included: 75% in `overload` (29% before), 54% in `bare` (34%), 12% in `narrow` (at most 4%), 15 to 22% in five others, 2% in `huge` and none in `odd`. The seed and the load differ too, so this does not show that the change is the cause.
+
+The wrong picture was traced afterwards, and 0.1.0 has it too. The eye was moved by 10⁻⁹ voxels to settle who owns a face, so from a camera on the
+volume's face every outgoing ray had a tiny length. Only rays that lie in a face are moved now. Of random odd views at opacities of 10⁵ and 10¹², 5 in
+2,363 were wrong before. Afterwards those five are right, and 1 in 978 had one pixel off by 2, on a ray at 10⁻⁶ radians to a face. The audit was not run again.
