@@ -32,9 +32,9 @@ constexpr double kFullHolders = 0.8, kFullLink = 0.85;
 struct Market {
   Pressure holders, link;
   double steepness = 0;  // How fast the price rises with pressure. At 0, detail is free until something is full.
-  double favour =
-      0;  // The power of its error by which a frame pays less.
-          // 1 if this frame found other work under way, and less the more frames have not. A lone user pays nothing.
+  double favour = 0;     // The power of its error by which a frame pays less.
+
+  // 1 if this frame found other work under way, and less the more frames have not. A lone user pays nothing.
   double company = 1;
   double bytes_factor = 1;  // For a view whose pieces have turned out smaller than is usual.
   double most_holders_share = 1;
