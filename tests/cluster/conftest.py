@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import shutil
 from collections.abc import Iterator
 
@@ -38,6 +39,14 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartClu
 def start_module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
     """The same, for a fixture that a whole file shares."""
     yield from _clusters(tmp_path_factory)
+
+
+@pytest.fixture(autouse=True)
+def _collect_garbage_only_between_tests() -> Iterator[None]:
+    """A full collection stops every thread for 200 ms, which would be added to any answer that is being timed."""
+    gc.disable()
+    yield
+    gc.enable()
 
 
 @pytest.hookimpl(tryfirst=True)
