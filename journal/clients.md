@@ -50,3 +50,16 @@ Every frame, previews too, lists up to 30,000 blocks. `build/bin/manifest_bench`
 
 The size is the larger gain: 250 kB is 20 ms of a 100 Mbit/s link. What is left is mostly the ids, which are shuffled in
 this benchmark.
+
+## Failover under a benchmark, and in a drag
+
+When a site was cut off, the users of `dlvr bench` waited out a deadline before they left, and lost 8 requests that a real client
+would have saved. They now use the watch of `dlvr render`. Closing the old stream would have let a false alarm hide a late frame, so it
+stays open and is judged too.
+
+Python made one race for each request, and only a race that was still open could demote a gateway. In a drag none lives for a whole
+probe, so the stream stayed on a stalled gateway until the drag ended. A failed probe now always demotes.
+
+The first draft of `test_failover.py` kept six holders 60 times slower throughout, to keep a frame in flight. Its benchmark case was
+refused frames. With no fault at all that fleet left up to 87% of a frame's blocks missing, so the fixture was wrong. The holders are now slow
+only until the fault, and the frame must have no holes.

@@ -96,10 +96,11 @@ class Race:
         while url := next((url for url in self._gateways.urls if url not in tried), None):
             tried.append(url)
             threading.Thread(target=self._ask, args=(self, url, request), daemon=True).start()
-            self._watch(url)
+            # In a drag, each request is replaced before its probe fails. The next ones must still go elsewhere.
+            if self._fails(url):
+                self._gateways.demote(url)
             if self._over:
                 return
-            self._gateways.demote(url)
             # The gateway uses part of the grace, so a little less than the shortest limit may still do.
             left_ms = int(1000 * (self._due - time.monotonic()))
             if left_ms < SHORTEST_LIMIT_MS / 2:
@@ -110,13 +111,14 @@ class Race:
             if self._failures.keys() >= set(tried):
                 self.deliver(self._late())
 
-    def _watch(self, url: str) -> None:
-        """Returns when the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
+    def _fails(self, url: str) -> bool:
+        """Waits until the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
         while self.seconds_left() > 0:
             try:
                 self._gateways.probe(url, self._patience_s)
             except Unreachable:
-                return
+                return True
             with self._changed:
                 if self._changed.wait_for(lambda: self._over or url in self._failures, self._patience_s / 2):
-                    return
+                    return url in self._failures
+        return not self._over

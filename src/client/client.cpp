@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <list>
 #include <mutex>
 #include <thread>
 
 #include "base/check.h"
+#include "client/failover.h"
 #include "protocol/frame_json.h"
 
 namespace dlvr {
@@ -22,7 +24,7 @@ constexpr milliseconds kTimeToGiveUp(15);
 // race, and the first answer wins. Destroying the race hangs up on the rest, which cancels their work.
 class FrameRace {
  public:
-  FrameRace(Time deadline, Duration patience) : deadline_(deadline), patience_(patience) {}
+  FrameRace(Time deadline, Duration limit) : deadline_(deadline), limit_(limit) {}
 
   // Returns when there is an answer, when time is up, or when this gateway is dead or stalled.
   void try_gateway(GatewayConnection& connection, const Access& access, const std::string& url, std::string body) {
@@ -31,7 +33,7 @@ class FrameRace {
     ++unanswered_;
     threads_.emplace_back(
         [=, this, &connection](const std::stop_token& stop) { ask(connection, body, attempt, stop); });
-    threads_.emplace_back([=, this](const std::stop_token& stop) { watch(access, url, attempt, stop); });
+    watches_.emplace_back(access, url, watch_handlers(attempt)).await_frame(limit_);
     changed_.wait_until(lock, deadline_, [&] { return answer_ || suspect_ == attempt; });
   }
 
@@ -77,30 +79,22 @@ class FrameRace {
     }
   }
 
-  // A frame's connection is silent until its answer, so a second one asks for signs of life.
-  void watch(const Access& access, const std::string& url, int attempt, const std::stop_token& stop) {
-    try {
-      for (GatewayConnection probe(access, url); !stop.stop_requested();) {
-        const Json listed = Json::parse(probe.call({"GET", "/v1/gateways"}, Clock::now() + patience_, stop).body);
-        std::unique_lock lock(mutex_);
-        if (listed.is_array()) gateways_ = listed.get<std::vector<std::string>>();
-        changed_.wait_for(lock, stop, patience_ / 2, [] { return false; });
-      }
-    } catch (const std::exception&) {
-      locked([&] { suspect_ = std::max(suspect_, attempt); });
-    }
+  GatewayWatch::Handlers watch_handlers(int attempt) {
+    return {.silent = [=, this](Time) { locked([&] { suspect_ = std::max(suspect_, attempt); }); },
+            .listed = [this](std::vector<std::string> gateways) { locked([&] { gateways_ = std::move(gateways); }); }};
   }
 
   const Time deadline_;
-  const Duration patience_;
+  const Duration limit_;
   std::mutex mutex_;
-  std::condition_variable_any changed_;
+  std::condition_variable changed_;
   int attempts_ = 0, unanswered_ = 0, suspect_ = 0;
   std::optional<HttpAnswer> answer_;
   std::exception_ptr bad_input_;
   std::string last_failure_ = "no answer came";
   std::vector<std::string> gateways_;
-  std::vector<std::jthread> threads_;  // Last, so that they end before what they use.
+  std::list<GatewayWatch> watches_;  // These two are last, so that they end before what they use.
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace
@@ -138,8 +132,7 @@ std::string Client::render(Json request) {
   const auto stated = JsonField(request).find("limit_ms");
   const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
   const Time due = Clock::now() + limit;
-  FrameRace race(due + milliseconds(kGraceMs) - kTimeToGiveUp,
-                 std::clamp(limit / 5, milliseconds(100), milliseconds(3000)));
+  FrameRace race(due + milliseconds(kGraceMs) - kTimeToGiveUp, limit);
   std::vector<size_t> tried;
   while (true) {
     tried.push_back(current_);
@@ -149,10 +142,9 @@ std::string Client::render(Json request) {
     }
     if (race.is_won()) break;
     current_ = (current_ + 1) % access_.gateways.size();
-    // The gateway uses part of the grace, so a shorter time than the shortest limit may still do.
-    const auto left = std::chrono::floor<milliseconds>(due - Clock::now()).count();
-    if (left < kMinLimitMs / 2 || std::ranges::find(tried, current_) != tried.end()) break;
-    request["limit_ms"] = std::max<int64_t>(left, kMinLimitMs);
+    const std::optional<int> left_ms = remaining_limit_ms(due - Clock::now());
+    if (!left_ms || std::ranges::find(tried, current_) != tried.end()) break;
+    request["limit_ms"] = *left_ms;
   }
   if (auto answer = race.wait_for_answer()) return body_or_throw(std::move(*answer));
   throw Fault(FaultKind::unavailable, "late",

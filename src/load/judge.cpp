@@ -22,6 +22,8 @@ struct ReceivedFrame {
 // One planned request while it is being judged.
 struct Case {
   std::optional<Verdict> verdict;
+  double deadline_ms = 0;      // That of its first sending.
+  double ended_ms = INFINITY;  // When its first timely ending came, on any stream.
   std::vector<ReceivedFrame> frames;
   Violations found;
 };
@@ -54,23 +56,48 @@ ReadStream read_stream(const StreamLog& log, const Spool& spool, bool may_break)
   return stream;
 }
 
-// A request that was sent again ends as it did on the later stream.
+double ending_ms(const StreamRecord& record, int64_t seq) {
+  const auto ending = std::ranges::find_if(record.answers, [seq](const ReceivedAnswer& answer) {
+    return answer.seq == seq && answer.kind != AnswerKind::preview;
+  });
+  return ending == record.answers.end() ? INFINITY : ending->at_ms;
+}
+
+// Of a request that went to several gateways, the first ending within its first deadline counts.
+void file_outcome(const SentRequest& request, Outcome outcome, double ended_ms, Case& of) {
+  if (!of.verdict) {
+    of.verdict = {.sent_ms = request.at_ms};
+    of.deadline_ms = request.deadline_ms();
+  }
+  if (outcome == Outcome::lost) return;
+  if (outcome == Outcome::late) {
+    if (of.verdict->outcome == Outcome::lost) of.verdict->outcome = outcome;
+  } else if (ended_ms < of.ended_ms && (ended_ms <= of.deadline_ms || request.at_ms == of.verdict->sent_ms)) {
+    of.ended_ms = ended_ms;
+    of.verdict->outcome = outcome;
+  }
+}
+
 void file_stream(const ReadStream& stream, std::span<const Outcome> outcomes, std::vector<Case>& cases) {
   const std::vector<SentRequest>& requests = stream.record.requests;
   for (size_t n = 0; n < requests.size(); ++n) {
-    std::optional<Verdict>& verdict = cases[requests[n].seq].verdict;
-    if (!verdict) verdict = {.sent_ms = requests[n].at_ms};
-    verdict->outcome = outcomes[n];
+    file_outcome(requests[n], outcomes[n], ending_ms(stream.record, requests[n].seq), cases[requests[n].seq]);
   }
   for (size_t n = 0; n < stream.messages.size(); ++n) {
     const ReceivedAnswer& answer = stream.record.answers[n];
     const auto request = std::ranges::find(requests, answer.seq, &SentRequest::seq);
     if (request == requests.end() || !is_frame(answer.kind)) continue;
-    Case& of = cases[answer.seq];
-    of.frames.push_back({*request, stream.messages[n], answer.kind == AnswerKind::final_frame});
-    of.verdict->pictures_ms.push_back(answer.at_ms);
-    of.verdict->picture_bytes += stream.messages[n].bytes.size;
+    cases[answer.seq].frames.push_back({*request, stream.messages[n], answer.kind == AnswerKind::final_frame});
   }
+}
+
+// What the losing gateway sends after the ending is checked, but never shown.
+void count_pictures(Case& of) {
+  for (const ReceivedFrame& frame : of.frames) {
+    if (frame.message.at_ms <= of.ended_ms) of.verdict->pictures_ms.push_back(frame.message.at_ms);
+    of.verdict->picture_bytes += frame.message.bytes.size;
+  }
+  std::ranges::sort(of.verdict->pictures_ms);
 }
 
 void grade(const CheckedFrame& frame, const PictureCheck& picture, Verdict& verdict) {
@@ -97,8 +124,8 @@ void check_frames(const PlannedRequest& planned, const VoxelSource& voxels, cons
     const size_t found_before = of.found.size();
     if (std::optional<CheckedFrame> frame = check_frame(png, context, picture, of.found)) {
       if (earlier) check_same_ranking(*earlier, frame->manifest, of.found);
-      if (received.final && planned.settled && of.verdict->outcome == Outcome::final_frame)
-        grade(*frame, picture, *of.verdict);
+      const bool is_ending = received.final && received.message.at_ms == of.ended_ms;
+      if (is_ending && planned.settled) grade(*frame, picture, *of.verdict);
       earlier = std::move(frame->manifest);
     }
     if (of.found.size() > found_before && !options.evidence_dir.empty()) {
@@ -142,6 +169,7 @@ std::vector<Verdict> judge(std::span<const PlannedRequest> plan, std::span<const
   std::vector<Verdict> verdicts;
   for (size_t seq = 0; seq < plan.size(); ++seq) {
     report(cases[seq].found, fmt::format("user {}, seq {}", plan[seq].user, seq), found);
+    count_pictures(cases[seq]);
     verdicts.push_back(cases[seq].verdict.value());
   }
   return verdicts;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <list>
 #include <mutex>
 #include <thread>
 
 #include "base/parallel.h"
+#include "client/failover.h"
 #include "client/stream.h"
 #include "protocol/frame_json.h"
 
@@ -17,6 +19,15 @@ constexpr Duration kOpenTimeout = std::chrono::seconds(1);
 // A stream is listened to for this long past a deadline, so that a late answer is recorded as that.
 constexpr double kLingerMs = 300;
 
+// One user's stay at one gateway.
+struct Visit {
+  StreamLog log;
+  double silent_at_ms = INFINITY;  // The stream counts as dead if no message comes by then.
+  bool stalled = false;
+  std::unique_ptr<StreamConnection> stream;  // Null if it could not be opened, or has been closed.
+  std::unique_ptr<GatewayWatch> watch;
+};
+
 // One user, played on one thread.
 class Player {
  public:
@@ -25,20 +36,27 @@ class Player {
 
   std::vector<StreamLog> play(const std::vector<int64_t>& seqs) {
     move_on();
-    double end_ms = 0;
     for (const int64_t seq : seqs) {
       watch_until(plan_[seq].at_ms);
-      if (!stream_) move_on();
-      end_ms = send(seq, plan_[seq].request.limit_ms).deadline_ms() + kLingerMs;
+      if (!current().stream) move_on();
+      newest_ = send(seq, plan_[seq].request.limit_ms);
+      close_streams_left_behind();
     }
-    watch_until(end_ms);
-    stream_.reset();
-    return std::move(logs_);
+    watch_until(newest_.deadline_ms() + kLingerMs);
+    std::vector<StreamLog> logs;
+    for (Visit& visit : visits_) {
+      visit.watch.reset();
+      visit.stream.reset();
+      logs.push_back(std::move(visit.log));
+    }
+    return logs;
   }
 
  private:
   double to_ms(Time time) const { return 1000 * to_seconds(time - start_); }
   double now_ms() const { return to_ms(Clock::now()); }
+  Time to_time(double ms) const { return start_ + from_seconds(ms / 1000); }
+  Visit& current() { return visits_.back(); }
 
   SentRequest send(int64_t seq, int limit_ms) {
     Json request = to_json(plan_[seq].request);
@@ -46,84 +64,117 @@ class Player {
     request["limit_ms"] = limit_ms;
     std::string text = dump(request);
     const SentRequest sent{seq, now_ms(), limit_ms};
+    Visit& visit = current();
     {
       const std::scoped_lock lock(mutex_);
-      logs_.back().requests.push_back(sent);
-      silent_at_ms_ = std::min(silent_at_ms_, sent.deadline_ms() + kLingerMs);
+      visit.log.requests.push_back(sent);
+      visit.silent_at_ms = std::min(visit.silent_at_ms, sent.deadline_ms() + kLingerMs);
     }
-    if (stream_) stream_->send(std::move(text));
+    if (visit.stream) visit.stream->send(std::move(text));
+    if (visit.watch) visit.watch->await_frame(std::chrono::milliseconds(plan_[seq].request.limit_ms));
     return sent;
   }
 
   void watch_until(double end_ms) {
-    while (stream_ && breaks_before(end_ms)) {
-      stream_.reset();
-      const std::optional<SentRequest> open = open_request(logs_.back());
+    while (current().stream && fails_before(end_ms)) {
+      const Visit& left = current();
       move_on();
-      const double left_ms = open ? open->at_ms + open->limit_ms - now_ms() : 0;
-      if (stream_ && left_ms >= kMinLimitMs) send(open->seq, static_cast<int>(left_ms));
+      const std::optional<int> limit_ms = remaining_limit_ms(to_time(newest_.at_ms + newest_.limit_ms) - Clock::now());
+      if (current().stream && limit_ms && awaits_frame(left)) send(newest_.seq, *limit_ms);
     }
-    std::this_thread::sleep_until(start_ + from_seconds(end_ms / 1000));
+    std::this_thread::sleep_until(to_time(end_ms));
   }
 
-  bool breaks_before(double end_ms) {
+  bool fails_before(double end_ms) {
+    Visit& visit = current();
+    const auto failed = [&] { return visit.stalled || visit.log.broke_ms; };
     std::unique_lock lock(mutex_);
-    while (!logs_.back().broke_ms && now_ms() < end_ms) {
-      broken_.wait_until(lock, start_ + from_seconds(std::min(end_ms, silent_at_ms_) / 1000));
-      if (now_ms() >= silent_at_ms_) note_break(silent_at_ms_ - kLingerMs, "it was silent past a deadline");
+    while (!failed() && now_ms() < end_ms) {
+      failed_.wait_until(lock, to_time(std::min(end_ms, visit.silent_at_ms)));
+      if (now_ms() >= visit.silent_at_ms) {
+        note_break(visit, visit.silent_at_ms - kLingerMs, "it was silent past a deadline");
+      }
     }
-    return logs_.back().broke_ms.has_value();
+    return failed();
   }
 
-  // The newest request, unless the last message ended it.
-  std::optional<SentRequest> open_request(const StreamLog& log) const {
-    if (log.requests.empty()) return std::nullopt;
-    if (log.messages.empty()) return log.requests.back();
-    const ReceivedAnswer last = read_answer(log.messages.back(), spool_);
-    if (last.seq == log.requests.back().seq && last.kind != AnswerKind::preview) return std::nullopt;
-    return log.requests.back();
+  // Whether there is a request, and the last message did not end it.
+  bool awaits_frame(const Visit& visit) {
+    std::unique_lock lock(mutex_);
+    if (visit.log.requests.empty()) return false;
+    if (visit.log.messages.empty()) return true;
+    const int64_t seq = visit.log.requests.back().seq;
+    const LoggedMessage message = visit.log.messages.back();
+    lock.unlock();
+    try {
+      const ReceivedAnswer last = read_answer(message, spool_);
+      return last.seq != seq || last.kind == AnswerKind::preview;
+    } catch (const Fault&) {
+      return true;  // The judge reports it.
+    }
   }
 
-  // Begins a new log, which is broken from the start if no gateway takes a stream.
+  // Begins a new visit, whose log is broken from the start if no gateway takes a stream. A gateway that seems stalled
+  // may only be slow, so the old stream stays open, and is still held to its promises.
   void move_on() {
-    logs_.push_back({user_});
-    silent_at_ms_ = INFINITY;
-    const StreamConnection::Handlers handlers{[this](const StreamMessage& message) { on_message(message); },
-                                              [this](const std::string& cause) { on_broken(cause); }};
+    if (!visits_.empty()) current().watch.reset();
+    Visit& visit = visits_.emplace_back(Visit{{user_}});
+    const StreamConnection::Handlers handlers{
+        [this, &visit](const StreamMessage& message) { on_message(visit, message); },
+        [this, &visit](const std::string& cause) { on_broken(visit, cause); }};
     std::string cause;
-    for (size_t tries = 0; tries < access_.gateways.size(); ++tries) {
-      logs_.back().gateway = access_.gateways[next_gateway_++ % access_.gateways.size()];
+    for (size_t tries = 0; tries < access_.gateways.size() && !visit.stream; ++tries) {
+      visit.log.gateway = access_.gateways[next_gateway_++ % access_.gateways.size()];
       try {
-        stream_ = std::make_unique<StreamConnection>(access_, logs_.back().gateway, handlers, kOpenTimeout);
-        return;
+        visit.stream = std::make_unique<StreamConnection>(access_, visit.log.gateway, handlers, kOpenTimeout);
       } catch (const Fault& fault) {
         cause = fault.what();
       }
     }
-    note_break(now_ms(), cause);
+    if (!visit.stream) return on_broken(visit, cause);
+    if (access_.gateways.size() == 1) return;
+    visit.watch = std::make_unique<GatewayWatch>(
+        access_, visit.log.gateway, GatewayWatch::Handlers{[this, &visit](Time asked) { on_silent(visit, asked); }});
   }
 
-  void on_message(const StreamMessage& message) {
-    try {
-      const Spool::Ticket ticket = spool_.put(message.bytes);
-      const std::scoped_lock lock(mutex_);
-      logs_.back().messages.push_back({to_ms(message.arrived), message.is_frame, ticket});
-      silent_at_ms_ = INFINITY;
-    } catch (const std::system_error& error) {
-      on_broken(error.what());
+  void close_streams_left_behind() {
+    for (Visit& visit : visits_) {
+      const std::vector<SentRequest>& requests = visit.log.requests;
+      const bool is_over = requests.empty() || requests.back().deadline_ms() + kLingerMs < now_ms();
+      if (is_over && &visit != &current()) visit.stream.reset();
     }
   }
 
-  void on_broken(const std::string& cause) {
-    const std::scoped_lock lock(mutex_);
-    note_break(now_ms(), cause);
-    broken_.notify_one();
+  void on_message(Visit& visit, const StreamMessage& message) {
+    try {
+      const Spool::Ticket ticket = spool_.put(message.bytes);
+      const std::scoped_lock lock(mutex_);
+      visit.log.messages.push_back({to_ms(message.arrived), message.is_frame, ticket});
+      visit.silent_at_ms = INFINITY;
+    } catch (const std::system_error& error) {
+      on_broken(visit, error.what());
+    }
   }
 
-  void note_break(double at_ms, const std::string& cause) {
-    if (logs_.back().broke_ms) return;
-    logs_.back().broke_ms = at_ms;
-    logs_.back().cause = cause;
+  // Any message is a sign of life too.
+  void on_silent(Visit& visit, Time asked) {
+    if (!awaits_frame(visit)) return;
+    const std::scoped_lock lock(mutex_);
+    if (!visit.log.messages.empty() && visit.log.messages.back().at_ms > to_ms(asked)) return;
+    visit.stalled = true;
+    failed_.notify_one();
+  }
+
+  void on_broken(Visit& visit, const std::string& cause) {
+    const std::scoped_lock lock(mutex_);
+    note_break(visit, now_ms(), cause);
+    failed_.notify_one();
+  }
+
+  static void note_break(Visit& visit, double at_ms, const std::string& cause) {
+    if (visit.log.broke_ms) return;
+    visit.log.broke_ms = at_ms;
+    visit.log.cause = cause;
   }
 
   const Access& access_;
@@ -132,12 +183,11 @@ class Player {
   Spool& spool_;
   int user_;
   size_t next_gateway_;
+  SentRequest newest_;  // As it was first sent.
 
-  std::mutex mutex_;  // Guards the next two while a stream is open.
-  std::vector<StreamLog> logs_;
-  double silent_at_ms_ = INFINITY;  // The stream counts as dead if no message comes by then.
-  std::condition_variable broken_;
-  std::unique_ptr<StreamConnection> stream_;
+  std::mutex mutex_;  // Guards each visit's log, silent_at_ms and stalled.
+  std::condition_variable failed_;
+  std::list<Visit> visits_;
 };
 
 }  // namespace

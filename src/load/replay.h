@@ -11,8 +11,9 @@
 namespace dlvr {
 
 // Sends each request at `start` plus its time, whatever has come back, on its user's WebSocket. User n begins on
-// gateway n modulo their count. When a stream breaks or lets a deadline pass in silence, its user moves to the next
-// gateway, and asks there for the newest view if time remains. Returns each user's streams in the order of time.
+// gateway n modulo their count. When a stream breaks, or its gateway gives no sign of life (client/failover.h), its
+// user moves to the next gateway, and asks there for the newest view in the time that remains. Returns each user's
+// streams in the order of time.
 std::vector<StreamLog> replay(const Access& access, std::span<const PlannedRequest> plan, Time start, Spool& spool);
 
 }  // namespace dlvr
