@@ -6,9 +6,6 @@
 namespace dlvr {
 namespace {
 
-// In steps. A ray through an edge of a block only seems to cut it, by rounding and by the stage's nudge.
-constexpr double kLeastLength = 3e-8;
-
 struct StageRay {
   Vec3 start, direction;
 };
@@ -24,6 +21,40 @@ StageRay ray_through(const Stage& stage, int x, int y) {
     ray.direction[axis] = direction[axis] * stage.voxels_per_step[axis];
   }
   return ray;
+}
+
+struct Stretch {
+  double from = 0, to = 0;
+
+  // A time that only rounding keeps from one of the ends is that end.
+  double snapped(double time, double doubt) const {
+    const double nearer = std::abs(time - from) < std::abs(time - to) ? from : to;
+    return std::abs(time - nearer) <= doubt ? nearer : time;
+  }
+};
+
+// A ray through an edge must not seem to cut it. Steeper faces have surer times, so they go first.
+Stretch stretch_in(const Stage& stage, const BoxToDraw& block, const StageRay& ray) {
+  Index3 steepest_first{0, 1, 2};
+  std::ranges::sort(steepest_first, {}, [&](int axis) { return -std::abs(ray.direction[axis]); });
+  Stretch inside{0, std::numeric_limits<double>::infinity()};
+  for (const int axis : steepest_first) {
+    const double start = ray.start[axis], speed = std::abs(ray.direction[axis]), scale = stage.voxels_per_step[axis];
+    double low = block.low[axis], high = block.high[axis];
+    if (stage.clip) low = std::max(low, stage.clip->min[axis]), high = std::min(high, stage.clip->max[axis]);
+    if (speed < Stage::kFlat * scale) {
+      if (start < low || start >= high) return {};
+      continue;
+    }
+    const auto time_at = [&](double face) {
+      const double time = (face - start) / ray.direction[axis];
+      const double travelled = (stage.skipped_steps + std::abs(time)) * scale;
+      return inside.snapped(time, Stage::kRounding * (std::abs(stage.eye[axis]) + travelled) / speed);
+    };
+    if (ray.direction[axis] < 0) std::swap(low, high);
+    inside = {std::max(inside.from, time_at(low)), std::min(inside.to, time_at(high))};
+  }
+  return inside;
 }
 
 double sample(const BoxToDraw& block, const Vec3& position) {
@@ -48,16 +79,9 @@ double sample(const BoxToDraw& block, const Vec3& position) {
 MeanOptics exact_step(const Stage& stage, const Curve& curve, const BoxToDraw& block, int x, int y, double end) {
   const StageRay ray = ray_through(stage, x, y);
   const int step = 1 << block.brick->voxels.level;
-  double from = std::max((end - 1) * step, 0.0), to = end * step;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (std::abs(ray.direction[axis]) < Stage::kFlat * stage.voxels_per_step[axis]) continue;
-    double low = block.low[axis], high = block.high[axis];
-    if (stage.clip) low = std::max(low, stage.clip->min[axis]), high = std::min(high, stage.clip->max[axis]);
-    if (ray.direction[axis] < 0) std::swap(low, high);
-    from = std::max(from, (low - ray.start[axis]) / ray.direction[axis]);
-    to = std::min(to, (high - ray.start[axis]) / ray.direction[axis]);
-  }
-  if (!(to - from > kLeastLength) || !std::isfinite(dot(ray.start, ray.direction))) return {};
+  const Stretch inside = stretch_in(stage, block, ray);
+  const double from = std::max((end - 1) * step, inside.from), to = std::min(end * step, inside.to);
+  if (!(to > from) || !std::isfinite(dot(ray.start, ray.direction))) return {};
   const double front = sample(block, ray.start + from * ray.direction) - curve.centre;
   const double back = sample(block, ray.start + to * ray.direction) - curve.centre;
   if (std::isnan(front + back)) return {};

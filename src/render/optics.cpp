@@ -13,8 +13,9 @@ namespace {
 // figure for each such share. Then it shows if either end of a step lies on it, or within the margin of it.
 constexpr double kDelicateWidth = 0.01, kDelicateSteepness = 30, kDelicateMargin = 2e-3;
 
-// Of the longest short step. Below it, rounding moves a pixel by under 0.2 of a level.
-constexpr double kDenseDepth = 0.4;
+// Of a stretch as long as a time's rounding can be. Rounding is mostly far less, and then moves a pixel by under 0.2 of
+// a level.
+constexpr double kDenseDepth = 2e-3;
 
 }  // namespace
 
@@ -58,7 +59,7 @@ ReachableOptics Optics::reachable(const ValueRange& voxels, double step_length, 
   for (const OpticsPart& part : reachable.parts) {
     reachable.most_opacity = std::max(reachable.most_opacity, part.most_opacity);
   }
-  reachable.dense = reachable.most_opacity * depth_per_step * most_steps * kShortStep > kDenseDepth;
+  reachable.dense = reachable.most_opacity * depth_per_step * most_steps * kTimeRounding > kDenseDepth;
   for (const Slope& slope : parts_within<Slope>(slopes_, values)) {
     const auto [low, high] = slope.tinted;
     const double around = std::max(std::abs(low), std::min(values.high - high, low - values.low));

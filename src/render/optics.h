@@ -10,8 +10,9 @@
 
 namespace dlvr {
 
-// A step's length is rounded by up to 2e-7 of its time. That can show only if it is shorter than this share of it.
-constexpr float kShortStep = 1e-4f;
+// The time at which a ray passes a face is off by less than the first share of itself. That can show only in a step
+// that is shorter than the second.
+constexpr float kTimeRounding = 5e-7f, kShortStep = 1e-3f;
 
 // Each tinted value lies in one part.
 struct OpticsPart {

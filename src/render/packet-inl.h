@@ -96,10 +96,9 @@ inline void aim_lanes(const Stage& stage, Doubles x, Doubles y, int lane, Packet
     const Doubles aside = hn::MulAdd(x, splat_double(stage.axes.right[axis]), y * splat_double(stage.axes.up[axis]));
     Doubles direction = splat_double(stage.axes.forward[axis]);
     if (!kOrthographic) direction = (direction + aside) * shrink;
-    const auto is_flat = hn::Abs(direction) < flat;
-    Doubles start = hn::IfThenElse(is_flat, splat_double(stage.eye[axis]), splat_double(stage.exact_eye[axis]));
+    Doubles start = splat_double(stage.eye[axis]);
     if (kOrthographic) start = hn::MulAdd(aside, scale, start);
-    direction = hn::IfThenElse(is_flat, creep, direction * scale);
+    direction = hn::IfThenElse(hn::Abs(direction) < flat, creep, direction * scale);
     start = hn::MulAdd(direction, splat_double(stage.skipped_steps), start);
     store_rounded(direction, &packet.direction[n][lane]);
     store_rounded(store_rounded(start, &packet.start[n][lane]), &packet.start_error[n][lane]);

@@ -26,7 +26,8 @@ DLVR_PASS int blend_delicately(const ReachableOptics& optics, const Gain& gain, 
     // Flat data is sampled exactly, and NaN adds nothing.
     Mask doubtful = hn::And(near, hn::Abs(step.back - step.front) > hn::Zero(kFloats));
     if (optics.dense) {
-      const Floats longest = load(beams.batch[end].times[packet]) * splat(kShortStep);
+      const Floats time = load(beams.batch[end].times[packet]) + splat(1);
+      const Floats longest = hn::Min(time * splat(kShortStep), splat(1));
       doubtful = hn::Or(doubtful, hn::And(step.length < longest, is_tinted(means[3])));
     }
     const uint64_t lanes = bits_of(hn::And(doubtful, step.length > hn::Zero(kFloats)));

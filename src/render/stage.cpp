@@ -8,9 +8,6 @@
 namespace dlvr {
 namespace {
 
-// In voxels. It moves a ray that lies in a face, give or take rounding, into the box that owns the face.
-constexpr double kNudge = 1e-9;
-
 // How far outside a block's outline, in pixels, rounding might still let a ray touch it.
 constexpr double kOutlineSlack = 0.01;
 
@@ -18,6 +15,13 @@ constexpr double kOutlineSlack = 0.01;
 constexpr double kFarOutsidePixels = 1e9;
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
+
+// From the volume's low corner. A point that only rounding keeps from a voxel's face lies on it.
+double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
+  const double origin = geometry.origin[axis], spacing = geometry.spacing[axis];
+  const double voxels = (point[axis] - origin) / spacing, face = std::round(voxels);
+  return std::abs(voxels - face) <= Stage::kRounding * (std::abs(origin) / spacing + std::abs(face)) ? face : voxels;
+}
 
 }  // namespace
 
@@ -58,13 +62,16 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       height_(view.height) {
   const IndexBox voxels = geometry.voxels_of(blocks);
   const auto to_voxels = [&](const Vec3& point, int axis) {
-    return (point[axis] - geometry.origin[axis]) / geometry.spacing[axis] - voxels.low[axis];
+    return in_voxels(geometry, point, axis) - voxels.low[axis];
   };
   Vec3 gap{};  // From the eye to the scene's nearest point, in steps.
   Box cut{};
   for (int axis = 0; axis < 3; ++axis) {
-    exact_eye[axis] = to_voxels(view.camera.position, axis);
-    eye[axis] = exact_eye[axis] + kNudge;
+    eye[axis] = to_voxels(view.camera.position, axis);
+    if (orthographic && std::abs(axes.forward[axis]) < kFlat) {
+      // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
+      eye[axis] += 4 * kRounding * (std::abs(eye[axis] + voxels.low[axis]) + geometry.shape[axis]);
+    }
     size_[axis] = voxels.size(axis);
     voxels_per_step[axis] = step_length / geometry.spacing[axis];
     camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];

@@ -19,6 +19,8 @@ class Stage {
  public:
   // A ray whose direction has less than this along an axis is taken to have none.
   static constexpr double kFlat = 1e-13;
+  // A position is uncertain by this share of the numbers that went into it.
+  static constexpr double kRounding = 5e-16;
 
   Stage(const Geometry& geometry, const View& view, const IndexBox& blocks);
 
@@ -48,7 +50,6 @@ class Stage {
   int block_edge;
   CameraAxes axes;
   Vec3 eye{};
-  Vec3 exact_eye{};  // Without the nudge, which would give a ray that leaves from a face a length behind it.
   Vec3 voxels_per_step{};
   double step_length;  // In the dataset's units.
   double centre_column, centre_row;
