@@ -127,9 +127,11 @@ void Node::run() {
     loop_.run();
   } catch (const std::exception& error) {
     spdlog::critical("stopping on a bug: {}", error.what());
+    spdlog::default_logger()->flush();
     std::abort();
   }
   spdlog::info("stopping");
+  spdlog::default_logger()->flush();
   std::_Exit(0);
 }
 

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/fault.h"
+#include "node/background_log.h"
 
 namespace dlvr {
 namespace {
@@ -23,11 +24,17 @@ void lock_for_life(const std::filesystem::path& pid_file, const std::string& nam
   if (fcntl(descriptor, F_SETLK, &lock) != 0) throw Fault(FaultKind::conflict, "running", name + " is running already");
 }
 
+// A gateway that waits makes its frames late. Others cover for a holder that waits, and its lines must outlast a kill,
+// since they bear out the manifests' events.
+spdlog::sink_ptr log_sink(Role role) {
+  if (role == Role::gateway) return std::make_shared<BackgroundLog>(STDERR_FILENO);
+  return std::make_shared<spdlog::sinks::stderr_sink_mt>();
+}
+
 }  // namespace
 
 void become_node(const NodeConfig& config) {
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(config.name, std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(config.name, log_sink(config.role)));
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(config.log_level));
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import socket
 import time
 from functools import partial
@@ -105,6 +106,23 @@ def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: Sta
     assert list(check_time(record)) == []
     assert [one.ending.fields.get("reason") for one in refused if one.ending] == ["not_ready", "no_such_dataset"]
     assert first_ready.frames
+
+
+def test_a_stalled_log_delays_no_frame(start_cluster: StartCluster) -> None:
+    record = start(start_cluster)
+    (gateway,) = record.cluster.gateways
+    gateway.log = gateway.log.with_suffix(".pipe")
+    os.mkfifo(gateway.log)
+    with gateway.log.open("r+b", buffering=0) as pipe:
+        gateway.restart()
+        wait_for(lambda: record.cluster.call("POST", "/v1/frames", VIEW).status == 200, "the gateway")
+        os.set_blocking(pipe.fileno(), False)
+        while pipe.write(b"\n"):
+            pass
+        with record.user() as user:
+            user.send(VIEW)
+    assert list(check_time(record)) == []
+    assert user.exchanges[0].frames
 
 
 def test_a_gateway_that_starts_without_the_catalog_hangs_up_on_users(start_cluster: StartCluster) -> None:
