@@ -29,7 +29,7 @@ a gateway reads the beacon through the hedged path, and moves its watch if that 
 | relied on | where it is stated or tested |
 |---|---|
 | Calls are atomic, durable and in real-time order. A timed-out write may have happened. Watch events may never arrive. | etcd's "API guarantees" pages |
-| A transaction of ranges alone is a linearizable read, and is not logged. | `EtcdServer.Txn` in its source |
+| A transaction of ranges alone is a linearizable read (but see below), and is not logged. | `EtcdServer.Txn` in its source |
 | A watch from a compacted revision is cancelled. | `test_a_gateway_catches_up_past_a_compaction` |
 
 One thing relied on was false. Resuming a watch at the next revision looks right, and passed every test. But etcd's tracker (etcd-io/etcd, 18089, "Watch dropping an event
@@ -42,6 +42,16 @@ A second reading, against etcd's pages on recovery, maintenance and tuning, foun
   fall, which it misses if it stalls meanwhile, and it would then have directed repair from a record of the lost future. The token now comes from the snapshot, and gateways check the id.
 - History counts against the quota, and every commit rewrites whole pages. At 100 commits a second of five pages each, ten minutes of history is 8 GB, by arithmetic. It is now kept for one to two minutes.
 - The default election time-out suits round trips up to 100 ms. `docs/operating.md` now says how to raise it.
+
+A third reading, for the lease, found that reads are not always linearizable. etcd's tracker has "Stale reads caused by process pausing" (20418): a leader that was
+paused and replaced can confirm a read with old acknowledgements, because retries reuse their request's id. `requestCurrentIndex` in 3.4.23 does that. We did not
+provoke it in etcd itself. A proxy that repeats old answers (`test_stale_reads.py`) showed two faults:
+
+- One stale answer looked like a restore, and that gateway refused every upload until it was restarted.
+- A stale answer renewed the lease, and the gateway went on answering though it had missed an acknowledged deletion.
+
+By reading, a stale page could also have been taken for a timestep's whole record. Sending every read through the log would cost each upload a sync. So a read goes
+through the log first only after a second without one, since no election is quicker, or when its answer is older than an earlier one.
 
 ## Clean-up against commits
 

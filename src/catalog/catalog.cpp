@@ -81,10 +81,7 @@ Async<> Catalog::probe() {
     std::string reason, news = "the catalog is working again";
     try {
       const Time began = Clock::now();
-      const Revision known = replica_.revision();
       const Snapshot snapshot = co_await etcd_.read(beacon);
-      outdated_ = outdated_ || snapshot.revision < known;
-      if (outdated_) throw catalog_restored();
       const auto& found = snapshot.ranges.at(0);
       co_await reach(found.empty() ? 1 : found[0].revision);
       current_at_ = began;

@@ -72,7 +72,6 @@ class Catalog {
   Time current_at_;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false;
-  bool outdated_ = false;  // etcd has gone back in time, so the replica must not steer any write or drop.
 };
 
 // Throws the Fault for a write that keeps losing races, past `deadline`. Otherwise pauses, longer at a later attempt.

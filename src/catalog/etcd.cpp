@@ -15,13 +15,15 @@ constexpr Duration kPauseBetweenRounds = 200ms;
 constexpr size_t kRounds = 4;
 constexpr double kSlowestWriteBytesPerSecond = 1e6;
 constexpr size_t kMaxBytesDecodedOnLoop = 64 << 10;
-
-}  // namespace
+// No leader is replaced sooner. It is etcd's default election time-out.
+constexpr Duration kShortestElection = 1s;
 
 Fault catalog_restored() {
   return {FaultKind::unavailable, "catalog_restored",
           "the catalog has been restored from a backup: restart this gateway"};
 }
+
+}  // namespace
 
 Etcd::Etcd(const std::vector<std::string>& addresses, const CredentialFiles& files, Link& link,
            asio::thread_pool& workers)
@@ -60,15 +62,32 @@ Async<Answer> Etcd::call(std::string path, std::string request, Answer (*decode)
   co_return co_await decoded(std::move(reply.second), decode);
 }
 
+// A leader of etcd 3.4.23 that was paused and replaced can answer a read from its old state. It cannot add to the log.
+// So the log is asked whenever there has been time for an election, or an answer is older than an earlier one.
 Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
-  Snapshot snapshot = co_await call("/v3/kv/txn", etcd_json::read_request(ranges), etcd_json::read_answer);
-  require_same(snapshot.cluster);
-  co_return snapshot;
+  for (bool doubtful = Clock::now() >= read_at_ + kShortestElection;; doubtful = true) {
+    if (doubtful) co_await ask_the_log();
+    const Time began = Clock::now();
+    const Revision known = newest_;
+    Snapshot snapshot = co_await call("/v3/kv/txn", etcd_json::read_request(ranges), etcd_json::read_answer);
+    note(snapshot.cluster, snapshot.revision);
+    if (snapshot.revision < known) continue;
+    read_at_ = std::max(read_at_, began);
+    co_return snapshot;
+  }
 }
 
-void Etcd::require_same(ClusterId cluster) {
+Async<> Etcd::ask_the_log() {
+  const Revision known = newest_;
+  const Snapshot snapshot = co_await call("/v3/kv/txn", etcd_json::logged_read_request(), etcd_json::read_answer);
+  restored_ = restored_ || snapshot.revision < known;
+  note(snapshot.cluster, snapshot.revision);
+}
+
+void Etcd::note(ClusterId cluster, Revision revision) {
   if (cluster_ == 0) cluster_ = cluster;
-  if (cluster != cluster_) throw catalog_restored();
+  if (restored_ || cluster != cluster_) throw catalog_restored();
+  newest_ = std::max(newest_, revision);
 }
 
 Async<std::optional<Revision>> Etcd::commit(Txn txn) {
@@ -87,7 +106,7 @@ Async<> Etcd::watch(KeyRange range, Revision from, std::function<void(std::vecto
   struct Compacted {};
   const std::function on_line = [&](std::string line) -> Async<> {
     WatchReport report = co_await decoded(std::move(line), etcd_json::watch_answer);
-    require_same(report.cluster);
+    note(report.cluster, report.changes.empty() ? 0 : report.changes.back().revision);
     if (report.compacted) throw Compacted();
     on_changes(std::move(report.changes));
   };

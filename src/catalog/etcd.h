@@ -14,7 +14,7 @@ namespace dlvr {
 
 // A client of an etcd cluster. A call goes to the member that answered last, and also to the next ones if that one
 // fails or dawdles. It throws an unavailable Fault, "catalog_down", when none has answered in time. Reads and watches
-// throw catalog_restored() if the cluster is not the one that answered first, since revisions then mean something else.
+// throw "catalog_restored" if the cluster is not the one that answered first, or has gone back in time.
 class Etcd {
  public:
   // Long answers are decoded on `workers`.
@@ -45,14 +45,16 @@ class Etcd {
   template <class Answer>
   Async<Answer> decoded(std::string text, Answer (*decode)(const std::string&));
 
-  void require_same(ClusterId cluster);
+  Async<> ask_the_log();
+  void note(ClusterId cluster, Revision revision);
 
   std::vector<std::unique_ptr<MemberClient>> members_;
   asio::thread_pool& workers_;
   ClusterId cluster_ = 0;
+  Revision newest_ = 0;  // That a read or a watch has shown.
+  Time read_at_;         // When the latest read that worked began.
+  bool restored_ = false;
   size_t preferred_, watched_ = 0;
 };
-
-Fault catalog_restored();
 
 }  // namespace dlvr

@@ -76,6 +76,14 @@ std::string read_request(const std::vector<KeyRange>& ranges) {
   return json{{"success", std::move(operations)}}.dump();
 }
 
+// etcd logs a transaction with a write in either branch. With nothing to compare, the second branch never runs.
+std::string logged_read_request() {
+  const json range = range_json({"nothing"});
+  return json{{"success", json::array({{{"request_range", range}}})},
+              {"failure", json::array({{{"request_delete_range", range}}})}}
+      .dump();
+}
+
 Snapshot read_answer(const std::string& text) {
   return parse(text, [](const json& answer) {
     Snapshot snapshot{.revision = number_at(answer.at("header"), "revision"), .cluster = cluster_of(answer)};

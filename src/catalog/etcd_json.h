@@ -59,6 +59,8 @@ struct WatchReport {
 namespace etcd_json {
 
 std::string read_request(const std::vector<KeyRange>& ranges);
+// Reads only the revision, but goes through the log as a write does.
+std::string logged_read_request();
 Snapshot read_answer(const std::string& text);
 
 std::string txn_request(const Txn& txn);
