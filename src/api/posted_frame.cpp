@@ -55,7 +55,7 @@ Async<Answer> post_frame(Call& call) {
   const Tally share = api.quotas.open_stream(call.user.name);
   Json request = parse_json(call.body, "the request");
   if (request.is_object()) request.erase("seq");
-  ResolvedRequest resolved = co_await api.resolver.resolve_frame(std::move(request), api.frames.link_bytes_per_s());
+  ResolvedRequest resolved = co_await api.resolver.resolve(std::move(request), api.frames.link_bytes_per_s());
 
   PostedFrame sink(call.caller);
   const auto stream = api.frames.open(call.user.name, sink);

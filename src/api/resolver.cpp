@@ -9,7 +9,20 @@ constexpr size_t kMaxKeptHistograms = 512;
 // Summaries travel as text and share the link, and half of the limit should be left for drawing.
 constexpr double kLimitPerTransfer = 6;
 
-Async<ResolvedRequest> Resolver::resolve(Json request) {
+namespace {
+
+void require_time_for(size_t summary_bytes, double link_bytes_per_s, const JsonField& request) {
+  if (summary_bytes == 0) return;
+  const auto limit = request.find("limit_ms");
+  const double needed_ms = 1000 * kLimitPerTransfer * summary_bytes / link_bytes_per_s;
+  if (needed_ms > (limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs)) {
+    throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
+  }
+}
+
+}  // namespace
+
+Async<ResolvedRequest> Resolver::resolve(Json request, double link_bytes_per_s) {
   const std::string dataset = JsonField(request)["dataset"].text();
   std::optional<uint32_t> timestep;
   if (const auto stated = JsonField(request).find("timestep")) timestep = stated->integer(0, UINT32_MAX);
@@ -17,6 +30,7 @@ Async<ResolvedRequest> Resolver::resolve(Json request) {
   // A request in full is checked first, so that its mistakes are named even while its dataset is absent.
   std::optional<Expansion> expansion;
   if (timestep && !needs_geometry(request)) expansion = expand(request, {}, {});
+  require_time_for(keeper_.fetch_summaries(dataset, timestep), link_bytes_per_s, JsonField(request));
   ReadyTimestep ready = co_await keeper_.ready_timestep(dataset, timestep);
   if (!expansion) {
     request["timestep"] = ready.facts->key.timestep;
@@ -25,18 +39,6 @@ Async<ResolvedRequest> Resolver::resolve(Json request) {
     expansion = expand(std::move(request), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
   }
   co_return ResolvedRequest{std::move(*expansion), std::move(ready)};
-}
-
-Async<ResolvedRequest> Resolver::resolve_frame(Json request, double link_bytes_per_s) {
-  const JsonField fields(request);
-  const auto timestep = fields.find("timestep"), limit = fields.find("limit_ms");
-  const size_t bytes =
-      keeper_.fetch_summaries(fields["dataset"].text(), timestep ? timestep->integer(0, UINT32_MAX) : 0);
-  const double needed_ms = 1000 * kLimitPerTransfer * bytes / link_bytes_per_s;
-  if (bytes > 0 && needed_ms > (limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs)) {
-    throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
-  }
-  co_return co_await resolve(std::move(request));
 }
 
 Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {

@@ -2,6 +2,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include <cmath>
 #include <map>
 
 #include "keeper/keeper.h"
@@ -20,10 +21,8 @@ class Resolver {
  public:
   Resolver(Keeper& keeper, asio::thread_pool& workers) : keeper_(keeper), workers_(workers) {}
 
-  // Throws the Fault to refuse it with.
-  Async<ResolvedRequest> resolve(Json request);
-  // The same, but it refuses at once if its timestep's summaries would take too long to come over this link.
-  Async<ResolvedRequest> resolve_frame(Json request, double link_bytes_per_s);
+  // Throws the Fault to refuse it with, at once if its timestep's summaries would take too long over this link.
+  Async<ResolvedRequest> resolve(Json request, double link_bytes_per_s = INFINITY);
 
   Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
 

@@ -77,8 +77,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       seq = JsonField(request)["seq"].integer(INT64_MIN, INT64_MAX);
       request.erase("seq");
       const std::string user = co_await admit(*seq, text.size(), arrived);
-      ResolvedRequest resolved =
-          co_await api_.resolver.resolve_frame(std::move(request), api_.frames.link_bytes_per_s());
+      ResolvedRequest resolved = co_await api_.resolver.resolve(std::move(request), api_.frames.link_bytes_per_s());
       start(std::move(resolved), user, *seq, arrived);
     } catch (const Fault& fault) {
       if (fault.reason == kCutOff) co_return close();

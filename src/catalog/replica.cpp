@@ -100,6 +100,14 @@ const Ledger* Replica::find(const TimestepKey& key) const {
   return found == ledgers_.end() ? nullptr : &found->second;
 }
 
+std::vector<uint32_t> Replica::ready_timesteps(DatasetId dataset) const {
+  std::vector<uint32_t> ready;
+  for (auto at = ledgers_.lower_bound({dataset, 0}); at != ledgers_.end() && at->first.dataset == dataset; ++at) {
+    if (at->second.is_complete()) ready.push_back(at->first.timestep);
+  }
+  return ready;
+}
+
 Ledger Replica::ledger(const DatasetEntry& dataset, uint32_t timestep) const {
   const TimestepKey key{dataset.id, timestep};
   const Ledger* known = find(key);

@@ -52,6 +52,8 @@ class Replica {
   const std::map<TimestepKey, Ledger>& ledgers() const { return ledgers_; }
   std::vector<Ledger> all_ledgers() const;
   const Ledger* find(const TimestepKey& key) const;
+  // In order. Some may be lacking until the dataset is loaded.
+  std::vector<uint32_t> ready_timesteps(DatasetId dataset) const;
   // An empty one if there is none.
   Ledger ledger(const DatasetEntry& dataset, uint32_t timestep) const;
 

@@ -34,11 +34,7 @@ Async<> create_dataset(Context& context, Recalls& recalls, Dataset description) 
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
   const Replica& replica = context.catalog.replica();
   if (!replica.is_loaded(dataset->id)) co_await context.catalog.load_all();
-  DatasetState state{dataset->description, dataset->id};
-  for (const auto& [key, ledger] : replica.ledgers()) {
-    if (key.dataset == dataset->id && ledger.is_complete()) state.ready.push_back(key.timestep);
-  }
-  co_return state;
+  co_return DatasetState{dataset->description, dataset->id, replica.ready_timesteps(dataset->id)};
 }
 
 // Repair's director has the holders drop the blocks.

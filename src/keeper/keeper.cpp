@@ -44,14 +44,17 @@ struct Keeper::Parts {
     co_return co_await context.find_dataset(path.dataset, path.timestep);
   }
 
+  uint32_t or_first_ready(std::optional<uint32_t> timestep, DatasetId dataset) const {
+    if (timestep) return *timestep;
+    const std::vector<uint32_t> ready = context.catalog.replica().ready_timesteps(dataset);
+    return ready.empty() ? 0 : ready.front();
+  }
+
   Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep) {
     co_await lease.require();
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
-    if (!timestep) {
-      const DatasetState state = co_await state_of(context, dataset);
-      timestep = state.ready.empty() ? 0 : state.ready.front();
-    }
-    const Ledger ledger = co_await context.ledger(dataset, *timestep);
+    if (!timestep && !context.catalog.replica().is_loaded(dataset->id)) co_await context.catalog.load_all();
+    const Ledger ledger = co_await context.ledger(dataset, or_first_ready(timestep, dataset->id));
     if (!ledger.is_complete()) {
       throw Fault(FaultKind::conflict, "not_ready",
                   fmt::format("timestep: only {} of its {} blocks are saved", ledger.saved_count(),
@@ -98,14 +101,15 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
   co_return co_await parts_->known_timestep(name, timestep);
 }
 
-size_t Keeper::fetch_summaries(const std::string& name, uint32_t timestep) {
+size_t Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
   const Catalog& catalog = parts_->context.catalog;
   const auto dataset = catalog.directory().datasets.find(name);
   if (dataset == catalog.directory().datasets.end()) return 0;
-  const auto ledger = catalog.replica().ledgers().find({dataset->second->id, timestep});
-  if (ledger == catalog.replica().ledgers().end() || !ledger->second.is_complete()) return 0;
-  const size_t bytes = parts_->facts.missing_bytes(ledger->second);
-  if (bytes > 0) spawn(parts_->context.node.loop(), parts_->facts.prefetch(ledger->second));
+  const DatasetId id = dataset->second->id;
+  const Ledger* ledger = catalog.replica().find({id, parts_->or_first_ready(timestep, id)});
+  if (ledger == nullptr || !ledger->is_complete()) return 0;
+  const size_t bytes = parts_->facts.missing_bytes(*ledger);
+  if (bytes > 0) spawn(parts_->context.node.loop(), parts_->facts.prefetch(*ledger));
   return bytes;
 }
 

@@ -44,8 +44,8 @@ class Keeper {
   Async<User> authenticate(std::string token);
   // Without a timestep, the first that is ready. A stalled catalog does not make its refusal late.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep);
-  // How many bytes of a ready timestep's summaries are still to come from the catalog. It sends for them.
-  size_t fetch_summaries(const std::string& dataset, uint32_t timestep);
+  // How many bytes of that timestep's summaries are still to come from the catalog. It sends for them.
+  size_t fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 
   Async<DatasetState> create_dataset(Dataset description);
   Async<DatasetState> dataset(std::string name);

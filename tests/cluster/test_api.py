@@ -161,6 +161,16 @@ def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluste
     assert cluster.call("POST", "/v1/frames", request).status == 200
 
 
+def test_the_first_ready_timestep_is_refused_likewise(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.summaries_mb=1", "--set", "gateway.link_mbit=8")
+    shape = ("--shape", 256, "--block", 16, "--wait", 0)
+    cluster.run("synth", "--dataset", "other", *shape)
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"] == 1, "the only room to be taken")
+    cluster.run("synth", "--dataset", "nova", *shape, "--first-timestep", 1)
+    refused = cluster.call("POST", "/v1/frames", {"dataset": "nova", "width": 32, "limit_ms": 2000})
+    assert (refused.status, refused.json()["reason"]) == (503, "no_time")
+
+
 def test_malformed_or_oversized_http_is_refused(cluster: Cluster) -> None:
     assert refusal(raw_call(cluster, b"\x16\x03\x01 hello\r\n\r\n"))[0] == 400
     assert refusal(raw_call(cluster, head(cluster, "GET /v1/user", "Padding: " + "x" * 20_000)))[0] == 413
