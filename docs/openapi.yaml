@@ -58,6 +58,13 @@ paths:
           description: Their URLs.
           content: {application/json: {schema: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/gateways/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      summary: Retire a gateway, until it is started again (admin rights)
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/user:
     get:
       summary: Whose token this is

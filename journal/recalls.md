@@ -43,3 +43,9 @@ would take over 3 s, and would fail whenever half of the holders were down. Whil
 
 It could load a copy from its disk, or from another gateway. A copy on disk has no lease, and no holder can renew one across a restart without agreed
 clocks. A copy from another gateway would be sound, but needs that gateway to be up, and then clients already fail over to it. So it hangs up, as before.
+
+## Retiring a gateway
+
+A gateway that was switched off for good stayed on the list, so every recall took the slow way. Just deleting its record is unsafe: if it is only cut off, the
+holders go on renewing its lease, while recalls take the fast way and never reach them. So retirement is a recall itself, and until that is settled the others
+still wait for that gateway. A tombstone would keep it out for good, but would need a second command to undo a mistake. Restarting it does that now.

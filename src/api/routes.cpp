@@ -122,6 +122,11 @@ Async<Answer> revoke_holder(Call& call) {
   co_return done();
 }
 
+Async<Answer> retire_gateway(Call& call) {
+  co_await call.api.keeper.retire_gateway(call.names[0]);
+  co_return done();
+}
+
 constexpr Route kRoutes[] = {
     {"GET", "/healthz", std::nullopt, Body::none, get_health},
     {"GET", "/*", std::nullopt, Body::none, get_file},
@@ -131,6 +136,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/colormaps", Rights::read, Body::none, get_colormaps},
     {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
+    {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, retire_gateway},
     {"GET", "/v1/user", Rights::read, Body::none, get_user},
     {"GET", "/v1/status", Rights::read, Body::none, get_status},
     {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},

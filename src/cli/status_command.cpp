@@ -18,6 +18,8 @@ struct StatusOptions {
 constexpr double kGigabyte = 1e9;
 constexpr size_t kMaxHoldersShownUnasked = 24;
 
+bool is_retired(const HolderStatus& holder) { return holder.draining && holder.copies == 0 && holder.state == "down"; }
+
 void print_repair(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
   fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n", status.blocks,
@@ -48,11 +50,13 @@ void print_holders(std::vector<HolderStatus> holders, bool all) {
 void show_status(const StatusOptions& options) {
   const Json answer = Client(options.access.access()).call_json("GET", "/v1/status");
   if (options.json) return fmt::print("{}\n", dump(answer, 2));
-  const ClusterStatus status = nlohmann::json(answer);
+  ClusterStatus status = nlohmann::json(answer);
+  const size_t retired = std::erase_if(status.holders, is_retired);
   const auto count = [&](const char* state) { return std::ranges::count(status.holders, state, &HolderStatus::state); };
   fmt::print("catalog   {}\n", status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait");
   fmt::print("gateways  {}\n", fmt::join(status.gateways, " "));
-  fmt::print("holders   {} up, {} slow, {} down\n", count("up"), count("slow"), count("down"));
+  fmt::print("holders   {} up, {} slow, {} down{}\n", count("up"), count("slow"), count("down"),
+             retired > 0 ? fmt::format(", {} retired", retired) : "");
   print_repair(status);
   print_holders(status.holders, options.all);
 }

@@ -77,7 +77,7 @@ struct Keeper::Parts {
 
 Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
   node.add_health_check([this] {
-    if (!started()) return "the catalog has not been read yet";
+    if (!started()) return "this gateway has not joined the catalog yet, or has been retired";
     return parts_->lease.is_valid() ? "" : Lease::kLapsedMessage;
   });
   add_status_metrics(parts_->context);
@@ -213,6 +213,9 @@ Async<void> Keeper::drain(std::string holder, bool draining) {
 }
 Async<void> Keeper::revoke_holder(std::string holder) {
   return dlvr::revoke_holder(parts_->recalls, std::move(holder));
+}
+Async<void> Keeper::retire_gateway(std::string gateway) {
+  return dlvr::retire_gateway(parts_->context.catalog, parts_->recalls, std::move(gateway));
 }
 
 }  // namespace dlvr

@@ -75,7 +75,7 @@ class Keeper {
   // The public URLs, from memory.
   std::vector<std::string> gateways() const;
 
-  // Whether this gateway has read the catalog since it started.
+  // Whether this gateway has read the catalog since it started, and has not been retired.
   bool started() const;
   // Returns if it may answer from memory, and otherwise throws the kCutOff Fault.
   Async<void> require_lease() const;
@@ -86,6 +86,8 @@ class Keeper {
   Async<void> drain(std::string holder, bool draining);
   // Makes every gateway shut the holder out, for good. Its copies are made again from the others.
   Async<void> revoke_holder(std::string holder);
+  // Stops naming the gateway to clients, and waiting for it. If it runs, it serves nobody until it is restarted.
+  Async<void> retire_gateway(std::string gateway);
 
  private:
   struct Parts;

@@ -25,13 +25,14 @@ Lease::Lease(Context& context) : context_(context), grants_(context.node.endpoin
 }
 
 bool Lease::has_begun() const {
-  return context_.catalog.directory().gateway_urls.contains(context_.node.config().name);
+  const Catalog& catalog = context_.catalog;
+  return catalog.directory().gateway_urls.contains(context_.node.config().name) && catalog.current_at() >= retired_at_;
 }
 
 Async<> Lease::require() const {
   // Counted in turns, so that a stall of this process uses up none of the wait.
   for (int64_t turns_left = kLongestHold / kLapsedTick; !is_valid(); --turns_left) {
-    if (turns_left == 0) throw Fault(FaultKind::unavailable, kCutOff, kLapsedMessage);
+    if (turns_left == 0 || !has_begun()) throw Fault(FaultKind::unavailable, kCutOff, kLapsedMessage);
     co_await sleep_for(kLapsedTick);
   }
 }
@@ -80,6 +81,7 @@ void Lease::learn(const wire::SignedRecall& signed_recall) {
   const auto recall = grants_.open<record::Recall>(signed_recall.grant());
   if (!learned_.insert(recall.id()).second) return;
   if (recall.has_holder()) context_.node.endpoint().revoke(recall.holder());
+  if (recall.gateway() == context_.node.config().name) retired_at_ = Clock::now();
   context_.catalog.learn(recall);
 }
 

@@ -18,7 +18,7 @@ class Lease {
 
   explicit Lease(Context& context);
 
-  // Whether other gateways know of this one, and so wait for it to hear of a recall.
+  // Whether other gateways know of this one, and so wait for it to hear of a recall. Retirement ends that.
   bool has_begun() const;
   bool is_valid() const { return has_begun() && Clock::now() < renewed_at() + kTerm; }
 
@@ -36,6 +36,7 @@ class Lease {
   GrantChecker grants_;
   std::set<uint64_t> learned_;
   Time vouched_at_;
+  Time retired_at_;  // When a holder said so. Only the catalog can tell whether that was before this process began.
 };
 
 }  // namespace dlvr

@@ -22,6 +22,16 @@ bool has_heard(const std::string& gateway, const record::Recall& recall) {
   return std::ranges::count(recall.heard_by(), gateway) > 0;
 }
 
+// A gateway that is being retired counts until it is known to have stopped serving.
+bool all_have_heard(const Directory& directory, const record::Recall& recall) {
+  const auto listed_has_heard = [&](const auto& gateway) { return has_heard(gateway.first, recall); };
+  const auto retired_has_heard = [&](const auto& pending) {
+    return !pending.second.has_gateway() || has_heard(pending.second.gateway(), recall);
+  };
+  return std::ranges::all_of(directory.gateway_urls, listed_has_heard) &&
+         std::ranges::all_of(directory.recalls, retired_has_heard);
+}
+
 std::string prefix_of(const std::string& subject) { return subject + "/"; }
 
 }  // namespace
@@ -63,8 +73,7 @@ Async<> Recalls::settled(std::string subject) {
 
 void Recalls::acknowledge(const Directory& directory, const std::string& key, record::Recall recall, Txn& txn) const {
   recall.add_heard_by(context_.node.config().name);
-  if (std::ranges::all_of(directory.gateway_urls,
-                          [&](const auto& gateway) { return has_heard(gateway.first, recall); })) {
+  if (all_have_heard(directory, recall)) {
     txn.deletes.push_back({keys::kRecalls + key});
   } else {
     txn.puts.push_back({keys::kRecalls + key, recall.SerializeAsString()});

@@ -1,6 +1,6 @@
-// A recall takes something away that gateways serve from memory: a dataset, a token or a holder. It is recorded
-// together with that change, and its record is removed once it is settled, which means that no gateway can act as
-// before:
+// A recall takes something away that gateways serve from memory: a dataset, a token, a holder, or a gateway's own
+// place. It is recorded together with that change, and its record is removed once it is settled, which means that no
+// gateway can act as before:
 //  - either every gateway has added its name to the record,
 //  - or a majority of the holders has kept the recall for a whole term of the lease (keeper/lease.h). Leases from
 //    before have then run out, and whoever renews one has asked the catalog or one of those holders.

@@ -1,5 +1,9 @@
 #include "keeper/retiring.h"
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "catalog/keys.h"
 
 namespace dlvr {
@@ -44,6 +48,26 @@ Async<> revoke_holder(Recalls& recalls, std::string holder) {
     return recall;
   };
   co_await recalls.withdraw("holder/" + holder, plan);
+}
+
+Async<> retire_gateway(Catalog& catalog, Recalls& recalls, std::string gateway) {
+  co_await catalog.catch_up();
+  const bool was_listed = catalog.directory().gateway_urls.contains(gateway);
+  const Recalls::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Recall> {
+    if (!was_listed || !directory.gateway_urls.contains(gateway)) return std::nullopt;
+    if (directory.gateway_urls.size() == 1) {
+      throw Fault(FaultKind::conflict, "last_gateway", "that would leave no gateway: add one first");
+    }
+    txn.deletes.push_back({keys::kGateways + gateway});
+    record::Recall recall;
+    recall.set_gateway(gateway);
+    return recall;
+  };
+  co_await recalls.withdraw("gateway/" + gateway, plan);
+  if (was_listed) co_return;
+  const auto names = std::views::keys(catalog.directory().gateway_urls);
+  throw Fault(FaultKind::not_found, "no_such_gateway",
+              fmt::format("no gateway has that name. They are: {}", fmt::join(names.begin(), names.end(), ", ")));
 }
 
 }  // namespace dlvr

@@ -86,7 +86,6 @@ void create_site(const fs::path& dir, const SiteOptions& options) {
   for (const std::string& host : options.gateway_hosts) {
     require_host(host);
     shared.holder.gateways.push_back(address(host, kGatewayPort));
-    shared.gateway.urls.push_back("https://" + address(host, kHttpsPort));
   }
   for (const std::string& setting : options.settings) shared.set(setting);
   Keyring::create(dir);

@@ -69,7 +69,11 @@ class Launch {
 
  private:
   std::vector<std::string> urls() const {
-    return std::ranges::find(nodes_, Role::gateway, &NodeConfig::role)->gateway.urls;
+    std::vector<std::string> urls;
+    for (const NodeConfig& node : nodes_) {
+      if (node.role == Role::gateway) urls.push_back(node.gateway.url);
+    }
+    return urls;
   }
 
   void start_nodes() {

@@ -9,9 +9,10 @@ from collections.abc import Iterator
 
 import pytest
 
+import dlvr
 from harness import Cluster, StartCluster, http_call, wait_for
 from recording import User
-from uploads import Noise, status_of
+from uploads import Noise, meanwhile, status_of
 
 LEASE_S = 3
 
@@ -145,3 +146,55 @@ def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(s
         until = time.monotonic() + LEASE_S / 2
         while time.monotonic() < until:
             assert noise.draws_whole(gateway=1)
+
+
+def test_recalls_do_not_wait_for_a_retired_gateway(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.urls=[]", gateways=2)
+    doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
+    first, second = cluster.gateways
+    second.kill()
+    cluster.run("retire", second.id)
+    assert cluster.call("GET", "/v1/gateways").json() == [first.url]
+    assert [cluster.call("DELETE", f"/v1/gateways/{node.id}").status for node in cluster.gateways] == [409, 404]
+
+    for holder in cluster.holders:
+        holder.pause()
+    assert delete(cluster, doomed) < 300, "no holder is needed to outwait it"
+    for holder in cluster.holders:
+        holder.resume()
+    second.restart()
+    cluster.wait_until_serving()
+    assert doomed.frame(gateway=1).status == 404
+    assert kept.draws_whole(gateway=1)
+
+
+@pytest.mark.parametrize("trouble", ["stalled", "cut"])
+def test_a_gateway_that_missed_its_retirement_serves_nobody(start_cluster: StartCluster, trouble: str) -> None:
+    cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
+    doomed = saved(cluster, "doomed")
+    with missing_everything(cluster, trouble):
+        cluster.run("retire", cluster.gateways[1].id)
+        assert delete(cluster, doomed) < 300
+    for _ in "told by the holders", "told by the catalog":
+        time.sleep(LEASE_S)
+        with pytest.raises(ConnectionError):
+            doomed.frame(gateway=1)
+        cluster.catalog[0].resume()
+
+
+def test_a_gateway_retires_itself_while_its_users_draw(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    noise = saved(cluster, "noise")
+    first, second = cluster.gateways
+    with dlvr.Client(first.url, cluster.token) as client, client.stream() as stream:
+
+        def draw(_: int) -> None:
+            assert client.render(noise.name, width=64, limit_ms=20_000).final
+            assert list(stream.render(noise.name, width=64, limit_ms=20_000))[-1].final
+
+        draw(0)
+        with meanwhile(draw):
+            cluster.run("retire", first.id)
+        draw(0)
+    assert second.metrics()["dlvr_effort_ordered"] > 0
+    assert http_call(first.status_url, "GET", "/healthz").status == 503

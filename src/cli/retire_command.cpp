@@ -1,3 +1,4 @@
+// dlvr drain and retire.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -47,6 +48,20 @@ const Command kDrain([](CLI::App& program) {
   command.add_flag("--cancel", options->cancel, "Take the holder back into use");
   command.footer("Example:\n  dlvr drain --dir demo h17");
   command.callback([options] { drain(*options); });
+});
+
+const Command kRetire([](CLI::App& program) {
+  const auto access = std::make_shared<AccessOptions>();
+  const auto gateway = std::make_shared<std::string>();
+  CLI::App& command = *program.add_subcommand("retire", "Take a gateway out of the cluster. For a holder, see drain");
+  access->add_to(command);
+  command.add_option("gateway", *gateway, "Its name")->required();
+  command.footer("Example:\n  dlvr retire --dir demo gw1");
+  command.callback([access, gateway] {
+    validate_name(*gateway);
+    Client(access->access()).call_json("DELETE", "/v1/gateways/" + *gateway);
+    fmt::print("{} is retired, and can be switched off. Starting it again brings it back\n", *gateway);
+  });
 });
 
 }  // namespace
