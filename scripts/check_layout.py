@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 SRC = Path(__file__).parents[1] / "src"
-CLOCKLESS = {"picture", "volume", "render", "composite", "score", "plan", "queue", "schedule", "sim"}
+CLOCKLESS = {"picture", "volume", "render", "composite", "score", "placement", "plan", "queue", "schedule", "sim"}
 TYPE_DEFINITION = re.compile(
     r"^(?:struct|class|enum class) (?:alignas\(\d+\) )?(\w+)(?: final)?(?: : [^{;]+)? \{", re.M
 )

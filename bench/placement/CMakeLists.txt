@@ -1,2 +1,2 @@
 add_executable(placement_bench main.cpp)
-target_link_libraries(placement_bench PRIVATE dlvr_keeper)
+target_link_libraries(placement_bench PRIVATE dlvr_placement)

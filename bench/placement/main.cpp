@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/time.h"
-#include "keeper/placement.h"
+#include "placement/placement.h"
 
 namespace dlvr {
 namespace {

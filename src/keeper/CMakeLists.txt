@@ -1,1 +1,1 @@
-dlvr_folder(keeper USES catalog node store)
+dlvr_folder(keeper USES placement)

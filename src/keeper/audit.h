@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "keeper/context.h"
-#include "keeper/repair_plan.h"
+#include "placement/repair_plan.h"
 
 namespace dlvr {
 

@@ -4,9 +4,9 @@
 
 #include "catalog/block_writer.h"
 #include "catalog/catalog.h"
-#include "keeper/census.h"
 #include "keeper/roster.h"
 #include "node/node.h"
+#include "placement/census.h"
 
 namespace dlvr {
 

@@ -5,8 +5,8 @@
 #include "base/secret.h"
 #include "catalog/keys.h"
 #include "keeper/election.h"
-#include "keeper/rebalance.h"
 #include "keeper/recording.h"
+#include "placement/rebalance.h"
 #include "protocol/convert.h"
 #include "store/copy.h"
 

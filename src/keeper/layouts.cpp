@@ -1,7 +1,7 @@
 #include "keeper/layouts.h"
 
 #include "catalog/keys.h"
-#include "keeper/region_tiers.h"
+#include "placement/region_tiers.h"
 
 namespace dlvr {
 namespace {

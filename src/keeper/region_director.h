@@ -1,9 +1,9 @@
 #pragma once
 
-#include "keeper/region_map.h"
 #include "keeper/region_orders.h"
-#include "keeper/region_plan.h"
-#include "keeper/region_tiers.h"
+#include "placement/region_map.h"
+#include "placement/region_plan.h"
+#include "placement/region_tiers.h"
 #include "protocol/region_status.h"
 
 namespace dlvr {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "keeper/context.h"
-#include "keeper/region_queue.h"
+#include "placement/region_queue.h"
 
 namespace dlvr {
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "keeper/placement.h"
 #include "node/node.h"
+#include "placement/placement.h"
 #include "protocol/storage.pb.h"
 
 namespace dlvr {

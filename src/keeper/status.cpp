@@ -1,6 +1,6 @@
 #include "keeper/status.h"
 
-#include "keeper/census.h"
+#include "placement/census.h"
 
 namespace dlvr {
 namespace {

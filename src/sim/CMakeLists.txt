@@ -1,1 +1,1 @@
-dlvr_folder(sim USES keeper load queue schedule)
+dlvr_folder(sim USES load placement queue schedule)

@@ -5,9 +5,9 @@
 
 #include "base/machine.h"
 #include "base/parallel.h"
-#include "keeper/placement.h"
-#include "keeper/region_plan.h"
-#include "keeper/region_tiers.h"
+#include "placement/placement.h"
+#include "placement/region_plan.h"
+#include "placement/region_tiers.h"
 #include "source/synthetic.h"
 
 namespace dlvr {

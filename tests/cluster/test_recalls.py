@@ -186,7 +186,7 @@ def test_a_gateway_retires_itself_while_its_users_draw(start_cluster: StartClust
     cluster = start_cluster(gateways=2)
     noise = saved(cluster, "noise")
     first, second = cluster.gateways
-    with dlvr.Client(first.url, cluster.token) as client, client.stream() as stream:
+    with dlvr.Client.local(cluster.dir) as client, client.stream() as stream:
 
         def draw(_: int) -> None:
             assert client.render(noise.name, width=64, limit_ms=20_000).final

@@ -1,4 +1,4 @@
-#include "keeper/region_queue.h"
+#include "placement/region_queue.h"
 
 #include "base/check.h"
 

@@ -1,10 +1,10 @@
-#include "keeper/rebalance.h"
+#include "placement/rebalance.h"
 
 #include <algorithm>
 #include <random>
 
-#include "keeper/census.h"
-#include "keeper/placement.h"
+#include "placement/census.h"
+#include "placement/placement.h"
 
 namespace dlvr {
 namespace {

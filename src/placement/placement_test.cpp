@@ -1,4 +1,4 @@
-#include "keeper/placement.h"
+#include "placement/placement.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "keeper/repair_plan.h"
+#include "placement/repair_plan.h"
 
 namespace dlvr {
 

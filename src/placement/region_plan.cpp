@@ -1,4 +1,4 @@
-#include "keeper/region_plan.h"
+#include "placement/region_plan.h"
 
 #include <queue>
 #include <set>

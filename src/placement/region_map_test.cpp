@@ -1,4 +1,4 @@
-#include "keeper/region_map.h"
+#include "placement/region_map.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "keeper/cubes.h"
+#include "placement/cubes.h"
 
 namespace dlvr {
 

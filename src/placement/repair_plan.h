@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/ledger.h"
-#include "keeper/cubes.h"
+#include "placement/cubes.h"
 
 namespace dlvr {
 

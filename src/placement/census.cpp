@@ -1,4 +1,4 @@
-#include "keeper/census.h"
+#include "placement/census.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "keeper/region_tiers.h"
+#include "placement/region_tiers.h"
 
 #include <cstdio>
 

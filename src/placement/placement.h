@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "keeper/cubes.h"
+#include "placement/cubes.h"
 #include "score/timestep.h"
 
 namespace dlvr {

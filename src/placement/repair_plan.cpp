@@ -1,10 +1,10 @@
-#include "keeper/repair_plan.h"
+#include "placement/repair_plan.h"
 
 #include <algorithm>
 #include <array>
 
-#include "keeper/census.h"
-#include "keeper/placement.h"
+#include "placement/census.h"
+#include "placement/placement.h"
 
 namespace dlvr {
 namespace {

@@ -1,12 +1,12 @@
-#include "keeper/repair_plan.h"
+#include "placement/repair_plan.h"
 
 #include <gmock/gmock.h>
 
 #include <functional>
 
-#include "keeper/census.h"
-#include "keeper/placement.h"
-#include "keeper/rebalance.h"
+#include "placement/census.h"
+#include "placement/placement.h"
+#include "placement/rebalance.h"
 #include "store/copy.h"
 
 namespace dlvr {
