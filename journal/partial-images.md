@@ -150,3 +150,26 @@ Wrong guesses:
 
 On eight 1024² frames, choosing each band's filter saved 0 to 4%, and libdeflate's slowest level between −3 and 9%. Neither is worth its time
 on the path of a first picture. The dither's noise makes the PNG of a faint overview of fog 18% larger, and others no larger.
+
+## A code that checks its own error
+
+This one lost, and was never committed. Dither costs bits, and a bound of chance must keep 5.4 deviations spare. So it rounded
+without dither, unpacked each patch again, searched for the longest step that passed, and sent corrections for up to eight pixels.
+A layer could be off by 0.5 of a level times its alpha, plus its box's share of another 0.14, which adds up to a certain
+bound. Coefficients went through rANS, with their neighbours' sizes as the context. A patch with nothing behind it was put over the
+background first, and had no alpha.
+
+Every 8th stripe of the benchmark's eight views, summed. The cosmic web was not used for tuning. Each cell gives the thrifty code, and then this one.
+
+| | MB, supernova | MB, cosmic web | packing, ns a tinted pixel | blending and PNG, ms |
+|---|---|---|---|---|
+| 16³ blocks, level 3 | 2.23 → 1.59 | 2.52 → 1.66 | 3.2 → 19 | 7.2 → 9.4 |
+| 8³ blocks, level 2 | 3.34 → 3.02 | 4.62 → 3.81 | 3.2 → 21 | 8.2 → 12.8 |
+| 4³ blocks, level 1 | 6.05 → 6.51 | 8.13 → 8.16 | 3.2 → 22 | 10.3 → 21.2 |
+
+A certain bound makes a faint layer's steps shrink with its alpha, and a bound of chance only with the root of it. So it wins
+with few layers and loses with many, and a narrow link's worst frames need levels 1 and 2. The two bounds also each spend the whole
+margin, so floors could not have one code and refinement the other: their pieces meet in one picture.
+
+The table flatters it. Without the background, the supernova's 1.59 is 1.74, and real pieces are cropped to their visible blocks, so they
+often do not know that nothing lies behind them.
