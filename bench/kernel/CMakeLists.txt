@@ -4,6 +4,9 @@ target_link_libraries(kernel_workbench PUBLIC dlvr_render dlvr_source CLI11::CLI
 add_executable(kernel_bench kernel_bench.cpp)
 target_link_libraries(kernel_bench PRIVATE kernel_workbench)
 
+add_executable(threads_bench threads_bench.cpp)
+target_link_libraries(threads_bench PRIVATE kernel_workbench)
+
 # OSPRay is only a peer to time against. compare_with_ospray.py installs it and sets this.
 set(OSPRAY_PREFIX "" CACHE PATH "Where OSPRay is installed, for ospray_bench")
 if(OSPRAY_PREFIX)

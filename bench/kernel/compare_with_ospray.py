@@ -31,7 +31,7 @@ def build(ospray: Path) -> None:
 
 def compare_cores(runs: int) -> None:
     """One block of 64 MB."""
-    for options in ("--image=512", "--image=512 --avx2", "--image=512 --volume=web", "--threads=1", "--threads=16"):
+    for options in ("--image=512", "--image=512 --avx2", "--image=512 --volume=web"):
         print(options, flush=True)
         print(run(OSPRAY_BENCH, f"--runs={runs}", *options.split()))
 

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "base/machine.h"
+#include "base/parallel.h"
 #include "render/caster.h"
 #include "render/optics.h"
 #include "volume/keys.h"
@@ -42,7 +43,7 @@ struct Loader {
     Voxels voxels{level, geometry.voxels_of(blocks, level, kBorder), {}};
     voxels.values.resize(voxels.box.count());
     std::mutex mutex;
-    in_parallel(blocks.count(), usable_cores(), [&](int n) {
+    for_each_in_parallel(blocks.count(), usable_cores(), [&](int n) {
       const BlockId id = geometry.block_id(blocks.at(n));
       const auto levels = read_levels(source, geometry, id);
       const auto [low, high] = std::ranges::minmax(levels[0].values);

@@ -1,20 +1,17 @@
 // Draws one volume with the ray caster and with OSPRay in turn: the same view, step and number of threads.
 // OSPRay has only linear transfer functions, so both draw the logarithm of the volume.
 #include <CLI/CLI.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <fmt/core.h>
 #include <ospray/ospray.h>
 #include <ospray/ospray_util.h>
 
-#include <chrono>
 #include <fstream>
-#include <latch>
 #include <utility>
 
 #include "base/machine.h"
+#include "base/parallel.h"
+#include "crew.h"
 #include "protocol/frame_json.h"
-#include "render/caster.h"
 #include "render/march.h"
 #include "workbench.h"
 
@@ -127,29 +124,6 @@ class Peer {
   int side_ = 0;
 };
 
-Scene whole_scene(const Geometry& geometry, const Voxels& volume) {
-  Scene scene{geometry.grid(), {}};
-  scene.bricks.resize(geometry.block_count());
-  in_parallel(geometry.block_count(), usable_cores(), [&](int id) {
-    Voxels voxels{0, geometry.voxels_of(IndexBox::of(geometry.block_at(id)), 0, kBorder), {}};
-    voxels.values.resize(voxels.box.count());
-    copy_overlap(volume.box, volume.values, voxels.box, voxels.values);
-    scene.bricks[id] = make_brick(geometry, std::move(voxels));
-  });
-  return scene;
-}
-
-// Both sides keep their threads from frame to frame, as a holder does.
-void draw(const Geometry& geometry, const View& view, const Scene& scene, boost::asio::thread_pool& pool,
-          std::vector<Stripe>& stripes) {
-  const Caster caster(geometry, view, make_optics(view.transfer), scene);
-  std::latch drawn(std::ssize(stripes));
-  for (int n = 0; n < std::ssize(stripes); ++n) {
-    boost::asio::post(pool, [&, n] { caster.draw(n, false, stripes[n]), drawn.count_down(); });
-  }
-  drawn.wait();
-}
-
 // Shows that both drew the same thing. OSPRay takes point samples, so thin shells differ most.
 double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
   for (const Stripe& stripe : stripes) {
@@ -166,13 +140,6 @@ double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
   double squares = 0;
   for (const float difference : peer) squares += difference * difference;
   return -10 * std::log10(squares / peer.size());
-}
-
-template <class Run>
-double time_ms(Run run) {
-  const auto start = std::chrono::steady_clock::now();
-  run();
-  return std::chrono::duration<double, std::milli>(std::chrono::steady_clock::now() - start).count();
 }
 
 }  // namespace
@@ -198,7 +165,7 @@ int main(int argc, char** argv) {
   validate(geometry);
   Voxels volume{0, {{}, geometry.shape}, {}};
   volume.values.resize(volume.box.count());
-  in_parallel(geometry.shape[2], usable_cores(), [&](int z) {
+  for_each_in_parallel(geometry.shape[2], usable_cores(), [&](int z) {
     const IndexBox plane{{0, 0, z}, {geometry.shape[0], geometry.shape[1], z + 1}};
     const auto values = std::span(volume.values).subspan(volume.box.offset(plane.low), plane.count());
     source->read(plane, values);
@@ -206,7 +173,7 @@ int main(int argc, char** argv) {
   });
   const Scene scene = whole_scene(geometry, volume);
   Peer peer(volume, threads);
-  boost::asio::thread_pool pool(threads);
+  Crew crew(threads);
 
   std::ofstream requests(requests_file);
   fmt::print("threads view     transfer ospray_ms  dlvr_ms  ratio  worst  psnr_db\n");
@@ -219,18 +186,16 @@ int main(int argc, char** argv) {
       for (TransferPoint& point : view.transfer.points) point.value = std::log(point.value);
 
       peer.set_view(view);
-      std::vector<Stripe> stripes(stripe_count(view.height));
+      std::vector<Stripe> stripes;
       std::vector<double> theirs, ours;
       double worst = std::numeric_limits<double>::infinity();
       for (int run = 0; run < runs; ++run) {
         theirs.push_back(time_ms([&] { peer.draw(); }));
-        ours.push_back(time_ms([&] { draw(geometry, view, scene, pool, stripes); }));
+        ours.push_back(time_ms([&] { crew.draw(geometry, view, scene, stripes); }));
         worst = std::min(worst, theirs.back() / ours.back());
       }
-      std::ranges::sort(theirs), std::ranges::sort(ours);
-      fmt::print("{:7} {:9}{:9}{:9.1f}{:9.1f}{:7.1f}{:7.1f}{:9.1f}\n", threads, view_name, transfer, theirs[runs / 2],
-                 ours[runs / 2], theirs[runs / 2] / ours[runs / 2], worst,
-                 psnr_db(stripes, peer.picture(), view.width));
+      fmt::print("{:7} {:9}{:9}{:9.1f}{:9.1f}{:7.1f}{:7.1f}{:9.1f}\n", threads, view_name, transfer, median(theirs),
+                 median(ours), median(theirs) / median(ours), worst, psnr_db(stripes, peer.picture(), view.width));
     }
   }
 }

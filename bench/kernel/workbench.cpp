@@ -3,10 +3,11 @@
 #include <CLI/CLI.hpp>
 #include <hwy/targets.h>
 
-#include <atomic>
 #include <map>
-#include <thread>
 
+#include "base/machine.h"
+#include "base/parallel.h"
+#include "base/time.h"
 #include "source/npy.h"
 #include "source/synthetic.h"
 
@@ -98,14 +99,27 @@ View Workbench::view(const std::string& view_name, const std::string& transfer_n
   return view;
 }
 
-void in_parallel(int count, int threads, const std::function<void(int)>& work) {
-  std::atomic<int> next = 0;
-  const auto run = [&] {
-    for (int n = next++; n < count; n = next++) work(n);
-  };
-  std::vector<std::jthread> others;
-  for (int n = 1; n < threads; ++n) others.emplace_back(run);
+Scene whole_scene(const Geometry& geometry, const Voxels& volume) {
+  Scene scene{geometry.grid(), {}};
+  scene.bricks.resize(geometry.block_count());
+  for_each_in_parallel(geometry.block_count(), usable_cores(), [&](int id) {
+    Voxels voxels{0, geometry.voxels_of(IndexBox::of(geometry.block_at(id)), 0, kBorder), {}};
+    voxels.values.resize(voxels.box.count());
+    copy_overlap(volume.box, volume.values, voxels.box, voxels.values);
+    scene.bricks[id] = make_brick(geometry, std::move(voxels));
+  });
+  return scene;
+}
+
+double time_ms(const std::function<void()>& run) {
+  const Time start = Clock::now();
   run();
+  return 1e3 * to_seconds(Clock::now() - start);
+}
+
+double median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
 }
 
 }  // namespace dlvr

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "picture/view.h"
+#include "render/caster.h"
 #include "source/source.h"
 
 namespace dlvr {
@@ -32,7 +33,10 @@ struct Workbench {
   std::vector<std::string> transfers{"fog", "layers", "shells", "opaque"};
 };
 
-// Calls work(0) to work(count - 1), each once, on that many threads.
-void in_parallel(int count, int threads, const std::function<void(int)>& work);
+// At level 0, with a brick for each block.
+Scene whole_scene(const Geometry& geometry, const Voxels& volume);
+
+double time_ms(const std::function<void()>& run);
+double median(std::vector<double> values);
 
 }  // namespace dlvr
