@@ -406,6 +406,7 @@ components:
         datasets: {type: integer}
         blocks: {type: integer}
         gateways: {type: array, items: {type: string}}
+        gateways_by_name: {type: object, additionalProperties: {type: string}}
         holders:
           type: array
           items:

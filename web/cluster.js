@@ -8,12 +8,18 @@ export async function showCluster(gateways) {
   try {
     /** @type {ClusterStatus} */
     const status = await gateways.call("/v1/status");
+    status.holders = status.holders.filter((holder) => !isRetired(holder));
     byId("cluster-cards").replaceChildren(...cards(status));
     byId("holders").replaceChildren(...holderRows(status.holders));
     byId("cluster-problem").textContent = "";
   } catch (error) {
     byId("cluster-problem").textContent = `These figures are not current: ${/** @type {Error} */ (error).message}.`;
   }
+}
+
+/** @param {HolderStatus} holder */
+function isRetired({ state, draining, copies }) {
+  return state === "down" && draining && copies === 0;
 }
 
 /** @param {ClusterStatus} status */

@@ -13,7 +13,7 @@ from . import Client, DlvrError, Refused, Volume, open_volume
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho out.*.vtk
-  python3 -m dlvr ingest --url https://gateway:8443 --token-file token --dataset big --array gas/rho big.zarr
+  python3 -m dlvr ingest --url https://gateway:7443 --token-file token --dataset big --array gas/rho big.zarr
 An upload that was interrupted carries on when the same command is run again."""
 
 _DESCRIPTION_KEYS = "block", "origin", "spacing", "field", "units", "times", "timesteps"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import os
+import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -53,6 +54,8 @@ def save_movie(frames: Iterable[Frame], path: str | os.PathLike[str], fps: float
 
 
 def _encode_with_ffmpeg(frames: Iterable[Frame], path: Path, fps: float) -> None:
+    if not shutil.which("ffmpeg"):
+        raise DlvrError("an .mp4 needs ffmpeg: install it, or save a .webp or a .gif")
     command = ["ffmpeg", "-loglevel", "error", "-y", "-f", "image2pipe", "-framerate", str(fps), "-i", "-"]
     # Players need 4:2:0 colour, which needs even sides.
     command += ["-vf", "pad=ceil(iw/2)*2:ceil(ih/2)*2", "-pix_fmt", "yuv420p", "-crf", "18", f"file:{path}"]

@@ -14,7 +14,7 @@ constexpr const char* kExamples = R"(Exits with 0 if every promise was kept, and
 Examples:
   dlvr bench --dir cluster --dataset nova --users 8 --rate 2 --seconds 20
   dlvr bench --dir cluster --dataset nova --synth nova --stragglers 30 --churn --json
-  dlvr bench --url https://gateway:8443 --token-file token --dataset nova --synth nova --gateways-may-fail)";
+  dlvr bench --url https://gateway:7443 --token-file token --dataset nova --synth nova --gateways-may-fail)";
 
 struct BenchOptions {
   AccessOptions access;
@@ -79,7 +79,7 @@ void add_judging_options(CLI::App& group, JudgeOptions& judging) {
   group.add_option("--evidence", judging.evidence_dir, "Save frames that break a promise in this folder");
 }
 
-const Command kBench([](CLI::App& program) {
+const Command kBench(Topic::checking, [](CLI::App& program) {
   const auto options = std::make_shared<BenchOptions>();
   Benchmark& benchmark = options->benchmark;
   CLI::App& command =

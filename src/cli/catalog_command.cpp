@@ -34,7 +34,7 @@ void add_commands(CLI::App& program) {
       [options] { restore_catalog_member(NodeConfig::load(options->config, Role::catalog), options->snapshot); });
 }
 
-const Command commands(add_commands);
+const Command kCatalog(Topic::nodes, add_commands);
 
 }  // namespace
 }  // namespace dlvr

@@ -76,7 +76,7 @@ void add_fault(CLI::App& program) {
   add_action("heal", "End a cut. The held bytes flow again");
 }
 
-const Command up(add_up), down(add_down), fault(add_fault);
+const Command kUp(Topic::operating, add_up), kDown(Topic::operating, add_down), kFault(Topic::checking, add_fault);
 
 }  // namespace
 }  // namespace dlvr

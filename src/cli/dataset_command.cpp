@@ -30,7 +30,7 @@ void delete_dataset(const DatasetOptions& options) {
   Client(options.access.access()).call_json("DELETE", "/v1/datasets/" + options.name);
 }
 
-const Command kDataset([](CLI::App& program) {
+const Command kDataset(Topic::data, [](CLI::App& program) {
   const auto options = std::make_shared<DatasetOptions>();
   CLI::App& command = *program.add_subcommand("dataset", "List and delete datasets")->require_subcommand(1);
   CLI::App& list = *command.add_subcommand("list", "List the datasets, and how much of each is ready");

@@ -16,7 +16,7 @@ namespace {
   node.run();
 }
 
-const Command kGateway([](CLI::App& program) {
+const Command kGateway(Topic::nodes, [](CLI::App& program) {
   const auto config_file = std::make_shared<std::filesystem::path>();
   CLI::App* command = program.add_subcommand("gateway", "Run a gateway, which serves users and plans their frames");
   command->add_option("--config", *config_file, "The node's TOML file")->required();

@@ -25,7 +25,7 @@ void keep_freed_memory() {
   node.run();
 }
 
-const Command kHolder([](CLI::App& program) {
+const Command kHolder(Topic::nodes, [](CLI::App& program) {
   const auto config_file = std::make_shared<std::filesystem::path>();
   CLI::App* command = program.add_subcommand("holder", "Run a holder, which keeps blocks and draws them");
   command->add_option("--config", *config_file, "The node's TOML file")->required();

@@ -10,7 +10,7 @@ constexpr const char* kExamples = R"(Examples:
   dlvr ingest --dir cluster --dataset nova t0.npy t1.npy
   dlvr ingest --dir cluster --dataset run7 --array vars/rho --units g/cm^3 data.00*.h5
   dlvr ingest --dir cluster --dataset run8 --shape 512,512,256 --type '>f8' rho.dbl
-  dlvr ingest --url https://gateway:8443 --token-file token --dataset big --part 3/16 big.npy
+  dlvr ingest --url https://gateway:7443 --token-file token --dataset big --part 3/16 big.npy
 An upload that was interrupted carries on when the same command is run again.)";
 
 struct IngestOptions {
@@ -62,7 +62,7 @@ void ingest(IngestOptions& options) {
   options.upload.upload(found, series.size(), [&](size_t timestep) { return series.open(timestep); });
 }
 
-const Command kIngest([](CLI::App& program) {
+const Command kIngest(Topic::data, [](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("ingest", "Load volume files: .npy, HDF5, NetCDF-4, BOV or raw");
   const auto options = std::make_shared<IngestOptions>();
   options->upload.add_to(command);

@@ -63,7 +63,7 @@ void add_revoke(CLI::App& keys) {
   });
 }
 
-const Command keys([](CLI::App& program) {
+const Command kKeys(Topic::operating, [](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("keys", "Set up a cluster on separate machines")->require_subcommand(1);
   add_init(command);
   add_issue(command);

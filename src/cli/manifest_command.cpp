@@ -22,7 +22,7 @@ void show_manifest(const ManifestOptions& options) {
   fmt::print(stderr, "{}", report.warning());
 }
 
-const Command kManifest([](CLI::App& program) {
+const Command kManifest(Topic::pictures, [](CLI::App& program) {
   const auto options = std::make_shared<ManifestOptions>();
   CLI::App& command = *program.add_subcommand("manifest", "Show which blocks a saved frame was drawn from");
   command.add_option("frame", options->frame, "A PNG that dlvr drew")->required();

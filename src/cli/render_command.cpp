@@ -66,6 +66,9 @@ void render(const RenderOptions& options) {
     fail(options, Fault(FaultKind::unavailable, "not_full_detail", message), kExitNotFullDetail);
   }
   write_output(options.output, png);
+  if (options.output.has_extension() && CLI::ignore_case(options.output.extension().string()) != ".png") {
+    fmt::print(stderr, "warning: {} is a PNG, whatever its name says\n", options.output.string());
+  }
 
   Json json = report.json();
   json.update({{"status", "ok"}, {"file", options.output.string()}, {"took_ms", took_ms}});
@@ -107,7 +110,7 @@ void add_request_options(CLI::App& command, Json& changes) {
       ->group("The picture");
 }
 
-const Command kRender([](CLI::App& program) {
+const Command kRender(Topic::pictures, [](CLI::App& program) {
   const auto options = std::make_shared<RenderOptions>();
   CLI::App& command = *program.add_subcommand("render", "Draw one frame");
   command.add_option("request", options->input,
@@ -120,7 +123,7 @@ const Command kRender([](CLI::App& program) {
   command.footer(R"(Examples:
   dlvr render --dir cluster --dataset nova
   dlvr render --dir cluster --dataset nova --colormap viridis --layers 5 --azimuth 30 -o layers.png
-  dlvr render --url https://gateway:8443 --token-file token view.json -o view.png
+  dlvr render --url https://gateway:7443 --token-file token view.json -o view.png
   dlvr render --dir cluster view.png --full-detail --width 3000 --height 3000 -o figure.png
 
 Exit codes: 0 saved (with a warning if blocks are missing), 1 refused or failed, 2 bad input, 3 late,

@@ -39,7 +39,7 @@ void drain(const DrainOptions& options) {
   fmt::print("{} holds nothing that is needed, and can be switched off\n", options.holder);
 }
 
-const Command kDrain([](CLI::App& program) {
+const Command kDrain(Topic::operating, [](CLI::App& program) {
   const auto options = std::make_shared<DrainOptions>();
   CLI::App& command = *program.add_subcommand("drain", "Move every copy off a holder, so that it can be retired");
   options->access.add_to(command);
@@ -50,7 +50,7 @@ const Command kDrain([](CLI::App& program) {
   command.callback([options] { drain(*options); });
 });
 
-const Command kRetire([](CLI::App& program) {
+const Command kRetire(Topic::operating, [](CLI::App& program) {
   const auto access = std::make_shared<AccessOptions>();
   const auto gateway = std::make_shared<std::string>();
   CLI::App& command = *program.add_subcommand("retire", "Take a gateway out of the cluster. For a holder, see drain");

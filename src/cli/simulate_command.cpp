@@ -63,7 +63,7 @@ bool run_scenario(const SimulateOptions& options) {
   return std::ranges::all_of(reports, &Violations::empty, &SimReport::violations);
 }
 
-const Command kSimulate([](CLI::App& program) {
+const Command kSimulate(Topic::checking, [](CLI::App& program) {
   CLI::App& command =
       *program.add_subcommand("simulate", "Run the scheduler on a virtual clock, and check its promises");
   const auto options = std::make_shared<SimulateOptions>();

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "cli/command.h"
 #include "client/client.h"
@@ -29,7 +29,7 @@ void print_repair(const ClusterStatus& status) {
                            : repair.blocks_short > 0 ? "waiting for holders to come back or to join"
                                                      : "nothing to do";
   fmt::print("repair    {} ({})\n", work, repair.director.empty() ? "no director" : "directed by " + repair.director);
-  fmt::print("regions   {} of {} copies, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
+  fmt::print("regions   {} copies, {} wanted, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
              status.regions.wanted, 100 * status.regions.share_of_block_bytes);
 }
 
@@ -38,6 +38,8 @@ void print_holders(std::vector<HolderStatus> holders, bool all) {
     std::erase_if(holders, [](const HolderStatus& holder) { return holder.state == "up" && !holder.draining; });
   }
   if (holders.empty()) return;
+  std::ranges::sort(holders,
+                    [](const auto& a, const auto& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
   fmt::print("\n{:<12} {:<8} {:<14} {:>10} {:>10} {:>8} {:>9} {:>9}\n", "holder", "group", "state", "speed M/s",
              "usual M/s", "copies", "used GB", "free GB");
   for (const HolderStatus& holder : holders) {
@@ -54,14 +56,16 @@ void show_status(const StatusOptions& options) {
   const size_t retired = std::erase_if(status.holders, is_retired);
   const auto count = [&](const char* state) { return std::ranges::count(status.holders, state, &HolderStatus::state); };
   fmt::print("catalog   {}\n", status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait");
-  fmt::print("gateways  {}\n", fmt::join(status.gateways, " "));
+  for (const char* label = "gateways"; const auto& [name, url] : status.gateways_by_name) {
+    fmt::print("{:<9} {} at {}\n", std::exchange(label, ""), name, url);
+  }
   fmt::print("holders   {} up, {} slow, {} down{}\n", count("up"), count("slow"), count("down"),
              retired > 0 ? fmt::format(", {} retired", retired) : "");
   print_repair(status);
   print_holders(status.holders, options.all);
 }
 
-const Command kStatus([](CLI::App& program) {
+const Command kStatus(Topic::operating, [](CLI::App& program) {
   const auto options = std::make_shared<StatusOptions>();
   CLI::App& command = *program.add_subcommand("status", "Show slow and lost holders, and how repair is getting on");
   options->access.add_to(command);

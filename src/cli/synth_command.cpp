@@ -7,7 +7,7 @@ namespace {
 
 constexpr const char* kExamples = R"(Examples:
   dlvr synth --dir cluster --dataset nova --shape 512 --timesteps 4
-  dlvr synth --url https://gateway:8443 --token-file token --dataset nova --shape 8192 --part 17/600)";
+  dlvr synth --url https://gateway:7443 --token-file token --dataset nova --shape 8192 --part 17/600)";
 
 struct SynthOptions {
   UploadOptions upload;
@@ -27,7 +27,7 @@ void synthesize(const SynthOptions& options) {
                         [&](size_t n) { return kind.make_source(shape, first + n, options.seed); });
 }
 
-const Command kSynth([](CLI::App& program) {
+const Command kSynth(Topic::data, [](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("synth", "Generate a synthetic volume straight into a cluster");
   const auto options = std::make_shared<SynthOptions>();
   options->upload.add_to(command);

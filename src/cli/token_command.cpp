@@ -29,7 +29,7 @@ void list_tokens(const TokenOptions& options) {
   for (const User& user : users) fmt::print("{:<24} {}\n", user.name, to_string(user.rights));
 }
 
-const Command kToken([](CLI::App& program) {
+const Command kToken(Topic::operating, [](CLI::App& program) {
   const auto options = std::make_shared<TokenOptions>();
   CLI::App& command = *program.add_subcommand("token", "Create, list and revoke users' tokens")->require_subcommand(1);
   const auto add = [&](const char* name, const char* description, void (*run)(const TokenOptions&)) -> CLI::App& {

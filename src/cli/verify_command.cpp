@@ -73,7 +73,7 @@ void verify(const VerifyOptions& options, bool has_cluster) {
       found, options.json);
 }
 
-const Command kVerify([](CLI::App& program) {
+const Command kVerify(Topic::checking, [](CLI::App& program) {
   const auto options = std::make_shared<VerifyOptions>();
   CLI::App& command =
       *program.add_subcommand("verify", "Redraw a saved frame from its manifest, and check its promises");

@@ -91,6 +91,10 @@ void Line::run(asio::awaitable<void> task, Time deadline) {
     if (!timed_out) std::rethrow_exception(*outcome);
   } catch (const boost::system::system_error& error) {
     cause = error.code().message();
+    if (error.code().category() == asio::error::get_ssl_category() &&
+        ERR_GET_REASON(error.code().value()) == SSL_R_CERTIFICATE_VERIFY_FAILED) {
+      cause = "its certificate is not trusted for that host. Is --ca-file the cluster's cluster-ca.pem?";
+    }
   }
   throw Fault(FaultKind::unavailable, "no_answer", fmt::format("no answer from {}: {}", url_.authority, cause));
 }

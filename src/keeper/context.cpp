@@ -29,7 +29,7 @@ DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) co
   if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
     throw Fault(FaultKind::not_found, "no_such_timestep",
-                fmt::format("timestep: this dataset has 0 to {}", timesteps - 1));
+                fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1));
   }
   return found->second;
 }

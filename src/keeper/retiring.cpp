@@ -1,9 +1,5 @@
 #include "keeper/retiring.h"
 
-#include <fmt/format.h>
-
-#include <ranges>
-
 #include "catalog/keys.h"
 
 namespace dlvr {
@@ -65,9 +61,7 @@ Async<> retire_gateway(Catalog& catalog, Recalls& recalls, std::string gateway) 
   };
   co_await recalls.withdraw("gateway/" + gateway, plan);
   if (was_listed) co_return;
-  const auto names = std::views::keys(catalog.directory().gateway_urls);
-  throw Fault(FaultKind::not_found, "no_such_gateway",
-              fmt::format("no gateway has that name. They are: {}", fmt::join(names.begin(), names.end(), ", ")));
+  throw Fault(FaultKind::not_found, "no_such_gateway", "no gateway has that name: `dlvr status` lists them");
 }
 
 }  // namespace dlvr

@@ -29,6 +29,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
                        .repair = {directory.director, repair.blocks_short(), repair.blocks_unreadable(),
                                   repair.copies_to_make(), repair.seconds_left()}};
   for (const Ledger& ledger : ledgers) status.blocks += ledger.saved_count();
+  status.gateways_by_name = directory.gateway_urls;
   for (const auto& [name, url] : directory.gateway_urls) {
     if (!url.empty()) status.gateways.push_back(url);
   }

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -56,11 +57,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairStatus, director, blocks_short, blocks_
 struct ClusterStatus {
   bool catalog_up = false;
   uint64_t datasets = 0, blocks = 0;
-  std::vector<std::string> gateways;
+  std::vector<std::string> gateways;  // Their URLs.
+  std::map<std::string, std::string> gateways_by_name;
   std::vector<HolderStatus> holders;
   RepairStatus repair;
   RegionStatus regions;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, holders, repair, regions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, gateways_by_name, holders,
+                                   repair, regions)
 
 }  // namespace dlvr

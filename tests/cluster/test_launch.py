@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import http.client
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -113,3 +114,18 @@ def test_a_cut_holds_traffic_until_it_heals(start_cluster: StartCluster) -> None
         cluster.fault("heal", gateway)
         client.sock.settimeout(60)
         assert client.getresponse().status == 200
+
+
+def test_a_missing_or_misspelt_command_gets_the_list_of_commands() -> None:
+    for arguments, named in ((), "render"), (("rendr",), '"rendr"'), (("keys", "isue"), "revoke"):
+        done = dlvr(*arguments, check=False)
+        assert (done.returncode, named in done.stderr) == (2, True)
+
+
+def test_status_names_gateways_and_leaves_out_retired_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=11)
+    cluster.run("drain", "h4")
+    cluster.node("h4").kill()
+    shown = wait_for(lambda: "1 retired" in (text := cluster.run("status").stdout) and text, "h4 to count as retired")
+    assert f"gw0 at {cluster.gateways[0].url}" in str(shown)
+    assert re.findall(r"^h(\d+) ", str(shown), re.M) == [str(number) for number in range(11) if number != 4]

@@ -214,6 +214,12 @@ def test_an_mp4_of_odd_size(client: dlvr.Client, tmp_path: Path) -> None:
     assert len(subprocess.run(decode, capture_output=True, check=True).stdout) == 3 * 96 * 52
 
 
+def test_an_mp4_without_ffmpeg_says_what_to_do(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(dlvr.DlvrError, match="needs ffmpeg"):
+        dlvr.save_movie([], tmp_path / "a.mp4")
+
+
 def test_the_example_notebook_runs(cluster: Cluster, tmp_path: Path) -> None:
     cells = json.loads((ROOT / "python/example.ipynb").read_text())["cells"]
     script = "\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code")
