@@ -17,7 +17,7 @@ Time Throttle::charge(bool rested) {
   const Duration used = std::max(cpu_time(CLOCK_PROCESS_CPUTIME_ID) - charged_cpu_, Duration::zero());
   charged_cpu_ += used;
   const Time now = Clock::now();
-  if (slowdown_ == 0 && further_ == 1) return paid_until_ = now;
+  if (!is_on()) return paid_until_ = now;
   paid_until_ += from_seconds(to_seconds(used) * factor());
   if (rested) paid_until_ = std::max(paid_until_, now);
   return paid_until_;

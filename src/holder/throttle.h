@@ -19,6 +19,7 @@ class Throttle {
   // `slowdown` is 0 for none. `further` may change at any time.
   Throttle(double slowdown, const std::atomic<double>& further) : slowdown_(slowdown), further_(further) {}
 
+  bool is_on() const { return slowdown_ > 0 || further_ != 1; }
   // How many times longer than its CPU time a piece of work takes.
   double factor() const { return std::max(slowdown_, 1.0) * further_; }
 

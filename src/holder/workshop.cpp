@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kFirstProbes = 6;
-constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
+constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms, kThrottledRest = 1s;
 
 // While frames keep the holder busy, all other work together gets this share of a core, and a piece done this often.
 constexpr double kOtherWorkShare = 0.1;
@@ -43,7 +43,11 @@ class Stopwatch {
 
 Workshop::Workshop(int threads, Shelf& shelf, BrickReader& bricks, Throttle& throttle,
                    std::function<void()> answers_ready)
-    : bricks_(bricks), throttle_(throttle), answers_ready_(std::move(answers_ready)), queue_(threads, shelf) {
+    : bricks_(bricks),
+      throttle_(throttle),
+      answers_ready_(std::move(answers_ready)),
+      drawing_threads_(threads),
+      queue_(threads, shelf) {
   for (int n = 0; n < std::min(threads, kMostReaders); ++n)
     threads_.emplace_back([this](const std::stop_token& stop) { read(stop); });
   if (threads == 1) pthread_getcpuclockid(threads_[0].native_handle(), &rival_clock_.emplace());
@@ -68,12 +72,18 @@ Duration Workshop::probe_interval() const {
   return load.speed < load.usual_speed / 2 ? kSlowedProbeInterval : kProbeInterval;
 }
 
+// A throttle leaves one core for all threads. More than one would only spoil each other's timing.
 void Workshop::work(const std::stop_token& stop, bool probes) {
   const auto has_work = [this] { return queue_.has_work(); };
   std::optional<Duration> rival_cpu_seen;  // None after a rest.
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    if (!has_work()) {
+    queue_.set_threads(throttle_.is_on() ? 1 : drawing_threads_);
+    if (!probes && throttle_.is_on()) {
+      lock.unlock();
+      std::this_thread::sleep_for(kThrottledRest);
+      lock.lock();
+    } else if (!has_work()) {
       rival_cpu_seen.reset();
       if (queue_.is_idle()) became_idle_.notify_all();
       if (work_arrived_.wait_for(lock, stop, probes ? probe_interval() : 1h, has_work)) continue;

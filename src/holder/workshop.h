@@ -48,6 +48,7 @@ class Workshop {
   Painter painter_{bricks_};
   Throttle& throttle_;
   std::function<void()> answers_ready_;
+  const int drawing_threads_;
   std::mutex mutex_;
   std::condition_variable_any work_arrived_, reading_arrived_;
   std::condition_variable became_idle_;

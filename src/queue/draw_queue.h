@@ -45,6 +45,7 @@ struct DrawTotals {
 class DrawQueue {
  public:
   DrawQueue(int threads, Shelf& shelf) : threads_(threads), fetcher_(shelf) {}
+  void set_threads(int threads) { threads_ = threads; }
 
   void add(Requester requester, Order order, Time now);
   void wish_for(const Geometry& geometry, const RegionKey& region) { fetcher_.wish_for(geometry, region); }

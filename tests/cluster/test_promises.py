@@ -54,6 +54,15 @@ def test_frames_keep_their_promises_while_holders_fail(
     assert {"final", "preview", "superseded"} <= {answer.status for one in record.exchanges for answer in one.answers}
 
 
+def test_a_slowed_holder_with_many_threads_does_not_claim_the_speed_of_many(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    holder = cluster.holders[0]
+    before = wait_for(lambda: holder.metrics()["dlvr_holder_speed"], "a first measurement")
+    one_core = before / len(os.sched_getaffinity(0))
+    cluster.fault("slow", holder, 100)
+    wait_for(lambda: holder.metrics()["dlvr_holder_speed"] < one_core / 10, "a tenth of one core, or less")
+
+
 def test_frames_keep_their_promises_when_large_bricks_do_not_fit_the_cache(start_cluster: StartCluster) -> None:
     volume = "--shape", 250, "--block", 128
     cluster = start_cluster("--set", "log_level=debug", "--set", "holder.cache_mb=20", "--slowdown", "1:8", holders=6)
