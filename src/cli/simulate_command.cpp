@@ -89,6 +89,7 @@ const Command kSimulate(Topic::checking, [](CLI::App& program) {
   add("--cache-mb", scenario.cache_mb, "", 0, 1e6);
   add("--link-mbit", scenario.link_mbit, "", 1, 1e6);
   add("--gateway-mbit", scenario.gateway_mbit, "", 1, 1e6);
+  add("--flattery", scenario.flattery, "By which a probe overrates a gateway's link", 1, 10);
   add("--rtt-ms", scenario.round_trip_ms, "", 0, 1000);
   add("--users", scenario.traffic.users, "", 1, 100'000);
   add("--rate", scenario.traffic.rate, "Settled requests a second", 0.1, 10'000);

@@ -84,6 +84,7 @@ void FrameService::watch_fleet() {
     model.remove_regions(member.id);
     scheduler_.lose(member.id, Clock::now());
     encoders_.erase(member.id);
+    transits_.erase(member.id);
   });
   fleet_.on_liveness([this](const FleetMember& member) {
     note_standing(member);
@@ -105,7 +106,7 @@ void FrameService::add_metrics(Metrics& metrics) {
   metrics.gauge("dlvr_frames_under_way", "Requests that have not ended.", [this] { return scheduler_.frame_count(); });
   metrics.gauge("dlvr_fleet_speed", "The effort a second of all live holders.", [&model] { return model.capacity(); });
   metrics.gauge("dlvr_fleet_backlog_seconds", "Holders' usual wait.", [&model] { return model.usual_backlog_s(); });
-  metrics.gauge("dlvr_link_bytes_per_second", "As measured.", [&model] { return model.link_bytes_per_s; });
+  metrics.gauge("dlvr_link_bytes_per_second", "As measured.", [&model] { return model.link.bytes_per_s(); });
   metrics.gauge("dlvr_effort_ordered", "Effort asked of holders.", [&totals] { return totals.ordered; });
   metrics.gauge("dlvr_effort_hedged", "Of that, for second tries and backups.", [&totals] { return totals.hedged; });
 }
@@ -124,7 +125,8 @@ void FrameService::take_report(const Connection& from, wire::Report report) {
   fleet_.note_load(member->id, report.load());
   scheduler_.fleet().note_load(member->id, from_wire(report.load()), now);
   TaskResult result = from_wire(std::move(*report.mutable_result()));
-  link_probe_.received(result.packed.size(), now);
+  const Duration delay = transits_[member->id].delay_of(std::chrono::microseconds(report.sent_us()), now);
+  scheduler_.fleet().link.note_answer(member->id, result.packed.size(), delay, now);
   const View* view = scheduler_.view_of(result.frame);
   if (view && !is_well_formed(result.packed, view->width, view->height)) {
     spdlog::warn("{} sent a malformed partial image", member->name);

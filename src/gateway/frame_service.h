@@ -16,7 +16,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   explicit FrameService(Node& node);
 
   std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) override;
-  double link_bytes_per_s() const override { return scheduler_.fleet().link_bytes_per_s; }
+  double link_bytes_per_s() const override { return scheduler_.fleet().link.bytes_per_s(); }
 
  private:
   class Stream;
@@ -38,6 +38,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   Scheduler scheduler_;
   LinkProbe link_probe_;
   std::map<HolderId, OrderEncoder> encoders_;
+  std::map<HolderId, TransitMeter> transits_;
   asio::steady_timer tick_timer_;
   asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.
 };

@@ -23,34 +23,15 @@ constexpr Duration kFirstGap = 500ms, kLongestGap = 60s, kWindow = 1s;
 // A slow probe may have met other traffic, so each lowers the figure only so far. The first one sets it.
 constexpr double kKeptPerProbe = 0.9;
 
-// The best moment of a short probe flatters the link, and to overfill it costs far more than to leave some unused.
-constexpr double kTrustedShare = 0.8;
-
 // A probe that beats those before it by this factor is followed by another.
 constexpr double kGrowth = 1.15;
 
 }  // namespace
 
 LinkProbe::LinkProbe(Node& node, Scheduler& scheduler)
-    : fleet_(node.fleet()),
-      scheduler_(scheduler),
-      most_bytes_per_s_(node.config().gateway.link_mbit > 0 ? node.config().gateway.link_mbit * 125e3 : HUGE_VAL) {
-  believe(scheduler.fleet().link_bytes_per_s);
+    : fleet_(node.fleet()), scheduler_(scheduler), link_(scheduler.fleet().link) {
+  if (node.config().gateway.link_mbit > 0) link_.limit_to(node.config().gateway.link_mbit * 125e3);
   spawn(node.loop(), run());
-}
-
-void LinkProbe::believe(double bytes_per_s) {
-  scheduler_.fleet().link_bytes_per_s = std::min(bytes_per_s, most_bytes_per_s_);
-}
-
-void LinkProbe::received(size_t bytes, Time now) {
-  if (now - window_start_ >= kWindow) {
-    const double rate = scheduler_.fleet().link_bytes_per_s;
-    believe(std::max(rate, kTrustedShare * window_bytes_ / to_seconds(now - window_start_)));
-    window_start_ = now;
-    window_bytes_ = 0;
-  }
-  window_bytes_ += bytes;
 }
 
 std::vector<const FleetMember*> LinkProbe::fastest_holders() const {
@@ -78,16 +59,15 @@ Async<> LinkProbe::run() {
 // A probe mostly measures TCP's slow start, unless another has just opened the windows. So they follow one another for
 // as long as the figure grows.
 Async<> LinkProbe::measure() {
-  const double rate = scheduler_.fleet().link_bytes_per_s;
-  const double kept = measured_ ? kKeptPerProbe * rate : 0;
+  const double kept = measured_ ? kKeptPerProbe * link_.peak() : 0;
   double best = 0, expected = kept;
   // The very first probe is so small that a link's burst allowance flatters it. It only sizes the next.
-  if (!measured_) believe(expected = co_await probe(0));
+  if (!measured_) link_.set_peak(expected = co_await probe(0));
   for (bool grew = true; grew && is_idle();) {
     const double found = co_await probe(std::max(best, expected));
     grew = found > kGrowth * best;
     best = std::max(best, found);
-    believe(std::max(best, kept));
+    link_.set_peak(std::max(best, kept));
     measured_ = true;
   }
 }
@@ -114,7 +94,7 @@ Async<double> LinkProbe::probe(double expected_bytes_per_s) {
     best = std::max(best, request.bytes() * answers / std::max(whole_s - round_trip_s, whole_s / 2));
   };
   co_await for_each_index(connections.size(), connections.size(), ask);
-  co_return kTrustedShare* best;
+  co_return LinkModel::kTrustedShare* best;
 }
 
 }  // namespace dlvr

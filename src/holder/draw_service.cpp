@@ -108,6 +108,14 @@ void DrawService::take_order(const ConnectionPtr& from, const wire::Order& messa
   if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order);
   workshop_.with_queue([&](DrawQueue& queue) { queue.add(gateway->first, std::move(order), Clock::now()); });
   send_answers();
+  const HolderLoad load_now = load();
+  if (!news_.is_news(load_now, gateways_.size(), Clock::now())) return;
+  const wire::Load news = to_wire(load_now);
+  for (auto& [requester, other] : gateways_) {
+    if (other.connection == from) continue;
+    other.connection->send(news);
+    other.last_told = Clock::now();
+  }
 }
 
 void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message) {
@@ -153,6 +161,7 @@ void DrawService::send_answers() {
     const SendTag tag = tag_of(answer.result.frame, answer.result.task);
     wire::Report report;
     *report.mutable_load() = load_now;
+    report.set_sent_us(Clock::now().time_since_epoch() / std::chrono::microseconds(1));
     *report.mutable_result() = to_wire(std::move(answer.result));
     gateway->second.connection->send(report, Lane::frame, {}, tag);
     gateway->second.last_told = Clock::now();

@@ -5,6 +5,7 @@
 #include "holder/workshop.h"
 #include "node/node.h"
 #include "protocol/work_wire.h"
+#include "queue/load_news.h"
 
 namespace dlvr {
 
@@ -39,6 +40,7 @@ class DrawService {
   Node& node_;
   Store& store_;
   std::map<Requester, Gateway> gateways_;
+  LoadNews news_;
   std::atomic<bool> answers_posted_ = false;
   Shelf shelf_;
   BrickReader bricks_{store_, shelf_};

@@ -55,7 +55,7 @@ struct NodeConfig {
     double orphan_age_s = 3600;   // How long a copy that is on no record is kept.
     double scrub_period_s = 14 * 86400;  // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
-    std::string region_copies = "4,10,40";
+    std::string region_copies = "3,10,110";
     std::string schedule = "default";  // See docs/scheduling.md.
   } policy;
 

@@ -28,7 +28,7 @@ RegionCopies parse_region_copies(const std::string& text) {
   char more = 0;
   if (std::sscanf(text.c_str(), "%5d,%5d,%5d %c", &copies[1], &copies[2], &copies[3], &more) != 3 ||
       std::ranges::min(copies) < 0 || std::ranges::max(copies) > kMaxRegionCopies) {
-    throw Fault(FaultKind::bad_input, "bad_config", "policy.region_copies must be three counts, such as 4,10,40");
+    throw Fault(FaultKind::bad_input, "bad_config", "policy.region_copies must be three counts, such as 3,10,110");
   }
   return copies;
 }

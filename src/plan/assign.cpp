@@ -92,7 +92,7 @@ Sketch Assigner::sketch(const Piece& piece, const Cuts& cuts) const {
   sketch.finest = cuts.level(sketch.best_rank);
   sketch.stake = stakes[sketch.finest];
   sketch.stripes = stripes_between(sketch.first_stripe, sketch.end_stripe);
-  sketch.pixels = std::max(largest, sketch.pixels / std::cbrt(piece.size()));  // Blocks lie behind one another.
+  sketch.pixels = pixels_of_piece(sketch.pixels, largest, piece.size());
   sketch.raw_effort += kEffortPerPixel * sketch.pixels + 1;
   return sketch;
 }

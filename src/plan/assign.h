@@ -70,7 +70,7 @@ class Assigner {
   double crowding_s() const { return std::max(fleet_.urgent_backlog_s() - kUsualUrgentWaitSeconds, 0.0); }
   // About how long the whole view at the coarsest level would fill the gateway's link.
   double floor_link_seconds() const {
-    return expected_bytes(lineup_.marks().back(), kCoarsest, *rates_) / fleet_.link_bytes_per_s;
+    return expected_bytes(lineup_.marks().back(), kCoarsest, *rates_) / fleet_.link.bytes_per_s();
   }
 
  private:

@@ -8,91 +8,152 @@
 namespace dlvr {
 namespace {
 
-// About how many blocks deep a piece is whose finest level is this.
-constexpr std::array<double, kLevels> kTypicalDepth{1.8, 3, 6, 12};
-
 // Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
 // it will pass, and the frames that meet it should not be the ones to pay for it.
 constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
 
 // Frames that find no room get nothing but their floors, so the last of it is dear where a few frames can fill it.
-constexpr double kBrimPrice = 1e7, kBrimPower = 6;
+constexpr double kBrimPrice = 5e5, kBurstPower = 3, kBrimPower = 6;
 
 // A frame with this mean squared error (35 dB) pays the price as it stands. Worse frames pay less, and better ones
 // more.
 constexpr double kParError = 20;
 
-class Shop {
- public:
-  Shop(const Lineup& lineup, const FleetModel& fleet, const Market& market)
-      : marks_(lineup.marks()), rates_(*fleet.rates.of(lineup.style())), market_(market) {}
+constexpr int kMostRounds = 6;
 
-  // The cuts with the least error plus cost. The sum splits into one term for each cut, so one pass finds them.
-  Basket buy(double holders_price, double link_price) const {
-    const auto loss = [&](const Lineup::Mark& mark, Level level) {
-      return mark.error[level] + holders_price * holders_share(mark, level) + link_price * link_share(mark, level);
+// What other frames lose if this one takes a share of a resource.
+class Toll {
+ public:
+  Toll(const Market& market, const Pressure& pressure, double most) : most_(most) {
+    const auto price_at = [&](double own) {
+      const double soon = pressure.now + own;
+      const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - pressure.unfelt;
+      const double surge = kSurgePrice * std::pow(std::max(soon - 2 * pressure.unfelt, 0.0), 3);
+      const double brim =
+          kBrimPrice * std::pow(pressure.burst, kBurstPower) * std::pow(soon + pressure.burst, kBrimPower);
+      return market.company * std::max({std::expm1(std::min(market.steepness * felt, 50.0)), surge, brim});
     };
-    std::array<double, kCoarsest> best{};
-    std::array<std::array<size_t, kCoarsest>, kCoarsest> chosen{};
-    for (size_t n = 0; n < marks_.size(); ++n) {
-      for (Level level = 0; level < kCoarsest; ++level) {
-        const double total = (level ? best[level - 1] : 0) + loss(marks_[n], level) - loss(marks_[n], level + 1);
-        if (marks_[n].rank > market_.most.ends[level] || total > best[level]) continue;
-        best[level] = total;
-        if (level) chosen[level] = chosen[level - 1];
-        chosen[level][level] = n;
-      }
+    for (int n = 0; n < kSteps; ++n) {
+      prices_[n] = price_at((n + 0.5) / kSteps);
+      if (n > 0) sums_[n] = sums_[n - 1] + prices_[n - 1] / kSteps;
     }
-    Basket basket{
-        {}, holders_share(marks_.back(), kCoarsest), link_share(marks_.back(), kCoarsest), holders_price, link_price};
-    basket.error = marks_.back().error[kCoarsest];
-    for (Level level = 0; level < kCoarsest; ++level) {
-      const Lineup::Mark& mark = marks_[chosen.back()[level]];
-      basket.cuts.ends[level] = mark.rank;
-      basket.error += mark.error[level] - mark.error[level + 1];
-      basket.holders += holders_share(mark, level) - holders_share(mark, level + 1);
-      basket.link += link_share(mark, level) - link_share(mark, level + 1);
-    }
-    return basket;
   }
 
-  // Whether `price` covers what taking `own` of a resource does to other frames.
-  bool is_fair(double price, const Pressure& pressure, double own, double error, double full) const {
-    const double soon = pressure.now + own;
-    const double felt = kWeightOfNow * soon + (1 - kWeightOfNow) * pressure.usually - pressure.unfelt;
-    const double surge = kSurgePrice * std::pow(std::max(soon - 2 * pressure.unfelt, 0.0), 3);
-    const double brim = kBrimPrice * std::pow(pressure.burst, 3) * std::pow(soon + pressure.burst, kBrimPower);
-    const double going = market_.company * std::max({std::expm1(market_.steepness * felt), surge, brim});
-    const double need = std::pow((error + 1) / kParError, market_.favour);
-    return soon <= full && price * need >= going;
+  bool allows(double share) const { return share <= most_; }
+  double price(double share) const { return prices_[step_of(share)]; }
+  double of(double share) const {
+    const int n = step_of(share);
+    return sums_[n] + prices_[n] * (share - static_cast<double>(n) / kSteps);
   }
 
  private:
-  double holders_share(const Lineup::Mark& mark, Level level) const {
-    const double effort = mark.effort[level] + kEffortPerPixel * mark.pixels / kTypicalDepth[level];
-    return rates_[level].effort.factor() * effort / market_.holders.size;
+  static constexpr int kSteps = 128;
+  static int step_of(double share) { return std::clamp<double>(share * kSteps, 0, kSteps - 1); }
+
+  const double most_;
+  std::array<double, kSteps> prices_{}, sums_{};
+};
+
+class Shop {
+ public:
+  Shop(const Lineup& lineup, const FleetModel& fleet, const Market& market)
+      : marks_(lineup.marks()),
+        market_(market),
+        holders_(market, market.holders, std::min(market.most_holders_share, kFullHolders - market.holders.now)),
+        link_(market, market.link, kFullLink - market.link.now) {
+    const Rates rates = *fleet.rates.of(lineup.style());
+    for (Level level = 0; level < kLevels; ++level) {
+      for (const Lineup::Mark& mark : marks_) steps_[level].push_back(step_to(mark, level, rates));
+    }
   }
 
-  double link_share(const Lineup::Mark& mark, Level level) const {
-    return market_.bytes_factor * expected_bytes(mark, level, rates_) / market_.link.size;
+  // A level's first blocks split most regions, so a little of it can be a loss where all of it is a gain. The search
+  // therefore starts from each level.
+  Basket buy() const {
+    Choice best = judge({});
+    for (Level level = 0; level < kLevels; ++level) {
+      Ends ends{};
+      std::fill(ends.begin() + level, ends.end(), marks_.size() - 1);
+      best = std::min(best, improve(judge(ends)));
+    }
+    const double need = std::pow(grief_of(best.sum.error), market_.favour);
+    Basket basket{{},
+                  best.sum.holders,
+                  best.sum.link,
+                  holders_.price(best.sum.holders) / need,
+                  link_.price(best.sum.link) / need,
+                  best.sum.error};
+    for (Level level = 0; level < kCoarsest; ++level) basket.cuts.ends[level] = marks_[best.ends[level]].rank;
+    return basket;
+  }
+
+ private:
+  using Ends = std::array<size_t, kCoarsest>;  // As in Cuts, but counted in marks.
+
+  // What changes if the blocks up to a mark reach a level, from the next coarser one or from nothing.
+  struct Step {
+    double error = 0, holders = 0, link = 0;
+  };
+
+  struct Choice {
+    Ends ends{};
+    Step sum;
+    double loss = 0;
+
+    // Detail that costs nothing is taken, even if it seems to gain nothing.
+    bool operator<(const Choice& other) const { return std::tie(loss, other.ends) < std::tie(other.loss, ends); }
+  };
+
+  static double grief_of(double error) { return (std::max(error, 0.0) + 1) / kParError; }
+
+  Step step_to(const Lineup::Mark& mark, Level level, const Rates& rates) const {
+    const auto [pieces, pixels] = mark.added[level];
+    const auto effort_at = [&](Level at) { return rates[at].effort.factor() * mark.effort[at]; };
+    double error = mark.error[level], effort = effort_at(level) + kEffortPerPixel * pixels + kEffortPerTask * pieces;
+    if (level < kCoarsest) error -= mark.error[level + 1], effort -= effort_at(level + 1);
+    return {error, effort / market_.holders.size,
+            market_.bytes_factor * expected_bytes(mark, level, rates) / market_.link.size};
+  }
+
+  Choice judge(const Ends& ends) const {
+    Step sum = steps_[kCoarsest].back();
+    bool is_allowed = true;
+    for (Level level = 0; level < kCoarsest; ++level) {
+      const Step& step = steps_[level][ends[level]];
+      sum = {sum.error + step.error, sum.holders + step.holders, sum.link + step.link};
+      is_allowed &= marks_[ends[level]].rank <= market_.most.ends[level];
+    }
+    if (ends.back() > 0 && !(is_allowed && holders_.allows(sum.holders) && link_.allows(sum.link)))
+      return {ends, sum, HUGE_VAL};
+    const double power = market_.favour + 1;
+    return {ends, sum,
+            kParError / power * std::pow(grief_of(sum.error), power) + holders_.of(sum.holders) + link_.of(sum.link)};
+  }
+
+  // Moves one cut at a time, which pushes the others along.
+  Choice improve(Choice best) const {
+    for (int round = 0; round < kMostRounds; ++round) {
+      const Ends before = best.ends;
+      for (Level moved = 0; moved < kCoarsest; ++moved) {
+        const Ends from = best.ends;
+        for (size_t n = 0; n < marks_.size(); ++n) {
+          Ends ends{};
+          for (Level level = 0; level < kCoarsest; ++level) {
+            ends[level] = level == moved ? n : level < moved ? std::min(from[level], n) : std::max(from[level], n);
+          }
+          best = std::min(best, judge(ends));
+        }
+      }
+      if (best.ends == before) break;
+    }
+    return best;
   }
 
   const std::vector<Lineup::Mark>& marks_;
-  const Rates rates_;
   const Market& market_;
+  const Toll holders_, link_;
+  std::array<std::vector<Step>, kLevels> steps_;
 };
-
-// The lowest price that is enough, to within a few percent.
-template <class IsEnough>
-double lowest_price(IsEnough is_enough) {
-  if (is_enough(0)) return 0;
-  double low = 1e-3, high = 1e12;
-  while (high > 1.1 * low) {
-    const double middle = std::sqrt(low * high);
-    (is_enough(middle) ? high : low) = middle;
-  }
-  return high;
-}
 
 }  // namespace
 
@@ -103,27 +164,11 @@ Cuts Cuts::no_finer_than(Level least) const {
 }
 
 double expected_bytes(const Lineup::Mark& mark, Level level, const Rates& rates) {
-  return rates[level].bytes_per_pixel.factor() * mark.pixels / kTypicalDepth[level];
+  return rates[level].bytes_per_pixel.factor() * mark.added[level].pixels;
 }
 
 Basket choose_cuts(const Lineup& lineup, const FleetModel& fleet, const Market& market) {
-  const Shop shop(lineup, fleet, market);
-  const auto holders_price_given = [&](double link_price) {
-    return lowest_price([&](double price) {
-      const Basket basket = shop.buy(price, link_price);
-      return basket.holders <= market.most_holders_share &&
-             shop.is_fair(price, market.holders, basket.holders, std::max(basket.error, 0.0), kFullHolders);
-    });
-  };
-  const auto link_price_given = [&](double holders_price) {
-    return lowest_price([&](double price) {
-      const Basket basket = shop.buy(holders_price, price);
-      return shop.is_fair(price, market.link, basket.link, std::max(basket.error, 0.0), kFullLink);
-    });
-  };
-  // Each price lowers the demand for the other resource too, so they are found in turn.
-  const double link_price = link_price_given(holders_price_given(0));
-  return shop.buy(holders_price_given(link_price), link_price);
+  return Shop(lineup, fleet, market).buy();
 }
 
 }  // namespace dlvr

@@ -49,7 +49,7 @@ struct Basket {
   double error = 0;                          // The mean squared error that it leaves.
 };
 
-// About what the blocks up to a mark would put on the link, if all were drawn at this level.
+// About what the blocks up to a mark add to the link by reaching this level.
 double expected_bytes(const Lineup::Mark& mark, Level level, const Rates& rates);
 
 // Buys detail wherever it removes more error than it costs. Every gateway sees the same pressure and so pays the same

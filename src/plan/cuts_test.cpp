@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "plan/test_fleet.h"
+#include "volume/effort.h"
 
 namespace dlvr {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 const Geometry kGeometry{{128, 128, 128}, 32};
 constexpr Rank kBlocks = 14;
 
-// With no pixels to pack or send, a block costs its effort and nothing else.
+// With no pixels to pack or send, a plan costs its blocks' effort and its tasks.
 Lineup uneven_lineup(uint64_t seed) {
   std::mt19937_64 random(seed);
   Ranking ranking = made_up_ranking(kGeometry, kBlocks, seed);
@@ -30,6 +31,10 @@ Outcome outcome_of(const Lineup& lineup, const Cuts& cuts) {
   for (Rank rank = 0; rank < lineup.ranking().size(); ++rank) {
     sum.error += lineup.ranking()[rank].error[cuts.level(rank)];
     sum.effort += lineup.ranking()[rank].effort[cuts.level(rank)];
+  }
+  for (Level level = 0; level < kLevels; ++level) {
+    const Rank end = level < kCoarsest ? cuts.ends[level] : kBlocks;
+    sum.effort += kEffortPerTask * std::ranges::find(lineup.marks(), end, &Lineup::Mark::rank)->added[level].pieces;
   }
   return sum;
 }
@@ -56,12 +61,14 @@ TEST(Cuts, GiveEachRankItsLevel) {
 }
 
 TEST(ChooseCuts, NoOtherCutsDoBetterAtItsPrice) {
+  std::set<decltype(Cuts::ends)> outcomes;
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(seed);
     const Lineup lineup = uneven_lineup(seed);
-    Market market = market_of(2e5 + 3e4 * seed);
-    market.steepness = seed % 3 * 10;
-    market.holders.now = market.holders.usually = seed % 4 * 0.1;
+    // So large that this frame does not move the price.
+    Market market = market_of(1e10);
+    market.steepness = 60 + seed % 20 * 4;
+    market.holders.now = market.holders.usually = 0.15;
     if (seed % 5 == 0) market.most = {{2, 5, 9}};
     const Basket basket = choose_cuts(lineup, FleetModel(), market);
     const auto loss = [&](const Cuts& cuts) {
@@ -72,8 +79,40 @@ TEST(ChooseCuts, NoOtherCutsDoBetterAtItsPrice) {
     ASSERT_EQ(std::ranges::count(all, basket.cuts), 1);
     EXPECT_LE(loss(basket.cuts), loss(std::ranges::min(all, {}, loss)) * (1 + 1e-9));
     EXPECT_NEAR(basket.holders, outcome_of(lineup, basket.cuts).effort / market.holders.size, 1e-9);
-    EXPECT_TRUE(basket.cuts.is_floor() || market.holders.now + basket.holders <= 1);
+    outcomes.insert(basket.cuts.ends);
   }
+  EXPECT_GT(outcomes.size(), 30) << "the prices were too high or too low to test anything";
+}
+
+TEST(ChooseCuts, KeepsWithinWhatTheHoldersHaveLeftAndUsesItWellWhenItIsFree) {
+  double errors = 0, least_errors = 0;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    const Lineup lineup = uneven_lineup(seed);
+    Market market = market_of(2e5 + 3e4 * seed);
+    market.company = 0;
+    market.holders.now = seed % 4 * 0.1;
+    const double room = (kFullHolders - market.holders.now) * market.holders.size;
+    const Cuts cuts = choose_cuts(lineup, FleetModel(), market).cuts;
+    EXPECT_TRUE(cuts.is_floor() || outcome_of(lineup, cuts).effort <= room) << seed;
+    double least = outcome_of(lineup, {}).error;
+    for (const Cuts& other : all_cuts_within(market.most)) {
+      if (const Outcome outcome = outcome_of(lineup, other); outcome.effort <= room)
+        least = std::min(least, outcome.error);
+    }
+    errors += outcome_of(lineup, cuts).error;
+    least_errors += least;
+  }
+  EXPECT_LT(errors, 1.1 * least_errors);
+}
+
+TEST(ChooseCuts, FavourMovesDetailToAFrameThatLooksBad) {
+  const Lineup lineup = uneven_lineup(3);
+  Market market = market_of(1e10);
+  market.steepness = 130;
+  market.holders.now = market.holders.usually = 0.15;
+  const double plain = choose_cuts(lineup, FleetModel(), market).error;
+  market.favour = 2;
+  EXPECT_LT(choose_cuts(lineup, FleetModel(), market).error, plain / 2);
 }
 
 TEST(ChooseCuts, GoesFromTheFloorToFullDetailAsTheFleetGrows) {

@@ -7,7 +7,6 @@ namespace dlvr {
 namespace {
 
 constexpr double kUsualSeconds = 2.5;
-constexpr double kRecentSeconds = 0.06, kFullLinkShare = 0.7;
 constexpr double kLongestUsualWait = 2;
 constexpr double kWeightOfFloor = 0.1;
 constexpr double kCompanySeconds = 0.003;
@@ -103,37 +102,26 @@ double FleetModel::backlog_s(Priority priority, double most_s, Time now) const {
   return effort_waiting / capacity();
 }
 
-double FleetModel::recent_bytes(Time now) const {
-  return recent_bytes_ * std::exp(-to_seconds(now - received_) / kRecentSeconds);
-}
-
-void FleetModel::note_received(size_t bytes, Time now) {
-  recent_bytes_ = recent_bytes(now) + bytes;
-  received_ = now;
-}
-
-bool FleetModel::is_link_full(Time now) const {
-  return recent_bytes(now) > kFullLinkShare * kRecentSeconds * link_bytes_per_s;
-}
-
 void FleetModel::note_arrival(const Demand& floor, bool others_expected, Time now) {
   const double weight = usual_floor_.effort > 0 ? kWeightOfFloor : 1;
   usual_floor_ = {std::lerp(usual_floor_.effort, floor.effort, weight),
                   std::lerp(usual_floor_.bytes, floor.bytes, weight)};
   const bool has_company =
       others_expected ||
-      backlog_s(Priority::normal, kLongestUsualWait, now) + pending_bytes / link_bytes_per_s > kCompanySeconds;
+      backlog_s(Priority::normal, kLongestUsualWait, now) + link.pending_bytes / link.bytes_per_s() > kCompanySeconds;
   company_ = has_company ? 1 : std::max(company_ - 0.5, 0.0);
 }
 
 void FleetModel::sample(Time now) {
-  const double weight = 1 - std::exp(-to_seconds(now - std::exchange(sampled_, now)) / kUsualSeconds);
+  const Duration elapsed = now - std::exchange(sampled_, now);
+  link.recover(elapsed);
+  const double weight = 1 - std::exp(-to_seconds(elapsed) / kUsualSeconds);
   usual_backlog_s_ += weight * (backlog_s(Priority::normal, kLongestUsualWait, now) - usual_backlog_s_);
   last_urgent_backlog_s_ = backlog_s(Priority::urgent, kLongestUsualWait, now);
   usual_urgent_backlog_s_ += weight * (last_urgent_backlog_s_ - usual_urgent_backlog_s_);
   effort_refined_ *= 1 - weight;
   effort_declined_ *= 1 - weight;
-  usual_link_backlog_s_ += weight * (pressing_bytes(now) / link_bytes_per_s - usual_link_backlog_s_);
+  usual_link_backlog_s_ += weight * (link.pressing_bytes(now) / link.bytes_per_s() - usual_link_backlog_s_);
 }
 
 }  // namespace dlvr

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "plan/link_model.h"
 #include "plan/rates.h"
 #include "protocol/work.h"
 
@@ -82,29 +83,16 @@ class FleetModel {
   }
   double usual_link_backlog_s() const { return usual_link_backlog_s_; }
 
-  // What the gateway can take in, until it has been measured.
-  double link_bytes_per_s = 50e6;
-  double pending_bytes = 0;     // What its frames still expect.
-  double background_bytes = 0;  // Those of them that holders draw only in their spare time.
-  double waiting_bytes = 0;     // The floors of the frames that wait for room on the link.
-  // The pending bytes that would delay an interactive frame's. Those of the background do only once they fill the link.
-  double pressing_bytes(Time now) const { return pending_bytes - (is_link_full(now) ? 0 : background_bytes); }
-  void note_received(size_t bytes, Time now);
-  // Whether it has lately been taking in nearly all that it can.
-  bool is_link_full(Time now) const;
-
+  LinkModel link;
   RateBook rates;
 
  private:
-  double recent_bytes(Time now) const;
-
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<RegionKey, std::vector<HolderId>> regions_;
   Demand usual_floor_;
   double last_urgent_backlog_s_ = 0, effort_refined_ = 0, effort_declined_ = 0;
-  double recent_bytes_ = 0;
-  Time received_, sampled_;
+  Time sampled_;
   double usual_backlog_s_ = 0, usual_urgent_backlog_s_ = 0, usual_link_backlog_s_ = 0, company_ = 0;
 };
 

@@ -37,7 +37,6 @@ std::vector<Lineup::Mark> make_marks(const Ranking& ranking) {
         sums.error[level] += block.error[level];
         sums.effort[level] += block.effort[level];
       }
-      sums.pixels += block.pixels;
     }
     if (sums.rank > marks.back().rank) marks.push_back(sums);
   }
@@ -65,6 +64,47 @@ Lineup::Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking, 
   }
   std::ranges::sort(entries_, {}, &Entry::depth_key);
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
+  add_layers(geometry.block);
+}
+
+void Lineup::add_layers(int block) {
+  struct Cell {
+    uint64_t key = 0;
+    Rank first = ~Rank{0};
+    size_t blocks = 0;
+    double sum = 0, largest = 0;
+    Layers parts;
+  };
+  std::vector<Cell> cells;
+  for (const Entry& entry : entries_) {
+    const double pixels = ranking_[entry.rank].pixels;
+    cells.push_back({entry.depth_key, entry.rank, 1, pixels, pixels});
+  }
+  for (Level level = 0; level < kLevels; ++level) {
+    const unsigned edge = level ? region_edge(block, level) : region_edge(block, 1) / 2;
+    const int shift = 3 * std::countr_zero(edge);
+    std::vector<Cell> joined;
+    for (const Cell& part : cells) {
+      if (joined.empty() || joined.back().key >> shift != part.key >> shift) joined.push_back({part.key});
+      Cell& cell = joined.back();
+      cell.first = std::min(cell.first, part.first);
+      cell.blocks += part.blocks;
+      cell.sum += part.sum;
+      cell.largest = std::max(cell.largest, part.largest);
+      cell.parts.pieces += 1;
+      cell.parts.pixels += pixels_of_piece(part.sum, part.largest, part.blocks);
+    }
+    cells = std::move(joined);
+    for (const Cell& cell : cells) {
+      Mark& mark = *std::ranges::upper_bound(marks_, cell.first, {}, &Mark::rank);
+      const double pixels = pixels_of_piece(cell.sum, cell.largest, cell.blocks);
+      if (level > 0) mark.added[level - 1] += {cell.parts.pieces - 1, std::max(cell.parts.pixels - pixels, 0.0)};
+      if (level == kCoarsest) mark.added[level] += {1, pixels};
+    }
+  }
+  for (size_t n = 1; n < marks_.size(); ++n) {
+    for (Level level = 0; level < kLevels; ++level) marks_[n].added[level] += marks_[n - 1].added[level];
+  }
 }
 
 Piece Lineup::piece_of(uint32_t begin, uint32_t end, int edge) const {

@@ -1,6 +1,7 @@
 // A view's visible blocks in two orders: by score, to choose levels, and by depth, to group and blend them.
 #pragma once
 
+#include <cmath>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,11 @@ struct Piece {
   uint32_t size() const { return end - begin; }
 };
 
+// About how many pixels a partial image has, from the sum of its blocks', which lie behind one another.
+inline double pixels_of_piece(double sum, double largest, size_t blocks) {
+  return std::max(largest, sum / std::cbrt(blocks));
+}
+
 class Lineup {
  public:
   struct Entry {
@@ -29,11 +35,19 @@ class Lineup {
     Index3 at{};
   };
 
+  struct Layers {
+    double pieces = 0, pixels = 0;
+
+    void operator+=(const Layers& more) { pieces += more.pieces, pixels += more.pixels; }
+  };
+
   // Sums over the ranking's first `rank` blocks, if all were drawn at each level.
   struct Mark {
     Rank rank = 0;
     std::array<double, kLevels> error{}, effort{};
-    double pixels = 0;
+    // The partial images that they add by reaching each level. A finer level lies in smaller regions, so a region's
+    // first such block splits it, and the others cost no more.
+    std::array<Layers, kLevels> added{};
   };
 
   Lineup(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0);
@@ -57,6 +71,7 @@ class Lineup {
 
  private:
   Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
+  void add_layers(int block);
 
   Ranking ranking_;
   Style style_;

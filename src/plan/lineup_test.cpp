@@ -125,5 +125,16 @@ TEST(Lineup, MarksSumTheRankingFromNothingToAllOfIt) {
   }
 }
 
+TEST(Lineup, CountsAPartialImageForEachRegionAndMoreWhereAFinerLevelSplitsOne) {
+  const Geometry geometry{{1024, 512, 512}, 32};
+  const Lineup lineup(geometry, kTestCamera, made_up_ranking(geometry, geometry.block_count(), 1));
+  const auto pieces = [](const Lineup::Mark& mark) {
+    return std::array{mark.added[3].pieces, mark.added[2].pieces, mark.added[1].pieces, mark.added[0].pieces};
+  };
+  ASSERT_EQ(lineup.marks()[1].rank, 1);
+  EXPECT_EQ(pieces(lineup.marks()[1]), (std::array<double, 4>{1, 7, 7, 7}));
+  EXPECT_EQ(pieces(lineup.marks().back()), (std::array<double, 4>{2, 16 - 2, 128 - 16, 1024 - 128}));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -55,17 +55,17 @@ bool is_better_split(const Allotment& allotment, const std::vector<Drawer>& cand
 
 Market market_for(const FleetModel& fleet, const RefinementTerms& terms) {
   const double seconds = to_seconds(terms.pass.deadline - terms.pass.now);
-  const double link_bytes = terms.link_part * fleet.link_bytes_per_s * seconds;
+  const double link_bytes = terms.link_part * fleet.link.bytes_per_s() * seconds;
   const double effort = fleet.capacity() * seconds;
   return {
       .holders = {fleet.backlog_s(std::max(terms.pass.priority, Priority::normal), seconds, terms.pass.now) / seconds,
                   fleet.usual_backlog_s() / seconds, kBurstFrames * fleet.usual_floor().effort / effort,
                   kUnfeltByHolders, effort},
-      .link = {(terms.pass.priority == Priority::background ? fleet.pending_bytes
-                                                            : fleet.pressing_bytes(terms.pass.now)) /
+      .link = {(terms.pass.priority == Priority::background ? fleet.link.pending_bytes
+                                                            : fleet.link.pressing_bytes(terms.pass.now)) /
                    link_bytes,
                fleet.usual_link_backlog_s() / (terms.link_part * seconds),
-               (fleet.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, kUnfeltByLink,
+               (fleet.link.waiting_bytes + kBurstFrames * fleet.usual_floor().bytes) / link_bytes, kUnfeltByLink,
                link_bytes},
       .steepness = terms.steepness,
       .favour = terms.favour,

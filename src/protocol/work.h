@@ -52,7 +52,6 @@ constexpr double kEffortPerTask = 15'000;
 
 // How many blocks are drawn at each level.
 using LevelCounts = std::array<int, kLevels>;
-LevelCounts count_levels(const std::vector<Level>& levels);
 
 struct Order {
   FrameId frame = 0;

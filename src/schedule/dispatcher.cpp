@@ -43,7 +43,7 @@ Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
             .first_stripe = sketch.first_stripe,
             .end_stripe = sketch.end_stripe,
             .effort = static_cast<float>(share.part * assigner_.effort(sketch)),
-            .thrifty = fleet_.link_bytes_per_s < kThriftyBytesPerSecond};
+            .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond};
   const TimestepFacts& facts = *timestep_.facts;
   for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;
@@ -61,8 +61,8 @@ void Dispatcher::send(DrawingId id, const Sharing& sharing, Priority priority, D
     task.time_left = times_.at(due) - now - fleet_.holders()[share.by.holder].round_trip - kReturnSlack;
     const double bytes = share.part * assigner_.bytes(drawing.sketch);
     attempts_.push_back({id, share.by.holder, priority, due, share.stripes, now, share.finish, share.part, bytes});
-    fleet_.pending_bytes += bytes;
-    if (priority == Priority::background) fleet_.background_bytes += bytes;
+    fleet_.link.pending_bytes += bytes;
+    if (priority == Priority::background) fleet_.link.background_bytes += bytes;
     drawing.tasks.push_back(task.id);
     post_.tasks[share.by.holder].push_back(std::move(task));
   }
@@ -80,9 +80,9 @@ double Dispatcher::order(DrawingId id, const Sharing& sharing, Priority priority
 
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
-  fleet_.pending_bytes = std::max(fleet_.pending_bytes - attempt.bytes, 0.0);
+  fleet_.link.pending_bytes = std::max(fleet_.link.pending_bytes - attempt.bytes, 0.0);
   if (attempt.priority != Priority::background) return;
-  fleet_.background_bytes = std::max(fleet_.background_bytes - attempt.bytes, 0.0);
+  fleet_.link.background_bytes = std::max(fleet_.link.background_bytes - attempt.bytes, 0.0);
 }
 
 void Dispatcher::cancel(TaskId id) {

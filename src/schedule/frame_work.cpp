@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "schedule/crowd.h"
+
 namespace dlvr {
 namespace {
 
@@ -11,6 +13,10 @@ namespace {
 constexpr size_t kMostTimeouts = 18, kMostLastTries = 5, kMostTasksPerPlanned = 2, kSpareTasks = 100;
 constexpr Duration kShortestTask = std::chrono::milliseconds(20);
 
+// Giving up the coarsest level would leave a hole, so it only rests before each further try.
+constexpr Duration kShortestRest = std::chrono::milliseconds(150);
+constexpr int kRestsInTimeLeft = 3;
+
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
 constexpr double kSafeShare = 0.6;
 
@@ -19,9 +25,9 @@ constexpr double kPreciousStake = 0.3;
 // One that would lose less than this is backed up at the coarsest level, which is the cheapest and the surest.
 constexpr double kNotableStake = 0.01;
 
-// Backups are urgent, so in a crowd they push out other frames' refinement, which calls for more backups. While urgent
-// work usually waits this long and holders hand back this much, a frame's backups stop at this share of its own effort.
-constexpr double kCrowdedSeconds = 0.2, kCrowdedDeclinedShare = 0.35, kBackupShareInCrowd = 0.08;
+// Backups are urgent, so in a crowd they push out other frames' refinement, which calls for more backups. There a
+// frame's backups stop at this share of its own effort.
+constexpr double kBackupShareInCrowd = 0.08;
 
 }  // namespace
 
@@ -140,7 +146,12 @@ void FrameWork::retry(DrawingId id, Time now) {
   const auto share = [&](Priority priority) {
     return dispatcher_.assigner().share(sketch, dispatcher_.unclaimed(id), candidates, priority, now);
   };
-  if (is_tried_enough(drawing)) return dispatcher_.abandon(id);
+  if (is_tried_enough(drawing)) {
+    if (sketch.finest < kCoarsest) return dispatcher_.abandon(id);
+    const auto rest = resting_.try_emplace(id, now + std::max((times_.finish - now) / kRestsInTimeLeft, kShortestRest));
+    if (now < rest.first->second) return;
+    resting_.erase(id);
+  }
   const auto round_trip = [&](const Drawer& drawer) { return fleet_.holders()[drawer.holder].round_trip; };
   const Duration soonest = round_trip(std::ranges::max(candidates, {}, round_trip)) + kShortestTask;
   if (!drawing.setbacks.empty() && now + soonest >= times_.finish) return;  // There is no hope of a result.
@@ -173,14 +184,11 @@ void FrameWork::regroup(PlaceId place, Time now) {
 
 bool FrameWork::has_backups_left() const { return backup_effort_ < kBackupShareInCrowd * planned_effort_; }
 
-bool FrameWork::may_back_up() const {
-  return has_backups_left() || fleet_.urgent_backlog_s() < kCrowdedSeconds ||
-         fleet_.declined_share() < kCrowdedDeclinedShare;
-}
+bool FrameWork::may_back_up() const { return has_backups_left() || !kFewBackups.is_in(fleet_); }
 
 // Behind a full link, what is still out has mostly been drawn, and is on its way.
 bool FrameWork::may_draw_twice(Time now) const {
-  return has_backups_left() || (may_back_up() && !fleet_.is_link_full(now));
+  return has_backups_left() || (may_back_up() && !fleet_.link.is_full(now));
 }
 
 // Adds the finest coarser drawing that is safe to count on, and tells whether there is one.
@@ -208,6 +216,9 @@ bool FrameWork::fall_back(PlaceId place, Level least, Time now, Haste haste) {
 }
 
 void FrameWork::tick(Time now) {
+  for (const auto& [id, until] : std::map(resting_)) {
+    if (now >= until) attend(id, now);
+  }
   hedger_.hedge_stragglers(times_, now);
   if (now >= times_.rescue && !std::exchange(rescued_, true)) rescue(now);
   if (refining_ && now >= times_.last_chance() && !std::exchange(insured_, true)) insure(now);
@@ -236,7 +247,7 @@ void FrameWork::insure(Time now) {
   backup_effort_ = 0;
   for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
     if (!canvas_.places()[place].open || !canvas_.places()[place].in_pass[kFinePass] || canvas_.best(place)) continue;
-    if (!may_draw_twice(now) && (has_floor_ || fleet_.is_link_full(now))) return;
+    if (!may_draw_twice(now) && (has_floor_ || fleet_.link.is_full(now))) return;
     if (canvas_.coarsest(place).sketch.finest < kCoarsest) fall_back(place, kCoarsest, now);
   }
 }

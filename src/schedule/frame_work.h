@@ -64,6 +64,7 @@ class FrameWork {
   Canvas canvas_;
   Hedger hedger_;
   PassPlan refinement_;  // Without its allotments.
+  std::map<DrawingId, Time> resting_;
   size_t planned_tasks_ = 0;
   double planned_effort_ = 0, backup_effort_ = 0;
   bool has_floor_ = false, refining_ = false, rescued_ = false, insured_ = false;

@@ -161,6 +161,12 @@ TEST_F(HolderFaults, HoldersThatDeclineEverythingAreNotAskedForEver) {
   EXPECT_LT(sent.size(), 2000);
 }
 
+TEST_F(HolderFaults, ASpellOfDecliningLeavesNoHolesIfItEndsInTime) {
+  request(std::nullopt);
+  run_for(1s, [](const SentTask&) { return ResultKind::declined; });
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(Ne(kMissing)));
+}
+
 TEST_F(HolderFaults, BlocksAreFoundOneByOneWhenEachHolderLacksAnother) {
   const std::array<BlockId, kCopies> lacked{0, 1, 4};  // Of one cube, by holders 0 to 2.
   request(1);

@@ -35,7 +35,7 @@ bool Hedger::is_floor_nearly_whole() const {
 
 void Hedger::hedge_stragglers(const FrameTimes& times, Time now) {
   // Behind a full link every answer is overdue and holders seem silent, and twins would only lengthen the wait.
-  const bool is_holders_delay = !fleet_.is_link_full(now);
+  const bool is_holders_delay = !fleet_.link.is_full(now);
   const bool may_hedge_floor = !canvas_.is_over(kFloorPass) && totals_.has_credit(fleet_.capacity());
   const double floor_patience = may_hedge_floor && is_floor_nearly_whole() ? kOverdue : kStuck;
   const auto is_straggling = [&](const Attempt& attempt) {

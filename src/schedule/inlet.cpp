@@ -12,18 +12,18 @@ constexpr double kLongestQueueSeconds = 0.35;
 }  // namespace
 
 bool Inlet::is_booked(Time now) const {
-  const bool is_narrow = fleet_.usual_floor().bytes > kNarrowSeconds * fleet_.link_bytes_per_s;
+  const bool is_narrow = fleet_.usual_floor().bytes > kNarrowSeconds * fleet_.link.bytes_per_s();
   // A link can also be full of answers that were cancelled too late.
-  return is_narrow &&
-         (fleet_.pressing_bytes(now) > kLongestQueueSeconds * fleet_.link_bytes_per_s || fleet_.is_link_full(now));
+  return is_narrow && (fleet_.link.pressing_bytes(now) > kLongestQueueSeconds * fleet_.link.bytes_per_s() ||
+                       fleet_.link.is_full(now));
 }
 
 bool Inlet::enter(FrameId frame, const PassPlan& floor, Time wanted, Time now) {
-  const Duration own_time = std::max(floor.finish - now, from_seconds(floor.bytes / fleet_.link_bytes_per_s));
+  const Duration own_time = std::max(floor.finish - now, from_seconds(floor.bytes / fleet_.link.bytes_per_s()));
   const Time latest_start = wanted - 2 * own_time;
   if (now >= latest_start || (!is_booked(now) && waiting_.empty())) return false;
   waiting_[frame] = {floor.bytes, latest_start};
-  fleet_.waiting_bytes += floor.bytes;
+  fleet_.link.waiting_bytes += floor.bytes;
   return true;
 }
 
@@ -31,8 +31,8 @@ bool Inlet::is_turn(FrameId frame, Time now) const { return !is_booked(now) || n
 
 void Inlet::leave(FrameId frame) {
   if (!waiting_.erase(frame)) return;
-  fleet_.waiting_bytes = 0;
-  for (const auto& [other, wait] : waiting_) fleet_.waiting_bytes += wait.floor_bytes;
+  fleet_.link.waiting_bytes = 0;
+  for (const auto& [other, wait] : waiting_) fleet_.link.waiting_bytes += wait.floor_bytes;
 }
 
 }  // namespace dlvr

@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 class BookedInlet : public testing::Test {
  protected:
   BookedInlet() {
-    fleet.link_bytes_per_s = 10e6;
-    fleet.pending_bytes = 10e6;
+    fleet.link.set_peak(10e6);
+    fleet.link.pending_bytes = 10e6;
     fleet.note_arrival({1, floor.bytes}, true, kTestStart);
   }
 
@@ -27,19 +27,19 @@ class BookedInlet : public testing::Test {
 
 TEST_F(BookedInlet, AFrameWaitsForRoomButNotPastItsLatestStart) {
   ASSERT_TRUE(enter(1, 1500ms));
-  EXPECT_EQ(fleet.waiting_bytes, floor.bytes);
+  EXPECT_EQ(fleet.link.waiting_bytes, floor.bytes);
   EXPECT_FALSE(inlet.is_turn(1, kTestStart + 1000ms));
   EXPECT_TRUE(inlet.is_turn(1, kTestStart + 1200ms));
-  fleet.pending_bytes = 1e6;
+  fleet.link.pending_bytes = 1e6;
   EXPECT_TRUE(inlet.is_turn(1, kTestStart));
   inlet.leave(1);
-  EXPECT_EQ(fleet.waiting_bytes, 0);
+  EXPECT_EQ(fleet.link.waiting_bytes, 0);
 }
 
 TEST_F(BookedInlet, NoFrameWaitsWithAShortLimitOrOnAWideLink) {
   EXPECT_FALSE(enter(1, 300ms));
-  fleet.link_bytes_per_s = 100e6;
-  fleet.pending_bytes = 100e6;
+  fleet.link.set_peak(100e6);
+  fleet.link.pending_bytes = 100e6;
   EXPECT_FALSE(enter(2, 1500ms));
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "schedule/crowd.h"
+
 namespace dlvr {
 namespace {
 
@@ -13,17 +15,6 @@ constexpr double kIdleMargin = 1.15, kBusyMargin = 5, kBusyShareOfTime = 0.25, k
 constexpr double kCheapFloor = 0.22, kCheapLinkSeconds = 0.05;
 constexpr Duration kShortestRescue = std::chrono::milliseconds(300);
 constexpr double kTightFloor = 0.7;  // Of the time that is left.
-
-// Floors push refinement aside when urgent work usually waits this long, or nearly so long and holders have been
-// handing back this share of it.
-struct Crowd {
-  double wait_s = 0, shorter_wait_s = 0, declined_share = 0;
-
-  bool is_in(const FleetModel& fleet) const {
-    return fleet.urgent_backlog_s() > (fleet.declined_share() > declined_share ? shorter_wait_s : wait_s);
-  }
-};
-constexpr Crowd kCrowded{0.3, 0.08, 0.2}, kSwamped{0.4, 0.15, 0.45};
 
 // The link has no background, so frames beyond their user's share buy detail as if it were this narrow.
 constexpr double kSpareLinkPart = 0.05;
@@ -52,7 +43,7 @@ PassPlan Opener::plan_floor(const PassPlan& finer) const {
   };
   if (wishes_.beyond_share) return plan(Priority::background);
   PassPlan urgent = plan(Priority::urgent);
-  const double own_s = std::max(urgent.effort / fleet_.capacity(), urgent.bytes / fleet_.link_bytes_per_s);
+  const double own_s = std::max(urgent.effort / fleet_.capacity(), urgent.bytes / fleet_.link.bytes_per_s());
   if (!wishes_.in_background || own_s < kHeavyFloorSeconds) return urgent;
   PassPlan patient = plan(Priority::background);
   const bool fits = time_needed(patient) < kPatientShareOfTime * (times_.finish - now_);
@@ -69,7 +60,7 @@ RefinementTerms Opener::refinement_terms() const {
 
 PassPlan Opener::plan_refinement() const {
   const RefinementTerms terms = refinement_terms();
-  const bool is_swamped = terms.pass.priority == Priority::normal && kSwamped.is_in(fleet_);
+  const bool is_swamped = terms.pass.priority == Priority::normal && kNoRefinement.is_in(fleet_);
   return policy_.one_level || is_swamped ? PassPlan() : dlvr::plan_refinement(lineup_, timestep_, fleet_, terms);
 }
 
@@ -77,11 +68,12 @@ Duration Opener::time_needed(const PassPlan& floor) const {
   const double left_s = std::max(to_seconds(times_.finish - now_), 1e-3);
   const bool is_urgent = floor.priority == Priority::urgent;
   const double wait_s = is_urgent ? fleet_.urgent_backlog_s() : fleet_.backlog_s(floor.priority, left_s, now_);
-  const double bytes_ahead = (is_urgent ? fleet_.pressing_bytes(now_) : fleet_.pending_bytes) + fleet_.waiting_bytes;
+  const double bytes_ahead =
+      (is_urgent ? fleet_.link.pressing_bytes(now_) : fleet_.link.pending_bytes) + fleet_.link.waiting_bytes;
   const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
   const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
   return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
-                               kLinkMargin * (bytes_ahead + floor.bytes) / fleet_.link_bytes_per_s));
+                               kLinkMargin * (bytes_ahead + floor.bytes) / fleet_.link.bytes_per_s()));
 }
 
 // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues and quick reads.
@@ -89,12 +81,12 @@ bool Opener::needs_floor(const PassPlan& floor) const {
   const RefinementTerms terms = refinement_terms();
   if (terms.pass.priority != Priority::normal || may_be_large(timestep_.facts->geometry, 0, 0) ||
       now_ >= times_.rescue || times_.finish - times_.rescue < kShortestRescue ||
-      floor.finish - now_ > kTightFloor * (times_.finish - now_) || kCrowded.is_in(fleet_)) {
+      floor.finish - now_ > kTightFloor * (times_.finish - now_) || kNoFrameWithoutFloor.is_in(fleet_)) {
     return true;
   }
   const Quote quote = get_quote(lineup_, fleet_, terms);
   const bool is_cheap =
-      floor.effort < kCheapFloor * quote.effort && floor.bytes < kCheapLinkSeconds * fleet_.link_bytes_per_s;
+      floor.effort < kCheapFloor * quote.effort && floor.bytes < kCheapLinkSeconds * fleet_.link.bytes_per_s();
   const double cost = quote.error_per_effort * floor.effort + quote.error_per_byte * floor.bytes;
   return is_cheap || (wishes_.preview && cost <= policy_.preview_worth);
 }

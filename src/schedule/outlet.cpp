@@ -42,16 +42,12 @@ void Outlet::release(const Ticket& ticket) {
 // When its PNG has to be ready to leave.
 Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
   Time taken_from = Time::max();
-  size_t in_the_way = 0;  // Another frame's PNG may have just begun to leave.
   for (const auto& [other, others] : std::views::reverse(slots_)) {
-    if (other == ticket) continue;
     if (other > ticket) taken_from = std::min(taken_from, other.due) - on_link(others.bytes);
-    const bool can_give_way = other.due - std::max(on_link(others.bytes), others.client_time) > ticket.due;
-    in_the_way = std::max(in_the_way, can_give_way ? std::min(others.bytes, slot.bytes) : others.bytes);
   }
   const Time leaves = std::min(std::min(taken_from, ticket.due) - on_link(slot.bytes), ticket.due - slot.client_time);
   const double lag_s = std::max({kLagsOnTheWay * (usual_gap_s_ - kUsualLagSeconds), lag_s_ - kUsualLagSeconds, 0.0});
-  return leaves - on_link(in_the_way) - kSafety - from_seconds(lag_s);
+  return leaves - kSafety - from_seconds(lag_s);
 }
 
 Time Outlet::latest_finish(const Ticket& ticket, const View& view, Duration client_time) const {
@@ -76,18 +72,21 @@ void Outlet::put(const Ticket& ticket, Png png) {
   if (found == waiting_.end() || png.final) waiting_[ticket] = std::move(png);
 }
 
-bool Outlet::must_give_way(const Ticket& ticket, size_t bytes, Time now) const {
+bool Outlet::must_give_way(const Ticket& ticket, const Png& png, Time now) const {
+  const Time sent_by = std::max(sent_by_, now) + on_link(png.bytes.size());
+  // A final picture frees its own slot, which leaves room for the later ones.
   const auto is_overrun = [&](const auto& entry) {
     const auto& [other, slot] = entry;
-    return other < ticket && bytes > slot.bytes && now + on_link(bytes - slot.bytes) > latest_start(other, slot);
+    return (!png.final || other < ticket) && sent_by > latest_start(other, slot) + kOverlap;
   };
-  return std::ranges::any_of(slots_, is_overrun) && now < latest_start(ticket, slots_.at(ticket));
+  const bool is_its_turn = png.final && now + kOverlap >= latest_start(ticket, slots_.at(ticket));
+  return !is_its_turn && std::ranges::any_of(slots_, is_overrun);
 }
 
 std::optional<Outlet::Png> Outlet::take(Time now) {
   if (sent_by_ > now + kOverlap) return std::nullopt;
   const auto next = std::ranges::find_if_not(
-      waiting_, [&](const auto& entry) { return must_give_way(entry.first, entry.second.bytes.size(), now); });
+      waiting_, [&](const auto& entry) { return must_give_way(entry.first, entry.second, now); });
   if (next == waiting_.end()) return std::nullopt;
   Png png = std::move(waiting_.extract(next).mapped());
   sent_by_ = std::max(sent_by_, now) + on_link(png.bytes.size());

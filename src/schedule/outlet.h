@@ -44,7 +44,7 @@ class Outlet {
   Duration backlog(Time now) const;
 
   // PNGs leave one at a time, the most pressing first, since sharing the link would make them all late.
-  // A large one waits for a gap between the slots of smaller, more pressing frames, or else for its own slot.
+  // Each waits for a gap between the other frames' slots, or else for its own slot.
   // A frame's final picture takes the place of its preview.
   void put(const Ticket& ticket, Png png);
   std::optional<Png> take(Time now);
@@ -67,9 +67,9 @@ class Outlet {
     Duration client_time{};
   };
 
-  Duration on_link(double bytes) const { return from_seconds(bytes / fleet_.link_bytes_per_s); }
+  Duration on_link(double bytes) const { return from_seconds(bytes / fleet_.link.bytes_per_s()); }
   Time latest_start(const Ticket& ticket, const Slot& slot) const;
-  bool must_give_way(const Ticket& ticket, size_t bytes, Time now) const;
+  bool must_give_way(const Ticket& ticket, const Png& png, Time now) const;
 
   const FleetModel& fleet_;
   std::map<Ticket, Slot> slots_;

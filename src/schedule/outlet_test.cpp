@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // A PNG takes 100 ms on this link.
 class NarrowOutlet : public testing::Test {
  protected:
-  NarrowOutlet() { fleet.link_bytes_per_s = 10.0 * Outlet::png_bytes(view); }
+  NarrowOutlet() { fleet.link.set_peak(10.0 * Outlet::png_bytes(view)); }
 
   Outlet::Ticket reserve(FrameId frame, Duration due) {
     outlet.reserve({kTestStart + due, frame}, view, {});
@@ -52,13 +52,13 @@ TEST_F(NarrowOutlet, PngsLeaveOneAtATimeAndTheMostPressingFirst) {
   EXPECT_EQ(outlet.take(kTestStart + 200ms).value_or(Outlet::Png()).frame, 2);
 }
 
-TEST_F(NarrowOutlet, ALargePatientPngCostsOthersNoMoreThanASmallOneAndGivesWayUntilItsOwnSlot) {
+TEST_F(NarrowOutlet, ALargePatientPngCostsOthersNothingAndGivesWayUntilItsOwnSlot) {
   const auto pressing = reserve(1, 2000ms);
   const Time alone = finish(pressing);
   const View large{.width = 400, .height = 400};
   const Outlet::Ticket patient{kTestStart + 60s, 2};
   outlet.reserve(patient, large, {});
-  EXPECT_NEAR(to_seconds(alone - finish(pressing)), 0.1, 1e-3);
+  EXPECT_EQ(finish(pressing), alone);
 
   outlet.put(patient, {patient.frame, true, std::string(Outlet::png_bytes(large), 0)});
   EXPECT_FALSE(outlet.take(kTestStart + 1s));
@@ -66,6 +66,15 @@ TEST_F(NarrowOutlet, ALargePatientPngCostsOthersNoMoreThanASmallOneAndGivesWayUn
   reserve(3, 58s);
   EXPECT_FALSE(outlet.take(kTestStart + 57s));
   EXPECT_TRUE(outlet.take(outlet.latest_finish(patient, large, {}) + 20ms));
+}
+
+TEST_F(NarrowOutlet, APngOfTheSameSizeKeepsOutOfAnEarlierFramesSlotToo) {
+  const auto pressing = reserve(1, 2000ms), patient = reserve(2, 9000ms);
+  for (const bool final : {false, true}) {
+    put(patient, final);
+    EXPECT_FALSE(outlet.take(finish(pressing) - 50ms));
+  }
+  EXPECT_TRUE(outlet.take(finish(pressing) - 110ms));
 }
 
 TEST_F(NarrowOutlet, AFinalPictureTakesThePlaceOfItsPreviewWhicheverIsMadeFirst) {

@@ -9,17 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRescueTime = 430ms;
 
-// A refusal must leave within this, or the frame has to be drawn as well as it can be.
-constexpr Duration kLatestRefusal = 140ms;
-// A view that is still being ranked at about that time is refused, unless this much would be left to draw it.
-constexpr Duration kShortestDrawing = 300ms;
-
-// Later frames' slots on the link may take this share of an admitted frame's time. Beyond it they are refused.
-constexpr double kShareForLaterFrames = 0.25;
-
-// With no more frames than this, a lagging loop is not their doing.
-constexpr size_t kFewFrames = 4;
-
 // Noise does not compress. Anything more is a small picture's manifest.
 constexpr double kMostPngExcess = 2;
 
@@ -28,9 +17,6 @@ constexpr Duration kLongestPreviewWait = 150ms;
 
 // With this many other streams lately opened or used, more frames are likely to come even if the fleet is idle.
 constexpr int kFewestOthers = 2;
-
-// Refinement goes to the background with a longer limit. So does all the work of a user's further frames.
-constexpr int kLongestInteractiveMs = 5000;
 
 }  // namespace
 
@@ -55,22 +41,6 @@ void Scheduler::close(StreamId id) {
   streams_.erase(id);
 }
 
-Outlet::Ticket Scheduler::ticket_of(const Frame& frame) {
-  return {frame.times.arrived + std::chrono::milliseconds(frame.request.limit_ms + kGraceMs), frame.id};
-}
-
-Time Scheduler::latest_finish(const Frame& frame) const {
-  return outlet_.latest_finish(ticket_of(frame), frame.request.view, frame.client_time);
-}
-
-void Scheduler::ask_client_time(Frame& frame) {
-  const Stream& stream = streams_.at(frame.stream);
-  // A short limit cannot afford the whole allowance for loss: a distant user would only get refusals.
-  const Duration most_to_mend = std::chrono::milliseconds(frame.request.limit_ms) / 8;
-  frame.client_time = stream.sink->time_to_send(stream.png_excess * Outlet::png_bytes(frame.request.view)) +
-                      std::min(stream.sink->time_to_mend(), most_to_mend);
-}
-
 void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
                         Time arrived, Time now) {
   if (frames_.empty()) ticked_ = now;
@@ -85,11 +55,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   frame.times = {arrived, finish - std::min(std::max(kRescueTime, limit / 10), (finish - arrived) / 3), finish};
   frame.refine_at = arrived + stream.pace.note_request(arrived, finish - arrived);
   stream.frames.push_back(frame.id);
-  // Even to plan it would make the others late. A long limit can bear the lag.
-  const bool is_overrun =
-      outlet_.is_lagging() && frames_.size() > kFewFrames && frame.request.limit_ms <= kLongestInteractiveMs;
-  if (is_overrun && refuse(frame, kLongestInteractiveMs * 1ms, now)) return;
-  start_if_due(frame, now);
+  if (!shed(frame, now)) start_if_due(frame, now);
 }
 
 bool Scheduler::is_one_pass(const Frame& frame) const {
@@ -162,57 +128,6 @@ Opener Scheduler::opener_for(const Frame& frame, Time now) const {
   return {frame.work->lineup(), frame.timestep, fleet_, policy_, frame.times, wishes, seed_for(frame), now};
 }
 
-// Gives the most by which the slot cuts into the time that an admitted frame was promised.
-Duration Scheduler::reserve_slot(const Frame& frame) {
-  std::vector<std::pair<const Frame*, Time>> promises;
-  for (const auto& [id, other] : frames_) {
-    if (!other.promised_finish || other.final_begun) continue;
-    promises.emplace_back(&other, std::min(*other.promised_finish, latest_finish(other)));
-  }
-  outlet_.reserve(ticket_of(frame), frame.request.view, frame.client_time);
-  Duration taken{};
-  for (const auto& [other, finish] : promises) taken = std::max(taken, finish - latest_finish(*other));
-  return taken;
-}
-
-bool Scheduler::admit(Frame& frame, Duration needed, Time now) {
-  const Duration taken = reserve_slot(frame);
-  const Duration lacking = std::max(now + needed - frame.times.finish, taken > 0s ? taken : Duration::min());
-  frame.promised_finish =
-      frame.times.finish - from_seconds(kShareForLaterFrames * to_seconds(frame.times.finish - now));
-  using enum StreamPace::Admission;
-  StreamPace& pace = streams_.at(frame.stream).pace;
-  if (lacking > 0s && refuse(frame, lacking + needed / 2, now)) {
-    pace.note_admission(refused);
-    return false;
-  }
-  // If it was too late to refuse this view, it will be for the next ones, and they had better wait to be superseded.
-  pace.note_admission(lacking <= 0s && lacking + needed > 0s ? tight : easy);
-  return true;
-}
-
-// Gives false, and does nothing, if a refusal would be late.
-bool Scheduler::refuse(Frame& frame, Duration lacking, Time now) {
-  const Stream& stream = streams_.at(frame.stream);
-  FrameSink& sink = *stream.sink;
-  const Time leaves = std::max(now + sink.time_to_drain(), stream.sent_by);
-  if (policy_.one_level || leaves > frame.times.arrived + kLatestRefusal) return false;
-  const int64_t retry_limit_ms = frame.request.limit_ms + lacking / 1ms + 50;
-  const std::optional<int64_t> seq = frame.seq;
-  end(frame);
-  sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
-  return true;
-}
-
-void Scheduler::refuse_unranked(Time now) {
-  for (auto next = frames_.begin(); next != frames_.end();) {
-    Frame& frame = next++->second;
-    const Duration lacking = now + kShortestDrawing - frame.times.finish;
-    const bool is_last_chance = now >= frame.times.arrived + kLatestRefusal - 4 * kTick;
-    if (frame.started && !frame.work && is_last_chance && lacking > 0s) refuse(frame, lacking, now);
-  }
-}
-
 bool Scheduler::are_others_about(StreamId own, Time now) const {
   const auto is_about = [&](const auto& entry) { return entry.first != own && entry.second.pace.is_about(now); };
   return std::ranges::count_if(streams_, is_about) >= kFewestOthers;
@@ -229,7 +144,6 @@ bool Scheduler::is_beyond_share(const Frame& frame) const {
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
-  fleet_.note_received(result.packed.size(), now);
   Frame* frame = find(result.frame);
   if (!frame || !frame->work || inlet_.is_waiting(frame->id)) return;
   frame->work->take(holder, std::move(result), now);

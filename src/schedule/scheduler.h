@@ -50,7 +50,7 @@ class Scheduler {
                Time now);
 
   void lined_up(FrameId frame, std::shared_ptr<const Lineup> lineup, Time now);
-  // Its packed stripes must be well formed.
+  // Its packed stripes must be well formed. Tell the link's model of it first.
   void take(HolderId holder, TaskResult result, Time now);
   // All that the holder was asked is lost. Update its standing first.
   void lose(HolderId holder, Time now);
@@ -58,6 +58,9 @@ class Scheduler {
   void tick(Time now);
 
  private:
+  // With a longer limit, refinement goes to the background.
+  static constexpr int kLongestInteractiveMs = 5000;
+
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -86,9 +89,6 @@ class Scheduler {
   };
 
   Frame* find(FrameId frame);
-  static Outlet::Ticket ticket_of(const Frame& frame);
-  Time latest_finish(const Frame& frame) const;
-  void ask_client_time(Frame& frame);
   bool is_one_pass(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
@@ -97,16 +97,22 @@ class Scheduler {
   uint64_t seed_for(const Frame& frame) const { return seed_ + (frame.id << 16); }
   Opener opener_for(const Frame& frame, Time now) const;
   void begin(Frame& frame, const Opener& opener, PassPlan floor, Time now);
-  Duration reserve_slot(const Frame& frame);
-  bool admit(Frame& frame, Duration needed, Time now);
-  bool refuse(Frame& frame, Duration lacking, Time now);
-  void refuse_unranked(Time now);
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, bool final);
   void deliver(Time now);
   void post(Frame& frame);
   void supersede(Frame& frame);
   void end(Frame& frame);
+
+  // In admission.cpp.
+  static Outlet::Ticket ticket_of(const Frame& frame);
+  Time latest_finish(const Frame& frame) const;
+  void ask_client_time(Frame& frame);
+  bool shed(Frame& frame, Time now);
+  Duration reserve_slot(const Frame& frame);
+  bool admit(Frame& frame, Duration needed, Time now);
+  bool refuse(Frame& frame, Duration lacking, Time now);
+  void refuse_unranked(Time now);
 
   SchedulerHost& host_;
   const SchedulePolicy policy_;

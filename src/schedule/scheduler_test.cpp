@@ -67,7 +67,7 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
 }
 
 TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
-  scheduler.fleet().link_bytes_per_s = 12.5e6;
+  scheduler.fleet().link.set_peak(12.5e6);
   // While it is ranked; too late for its own limit; with a slot that would displace the other; and long after it.
   for (const auto& [is_ranked, limit_ms] : {std::pair{false, 2000}, {true, 2000}, {true, 3000}, {true, 60'000}}) {
     ranks = true;

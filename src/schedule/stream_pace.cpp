@@ -26,7 +26,7 @@ Duration StreamPace::note_request(Time arrived, Duration time_allowed) {
 
 void StreamPace::note_cost(const Demand& picture, const FleetModel& fleet) {
   picture_step_ = from_seconds(std::max(picture.effort / (kDragShareOfFleet * fleet.capacity()),
-                                        picture.bytes / (kDragShareOfLink * fleet.link_bytes_per_s)));
+                                        picture.bytes / (kDragShareOfLink * fleet.link.bytes_per_s())));
 }
 
 Duration StreamPace::longest_wait(Duration time_allowed) const {

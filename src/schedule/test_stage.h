@@ -20,8 +20,7 @@ struct SentTask {
 
   bool is_open() const { return !answered && !cancelled; }
   Level finest() const {
-    const LevelCounts counts = count_levels(*task.levels);
-    return std::ranges::find_if(counts, std::identity()) - counts.begin();
+    return std::ranges::min(*task.levels, {}, [](Level level) { return level == kMissing ? kLevels : level; });
   }
 };
 

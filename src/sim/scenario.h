@@ -13,7 +13,7 @@ struct Scenario {
   int sample_block = 16;  // Summaries come from a supernova with the same grid in blocks of this edge.
   uint32_t timesteps = 2;
   int cluster_edge = 0;  // 0: as a real cluster would choose.
-  std::string region_copies = "4,10,40";
+  std::string region_copies = "3,10,110";
 
   int holders = 600, gateways = 6, groups = 6;
   double core_effort_per_s = 4.5e8;
@@ -21,6 +21,7 @@ struct Scenario {
   double disk_mb_per_s = 5000;
   double cache_mb = 100;
   double link_mbit = 100, gateway_mbit = 1000, round_trip_ms = 40;
+  double flattery = 1;  // By which a probe overrates a gateway's link.
 
   TrafficOptions traffic;
   TroubleOptions troubles{.stragglers = 30, .churn = true};

@@ -28,7 +28,7 @@ SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holder
       in_(world.timeline, world.scenario.gateway_mbit * 125e3),
       out_(world.timeline, in_.bytes_per_s()) {
   const double fleet_bytes_per_s = world.scenario.holders * world.scenario.link_mbit * 125e3;
-  scheduler_.fleet().link_bytes_per_s = 0.9 * std::min(in_.bytes_per_s(), fleet_bytes_per_s);
+  scheduler_.fleet().link.set_peak(0.9 * world.scenario.flattery * std::min(in_.bytes_per_s(), fleet_bytes_per_s));
   world.timeline.after(0, [this] { tick(); });
 }
 
@@ -54,13 +54,16 @@ void SimGateway::note_load(HolderId holder, const HolderLoad& load) {
   scheduler_.fleet().note_load(holder, load, world_.timeline.now());
 }
 
-void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result) {
+void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay) {
   bytes_in_ += result.packed.size();
   const double bytes = result.packed.size();
-  in_.carry(&holders_[holder], bytes, [this, holder, load, result = std::move(result)]() mutable {
-    note_load(holder, load);
-    scheduler_.take(holder, std::move(result), world_.timeline.now());
-  });
+  in_.carry(&holders_[holder], bytes,
+            [this, holder, load, due = world_.timeline.now() - delay, result = std::move(result)]() mutable {
+              note_load(holder, load);
+              const Time now = world_.timeline.now();
+              scheduler_.fleet().link.note_answer(holder, result.packed.size(), now - due, now);
+              scheduler_.take(holder, std::move(result), now);
+            });
 }
 
 Expense SimGateway::expense(const Job& job) const {

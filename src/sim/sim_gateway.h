@@ -32,7 +32,7 @@ class SimGateway : private SchedulerHost {
   void connected(HolderId holder);
   void set_standing(HolderId holder, Standing standing);
   void note_load(HolderId holder, const HolderLoad& load);
-  void take(HolderId holder, const HolderLoad& load, TaskResult result);
+  void take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay);
   Expense expense(const Job& job) const;
 
  private:

@@ -11,7 +11,7 @@ namespace dlvr {
 namespace {
 
 // Measured on real holders.
-constexpr double kCpuSecondsPerByteRead = 0.6e-9, kBytesPerPixel = 1.5, kThriftyShare = 0.7;
+constexpr double kCpuSecondsPerByteRead = 0.6e-9, kThriftyShare = 0.7;
 
 // The true effort of a piece is off from the score's estimate by up to this factor, either way.
 constexpr double kEffortSpread = 1.5;
@@ -22,6 +22,11 @@ constexpr double kQuietSeconds = 0.7, kFailedSeconds = 2;
 
 // A brick's cells take a little memory too.
 Loaded loaded(size_t bytes) { return {nullptr, bytes + bytes / 32}; }
+
+// Haze, which is nowhere clear, is far smoother than surfaces.
+double bytes_per_pixel(const Transfer& transfer) {
+  return std::ranges::min(transfer.points, {}, &TransferPoint::opacity).opacity > 0 ? 0.55 : 1.9;
+}
 
 double fraction_from(uint64_t number) { return static_cast<double>(scramble(number) >> 11) * 0x1p-53; }
 
@@ -52,6 +57,10 @@ void SimHolder::tell_gateways(double delay_s, const std::function<void(SimGatewa
   world_.timeline.after(delay_s + world_.scenario.round_trip_ms / 2000, [this, tell] {
     for (SimGateway& gateway : gateways_) tell(gateway);
   });
+}
+
+void SimHolder::tell_load() {
+  tell_gateways(0, [this, load = queue_.load()](SimGateway& gateway) { gateway.note_load(id_, load); });
 }
 
 void SimHolder::start() {
@@ -111,13 +120,14 @@ void SimHolder::beat() {
   queue_.decline_late(now);
   answer();
   work();
-  tell_gateways(0, [this, load = queue_.load()](SimGateway& gateway) { gateway.note_load(id_, load); });
+  tell_load();
   at(now + from_seconds(kHeartbeatSeconds), [this] { beat(); });
 }
 
 void SimHolder::take_order(Requester gateway, Order order, double bytes) {
   at(in_.carry(bytes, world_.timeline.now()), [this, gateway, order = std::move(order)]() mutable {
     queue_.add(gateway, std::move(order), world_.timeline.now());
+    if (news_.is_news(queue_.load(), gateways_.size(), world_.timeline.now())) tell_load();
     answer();
     work();
   });
@@ -156,14 +166,15 @@ double SimHolder::draw(Slice& slice) {
   const Expense& whole = *static_cast<Expense*>(job.workspace.get());
   const double part = static_cast<double>(std::popcount(slice.stripes)) / std::popcount(task.stripes);
   slice.effort = part * whole.effort * std::pow(kEffortSpread, 2 * fraction_from(job.frame << 20 | place) - 1);
-  slice.packed = Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * kBytesPerPixel *
-                                                               (task.thrifty ? kThriftyShare : 1)),
-                         job.frame,
-                         job.subject->timestep.timestep,
-                         task.blocks,
-                         checksum(std::as_bytes(std::span(*task.levels))),
-                         slice.stripes}
-                     .packed();
+  slice.packed =
+      Receipt{sizeof(Receipt) + static_cast<size_t>(part * whole.pixels * bytes_per_pixel(job.subject->view.transfer) *
+                                                    (task.thrifty ? kThriftyShare : 1)),
+              job.frame,
+              job.subject->timestep.timestep,
+              task.blocks,
+              checksum(std::as_bytes(std::span(*task.levels))),
+              slice.stripes}
+          .packed();
   return bytes_read;
 }
 
@@ -222,10 +233,11 @@ void SimHolder::take_read_step() {
 void SimHolder::answer() {
   for (QueueAnswer& answer : queue_.take_answers()) {
     SimGateway& gateway = gateways_[answer.requester];
-    const Time there = out_.carry(answer.result.packed.size(), world_.timeline.now()) +
-                       from_seconds(world_.one_way_s(world_.machines[id_].group, gateway.group()));
-    at(there, [this, &gateway, load = queue_.load(), result = std::move(answer.result)]() mutable {
-      gateway.take(id_, load, std::move(result));
+    const Duration delay = out_.carry(answer.result.packed.size(), world_.timeline.now()) - world_.timeline.now();
+    const Time there =
+        world_.timeline.now() + delay + from_seconds(world_.one_way_s(world_.machines[id_].group, gateway.group()));
+    at(there, [this, &gateway, delay, load = queue_.load(), result = std::move(answer.result)]() mutable {
+      gateway.take(id_, load, std::move(result), delay);
     });
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "queue/draw_queue.h"
+#include "queue/load_news.h"
 #include "sim/world.h"
 
 namespace dlvr {
@@ -28,6 +29,7 @@ class SimHolder {
   // Happens unless the holder is killed first, and waits for the end of a stall.
   void at(Time when, std::function<void()> action);
   void tell_gateways(double delay_s, const std::function<void(SimGateway&)>& tell);
+  void tell_load();
   double speed() const;
   double slowdown() const { return world_.scenario.core_effort_per_s / speed(); }
   void warm(bool at_once);
@@ -46,6 +48,7 @@ class SimHolder {
   std::deque<SimGateway>& gateways_;
   Shelf shelf_;
   DrawQueue queue_{1, shelf_};
+  LoadNews news_;
   SimPipe in_, out_;
   double further_ = 1, lost_share_ = 0, busy_s_ = 0;
   uint64_t life_ = 0;  // Odd while it runs.
