@@ -3,21 +3,35 @@
 from __future__ import annotations
 
 import gc
+import re
 import shutil
+import socket
 from collections.abc import Iterator
+from functools import partial
 
 import pytest
 
-from harness import Cluster, StartCluster
+from harness import Cluster, StartCluster, wait_for
+
+BLOCK_PORTS = 32  # As in src/launch/ports.cpp.
+
+
+def _claim_ports(cluster: Cluster) -> list[socket.socket]:
+    """Binds the first port of each of its blocks, or another test's `dlvr up` could take one whose nodes are down."""
+    configs = "".join(node.config_file.read_text() for node in cluster.nodes)
+    firsts = {int(port) // BLOCK_PORTS * BLOCK_PORTS for port in re.findall(r"127\.0\.0\.1:(\d+)", configs)}
+    return [wait_for(partial(socket.create_server, ("127.0.0.1", port)), f"port {port}") for port in firsts]
 
 
 def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
     started: list[Cluster] = []
+    claims: list[socket.socket] = []
 
     def start(*options: object, holders: int = 6, gateways: int = 1, groups: int = 3) -> Cluster:
         cluster = Cluster(folders.mktemp("cluster"))
         started.append(cluster)
         cluster.up("--holders", holders, "--gateways", gateways, "--groups", groups, "--faults", *options)
+        claims.extend(_claim_ports(cluster))
         return cluster
 
     yield start
@@ -27,6 +41,8 @@ def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
         cluster.run("down", check=False)
         for folder in "data", "snapshots":
             shutil.rmtree(cluster.dir / folder, ignore_errors=True)
+    for claim in claims:
+        claim.close()
 
 
 @pytest.fixture

@@ -70,6 +70,16 @@ def http_call(url: str, method: str, path: str, body: bytes | None = None, token
         return Answer(response.status, response.read())
 
 
+def start_time_of(pid: int) -> int | None:
+    """In clock ticks, or None if the process has ended."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return None
+    state, threads, started = fields[0], int(fields[17]), int(fields[19])
+    return started if state not in "ZX" or threads > 1 else None
+
+
 class Node:
     """One entry of cluster.json."""
 
@@ -87,7 +97,7 @@ class Node:
         self.log = cluster_dir / "logs" / f"{self.id}.log"
         self._snapshot = cluster_dir / "snapshots" / self.id
         self._child: subprocess.Popen[bytes] | None = None
-        self._killed = False  # Its process id may since have gone to another process.
+        self._started = start_time_of(self.pid)  # Once it has ended, its id may go to another test's process.
 
     def __repr__(self) -> str:
         return self.id
@@ -100,14 +110,7 @@ class Node:
     def running(self) -> bool:
         if self._child:
             return self._child.poll() is None
-        if self._killed:
-            return False
-        try:
-            fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        except OSError:
-            return False
-        state, threads = fields[0], int(fields[17])
-        return state not in "ZX" or threads > 1
+        return self._started is not None and start_time_of(self.pid) == self._started
 
     def keep_first(self, key: str) -> None:
         """Cuts a list in its config file down to the first entry."""
@@ -117,7 +120,6 @@ class Node:
         if self.running:
             os.kill(self.pid, signal.SIGKILL)
         wait_for(lambda: not self.running, f"{self.id} to die")
-        self._killed = True
 
     def pause(self) -> None:
         os.kill(self.pid, signal.SIGSTOP)
