@@ -21,8 +21,9 @@ exit, with its first gateway stopped by SIGSTOP:
 | 2000 ms | a frame after 470 to 510 ms | a frame after 470 to 500 ms |
 | 300 ms | `late`, 3 of 3 | a frame after 170 ms, 3 of 3 |
 
-With both gateways stopped it exits with `late` after 2204 to 2209 ms, of which about 20 are the program's start, before
-its timer runs.
+`late` must itself come within the grace. Both clients first gave up 15 ms before its end. On eight cores that were busy with other
+tests, Python's `Late` then came 13 ms after its timer at the 95th percentile, and at least 8 of 300 were past the grace. They now give up
+50 ms before its end, and 4 of 300 were past it, all in stalls of over 100 ms. A gateway aims to be done 125 ms before the end.
 
 ## Time added to a frame
 

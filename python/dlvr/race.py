@@ -15,8 +15,8 @@ USUAL_LIMIT_MS = 2000
 SHORTEST_LIMIT_MS = 100
 LONGEST_LIMIT_MS = 600_000
 
-# Of the 200 ms of grace, a little is kept for giving up in time.
-_GRACE_S = 0.185
+# Of the 200 ms of grace, a quarter is kept for giving up in time: a busy machine is slow to wake a thread.
+_GRACE_S = 0.15
 
 
 def complete_request(request: str | Json | Frame, options: Json) -> Json:

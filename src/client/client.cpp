@@ -17,8 +17,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Giving up takes a moment, and `late` too must come within the grace.
-constexpr milliseconds kTimeToGiveUp(15);
+// `late` too must come within the grace, and a busy machine is slow to wake a thread.
+constexpr milliseconds kTimeToGiveUp(50);
 
 // One frame, asked of one gateway after another. A gateway that seems stalled may only be slow, so it stays in the
 // race, and the first answer wins. Destroying the race hangs up on the rest, which cancels their work.
