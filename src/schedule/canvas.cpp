@@ -48,14 +48,6 @@ std::array<bool, 2> Canvas::remove(PlaceId place) {
   return std::exchange(places_[place].in_pass, {});
 }
 
-void Canvas::drop_fine_pass() {
-  for (PlaceId place = 0; place < places_.size(); ++place) {
-    if (!places_[place].in_pass[kFloorPass]) close(place);
-    places_[place].in_pass[kFinePass] = false;
-  }
-  open_[kFinePass] = 0;
-}
-
 size_t Canvas::missing_blocks(Pass pass) const {
   size_t count = 0;
   for (PlaceId place = 0; place < places_.size(); ++place) {

@@ -33,7 +33,6 @@ class Canvas {
   void share_with_floor(PassPlan& finer);
   // Cancels its work. It keeps what it has.
   void close(PlaceId place);
-  void drop_fine_pass();
   // Closes it, and takes it out of the passes that it was in, which are returned.
   std::array<bool, 2> remove(PlaceId place);
 

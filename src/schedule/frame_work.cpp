@@ -81,7 +81,9 @@ void FrameWork::start(const PassPlan& plan, std::array<bool, 2> in_pass, Due due
 }
 
 void FrameWork::drop_refinement() {
-  canvas_.drop_fine_pass();
+  for (PlaceId place = 0; place < canvas_.places().size(); ++place) {
+    if (!canvas_.places()[place].in_pass[kFloorPass]) canvas_.close(place);
+  }
   refining_ = false;
 }
 

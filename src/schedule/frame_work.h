@@ -27,7 +27,6 @@ class FrameWork {
 
   bool has_floor() const { return has_floor_; }
   bool is_floor_over() const { return canvas_.is_over(kFloorPass); }
-  bool has_refinement() const { return refining_; }
   bool is_refining() const { return refining_ && !canvas_.is_over(kFinePass); }
   bool is_refinement_whole() const { return refining_ && !is_refining() && canvas_.missing_blocks(kFinePass) == 0; }
 

@@ -188,9 +188,6 @@ void Scheduler::advance(Frame& frame, Time now) {
   if (frame.final_begun) return;
   FrameWork& work = *frame.work;
   post(frame);
-  const bool may_try_again = !frame.outdated && !frame.refine_at && !work.has_refinement() && !policy_.one_level;
-  if (may_try_again && now + 500ms < frame.times.rescue && work.lineup().marks().back().error[kCoarsest] > 100)
-    frame.refine_at = now + 100ms;
   const bool more_may_come = frame.refine_at || work.is_refining();
   const bool is_over = work.is_refinement_whole() || (work.is_floor_over() && !more_may_come && !frame.outdated);
   if (is_over || now >= frame.times.finish) {
