@@ -10,14 +10,14 @@ namespace {
 
 // Lasting pressure raises the price exponentially, so that any load finds its level. A burst raises it only by a cube:
 // it will pass, and the frames that meet it should not be the ones to pay for it.
-constexpr double kWeightOfNow = 0.1, kSurgePrice = 400;
+constexpr double kWeightOfNow = 0.22, kSurgePrice = 1200;
 
 // Frames that find no room get nothing but their floors, so the last of it is dear where a few frames can fill it.
-constexpr double kBrimPrice = 5e5, kBurstPower = 3, kBrimPower = 6;
+constexpr double kBrimPrice = 5e4, kBurstPower = 2.3, kBrimPower = 6;
 
-// A frame with this mean squared error (35 dB) pays the price as it stands. Worse frames pay less, and better ones
+// A frame with this mean squared error (38 dB) pays the price as it stands. Worse frames pay less, and better ones
 // more.
-constexpr double kParError = 20;
+constexpr double kParError = 10;
 
 constexpr int kMostRounds = 6;
 

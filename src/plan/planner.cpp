@@ -28,7 +28,7 @@ constexpr int kMostTrials = 7;
 constexpr double kBurstFrames = 3;
 // A fleet's backlog lies on a few hot holders, so even a little is felt. Bytes count as pending while they are still
 // being drawn, when they are in nobody's way.
-constexpr double kUnfeltByHolders = 0.025, kUnfeltByLink = 0.14;
+constexpr double kUnfeltByHolders = 0.01, kUnfeltByLink = 0.35;
 
 bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });

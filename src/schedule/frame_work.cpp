@@ -18,7 +18,7 @@ constexpr Duration kShortestRest = std::chrono::milliseconds(150);
 constexpr int kRestsInTimeLeft = 3;
 
 // A fallback must be expected within this share of the time that is left, since little stands behind it.
-constexpr double kSafeShare = 0.6;
+constexpr double kSafeShare = 0.8;
 
 // A piece that would lose more mean squared error than this by falling back may pass the queues whatever the budget.
 constexpr double kPreciousStake = 0.3;

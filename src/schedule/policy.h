@@ -18,7 +18,7 @@ struct SchedulePolicy {
   std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
   // A floor is drawn first, as a preview, if it adds no more than this to other frames' mean squared errors.
   double preview_worth = 30;
-  double price_steepness = 55;  // See Market.
+  double price_steepness = 40;  // See Market.
   double favour = 1.5;          // See Market.
 };
 
