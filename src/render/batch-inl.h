@@ -24,7 +24,9 @@ constexpr float kMissed = -1e30f;
 
 // A station is where a beam's rays each take a sample, and a step runs from one station to the next. A whole station
 // lies at a whole time. Before it comes a cut for each face between the box's blocks that the beam passes since the
-// whole time before. A lane whose entry or exit is less than a step away samples there instead.
+// whole time before. A lane that passes the face in another step samples at the nearer end of this one. So a whole
+// station between two cuts for one face is left out: each lane takes its sample at one of those. A lane whose entry or
+// exit is less than a step away samples there instead.
 //
 // A route lists the stations that one leg of some beams needs, beam by beam.
 struct Route {
@@ -43,6 +45,7 @@ struct Route {
     kAroundVoxel = 16,
     kDeep = 32,
     kScattered = 64,
+    kMoreCuts = 128,  // The next station is a cut too, and some lanes may come to that one first.
   };
   // Above the flags, a station holds the axis of a cut, its beam, and its berth.
   static constexpr int kAxisShift = 8, kBeamShift = 10, kBerthShift = 15;

@@ -71,11 +71,60 @@ inline Cuts find_cuts(const Site& site, const BeamLanes& beam, Mask step_ends, i
   return cuts;
 }
 
+// Whole stations and their cuts, before they are listed in order.
+struct alignas(64) Unlisted {
+  static constexpr int kWhole = 3;
+
+  int32_t wholes[Candidates::kRoom], cuts[Candidates::kRoom];
+  int32_t present[Candidates::kRoom + kLanes];  // A bit for the cut of each axis, and then bit kWhole.
+};
+
+// Marks the whole stations that no pair of cuts stands in for.
+inline void keep_wholes(const Route& route, int count, Unlisted& unlisted) {
+  unlisted.present[count] = 0;
+  for (int n = 0; n < count; n += kLanes) {
+    const int whole = route.wholes + n;
+    const Ints axes = load(unlisted.present + n);
+    Ints same_faces = hn::Zero(kInts);
+    unrolled<3>([&](int axis) {
+      same_faces |= bits_if(load(route.cut_face[axis] + whole) == load(route.cut_face[axis] + whole + 1), 1 << axis);
+    });
+    const Mask meeting = load(route.cut_until + whole) == load(route.time + Route::kMaxWholes + whole + 1);
+    const Ints shared = axes & load(unlisted.present + n + 1) & same_faces & bits_if(meeting, 7);
+    store(axes | bits_if(shared == hn::Zero(kInts), 1 << Unlisted::kWhole), unlisted.present + n);
+  }
+}
+
+// Returns the end of the list. What is written past a step's own stations is written over by the next.
+inline int32_t* list_in_order(const Unlisted& unlisted, int count, int32_t* next) {
+  // For each set of axes, what tells its cuts apart.
+  static constexpr auto kPatterns = [] {
+    std::array<std::array<int32_t, 4>, 8> patterns{};
+    for (int axes = 0; axes < 8; ++axes) {
+      auto place = patterns[axes].begin();
+      for (int axis = 0; axis < 3; ++axis) {
+        if (axes >> axis & 1) *place++ = axis << Route::kAxisShift | (axes >> axis > 1 ? Route::kMoreCuts : 0);
+      }
+    }
+    return patterns;
+  }();
+  for (int n = 0; n < count; ++n) {
+    const unsigned present = unlisted.present[n], axes = present % 8;
+    const int32_t cut = unlisted.cuts[n], whole = unlisted.wholes[n];
+    std::array<int32_t, 4> cuts = kPatterns[axes];
+    for (int32_t& station : cuts) station |= cut;
+    std::memcpy(next, &cuts, sizeof cuts);
+    next[std::popcount(axes)] = whole;
+    next += std::popcount(present);
+  }
+  return next;
+}
+
 // Adds the candidates to the route, with their cuts.
 template <int kPackets, bool kCuts>
 DLVR_PASS void berth_stations(const Site site, const Bundle& bundle, Floats first_times, const Candidates& candidates,
                               Route& route) {
-  alignas(64) int32_t wholes[Candidates::kRoom], cut_stations[Candidates::kRoom], cut_axes[Candidates::kRoom];
+  Unlisted unlisted;
   const int count = candidates.count, first_whole = route.wholes;
   int32_t* next = route.stations + route.count;
   for (int n = 0; n < count; n += kLanes) {
@@ -86,24 +135,19 @@ DLVR_PASS void berth_stations(const Site site, const Bundle& bundle, Floats firs
         (ids & splat_int((1 << Route::kBerthShift) - 1)) | hn::ShiftLeft<Route::kBerthShift>(hn::Iota(kInts, whole));
     store(beam.time, route.time + whole);
     store(station | place_window<kPackets>(site, bundle, beam, beam.time, beam.time, whole, route),
-          (kCuts ? wholes : next) + n);
+          (kCuts ? unlisted.wholes : next) + n);
     if constexpr (kCuts) {
       const Mask step_ends = hn::RebindMask(kFloats, hn::TestBit(ids, splat_int(Route::kStepEnd)));
       const Cuts cuts = find_cuts(site, beam, step_ends, whole, route);
       const int berth = Route::kMaxWholes + whole;
       store(cuts.from, route.time + berth), store(cuts.until, route.cut_until + whole);
       const Ints flags = place_window<kPackets>(site, bundle, beam, cuts.from, cuts.until, berth, route);
-      store((station | flags) + splat_int(Route::kMaxWholes << Route::kBerthShift | Route::kCut), cut_stations + n);
-      store(cuts.axes, cut_axes + n);
+      store((station | flags) + splat_int(Route::kMaxWholes << Route::kBerthShift | Route::kCut), unlisted.cuts + n);
+      store(cuts.axes, unlisted.present + n);
     }
   }
-  for (int n = 0; kCuts && n < count; ++n) {
-    // A cut that is not there is written over.
-    const int32_t cut = cut_stations[n], axes = cut_axes[n];
-    unrolled<3>([&](int axis) { *next = cut | axis << Route::kAxisShift, next += axes >> axis & 1; });
-    *next++ = wholes[n];
-  }
-  route.count = kCuts ? next - route.stations : route.count + count;
+  if (kCuts) keep_wholes(route, count, unlisted);
+  route.count = kCuts ? list_in_order(unlisted, count, next) - route.stations : route.count + count;
   route.wholes += count;
 }
 

@@ -11,7 +11,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// `packets` and `crossings` start at the route's first beam. The batch must end at a whole station.
+// `packets` and `crossings` start at the route's first beam. The batch must not end at kMoreCuts.
 template <int kPackets>
 DLVR_PASS void time_stations(float scale, const Packet* packets, const Crossing* crossings, const Stations stations,
                              Batch<kPackets>& batch) {
@@ -39,8 +39,9 @@ DLVR_PASS void time_stations(float scale, const Packet* packets, const Crossing*
       store(hn::Min(one, other), batch[n].times[packet]), store(hn::Max(one, other), batch[n + 1].times[packet]);
     });
   };
-  for_each_bit(cuts & cuts >> 1, order_with_next);
-  for_each_bit(cuts & cuts >> 1 & cuts >> 2, order_with_next);
+  const uint64_t more = stations.with(Route::kMoreCuts);
+  for_each_bit(more, order_with_next);
+  for_each_bit(more & more >> 1, order_with_next);
 
   for_each_bit(stations.with(Route::kAtRim), [&](int64_t n) {
     const Crossing* beam = crossings + stations[n].beam() * kPackets;
