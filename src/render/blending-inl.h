@@ -64,13 +64,6 @@ inline void sum_run(const Run<kPackets>& run, const AnyGain& gain_of, const std:
   }
 }
 
-template <Course kCourse, bool kWithin, int kPackets, class AnyGain>
-inline void blend_in_piece(const Run<kPackets>& run, const AnyGain& gain, const OpticsPiece& piece) {
-  sum_run(run, gain, piece.colour, &piece.colour_slope, [&](const Step& step) {
-    return kWithin ? opacity_over<kCourse>(piece, step.front, step.back - step.front) : share_of<kCourse>(piece, step);
-  });
-}
-
 // Blends one step of a run behind its pixels.
 template <int kPackets, class AnyGain>
 inline void blend_means(const Run<kPackets>& run, const AnyGain& gain_of, int64_t end, const Means (&means)[kPackets]) {
@@ -99,17 +92,19 @@ inline void blend_in_parts(const Run<kPackets>& run, const Gains& gains, float m
 
 template <int kPackets, class AnyGain>
 inline void blend_in_part(const Run<kPackets>& run, const AnyGain& gain, const OpticsPart& part, bool within) {
-  const auto* piece = std::get_if<OpticsPiece>(&part.shape);
-  if (!piece) {
-    const Shell& shell = *std::get_if<Shell>(&part.shape);
-    sum_run(run, gain, shell.colour, nullptr, [&](const Step& step) { return Opacity{share_of(shell, step)}; });
-  } else if (!piece->logarithmic) {
-    within ? blend_in_piece<Course::linear, true>(run, gain, *piece)
-           : blend_in_piece<Course::linear, false>(run, gain, *piece);
-  } else {
-    within ? blend_in_piece<Course::logarithmic, true>(run, gain, *piece)
-           : blend_in_piece<Course::logarithmic, false>(run, gain, *piece);
+  if (const auto* shell = std::get_if<Shell>(&part.shape)) {
+    return sum_run(run, gain, shell->colour, nullptr,
+                   [&](const Step& step) { return Opacity{share_of(*shell, step)}; });
   }
+  const OpticsPiece& piece = *std::get_if<OpticsPiece>(&part.shape);
+  follow_course(piece, [&](auto course) {
+    const auto whole = [&](const Step& step) {
+      return opacity_over(course, piece, stretch_of(course, piece, step.front, step.back - step.front));
+    };
+    const auto share = [&](const Step& step) { return share_of(course, piece, overlap_of(course, piece, step)); };
+    within ? sum_run(run, gain, piece.colour, &piece.colour_slope, whole)
+           : sum_run(run, gain, piece.colour, &piece.colour_slope, share);
+  });
 }
 
 // Returns the number of parts that the steps reached. `beams` has the route's first packet, and no steps.

@@ -88,6 +88,17 @@ TEST_P(CasterTest, DrawsShellsOfAnyThickness) {
   }
 }
 
+// Colour changes so fast on these slopes that a slight bias in a series, or a sample's rounding, would use up the
+// margin.
+TEST_P(CasterTest, KeepsWellWithinTheMarginOnNarrowSlopes) {
+  for (const Vec3& offset : {Vec3{{90, 50, 40}}, Vec3{{4, -8, 2}}}) {
+    for (const double thickness : {0.011, 0.025, 0.15}) {
+      const View view{37, 29, looking_at({{30, 24, 16}}, offset, 30), shells(thickness, 10 / thickness)};
+      EXPECT_LT(worst_error(nova_, view, finest_, 4), 0.15) << thickness;
+    }
+  }
+}
+
 TEST_P(CasterTest, DrawsHugeOpacities) {
   for (const double opacity : {1e3, 1e9, 1e200}) expect_right_all_round(nova_, shells(0.3, opacity), finest_);
 }
@@ -313,6 +324,18 @@ TEST_P(CasterTest, DrawsMagnifiedViews) {
       const Camera flat{spot + Vec3{{-70, 50, 40}}, spot, {{0, 0, 1}}, Lens::orthographic, height};
       expect_right(nova_, {45, 20, looking_at(spot, {{40, 33, -25}}, height), smooth()}, levels);
       expect_right(nova_, {45, 20, flat, level % 2 ? smooth() : shells(0.15, 10)}, levels);
+    }
+  }
+}
+
+// These rays run almost along the faces between blocks, so a beam takes many steps to pass one.
+TEST_P(CasterTest, DrawsBeamsThatGrazeFaces) {
+  const Vec3 edge{{30, 32, 16}};
+  for (const double tilt : {0.0, 0.01, 0.05, 0.2}) {
+    for (Level level = 0; level < kLevels; ++level) {
+      SCOPED_TRACE(testing::Message() << tilt << ", " << int{level});
+      const Camera camera = looking_at(edge, {{80, 80 * tilt, -50 * tilt}}, 1 << level);
+      expect_right(nova_, {45, 20, camera, smooth()}, uniform_levels(geometry_, level));
     }
   }
 }

@@ -11,7 +11,7 @@ namespace {
 // A float's sample is off by up to about 1e-5 of the values around it, mostly through its position. That shows only on
 // a slope that is thinner than the first share of those values, and changes a step's depth faster than the second
 // figure for each such share. Then it shows if either end of a step lies on it, or within the margin of it.
-constexpr double kDelicateWidth = 0.01, kDelicateSteepness = 30, kDelicateMargin = 2e-3;
+constexpr double kDelicateWidth = 0.02, kDelicateSteepness = 30, kDelicateMargin = 2e-3;
 
 // Of a stretch as long as a time's rounding can be. Rounding is mostly far less, and then moves a pixel by under 0.2 of
 // a level.

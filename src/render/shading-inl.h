@@ -13,32 +13,50 @@ HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
 // How x follows the value over a step.
-enum class Course { linear, logarithmic };
+struct Linear {};
+struct Logarithmic {};
+
+template <class Use>
+inline void follow_course(const OpticsPiece& piece, Use use) {
+  piece.logarithmic ? use(Logarithmic()) : use(Linear());
+}
 
 // The means of opacity, and of opacity times x.
 struct Opacity {
   Floats plain, times_x;
 };
 
-// Over values that run evenly from `from` on, all covered by the piece. The series are fitted, to within 1e-4, up to
-// kMaxPieceRatio.
-template <Course kCourse>
-inline Opacity opacity_over(const OpticsPiece& piece, Floats from, Floats width) {
-  const Floats middle = hn::MulAdd(width, splat(0.5f), from - splat(piece.anchor)), scale = splat(piece.scale);
+// Values that run evenly over part of a piece. If x is linear, these are its middle and its width. If logarithmic,
+// they are tanh(x / 2) at the middle value, and the width as a share of that value.
+struct Stretch {
+  Floats middle, width;
+};
+
+// The piece must cover all the values.
+inline Stretch stretch_of(Linear /*course*/, const OpticsPiece& piece, Floats from, Floats width) {
+  return {hn::MulAdd(width, splat(0.5f), from - splat(piece.anchor)) * splat(piece.scale), width * splat(piece.scale)};
+}
+
+inline Stretch stretch_of(Logarithmic /*course*/, const OpticsPiece& piece, Floats from, Floats width) {
+  const Floats middle = hn::MulAdd(width, splat(0.5f), from - splat(piece.anchor)), value = middle + splat(piece.scale);
+  return {rough_quotient(middle, value + splat(piece.scale)), rough_quotient(width, value)};
+}
+
+inline Opacity opacity_over(Linear /*course*/, const OpticsPiece& piece, const Stretch& stretch) {
+  const Floats plain = hn::MulAdd(splat(piece.opacity_slope), stretch.middle, splat(piece.opacity));
+  return {plain, hn::MulAdd(stretch.width * stretch.width, splat(piece.opacity_slope / 12), plain * stretch.middle)};
+}
+
+// The series are fitted up to kMaxPieceRatio: the mean to within 1e-4, and the variance to 3e-4. Those in the width
+// start exactly, since the steep colours of a narrow piece would magnify any error there.
+inline Opacity opacity_over(Logarithmic /*course*/, const OpticsPiece& piece, const Stretch& stretch) {
   const float slope = piece.opacity_slope;
-  Floats mean, variance_times_slope;  // Of x.
-  if constexpr (kCourse == Course::linear) {
-    const Floats x_width = width * scale;
-    mean = middle * scale, variance_times_slope = x_width * x_width * splat(slope / 12);
-  } else {
-    const Floats value = middle + scale, z = rough_quotient(middle, value + scale);
-    const Floats spread = rough_quotient(width, value), q = spread * spread;
-    const Floats sag = q * series(q, -0.04173065f, -0.0028507299f, -0.00064118592f);
-    mean = hn::MulAdd(z, series(z * z, 1.9997921f, 0.6803166f, 0.26415005f, 0.68005857f), sag);
-    variance_times_slope = q * series(q, 0.083960174f * slope, 0.0078397259f * slope, 0.0029302505f * slope);
-  }
+  const Floats z = stretch.middle, q = stretch.width * stretch.width;
+  // From x at the middle value to the mean of x. The variance of x follows from that.
+  const Floats sag = q * series(q, -1 / 24.f, -0.0029379193f, -0.00061255625f);
+  const Floats mean = hn::MulAdd(z, series(z * z, 1.9997921f, 0.6803166f, 0.26415005f, 0.68005857f), sag);
   const Floats plain = hn::MulAdd(splat(slope), mean, splat(piece.opacity));
-  return {plain, hn::MulAdd(plain, mean, variance_times_slope)};
+  return {plain, hn::MulAdd(plain, mean, sag * series(sag, -2 * slope, 2.2228058f * slope))};
 }
 
 // Some rays' step.
@@ -55,17 +73,27 @@ inline Floats resting_share(Floats value, Floats start, Floats end) {
   return hn::IfThenElseZero(hn::And(value >= start, value < end), splat(1));
 }
 
-// Counts only the share of the step's values that lies within the piece. A NaN at either end makes it NaN.
-template <Course kCourse>
-inline Opacity share_of(const OpticsPiece& piece, const Step& step) {
+// The part of a step's values that lies within a piece.
+struct Overlap {
+  Stretch stretch;
+  Floats share;  // NaN if either end of the step is.
+};
+
+template <class Course>
+inline Overlap overlap_of(Course course, const OpticsPiece& piece, const Step& step) {
   const Floats start = splat(piece.start), end = splat(piece.end);
   const Floats from = clamp(step.front, start, end), width = clamp(step.back, start, end) - from;
   Floats share = width / (step.back - step.front);
   if (const Mask resting = step.resting(); HWY_UNLIKELY(!hn::AllFalse(kFloats, resting))) {
     share = hn::IfThenElse(resting, resting_share(step.front, start, end), share);
   }
-  const Opacity opacity = opacity_over<kCourse>(piece, from, width);
-  return {opacity.plain * share, opacity.times_x * share};
+  return {stretch_of(course, piece, from, width), share};
+}
+
+template <class Course>
+inline Opacity share_of(Course course, const OpticsPiece& piece, const Overlap& overlap) {
+  const Opacity opacity = opacity_over(course, piece, overlap.stretch);
+  return {opacity.plain * overlap.share, opacity.times_x * overlap.share};
 }
 
 // The mean opacity from `from` over `width`.
@@ -75,7 +103,7 @@ inline Floats mean_over_flank(const Shell::Flank& flank, Floats from, Floats wid
   return hn::MulAdd(width * width, series(middle, flank.terms[2] / 12, flank.terms[3] / 4), at_middle);
 }
 
-// Likewise, for both flanks at once.
+// Both flanks at once. A NaN at either end of the step makes it NaN.
 inline Floats share_of(const Shell& shell, const Step& step) {
   const Floats start = splat(shell.rising.foot), peak = splat(shell.peak), end = splat(shell.falling.foot);
   const Floats rise_from = clamp(step.front, start, peak), rise = clamp(step.back, start, peak) - rise_from;
@@ -96,9 +124,8 @@ using Means = std::array<Floats, 4>;
 template <bool kStarts, int kPackets, class StepOf>
 inline void add_part(const OpticsPart& part, StepOf step_of, Means (&means)[kPackets]) {
   const auto add = [&](const std::array<float, 3>& colour, const std::array<float, 3>* colour_slope, auto shade) {
-#pragma GCC unroll 2
     for (int packet = 0; packet < kPackets; ++packet) {
-      const Opacity opacity = shade(step_of(packet));
+      const Opacity opacity = shade(packet);
       Means& sums = means[packet];
       unrolled<3>([&](int c) {
         sums[c] = kStarts ? opacity.plain * splat(colour[c]) : hn::MulAdd(opacity.plain, splat(colour[c]), sums[c]);
@@ -108,15 +135,15 @@ inline void add_part(const OpticsPart& part, StepOf step_of, Means (&means)[kPac
     }
   };
   if (const auto* shell = std::get_if<Shell>(&part.shape)) {
-    return add(shell->colour, nullptr, [&](const Step& step) { return Opacity{share_of(*shell, step)}; });
+    return add(shell->colour, nullptr, [&](int n) { return Opacity{share_of(*shell, step_of(n))}; });
   }
   const OpticsPiece& piece = *std::get_if<OpticsPiece>(&part.shape);
-  if (piece.logarithmic) {
-    add(piece.colour, &piece.colour_slope,
-        [&](const Step& step) { return share_of<Course::logarithmic>(piece, step); });
-  } else {
-    add(piece.colour, &piece.colour_slope, [&](const Step& step) { return share_of<Course::linear>(piece, step); });
-  }
+  // The divisions get a loop of their own, or each packet would be one long chain.
+  follow_course(piece, [&](auto course) {
+    Overlap overlaps[kPackets];
+    for (int n = 0; n < kPackets; ++n) overlaps[n] = overlap_of(course, piece, step_of(n));
+    add(piece.colour, &piece.colour_slope, [&](int n) { return share_of(course, piece, overlaps[n]); });
+  });
 }
 
 }  // namespace dlvr::HWY_NAMESPACE
