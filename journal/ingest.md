@@ -1,7 +1,7 @@
 # Getting volumes in
 
 All figures are from one 32-core virtual machine that was running other builds and clusters (load 20 to 80). Differences
-under about 25% mean nothing. `bench/clients.py` gives the upload figures.
+under about 25% mean nothing. `bench/clients/python_costs.py` gives the upload figures.
 
 ## Straight to the holders
 

@@ -86,3 +86,34 @@ those of 8192³: its median at level 3 is 16 dB, and the real one 28. No constan
 A run's pixels cost a core-hour. Fewer pixels bias the headline down, and separate seeds change the traffic's favourites. So
 `dlvr bench --part` deals one plan's users among machines, and `--log` lets their results be joined. On 48 cores, at idle priority,
 one run was checked during the next.
+
+## Every run on 600 holders
+
+All but a short one under a profiler. Holders ran commit `19660a3` (‡: `eafa194`). Gateways ran `138ddfc` in the first two rows, and otherwise
+commits between the holders' and that.
+
+| run | late | refused | frames with holes | headline, dB | median, dB | first picture, ms (p50 / p95) | final frame, ms (p50) |
+|---|---|---|---|---|---|---|---|
+| **seed 1** | **1**, by 44 ms | 0 | 0 | **30.8** | 46.7 | 411 / 885 | 1276 |
+| **seed 2** | 0 | 0 | 0 | **32.8** | 47.9 | 403 / 831 | 1298 |
+| † seed 1, just after a restart | 0 | 3 | 6 | 21.0 | 42.0 | 1152 / 1707 | 1589 |
+| † ‡ seed 1 | 0 | 0 | 7 | 20.8 | 42.2 | 1420 / 1811 | 1753 |
+| † seed 2 | 0 | 0 | 3 | 29.1 | 44.5 | 1070 / 1700 | 1638 |
+| † seed 3 | 0 | 0 | 0 | 31.0 | 45.4 | 922 / 1555 | 1573 |
+| † seed 4, a site lost | **1** | 0 | 0 | 29.2 | 46.1 | 766 / 1537 | 1511 |
+| † 20 frames a second, 30 s | **3** | 2 | 0 | 28.3 | 43.8 | 662 / 1325 | 1418 |
+| † 40 frames a second, 30 s, 2,232 requests, 128 pixels | **81** | 34 | 69 | 0 | 37.6 | 1014 / 1810 | 1411 |
+| † seed 2, `schedule=level:3` | **5** | 0 | 246 | 0 | 25.9 | 1131 / 2030 | 1119 |
+
+† Regions were being copied in the background, on the same links. That is what loading does to frames, and it makes the last row an
+unfair baseline. Its frames without holes give a fair one: **everything at level 3, never late, would have a headline of at most 23.3 dB.**
+
+When the site was lost, the one late frame came about 20 s afterwards.
+
+| packets of 1,500 bytes to gateways | late | refused | headline, dB | median, dB |
+|---|---|---|---|---|
+| † ‡ seed 1, just after a restart | **77** | 61 | 0 | 40.9 |
+| † ‡ seed 2 | **33** | 7 | 0 | 44.6 |
+| seed 2, `gateway.link_mbit = 300` | **1**, by 47 ms | 0 | 25.9 | 39.5 |
+
+The background copies came to an end around the last run, so not all of its gain need be the cap's.

@@ -1,6 +1,6 @@
 """What the clients cost: upload speed and memory, and the time that each adds to a frame.
 
-Usage: PYTHONPATH=python /usr/bin/python3 bench/clients.py {upload,frames} [options] [-- OPTIONS OF dlvr up]
+PYTHONPATH=python /usr/bin/python3 bench/clients/python_costs.py {upload,frames} [options] [-- OPTIONS OF dlvr up]
 """
 
 from __future__ import annotations
@@ -22,7 +22,7 @@ import numpy as np
 
 import dlvr
 
-DLVR = str(Path(__file__).parents[1] / "build/bin/dlvr")
+DLVR = str(Path(__file__).parents[2] / "build/bin/dlvr")
 UPLOADERS = {"dlvr ingest": [DLVR, "ingest", "--wait", "0"], "python": [sys.executable, "-m", "dlvr", "ingest"]}
 
 
