@@ -403,6 +403,7 @@ components:
       type: object
       properties:
         catalog_up: {type: boolean}
+        catalog_members: {type: object, additionalProperties: {enum: [up, joining, down]}}
         datasets: {type: integer}
         blocks: {type: integer}
         gateways: {type: array, items: {type: string}}

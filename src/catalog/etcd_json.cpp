@@ -146,5 +146,9 @@ bool renew_answer(const std::string& text) {
   return parse(text, [](const json& answer) { return number_at(answer.at("result"), "TTL") > 0; });
 }
 
+bool status_answer(const std::string& text) {
+  return parse(text, [](const json& answer) { return answer.contains("leader") && !answer.value("isLearner", false); });
+}
+
 }  // namespace etcd_json
 }  // namespace dlvr

@@ -75,5 +75,8 @@ LeaseId grant_answer(const std::string& text);
 std::string renew_request(LeaseId lease);
 bool renew_answer(const std::string& text);
 
+// Whether the member votes, and has a leader.
+bool status_answer(const std::string& text);
+
 }  // namespace etcd_json
 }  // namespace dlvr

@@ -19,6 +19,12 @@ TEST(EtcdJson, ReadsRangesWithFieldsLeftOut) {
   EXPECT_EQ(snapshot.ranges[1].at(1).value, std::string("\0\0\xff", 3));
 }
 
+TEST(EtcdJson, OnlyAVoterWithALeaderIsUp) {
+  EXPECT_TRUE(etcd_json::status_answer(R"({"leader":"17237436991929493444"})"));
+  EXPECT_FALSE(etcd_json::status_answer(R"({"leader":"17237436991929493444","isLearner":true})"));
+  EXPECT_FALSE(etcd_json::status_answer(R"({"errors":["etcdserver: no leader"]})"));
+}
+
 TEST(EtcdJson, AFailedComparisonHasNoSucceededField) {
   EXPECT_EQ(etcd_json::txn_answer(R"({"header":{"revision":"7"}})"), std::nullopt);
   EXPECT_EQ(etcd_json::txn_answer(R"({"header":{"revision":"7"},"succeeded":true})"), 7);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <future>
 
+#include "base/fault.h"
 #include "cli/command.h"
 #include "client/client.h"
 #include "protocol/admin.h"
@@ -16,9 +18,37 @@ struct StatusOptions {
 };
 
 constexpr double kGigabyte = 1e9;
+constexpr Duration kGatewayPatience = std::chrono::seconds(2);
 constexpr size_t kMaxHoldersShownUnasked = 24;
 
 bool is_retired(const HolderStatus& holder) { return holder.draining && holder.copies == 0 && holder.state == "down"; }
+
+void print_catalog(const ClusterStatus& status) {
+  const auto is_up = [](const auto& member) { return member.second == "up"; };
+  fmt::print("catalog   {}; {} of {} members vote\n",
+             status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait",
+             std::ranges::count_if(status.catalog_members, is_up), status.catalog_members.size());
+  for (const auto& member : status.catalog_members) {
+    if (!is_up(member)) fmt::print("          {} is {}\n", member.first, member.second);
+  }
+}
+
+bool answers(const Access& access, const std::string& url) {
+  try {
+    return GatewayConnection(access, url).call({"GET", "/healthz"}, Clock::now() + kGatewayPatience).status == 200;
+  } catch (const Fault&) {
+    return false;
+  }
+}
+
+void print_gateways(const ClusterStatus& status, const Access& access) {
+  std::map<std::string, std::future<bool>> health;
+  for (const auto& [name, url] : status.gateways_by_name)
+    health[name] = std::async(std::launch::async, answers, access, url);
+  for (const char* label = "gateways"; const auto& [name, url] : status.gateways_by_name) {
+    fmt::print("{:<9} {} at {}{}\n", std::exchange(label, ""), name, url, health[name].get() ? "" : " does not answer");
+  }
+}
 
 void print_repair(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
@@ -50,15 +80,14 @@ void print_holders(std::vector<HolderStatus> holders, bool all) {
 }
 
 void show_status(const StatusOptions& options) {
-  const Json answer = Client(options.access.access()).call_json("GET", "/v1/status");
+  const Access access = options.access.access();
+  const Json answer = Client(access).call_json("GET", "/v1/status");
   if (options.json) return fmt::print("{}\n", dump(answer, 2));
   ClusterStatus status = nlohmann::json(answer);
   const size_t retired = std::erase_if(status.holders, is_retired);
   const auto count = [&](const char* state) { return std::ranges::count(status.holders, state, &HolderStatus::state); };
-  fmt::print("catalog   {}\n", status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait");
-  for (const char* label = "gateways"; const auto& [name, url] : status.gateways_by_name) {
-    fmt::print("{:<9} {} at {}\n", std::exchange(label, ""), name, url);
-  }
+  print_catalog(status);
+  print_gateways(status, access);
   fmt::print("holders   {} up, {} slow, {} down{}\n", count("up"), count("slow"), count("down"),
              retired > 0 ? fmt::format(", {} retired", retired) : "");
   print_repair(status);
@@ -67,7 +96,7 @@ void show_status(const StatusOptions& options) {
 
 const Command kStatus(Topic::operating, [](CLI::App& program) {
   const auto options = std::make_shared<StatusOptions>();
-  CLI::App& command = *program.add_subcommand("status", "Show slow and lost holders, and how repair is getting on");
+  CLI::App& command = *program.add_subcommand("status", "Show slow and lost nodes, and how repair is getting on");
   options->access.add_to(command);
   command.add_flag("--all", options->all, "List healthy holders too, however many");
   command.add_flag("--json", options->json, "Print everything as JSON");

@@ -14,6 +14,8 @@ Context::Context(Node& node, asio::thread_pool& workers)
       workers(workers),
       etcd(node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir), node.link(), workers),
       catalog(node.loop(), etcd),
+      members(node.loop(), node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir),
+              node.link()),
       writer(node.loop(), catalog),
       roster(node, catalog) {}
 

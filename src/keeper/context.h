@@ -4,6 +4,7 @@
 
 #include "catalog/block_writer.h"
 #include "catalog/catalog.h"
+#include "catalog/member_watch.h"
 #include "keeper/roster.h"
 #include "node/node.h"
 #include "placement/census.h"
@@ -36,6 +37,7 @@ struct Context {
   asio::thread_pool& workers;
   Etcd etcd;
   Catalog catalog;
+  MemberWatch members;
   BlockWriter writer;
   Roster roster;
 

@@ -25,6 +25,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
   const Directory& directory = context.catalog.directory();
   const record::Repair& repair = directory.repair;
   ClusterStatus status{.catalog_up = context.catalog.is_up(),
+                       .catalog_members = context.members.states(),
                        .datasets = directory.datasets.size(),
                        .repair = {directory.director, repair.blocks_short(), repair.blocks_unreadable(),
                                   repair.copies_to_make(), repair.seconds_left()}};
@@ -46,6 +47,8 @@ void add_status_metrics(Context& context) {
   Metrics& metrics = context.node.metrics();
   const Catalog& catalog = context.catalog;
   metrics.gauge("dlvr_catalog_up", "Whether this gateway reaches the catalog.", [&] { return catalog.is_up(); });
+  metrics.gauge("dlvr_catalog_members_up", "The catalog's members that answer this gateway, and vote.",
+                [&] { return context.members.count_up(); });
   metrics.gauge("dlvr_blocks_short", "Saved blocks with fewer than three live copies.",
                 [&] { return catalog.directory().repair.blocks_short(); });
   metrics.gauge("dlvr_blocks_unreadable", "Saved blocks with no live copy.",

@@ -56,6 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairStatus, director, blocks_short, blocks_
 
 struct ClusterStatus {
   bool catalog_up = false;
+  std::map<std::string, std::string> catalog_members;  // By address: "up", "joining" or "down".
   uint64_t datasets = 0, blocks = 0;
   std::vector<std::string> gateways;  // Their URLs.
   std::map<std::string, std::string> gateways_by_name;
@@ -63,7 +64,7 @@ struct ClusterStatus {
   RepairStatus repair;
   RegionStatus regions;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterStatus, catalog_up, datasets, blocks, gateways, gateways_by_name, holders,
-                                   repair, regions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks, gateways,
+                                   gateways_by_name, holders, repair, regions)
 
 }  // namespace dlvr

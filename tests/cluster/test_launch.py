@@ -122,6 +122,23 @@ def test_a_missing_or_misspelt_command_gets_the_list_of_commands() -> None:
         assert (done.returncode, named in done.stderr) == (2, True)
 
 
+def test_status_shows_lost_catalog_members_and_gateways(start_cluster: StartCluster) -> None:
+    def shows(*parts: str) -> None:
+        wait_for(lambda: all(part in cluster.run("status").stdout for part in parts), f"the status to show {parts}")
+
+    cluster = start_cluster(gateways=2)
+    dead, stalled = cluster.catalog[:2]
+    shows("up; 5 of 5 members")
+    dead.kill()
+    stalled.pause()
+    cluster.gateways[1].kill()
+    shows("up; 3 of 5 members", f"{stalled.config['listen']} is down", f"{cluster.gateways[1].url} does not answer")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_catalog_members_up"] == 3, "the metric")
+    stalled.resume()
+    dead.restart()
+    shows("up; 5 of 5 members", f"gw0 at {cluster.gateways[0].url}\n")
+
+
 def test_status_names_gateways_and_leaves_out_retired_holders(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=11)
     cluster.run("drain", "h4")

@@ -40,6 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   allowing_faults([&] { etcd_json::watch_answer(input); });
   allowing_faults([&] { etcd_json::grant_answer(input); });
   allowing_faults([&] { etcd_json::renew_answer(input); });
+  allowing_faults([&] { etcd_json::status_answer(input); });
   follow_any_records(input);
   return 0;
 }
