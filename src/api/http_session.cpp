@@ -6,9 +6,9 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <fmt/core.h>
 
-#include "api/headers.h"
 #include "api/routes.h"
 #include "api/stream_session.h"
+#include "http/headers.h"
 
 namespace dlvr {
 namespace {

@@ -1,6 +1,6 @@
 #include "http/url.h"
 
-#include <arpa/inet.h>
+#include <boost/asio/ip/address.hpp>
 #include <fmt/core.h>
 
 #include <charconv>
@@ -23,9 +23,9 @@ Url::Url(const std::string& text) {
 }
 
 bool Url::is_loopback() const {
-  in_addr address{};
-  return host == "localhost" || host == "::1" ||
-         (inet_pton(AF_INET, host.c_str(), &address) == 1 && ntohl(address.s_addr) >> 24 == 127);
+  boost::system::error_code is_name;
+  const auto address = boost::asio::ip::make_address(host, is_name);
+  return is_name ? host == "localhost" : address.is_loopback();
 }
 
 std::string percent_encode(std::string_view text) {

@@ -65,6 +65,6 @@ struct ClusterStatus {
   RegionStatus regions;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks, gateways,
-                                   gateways_by_name, holders, repair, regions)
+                                                gateways_by_name, holders, repair, regions)
 
 }  // namespace dlvr
