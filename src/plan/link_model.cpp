@@ -12,9 +12,10 @@ constexpr double kRecentSeconds = 0.06, kFullShare = 0.7;
 constexpr Duration kSteadyTime = 1s;
 
 // A link chokes if, for this long and without a pause, most bytes come this late. What came meanwhile is all that it
-// carries. A few holders' own links could explain it too, so it takes many.
-constexpr Duration kChokedTime = 300ms, kPause = 100ms, kLongDelay = 120ms;
-constexpr double kDelayedShare = 0.6, kShortShare = 0.9;
+// carries. A few holders' own links could explain it too, so it takes many. Large answers that share a link end
+// together, so a shorter time would count too few of their bytes.
+constexpr Duration kChokedTime = 600ms, kPause = 100ms, kLongDelay = 120ms;
+constexpr double kDelayedShare = 0.6, kShortShare = 0.85;
 constexpr size_t kManyHolders = 12;
 // A spell of lost packets looks the same, so the figure falls only so fast and so far.
 constexpr double kLeastKeptPerFall = 0.5, kLeastKeptShare = 0.125;
@@ -40,6 +41,7 @@ void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time 
 
   if (now - steady_.start >= kSteadyTime) {
     peak_ = std::max(peak_, kTrustedShare * steady_.rate(now));
+    kept_share_ = std::clamp(kShortShare * steady_.rate(now) / peak(), kept_share_, 1.0);
     steady_ = {now};
   }
   steady_.bytes += bytes;

@@ -8,7 +8,7 @@ namespace dlvr {
 namespace {
 
 // Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-constexpr double kIdleMargin = 1.15, kBusyMargin = 5, kBusyShareOfTime = 0.25, kLinkMargin = 1.1;
+constexpr double kIdleMargin = 1.15, kBusyMargin = 5, kBusyShareOfTime = 0.25;
 
 // A floor that takes less than this share of the finer pass, and this long on the link, is cheap insurance at any
 // price.
@@ -72,8 +72,8 @@ Duration Opener::time_needed(const PassPlan& floor) const {
       (is_urgent ? fleet_.link.pressing_bytes(now_) : fleet_.link.pending_bytes) + fleet_.link.waiting_bytes;
   const double busy = std::min(wait_s / (kBusyShareOfTime * left_s), 1.0);
   const double margin = std::lerp(kIdleMargin, kBusyMargin, busy * busy);
-  return from_seconds(std::max(margin * to_seconds(floor.finish - now_),
-                               kLinkMargin * (bytes_ahead + floor.bytes) / fleet_.link.bytes_per_s()));
+  return from_seconds(
+      std::max(margin * to_seconds(floor.finish - now_), (bytes_ahead + floor.bytes) / fleet_.link.bytes_per_s()));
 }
 
 // Without a floor, what is late has to be drawn coarsely at the last moment. That takes short queues and quick reads.
