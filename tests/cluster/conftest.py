@@ -14,6 +14,13 @@ import pytest
 from harness import Cluster, StartCluster, wait_for
 
 BLOCK_PORTS = 32  # As in src/launch/ports.cpp.
+BUG = re.compile(r"^bug: .*|stopping on a bug.*|^terminate called.*|\w+Sanitizer: .*|: runtime error: .*", re.M)
+
+
+def _bugs_logged_by(cluster: Cluster) -> list[str]:
+    """Other nodes cover for one that stops on a bug, so its test could pass. etcd's lines are not ours to judge."""
+    logs = (node.log for node in cluster.holders + cluster.gateways if node.log.is_file())
+    return [f"{log}: {line}" for log in logs for line in BUG.findall(log.read_text(errors="replace"))]
 
 
 def _claim_ports(cluster: Cluster) -> list[socket.socket]:
@@ -43,6 +50,7 @@ def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
             shutil.rmtree(cluster.dir / folder, ignore_errors=True)
     for claim in claims:
         claim.close()
+    assert [bug for cluster in started for bug in _bugs_logged_by(cluster)] == []
 
 
 @pytest.fixture
