@@ -49,11 +49,11 @@ namespace dlvr {
 
 HWY_EXPORT(mark_cells);
 
-Occupancy::Occupancy(const Brick& brick, const Optics& optics)
-    : words(brick.cells.count() + 2 * brick.cells.size(0) * brick.cells.size(1) + kCellPadding),
-      box(brick.cells),
-      cell_shift(brick.cell_shift),
-      has_clear_cells(HWY_DYNAMIC_DISPATCH(mark_cells)(brick, optics, words.data()) < box.count()) {}
+Occupancy::Occupancy(const Brick& brick, const Optics& optics) : box(brick.cells), cell_shift(brick.cell_shift) {
+  if (optics.tints_all(brick.range)) return;
+  words.resize(box.count() + 2 * box.size(0) * box.size(1) + kCellPadding);
+  has_clear_cells = HWY_DYNAMIC_DISPATCH(mark_cells)(brick, optics, words.data()) < box.count();
+}
 
 bool Occupancy::tints(const IndexBox& cells) const {
   const auto reach = [&](int axis, int from) { return std::min(cells.high[axis] - from, kOccupancyReach) - 1; };

@@ -22,7 +22,7 @@ class Occupancy {
   std::vector<int32_t> words;
   IndexBox box;
   int cell_shift;
-  bool has_clear_cells;
+  bool has_clear_cells = false;  // Without any, nothing else here may be used.
 };
 
 }  // namespace dlvr

@@ -52,6 +52,12 @@ bool Optics::tints(const ValueRange& voxels) const {
                              [values = centred(voxels)](const ValueRange& range) { return range.meets(values); });
 }
 
+bool Optics::tints_all(const ValueRange& voxels) const {
+  return std::ranges::any_of(tinted, [values = centred(voxels)](const ValueRange& range) {
+    return range.low <= values.low && values.high <= range.high;
+  });
+}
+
 ReachableOptics Optics::reachable(const ValueRange& voxels, double step_length, double most_steps) const {
   const double depth_per_step = std::min(depth_per_length * step_length, 1e18);
   const ValueRange values = centred(voxels);

@@ -47,8 +47,9 @@ class Optics {
  public:
   explicit Optics(const Transfer& transfer);
 
-  // Whether some value of `voxels` has an opacity.
+  // Whether some value of `voxels` has an opacity, and whether every one has.
   bool tints(const ValueRange& voxels) const;
+  bool tints_all(const ValueRange& voxels) const;
 
   // `step_length` is in the dataset's units, and no ray takes more than `most_steps`.
   ReachableOptics reachable(const ValueRange& voxels, double step_length, double most_steps) const;
