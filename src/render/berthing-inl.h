@@ -20,7 +20,7 @@ inline Ints place_window(const Site& site, const Bundle& bundle, const BeamLanes
                          int berth, Route& route) {
   const Floats first_exit = beam.pick(bundle.first_exit), one = splat(1);
   const Ints rim = bits_if(hn::Or(from<beam.pick(bundle.all_inside_from), until> first_exit), Route::kAtRim);
-  if constexpr (!kHasWindows) return rim | splat_int(Route::kScattered);
+  if constexpr (!kSharesVoxels) return rim | splat_int(Route::kScattered);
   const auto [first, last] =
       beam.extent(clamp(first_exit, from - one, from), clamp(beam.pick(bundle.last_entry), until, until + one));
   const Ints widest = hn::Max(hn::Max(last[0] - first[0], last[1] - first[1]), last[2] - first[2]);
@@ -36,8 +36,11 @@ inline Ints place_window(const Site& site, const Bundle& bundle, const BeamLanes
   store(corner[0] + corner[1] * splat_int(site.grid.row) + corner[2] * splat_int(site.grid.plane),
         route.window + berth);
   const Ints near = hn::IfThenElse(in_cell, splat_int(Route::kInCell), splat_int(Route::kAroundVoxel));
-  const Ints wide = hn::IfThenElse(widest > splat_int(kWindowSide - 2), splat_int(Route::kScattered),
-                                   bits_if(last[2] - corner[2] > splat_int(1), Route::kDeep));
+  Ints wide = splat_int(Route::kScattered);
+  if constexpr (kHasWindows) {
+    wide = hn::IfThenElse(widest > splat_int(kWindowSide - 2), wide,
+                          bits_if(last[2] - corner[2] > splat_int(1), Route::kDeep));
+  }
   return rim | hn::IfThenElse(narrow, near, wide);
 }
 

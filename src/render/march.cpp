@@ -118,7 +118,7 @@ class BoxPainter {
   // A holder may draw only a few stripes from a brick, so most of its voxels come from memory.
   void prefetch_voxels(int first_station, int end_station) const {
     const Grid& grid = site_.grid;
-    for (int n = first_station; kHasWindows && n < end_station; ++n) {
+    for (int n = first_station; kSharesVoxels && n < end_station; ++n) {
       const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.berth()];
       unrolled<4>([&](int corner) {
         const int y = corner % 2, z = corner / 2;
@@ -174,7 +174,7 @@ int beam_packets(const BoxToDraw& box) {
     int rays;
     float diagonal_pixels, most_pitch;
   };
-  constexpr Shape kShapes[] = {{128, 16.6, 0.03}, {64, 9.9, 0.11}, {32, 7.62, 0.22}, {16, kLeastBeamPixels, 0.7}};
+  constexpr Shape kShapes[] = {{128, 16.6, 0.03}, {64, 9.9, 0.11}, {32, 7.62, 0.22}, {16, kLeastBeamPixels, 2}};
   for (const Shape& shape : kShapes) {
     const bool fits = box.pitch <= shape.most_pitch && shape.diagonal_pixels <= box.widest_beam_pixels;
     if (fits) return std::min(shape.rays / kLanes, kMaxBeamPackets);

@@ -27,7 +27,7 @@ struct alignas(64) Packet {
 
 // A beam is 1, 2, 4 or 8 packets that follow each other in a stripe. Rays that lie close together are planned, given
 // voxels and sorted by the transfer function a beam at a time.
-constexpr int kBeamSizes = kHasWindows ? 4 : 1;
+constexpr int kBeamSizes = kSharesVoxels ? 4 : 1;
 constexpr int kMaxBeamPackets = 1 << (kBeamSizes - 1);
 
 // A stripe's packets, in the order of its tiles. The arrays are padded to be read a vector at a time.

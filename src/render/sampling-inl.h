@@ -11,9 +11,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// Tables for the cells around a voxel take a while to make. With AVX-512, a window is then cheaper for small beams.
+// Tables for the cells around a voxel take a while to make. A window is then cheaper for small beams.
 template <int kPackets>
-constexpr bool kSamplesAroundVoxels = HWY_TARGET == HWY_AVX2 || kPackets >= 2;
+constexpr bool kSamplesAroundVoxels = !kHasWindows || kPackets >= 2;
 
 // A brick's voxels. A window has fewer planes than rows, so y and z change places if packets are thinner along y.
 struct Grid {

@@ -33,7 +33,8 @@ constexpr FloatTag kFloats;
 constexpr hn::RebindToSigned<FloatTag> kInts;
 constexpr hn::RebindToUnsigned<FloatTag> kWords;
 constexpr int kLanes = hn::MaxLanes(kFloats);
-constexpr bool kHasWindows = HWY_TARGET <= HWY_AVX2;  // Other targets load each lane's voxels by themselves.
+constexpr bool kSharesVoxels = HWY_TARGET <= HWY_AVX2;  // Other targets load each lane's by themselves.
+constexpr bool kHasWindows = HWY_TARGET <= HWY_AVX3;    // Elsewhere a window's permutes cost more than that.
 using Floats = hn::Vec<FloatTag>;
 using Ints = hn::Vec<hn::RebindToSigned<FloatTag>>;
 using Mask = hn::Mask<FloatTag>;

@@ -12,7 +12,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// Window::sample's `place` holds each lane's x + 4y + 16z in the window.
 #if HWY_TARGET <= HWY_AVX3
 // A plane is one register, so each corner is one permute of two planes, and one more where there is a fourth.
 template <bool kCentred, bool kDeep>
@@ -29,6 +28,7 @@ struct Window {
     });
   }
 
+  // `place` holds each lane's x + 4y + 16z in the window.
   inline Floats sample(Ints place, const Spot& spot, float centre) const {
     const __mmask16 in_third_plane = hn::TestBit(place, splat_int(2 * kLanes)).raw;
     const auto corner = [&](int offset, int z) {
@@ -42,40 +42,7 @@ struct Window {
     return mix_rows(row, spot);
   }
 };
-#elif HWY_TARGET == HWY_AVX2
-// A lane needs one even row of a plane and one odd one, so the even rows share a register, and so do the odd.
-template <bool kCentred, bool kDeep>
-struct Window {
-  const Grid& grid;
-  const float* window;
 
-  inline Floats sample(Ints place, const Spot& spot, float centre) const {
-    const auto choose = [&](int bit, Floats if_clear, Floats if_set) {
-      return Floats{
-          _mm256_blendv_ps(if_clear.raw, if_set.raw, _mm256_castsi256_ps(_mm256_slli_epi32(place.raw, 31 - bit)))};
-    };
-    const auto across_planes = [&](const float* rows, Ints rounded_place) {
-      const Ints left = (place & splat_int(3)) | (hn::ShiftRight<1>(rounded_place) & splat_int(4)),
-                 right = left + splat_int(1);
-      const auto plane = [&](int z) {
-        const float* first = rows + z * grid.plane;
-        const __m256 both = _mm256_loadu2_m128(first + 2 * grid.row, first);
-        return mix_row<kCentred>(
-            {{_mm256_permutevar8x32_ps(both, left.raw)}, {_mm256_permutevar8x32_ps(both, right.raw)}}, spot, centre);
-      };
-      const Floats second = plane(1), third = plane(2);
-      Floats near = choose(4, plane(0), second), far = choose(4, second, third);
-      if constexpr (kDeep) near = choose(5, near, third), far = choose(5, far, plane(3));
-      return mix(near, far, spot.weight[2]);
-    };
-    const Floats even = across_planes(window, place + splat_int(kWindowSide)),
-                 odd = across_planes(window + grid.row, place);
-    return mix(choose(2, even, odd), choose(2, odd, even), spot.weight[1]);
-  }
-};
-#endif
-
-#if HWY_TARGET <= HWY_AVX2
 template <int kPackets, bool kCentred, bool kDeep>
 DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Route& route = sampling.stations.route;
@@ -111,6 +78,8 @@ inline void sample_stations(const Sampling& sampling, Batch<kPackets>& batch) {
 #if HWY_TARGET <= HWY_AVX2
   take(Route::kInCell, sample_in_cells<kPackets>);
   take(Route::kAroundVoxel, sample_around_voxels<kPackets>);
+#endif
+#if HWY_TARGET <= HWY_AVX3
   take(Route::kDeep, sample_through_windows<kPackets, kCentred, true>);
   if (left) sample_through_windows<kPackets, kCentred, false>(sampling, left, batch);
 #endif
