@@ -18,7 +18,7 @@ constexpr Duration kChokedTime = 600ms, kPause = 100ms, kLongDelay = 120ms;
 constexpr double kDelayedShare = 0.6, kShortShare = 0.85;
 constexpr size_t kManyHolders = 12;
 // A spell of lost packets looks the same, so the figure falls only so fast and so far.
-constexpr double kLeastKeptPerFall = 0.3, kLeastKeptShare = 0.125;
+constexpr double kLeastKeptPerFall = 0.25, kLeastKeptShare = 0.125;
 constexpr double kRecoverySeconds = 30;
 
 // The clocks may run apart by one part in this many, and a route may change.
