@@ -7,7 +7,7 @@
 
 namespace dlvr {
 
-constexpr Duration kAskingPause = std::chrono::seconds(1);
+constexpr Duration kPauseWhileUp = std::chrono::seconds(1), kPauseOtherwise = std::chrono::milliseconds(200);
 constexpr Duration kAskingPatience = std::chrono::seconds(2);
 
 MemberWatch::MemberWatch(asio::io_context& loop, const std::vector<std::string>& addresses,
@@ -32,7 +32,8 @@ Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClie
     } catch (const Fault&) {
       states_[address] = "down";
     }
-    co_await sleep_for(kAskingPause);
+    const Duration pause = states_[address] == "up" ? kPauseWhileUp : kPauseOtherwise;
+    co_await sleep_for(pause);
   }
 }
 
