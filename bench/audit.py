@@ -2,17 +2,23 @@
 """Checks every promise about frames under harsher traffic and faults than the tests use. It needs a quiet machine.
 
 PYTHONPATH=tests/cluster bench/audit.py SEED [SCENARIO...]
+
+The scenario `choke` needs root, for a network namespace of its own.
 """
 
 from __future__ import annotations
 
+import os
 import random
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
+
+import audit_trials as trials
 
 from harness import Cluster, Json, temporary_cluster
 from promises import broken_promises
@@ -20,8 +26,7 @@ from recording import Record
 from traffic import Traffic, run, some_transfer, trouble
 
 SECONDS = 25
-CLUSTER = "--holders 18 --gateways 2 --groups 6 --faults --link-mbit 100 --rtt-ms 40 --set log_level=debug"
-VOLUME = "--shape 192 --block 16"
+CLUSTER = "--holders 18 --groups 6 --faults --link-mbit 100 --rtt-ms 40 --set log_level=debug"
 LIMITS_MS = 100, 150, 300, 700, 2000, 2000, 8000
 SIZES = (1, 1), (97, 61), (512, 512), (1, 4096), (4096, 3), (1024, 768)
 
@@ -65,6 +70,8 @@ class Scenario:
     gateway_faults: str = ""
     catalog_faults: str = ""
     pixels: int = 16  # Of each frame are held against the reference.
+    gateways: int = 2
+    also: Sequence[trials.Trial] = ()
 
 
 SCENARIOS = {
@@ -80,6 +87,18 @@ SCENARIOS = {
         traffic=Traffic(6, 4, (150, 700, 2000), ((1, 1), (33, 33), (64, 64)), change=odd_view), pixels=1024
     ),
     "figures": Scenario(traffic=Traffic(6, 2, (300, 2000, 2000, 15_000), (*SIZES, (3000, 3000)))),
+    "trickle": Scenario(
+        "--slowdown 4:40 --gateway-mbit 10", Traffic(8, 2, (700, 2000, 2000, 8000), ((97, 61), (256, 256), (512, 512)))
+    ),
+    "spells": Scenario("", Traffic(6, 2, (700, 2000, 8000, 8000), SIZES), faults="", also=[trials.slow_spells]),
+    "stutter": Scenario(faults="", also=[trials.stutter]),
+    "leader": Scenario(also=[trials.pause_leader]),
+    # Streams that cannot fail over go only to the first two gateways.
+    "retire": Scenario(traffic=Traffic(2, 0, LIMITS_MS, SIZES), gateways=3, also=[trials.retire, *trials.CLIENTS]),
+    "failover": Scenario(traffic=Traffic(0, 0), gateways=3, also=[trials.fail_gateways, *trials.CLIENTS]),
+    "choke": Scenario(
+        "--slowdown 1:4", Traffic(12, 2, (700, 2000, 2000), ((512, 512), (1024, 768))), faults="", also=[trials.choke]
+    ),
 }
 
 
@@ -107,28 +126,40 @@ def note_stalls(_: random.Random, end: float) -> None:
 
 
 def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
-    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *VOLUME.split())
+    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *trials.VOLUME)
     record = Record(cluster)
     holders = partial(trouble, record, scenario.faults.split(), scenario.most_out)
     gateways = partial(trouble_gateways, record, scenario.gateway_faults.split())
     catalog = partial(trouble_catalog, record, scenario.catalog_faults.split())
-    run(record, scenario.traffic, SECONDS, seed, holders, gateways, catalog, note_stalls)
+    found: list[str] = []
+
+    def hold(trial: trials.Trial, dice: random.Random, end: float) -> None:
+        found.extend(trial(record, dice, end))
+
+    also = (partial(hold, trial) for trial in scenario.also)
+    run(record, scenario.traffic, SECONDS, seed, holders, gateways, catalog, note_stalls, *also)
     cluster.down()
     answers = [answer for exchange in record.exchanges for answer in exchange.answers]
     frames = [answer.fields for answer in answers if isinstance(answer.body, bytes)]
     counts = Counter(answer.status for answer in answers)
     counts.update(event["kind"] for frame in frames for event in frame["events"])
     counts["holed"] = sum(-1 in frame["blocks"]["level"] for frame in frames)
-    print(f"{len(record.exchanges)} requests: {dict(counts)}")
-    return broken_promises(record, "--synth", "nova", *VOLUME.split(), pixels=scenario.pixels)
+    print(f"{len(record.exchanges)} requests at a load average of {os.getloadavg()[0]:.0f}: {dict(counts)}")
+    if trials.slow_spells in scenario.also:
+        found += trials.needless_holes(record)
+    return found + broken_promises(record, *trials.TRUTH, pixels=scenario.pixels)
 
 
 def main() -> int:
     seed, status = int(sys.argv[1]), 0
     for name in sys.argv[2:] or SCENARIOS:
         print(name, end=": ")
-        with temporary_cluster(*CLUSTER.split(), *SCENARIOS[name].options.split(), "--seed", seed) as cluster:
-            for line in audit(cluster, SCENARIOS[name], seed):
+        scenario = SCENARIOS[name]
+        if trials.choke in scenario.also:
+            trials.enter_own_network()
+        options = *CLUSTER.split(), *scenario.options.split(), "--gateways", scenario.gateways, "--seed", seed
+        with temporary_cluster(*options) as cluster:
+            for line in audit(cluster, scenario, seed):
                 print("  ", line, flush=True)
                 status = 1
     return status
