@@ -173,3 +173,35 @@ a recorded outage. With seed 1423, 32 deletions and revocations held for all 18,
 The wrong picture was traced afterwards, and 0.1.0 has it too. The eye was moved by 10⁻⁹ voxels to settle who owns a face, so from a camera on the
 volume's face every outgoing ray had a tiny length. Only rays that lie in a face are moved now. Of random odd views at opacities of 10⁵ and 10¹², 5 in
 2,363 were wrong before. Afterwards those five are right, and 1 in 978 had one pixel off by 2, on a ray at 10⁻⁶ radians to a face. The audit was not run again.
+
+## The fourth round
+
+A new auditor added seven scenarios for what had no test under load: a 10 Mbit/s link (`trickle`), a link that chokes, short stalls that
+look like that (`stutter`), spells in which every holder is throttled, a paused catalog leader, and gateways that retire or fail under the
+Python client and `dlvr bench`.
+
+All 17 scenarios ran at `4c27837` with seed 3102, and nine had run with seed 3101 on a build of a few commits before. They ran two or three at a
+time, at load averages of 21 to 84. Of 13,008 requests none was out of order, no picture was wrong, and none was late but on 10 Mbit/s.
+With seed 3103, 43 deletions and revocations held for all 22,923 requests.
+
+| scenario | seen | who is wrong |
+|---|---|---|
+| `narrow`, seed 3101 | A 1024×768 frame with a limit of 700 ms came after 210 ms, in 27 kB, with 1,434 of 1,728 blocks missing. Its `timeout` ended at 200 ms. | The product. By reading, the stream's last frame, of 1×4096, was mostly manifest, and so doubled the allowance for the next PNG. |
+| `trickle` | 24 of 563 and 11 of 536 requests were late, by up to 2.7 s. Most were requests of 40 kB, which took about 430 ms each to enter the gateway beside the holders' answers, or came behind those. | The product, since the clock runs at the client. Some drags sent more than the link carries, but single requests were late too. |
+| `trickle` | Nine frames had `timeout`s with time left. One of 2 s came after 1.5 s, all black, in 16 kB. | The product. It keeps time for 1.5 bytes a pixel, but a picture with holes needs far less. So the judge keeps its limit on narrow links. |
+| `failover` | `dlvr bench --gateways-may-fail` reported late answers and starved streams from a gateway that stalled and came back, after its users had moved on. | The benchmark, whose manual says that a silent stream is no violation. |
+| `choke`, seed 3101 | Six `failure`s named holders that the gateway had not heard for 2 s, and two tasks reached their holder over a second late. | The scenario, which did not record the choke as an outage. It does now, so `failure`s are not checked during it. |
+| `failover`, seed 3101 | The Python client reported `late`, in time, when its gateway was cut 1.1 s before a limit of 4 s. | The scenario, which allowed a fixed time to notice a stall. The client takes up to 0.3 of the limit. |
+
+A choked link was noticed within 4 s, and no frame was late. But each gateway's figure stopped at an eighth of its peak, about 100 Mbit/s, where it
+had 20. Short stalls were not taken for a choke. `dlvr render` and the viewer fail over only in tests without load.
+
+| test that its author had changed | verdict |
+|---|---|
+| A choked link's figure falls within 3 s, not 2 | A weakening, and not needed: 2 s passes at `4c27837`. |
+| The best cuts, on a fleet so large that a frame does not move the price | Narrower. The old check knew only the marginal price, and fails 150 of 200 seeds, so it had to go. But nothing now holds the cuts to the best where a frame does move the price. |
+| The simulator's random faults, with 3, 10 and 110 region copies for 4, 10 and 40 | Another workload, which follows the default. It hides nothing: 300 seeds pass with the old one. |
+| A patient PNG costs others nothing, rather than 100 ms | Stricter. |
+| Cluster tests fail if a node logs a bug | Stricter. |
+| Cluster tests keep their ports, know a process by its start time, and collect garbage only between tests | As strict. No limit, timing, workload or seed changed. |
+| The inlet's and the scheduler's tests, and the stage's finest level | The same checks, under new names. |
