@@ -33,7 +33,9 @@ void Scheduler::ask_client_time(Frame& frame) {
   const Stream& stream = streams_.at(frame.stream);
   // A short limit cannot afford the whole allowance for loss: a distant user would only get refusals.
   const Duration most_to_mend = std::chrono::milliseconds(frame.request.limit_ms) / 8;
-  frame.client_time = stream.sink->time_to_send(stream.png_excess * Outlet::png_bytes(frame.request.view)) +
+  const double usual_bytes = Outlet::png_bytes(frame.request.view);
+  // Not even noise takes more than twice the usual.
+  frame.client_time = stream.sink->time_to_send(usual_bytes + std::min(stream.png_excess_bytes, usual_bytes)) +
                       std::min(stream.sink->time_to_mend(), most_to_mend);
 }
 

@@ -9,9 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRescueTime = 430ms;
 
-// Noise does not compress. Anything more is a small picture's manifest.
-constexpr double kMostPngExcess = 2;
-
 // A preview is not worth making other frames wait on the link for longer.
 constexpr Duration kLongestPreviewWait = 150ms;
 
@@ -224,8 +221,8 @@ void Scheduler::deliver(Time now) {
     while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
     frame.shown = true;
     stream.sent_by = outlet_.sent_by();
-    const double excess = static_cast<double>(png->bytes.size()) / Outlet::png_bytes(frame.request.view);
-    if (png->final) stream.png_excess = std::clamp(std::max(excess, 0.9 * stream.png_excess), 1.0, kMostPngExcess);
+    const double excess = static_cast<double>(png->bytes.size()) - Outlet::png_bytes(frame.request.view);
+    if (png->final) stream.png_excess_bytes = std::max(excess, 0.9 * stream.png_excess_bytes);
     stream.sink->frame(frame.seq, png->final, std::move(png->bytes));
     if (png->final) {
       end(frame);

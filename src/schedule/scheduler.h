@@ -83,9 +83,9 @@ class Scheduler {
     std::string user;
     FrameSink* sink = nullptr;
     StreamPace pace;
-    std::deque<FrameId> frames;  // The oldest first.
-    Time sent_by;                // When its last PNG will have crossed the gateway's link. A notice cannot pass it.
-    double png_excess = 1;       // How far its recent PNGs were above the usual allowance.
+    std::deque<FrameId> frames;   // The oldest first.
+    Time sent_by;                 // When its last PNG will have crossed the gateway's link. A notice cannot pass it.
+    double png_excess_bytes = 0;  // How far its recent PNGs were above the usual allowance.
   };
 
   Frame* find(FrameId frame);

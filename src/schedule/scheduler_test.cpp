@@ -44,6 +44,17 @@ TEST_F(Endings, AFrameLeavesInTimeForASlowClientThoughNoHolderAnswers) {
   EXPECT_LE(delivered.back().at + send_time, kTestStart + 2000ms + kGraceMs * 1ms);
 }
 
+TEST_F(Endings, ATinyPicturesManifestDoesNotCutShortTheNextLargeOne) {
+  client_bytes_per_s = 3e6;
+  png_bytes = 40'000;
+  request_on(stream, 1, 2000, 8);
+  run_to_end(all_draw);
+  const Time asked = now;
+  request_on(stream, 2, 2000, 1024);
+  run_to_end(none_answers);
+  EXPECT_NEAR(to_seconds(delivered.back().at - asked), 1.5, 0.05);
+}
+
 TEST_F(Endings, AFrameLeavesTimeToMendLossButAShortOneIsNotRefusedForIt) {
   mend_time = 240ms;
   request(1);

@@ -119,6 +119,8 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Time now = kTestStart;
   Duration send_time{}, mend_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
+  double client_bytes_per_s = INFINITY;
+  size_t png_bytes = 0;
   bool ranks = true;
   std::vector<SentTask> sent;
   std::vector<Delivery> delivered;
@@ -151,7 +153,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     pending_.emplace_back([this, frame, manifest = std::move(picture.manifest)] {
       composed_ = manifest;
       now += std::exchange(next_compose_time, {});
-      scheduler.composed(frame, manifest.final, "", now);
+      scheduler.composed(frame, manifest.final, std::string(png_bytes, 0), now);
     });
   }
 
@@ -178,7 +180,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     delivered.push_back({Delivery::refusal, seq, now, {}, retry_limit_ms});
   }
   void superseded(int64_t seq) override { delivered.push_back({Delivery::superseded, seq, now}); }
-  Duration time_to_send(size_t) const override { return send_time; }
+  Duration time_to_send(size_t bytes) const override { return send_time + from_seconds(bytes / client_bytes_per_s); }
   Duration time_to_drain() const override { return {}; }
   Duration time_to_mend() const override { return mend_time; }
 
