@@ -3,6 +3,7 @@
 
 #include "plan/fleet_model.h"
 #include "plan/lineup.h"
+#include "plan/toll.h"
 
 namespace dlvr {
 
@@ -16,14 +17,6 @@ struct Cuts {
   Cuts no_finer_than(Level least) const;
   static Cuts all_at(Level level) { return Cuts{{~Rank{0}, ~Rank{0}, ~Rank{0}}}.no_finer_than(level); }
   bool operator==(const Cuts&) const = default;
-};
-
-// How full something is that all frames share, as a share of what it can do in this frame's time.
-struct Pressure {
-  double now = 0, usually = 0;
-  double burst = 0;   // What the floors of a few more frames would add.
-  double unfelt = 0;  // Lasting pressure up to this harms nobody, and nor does a burst up to twice this.
-  double size = 1;    // What it can do in this frame's time: effort, or bytes.
 };
 
 // No plan fills more than these shares.

@@ -84,25 +84,25 @@ TEST(ChooseCuts, NoOtherCutsDoBetterAtItsPrice) {
   EXPECT_GT(outcomes.size(), 30) << "the prices were too high or too low to test anything";
 }
 
-TEST(ChooseCuts, KeepsWithinWhatTheHoldersHaveLeftAndUsesItWellWhenItIsFree) {
-  double errors = 0, least_errors = 0;
+TEST(ChooseCuts, NoOtherCutsDoBetterAtAPriceThatItMoves) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
     const Lineup lineup = uneven_lineup(seed);
     Market market = market_of(2e5 + 3e4 * seed);
-    market.company = 0;
-    market.holders.now = seed % 4 * 0.1;
-    const double room = (kFullHolders - market.holders.now) * market.holders.size;
-    const Cuts cuts = choose_cuts(lineup, FleetModel(), market).cuts;
-    EXPECT_TRUE(cuts.is_floor() || outcome_of(lineup, cuts).effort <= room) << seed;
-    double least = outcome_of(lineup, {}).error;
-    for (const Cuts& other : all_cuts_within(market.most)) {
-      if (const Outcome outcome = outcome_of(lineup, other); outcome.effort <= room)
-        least = std::min(least, outcome.error);
-    }
-    errors += outcome_of(lineup, cuts).error;
-    least_errors += least;
+    market.steepness = seed % 3 * 10;
+    market.holders.now = market.holders.usually = seed % 4 * 0.1;
+    if (seed % 5 == 0) market.most = {{2, 5, 9}};
+    const Toll toll(market.holders, market.steepness, market.company);
+    const auto loss = [&](const Cuts& cuts) {
+      const Outcome outcome = outcome_of(lineup, cuts);
+      const double share = outcome.effort / market.holders.size;
+      return cuts.is_floor() || market.holders.now + share <= kFullHolders ? outcome.error + toll.of(share) : INFINITY;
+    };
+    const Cuts chosen = choose_cuts(lineup, FleetModel(), market).cuts;
+    const std::vector<Cuts> all = all_cuts_within(market.most);
+    ASSERT_EQ(std::ranges::count(all, chosen), 1);
+    EXPECT_LE(loss(chosen), loss(std::ranges::min(all, {}, loss)) * (1 + 1e-9));
   }
-  EXPECT_LT(errors, 1.1 * least_errors);
 }
 
 TEST(ChooseCuts, FavourMovesDetailToAFrameThatLooksBad) {

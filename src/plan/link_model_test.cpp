@@ -39,7 +39,7 @@ TEST_F(Link, GrowsWithItsTrafficUpToItsStatedLimit) {
 }
 
 TEST_F(Link, FallsToWhatItCarriesWhileManyHoldersAnswersComeLateAndThenRecovers) {
-  receive(0.3 * kPeak, 3s, 50, 300ms);
+  receive(0.3 * kPeak, 2s, 50, 300ms);
   EXPECT_LT(link.bytes_per_s(), 0.3 * kPeak);
   EXPECT_GT(link.bytes_per_s(), 0.2 * kPeak);
   link.recover(60s);
@@ -47,7 +47,7 @@ TEST_F(Link, FallsToWhatItCarriesWhileManyHoldersAnswersComeLateAndThenRecovers)
 }
 
 TEST_F(Link, RisesAtOnceWhenItCarriesMoreAgain) {
-  receive(0.3 * kPeak, 3s, 50, 300ms);
+  receive(0.3 * kPeak, 2s, 50, 300ms);
   receive(kPeak, 2100ms, 50, 0ms);
   EXPECT_GT(link.bytes_per_s(), 0.8 * kPeak);
 }

@@ -9,7 +9,7 @@ namespace {
 // A piece that would keep all its holders busy for longer is split, since smaller pieces have more holders.
 constexpr std::array<double, kPriorities> kLongestPieceSeconds{0.06, 0.45, 5};
 // Splitting about doubles the bytes, so pieces may take longer by this many times what a floor needs on the link.
-constexpr double kWeightOfLink = 2;
+constexpr double kWeightOfLink = 3;
 
 // A plan is bought again if its pieces take this many times the bytes that were paid for, and the rest would cost this
 // share of its error.
@@ -25,10 +25,10 @@ constexpr double kWidelyLate = 0.25;
 constexpr double kMostColdRegionBytes = 16e6;
 
 constexpr int kMostTrials = 7;
-constexpr double kBurstFrames = 3;
+constexpr double kBurstFrames = 2;
 // A fleet's backlog lies on a few hot holders, so even a little is felt. Bytes count as pending while they are still
 // being drawn, when they are in nobody's way.
-constexpr double kUnfeltByHolders = 0.01, kUnfeltByLink = 0.35;
+constexpr double kUnfeltByHolders = 0.01, kUnfeltByLink = 0.28;
 
 bool has_region_holder(const std::vector<Drawer>& candidates) {
   return std::ranges::any_of(candidates, [](const Drawer& candidate) { return candidate.region != 0; });

@@ -7,7 +7,7 @@ namespace {
 
 // A link is narrow if a usual floor fills it for this long.
 constexpr double kNarrowSeconds = 0.08;
-constexpr double kLongestQueueSeconds = 0.35;
+constexpr double kLongestQueueSeconds = 0.3;
 
 }  // namespace
 

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 // Requests that follow each other this closely are a drag. It starts a picture at most this often while one is out.
 constexpr Duration kDragStep = 260ms, kDragPictureStep = 190ms;
 constexpr double kDragStepsPerBacklog = 3;
-constexpr double kDragShareOfFleet = 0.3, kDragShareOfLink = 0.2;
+constexpr double kDragShareOfFleet = 0.3, kDragShareOfLink = 0.18;
 
 // Long enough for a drag's next view to take a waiting one's place, and short enough to refuse it after all.
 constexpr Duration kTightWait = 110ms;

@@ -10,7 +10,7 @@ Scenario random_scenario(uint64_t seed) {
   Scenario scenario{.grid = pick(1, 3, 5, 8),
                     .block = pick(16, 32, 256),
                     .cluster_edge = pick(0, 1, 2),
-                    .region_copies = pick("0,0,0", "1,2,3", "3,10,110"),
+                    .region_copies = pick("0,0,0", "1,2,3", "4,10,40"),
                     .holders = pick(8, 12, 24, 60),
                     .gateways = pick(1, 2, 3),
                     .groups = pick(3, 6),
