@@ -30,4 +30,5 @@ One page for each key design decision: the problem, the options with their numbe
 | | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
 | proof | [checking](checking.md) | How are pictures checked at true size? |
 | | [audit](audit.md) | Which promises were found broken? |
+| | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
