@@ -11,6 +11,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
 | | [previews](previews.md) | How does a first picture come at once, without costing detail? |
 | | [overload](overload.md) | What collapses under five times the load, or on a narrow link? |
+| | [narrow-links](narrow-links.md) | What is a byte worth, and how is a choked link noticed? |
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
 | | [beams](beams.md) | How much can neighbouring rays share? |

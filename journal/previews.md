@@ -70,3 +70,16 @@ The fleet ran so full that refinement was handed back, the [overload rules](over
 A floor is about 80 tasks of 90 ms, and ends with the slowest. Gateways hear of each other's orders only with a holder's
 next report, so two floors often pick the same holder. A task came back a median of 50 to 90 ms after its expected time, and
 a tenth of them 200 to 500 ms after (on that mismatched cluster).
+
+## Telling the other gateways
+
+That last guess was right. A holder now tells every gateway at once when an order has added 30 ms of urgent work. And since floors choose among
+the holders of level-3 regions, those got 110 copies, paid for by the fourth copy of level 1.
+
+| simulated at 3e8 a core | first picture p95, ms |
+|---|---|
+| before | 569 |
+| news of load | 520 |
+| and `region_copies` 3,10,110 | 470 |
+
+With 64 MB blocks the copies change no quality (28.6 against 29.0 dB, and 16.3 for both over 20 timesteps), and cold first pictures come 150 ms sooner.

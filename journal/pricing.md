@@ -57,3 +57,21 @@ back within a round trip.
   half of the blocks at level 3. The price now counts only if frames find other work under way when they arrive.
 - That 2.5% of the blocks was enough room for hopeful tries. In an inside view that is three cubes, all at the head of the
   ranking, so one too many moved the level-0 cut to the first block.
+
+## A search over all constants
+
+Fourteen constants of the price were moved together, by paired random perturbations on new seeds, for the sum of four simulated clusters. A fifteenth
+that did nothing was the control. It wandered by a factor of 1.8, so only large moves mean anything. The search lowered the lasting price, and
+raised that of a burst.
+
+| headline and median, eight other seeds | 3e8 a core | 1.5e8 | 300 Mbit/s |
+|---|---|---|---|
+| before | 39.5, 48 | 22.2, 35.3 | 36.5, 48 |
+| after 13 steps | 43.1, 48 | 21.6, 38.6 | 40.6, 48 |
+| after 30 | 44.0, 48 | 20.6, 39.0 | 40.8, 48 |
+
+Today's values are those of step 13, with a steepness of 40 and not 33, and `preview:30`. That gives back about 2 dB on fast cores for as much on
+slow ones. A price that grows faster with the backlog, or with the size of a floor, only moved along the same trade.
+
+On slow cores the worst frames all come in bursts, where a frame's refinement is displaced and it ends as its floor with a second to spare.
+Planning it again (`07d6379`, removed in `a26e5c1`) gave 23.5 dB against 23.3 over 32 seeds. Letting a fallback take 80% of the time left, and not 60%, gave 24.0.

@@ -39,3 +39,8 @@ Handing back does most of the work. The gap to no hedging is one frame with a mi
   ordinary bursts, and each refusal is 0 dB. The margin now follows the usual backlog.
 - **The simulator's first 40 seeds** found a timeout for a task that was made in the same instant as the picture, and so
   had not yet been sent, and frames made late by several PNGs sharing a slow link.
+- **Giving up level 3.** The bound on retries applied to the coarsest level too. Six holders that had all been slowed used it up in a second, and a
+  frame with a limit of 4 s ended after 1.3 s with 88% missing. That level now rests between tries.
+- **Many threads under one throttle.** The same trial looked like hopeful admission, but the holders' figures were wrong. An idle holder multiplied its lone
+  probe's speed by 32 threads, though `dlvr fault slow` leaves one core for all. Making the other threads skip their turns was worse, since waking them was
+  charged sixty times over. They sleep now, and the frames are whole at level 0. A real holder that shares its cores can still overrate itself while idle.
