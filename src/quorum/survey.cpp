@@ -4,6 +4,8 @@
 #include <boost/asio/thread_pool.hpp>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/fault.h"
 #include "net/endpoint.h"
 #include "net/parallel.h"
@@ -19,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kPause = 200ms;
+constexpr Duration kPortPatience = 10s;
 constexpr Duration kReportEvery = 10s;
 
 class Survey {
@@ -117,10 +120,18 @@ class Survey {
 }  // namespace
 
 std::optional<std::string> wait_for_quorum_or_turn(const NodeConfig& config) {
-  asio::io_context loop;
-  Endpoint endpoint(loop, CredentialFiles::of_catalog(config.keys_dir).load());
-  Survey survey(config, endpoint);
-  return run_until_done(loop, survey.run());
+  // If this member was killed while it rejoined, its learner outlives it for a moment, and has the port.
+  for (const Time give_up = Clock::now() + kPortPatience;; std::this_thread::sleep_for(kPause)) {
+    try {
+      asio::io_context loop;
+      Endpoint endpoint(loop, CredentialFiles::of_catalog(config.keys_dir).load());
+      Survey survey(config, endpoint);
+      return run_until_done(loop, survey.run());
+    } catch (const Fault& fault) {
+      if (fault.reason != "cannot_listen" || Clock::now() > give_up) throw;
+      spdlog::info("{}; trying again", fault.what());
+    }
+  }
 }
 
 }  // namespace dlvr

@@ -5,6 +5,7 @@ from __future__ import annotations
 import itertools
 import json
 import random
+import socket
 import subprocess
 import threading
 import time
@@ -104,6 +105,16 @@ def test_no_acknowledged_write_is_lost_while_pairs_of_members_keep_failing(clust
     assert len(acknowledged) > 10
     for member in cluster.catalog:
         assert acknowledged <= first_answer(member)
+
+
+def test_a_member_waits_for_its_last_learner_to_let_go_of_the_port(cluster: Cluster) -> None:
+    member = cluster.catalog[0]
+    member.kill()
+    port = int(member.config["catalog"]["peers"][0].rpartition(":")[2])
+    with socket.create_server(("127.0.0.1", port)):
+        member.restart()
+        wait_for(lambda: "cannot listen" in member.log.read_text(), "the member to find its port taken")
+    put(member, "after")
 
 
 def test_a_learner_that_died_does_not_keep_others_out(cluster: Cluster) -> None:
