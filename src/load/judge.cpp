@@ -50,7 +50,8 @@ ReadStream read_stream(const StreamLog& log, const Spool& spool, bool may_break)
     }
   }
   if (may_break)
-    stream.record.gateway_lost_ms = std::min(log.broke_ms.value_or(INFINITY), silent_from_ms(stream.record));
+    stream.record.gateway_lost_ms =
+        std::min({log.broke_ms.value_or(INFINITY), log.stalled_ms.value_or(INFINITY), silent_from_ms(stream.record)});
   if (log.broke_ms && !may_break)
     stream.found.push_back({"stream.broke", fmt::format("at {:.0f} ms: {}", *log.broke_ms, log.cause)});
   return stream;

@@ -22,8 +22,8 @@ constexpr double kLingerMs = 300;
 // One user's stay at one gateway.
 struct Visit {
   StreamLog log;
-  double silent_at_ms = INFINITY;  // The stream counts as dead if no message comes by then.
-  bool stalled = false;
+  double silent_at_ms = INFINITY;            // The stream counts as dead if no message comes by then.
+  double alive_ms = 0;                       // When the latest message or answer to a probe came.
   std::unique_ptr<StreamConnection> stream;  // Null if it could not be opened, or has been closed.
   std::unique_ptr<GatewayWatch> watch;
 };
@@ -87,7 +87,7 @@ class Player {
 
   bool fails_before(double end_ms) {
     Visit& visit = current();
-    const auto failed = [&] { return visit.stalled || visit.log.broke_ms; };
+    const auto failed = [&] { return visit.log.stalled_ms || visit.log.broke_ms; };
     std::unique_lock lock(mutex_);
     while (!failed() && now_ms() < end_ms) {
       failed_.wait_until(lock, to_time(std::min(end_ms, visit.silent_at_ms)));
@@ -115,7 +115,7 @@ class Player {
   }
 
   // Begins a new visit, whose log is broken from the start if no gateway takes a stream. A gateway that seems stalled
-  // may only be slow, so the old stream stays open, and is still held to its promises.
+  // may only be slow, so the old stream stays open, and what comes on it is still checked.
   void move_on() {
     if (!visits_.empty()) current().watch.reset();
     Visit& visit = visits_.emplace_back(Visit{{user_}});
@@ -133,8 +133,9 @@ class Player {
     }
     if (!visit.stream) return on_broken(visit, cause);
     if (access_.gateways.size() == 1) return;
-    visit.watch = std::make_unique<GatewayWatch>(
-        access_, visit.log.gateway, GatewayWatch::Handlers{[this, &visit](Time asked) { on_silent(visit, asked); }});
+    const GatewayWatch::Handlers probes{[this, &visit](Time asked) { on_silent(visit, asked); },
+                                        [this, &visit](const auto&) { on_alive(visit); }};
+    visit.watch = std::make_unique<GatewayWatch>(access_, visit.log.gateway, probes);
   }
 
   void close_streams_left_behind() {
@@ -151,9 +152,15 @@ class Player {
       const std::scoped_lock lock(mutex_);
       visit.log.messages.push_back({to_ms(message.arrived), message.is_frame, ticket});
       visit.silent_at_ms = INFINITY;
+      visit.alive_ms = now_ms();
     } catch (const std::system_error& error) {
       on_broken(visit, error.what());
     }
+  }
+
+  void on_alive(Visit& visit) {
+    const std::scoped_lock lock(mutex_);
+    visit.alive_ms = now_ms();
   }
 
   // Any message is a sign of life too.
@@ -161,7 +168,7 @@ class Player {
     if (!awaits_frame(visit)) return;
     const std::scoped_lock lock(mutex_);
     if (!visit.log.messages.empty() && visit.log.messages.back().at_ms > to_ms(asked)) return;
-    visit.stalled = true;
+    visit.log.stalled_ms = visit.log.stalled_ms.value_or(visit.alive_ms);
     failed_.notify_one();
   }
 
@@ -185,7 +192,7 @@ class Player {
   size_t next_gateway_;
   SentRequest newest_;  // As it was first sent.
 
-  std::mutex mutex_;  // Guards each visit's log, silent_at_ms and stalled.
+  std::mutex mutex_;  // Guards each visit's log, silent_at_ms and alive_ms.
   std::condition_variable failed_;
   std::list<Visit> visits_;
 };

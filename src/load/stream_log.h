@@ -23,6 +23,7 @@ struct StreamLog {
   std::vector<LoggedMessage> messages;
   std::optional<double> broke_ms;  // Or when it was given up, or could not be opened.
   std::string cause;
+  std::optional<double> stalled_ms;  // Its gateway's last sign of life, if it then left a probe unanswered.
 };
 
 // Throws a Fault unless the message is a frame with a seq or a proper notice.

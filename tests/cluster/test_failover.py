@@ -115,3 +115,17 @@ def test_the_benchmarks_users_lose_no_settled_request(cluster: Cluster, fault: s
     requests = [json.loads(line) for line in log.read_text().splitlines()]
     settled = [request for request in requests if request["settled"]]
     assert {(request["outcome"], request["blocks"][-1]) for request in settled} == {("final", 0)}
+
+
+def test_the_benchmark_does_not_blame_a_gateway_that_comes_back(cluster: Cluster, fault: str) -> None:
+    """Its answers come late, on streams that their users have left but not yet closed."""
+    traffic = ("--dataset", "nova", "--users", 4, "--rate", 0.4, "--seconds", 15, "--size", 256, "--limit-ms", LIMIT_MS)
+    slow_holders(cluster, 60)
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(cluster.run, "bench", *traffic, "--synth", "nova", "--gateways-may-fail", check=False)
+        wait_for(lambda: cluster.gateways[0].metrics()["dlvr_effort_ordered"] > 0, "a frame's work", pause_s=0.005)
+        strike(cluster, fault)
+        slow_holders(cluster, 1)
+        time.sleep(LIMIT_MS / 1000 + 0.3)
+        cluster.fault("heal", cluster.gateways[0]) if fault == "cut" else cluster.gateways[0].resume()
+    assert run.result().returncode == 0, run.result().stdout
