@@ -37,10 +37,11 @@ def compare_cores(runs: int) -> None:
 
 
 def frame_ms(cluster: Path, request: str) -> float:
-    """From asking to having the PNG. It fails unless every block is drawn at level 0."""
+    """From asking to having the PNG. It fails unless every block is drawn at level 0, and drawn right."""
     request_file, frame_file = cluster.with_name("request.json"), cluster.with_name("frame.png")
     request_file.write_text(request)
     report = run(DLVR, "render", "--dir", cluster, request_file, "--full-detail", "--json", "-o", frame_file)
+    run(DLVR, "verify", "--dir", cluster, "--synth", "nova", "--pixels", 300, frame_file)
     return float(json.loads(report)["took_ms"])
 
 
