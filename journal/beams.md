@@ -87,7 +87,40 @@ other seeds after any change to the kernel.
 Four sizes of beam on four targets took the kernel's compile under ASan and UBSan from 105 s to over six minutes. Neither `-O1` nor dropping the checks of
 scopes and pointers was enough alone. Together they take about a minute.
 
+## A second round
+
+The variants were again timed in turn on each stripe, on the busy Zen 5. Two copies of one build then agree to 0.1%. Figures are changes in time
+with AVX2, over the 16 views.
+
+Where a beam passes a face over two steps, it had a cut, a whole station and another cut. But a lane that passes the face in the first step
+already samples at the whole time in the second cut, and the other way round. So the station between them is needless, and every face now
+costs one station, however flat the beam meets it.
+
+| | level 3 | level 2 | level 1 | level 0 | kept |
+|---|---|---|---|---|---|
+| no whole station between two cuts for one face | −7% | −9% | −7% | | yes |
+| g++'s early scheduling, as a pragma that clang does not see | −3.5% | −4.5% | −3% | | yes, though a Zen 3 shows no gain |
+| one multiplication fewer in the series, and divisions in a loop of their own | −2% | −1.5% | −0.5% | | yes |
+| no window with AVX2, and beams of 16 rays up to a pitch of 2 | 0 | −2% | −4% | −6% | yes |
+| no map of cells for a brick that is all tinted | −0.5% | 0 | −0.5% | | yes |
+| unrolling the steps that reach several parts | +2% | +1% | | | no |
+| one test for resting values in those steps, not one a part | 0 | −0.5% | | | no |
+| other limits between the sizes of beam, batches twice as long, shorter legs | within 2% | within 2% | within 2% | | no |
+| **all together, on the cosmic web, which was not used for tuning** | −16% | −13% | −13% | −9% | |
+| the same with AVX-512 | −12% | −9% | −11% | −2% | |
+
+A Zen 3 with all its cores at work gave −10%, −11%, −6% and −6% on a 256³ supernova. Those are means of three runs that differ by up to a tenth.
+
+I took the steps that reach several parts to be bound by their long chains, since they cost twice as much for each part. Three ways of
+interleaving them gave 2%. Only doing less work paid.
+
+**Two errors that hid each other.** The series for the variance of x was fitted for its absolute error, and so was 0.75% off for narrow steps. On a
+narrow slope whose colour changes, that came to 0.2 of a level. A fit with less bias failed a test at 0.32, on a slope 1% wide.
+There a sample's rounding alone took the whole margin, and the bias had happened to point the other way. The series now starts exactly, and
+slopes up to 2% wide get exact steps. The worst error in the ray caster's tests of ordinary views fell from 0.26 to 0.11.
+
 ## What is left
 
 Shading and blending are now 40 to 55% of floors and close views, and are bound by multiplications. On shells, two samples in three still end only clear steps. Bounding a
-beam's values before sampling it would save about a sixth there, by my estimate. Aiming is 8% of a close view.
+beam's values before sampling it would save about a sixth there, by my estimate. Aiming is 8% of a close view. Every task maps its brick's cells anew, which takes 35 µs for a
+region, or about 2% of a floor. Keeping the maps would take an eighth more memory for each transfer function.

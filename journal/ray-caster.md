@@ -102,6 +102,12 @@ Rays are set up in double precision and rebased to the scene, so floats suffice 
 | g++'s scheduling before register allocation | +2% to +8% |
 | `-mtune=znver3 -mno-vzeroupper` | 0 to +4% |
 
+## Threads
+
+The aim was 13 times one thread's speed on sixteen. Idle virtual machines give 8 to 15, and mostly about 11. I looked for a serial part or an uneven
+share. But sixteen threads that each draw a whole frame do no better, and mostly worse, as they wait for the slowest core. The machines report no
+hyperthreads, and probably hide them. A busy machine flatters the ratio, since the single thread is slowed too: earlier figures of 10 to 14 were taken so.
+
 ## What was left
 
 [beams.md](beams.md) takes this up.
