@@ -2,6 +2,8 @@ import { clamp } from "./numbers.js";
 import { readManifest } from "./png.js";
 
 const GRACE_MS = 200;
+// A timer on a busy machine fires late, so it is set this far inside the grace.
+const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
 const RECONNECT_MS = 1000;
 
@@ -52,7 +54,7 @@ export class Feed {
     clearTimeout(this.#lateTimer);
     const late = () => this.#fail(ask, { status: "late", reason: "late", message: "no gateway answered in time" });
     // A frame that came in time may still be being decoded.
-    this.#lateTimer = setTimeout(() => this.#inbox.then(late), request.limit_ms + GRACE_MS);
+    this.#lateTimer = setTimeout(() => this.#inbox.then(late), request.limit_ms + GRACE_MS - REPORTING_MS);
     this.#send(request.limit_ms);
     this.#watch();
   }
