@@ -92,6 +92,7 @@ SCENARIOS = {
     ),
     "spells": Scenario("", Traffic(6, 2, (700, 2000, 8000, 8000), SIZES), faults="", also=[trials.slow_spells]),
     "stutter": Scenario(faults="", also=[trials.stutter]),
+    "saving": Scenario(faults="", also=[trials.save]),
     "leader": Scenario(also=[trials.pause_leader]),
     # Streams that cannot fail over go only to the first two gateways.
     "retire": Scenario(traffic=Traffic(2, 0, LIMITS_MS, SIZES), gateways=3, also=[trials.retire, *trials.CLIENTS]),

@@ -21,10 +21,10 @@ sys.path.append(str(Path(__file__).parents[1] / "python"))
 
 import dlvr
 from harness import Cluster, Node, etcdctl, http_call, wait_for
-from promises import check_manifests, check_pictures, check_time, describe
+from promises import COMEBACK_S, check_manifests, check_pictures, check_time, describe
 from recording import Exchange, Message, Outage, Record
 from traffic import Traffic, some_request
-from uploads import Noise, in_parallel, is_saved
+from uploads import Noise, in_parallel, is_saved, meanwhile
 
 Trial = Callable[[Record, random.Random, float], Iterator[str]]
 
@@ -117,6 +117,33 @@ def choke(record: Record, dice: random.Random, end: float) -> Iterator[str]:
     note_figures_until(end)
     print(f"(links in Mbit/s, every 2 s: {figures})")
     yield from ()
+
+
+def save(record: Record, dice: random.Random, _: float) -> Iterator[str]:
+    """Uploads go on while two holders of the newest block are out. Wipes come last, so repair need not keep up."""
+    noise, statuses = Noise(record.cluster, side=8), dict[int, int]()
+
+    def upload(block: int) -> None:
+        if block in noise.blocks:
+            statuses[block] = noise.put(block, block % 2)
+
+    def saved() -> list[int]:
+        return [block for block, status in statuses.copy().items() if is_saved(status)]
+
+    with meanwhile(upload):
+        for kind in "pause", "kill", "cut", "wipe":
+            time.sleep(COMEBACK_S)
+            blocks = wait_for(saved, "a saved block")[-20:]
+            holders = noise.holders(blocks[-1], blocks[-1] % 2)
+            if len({holder.group for holder in holders}) < 3:
+                yield f"block {blocks[-1]} was acknowledged on {holders}"
+            with record.outage(kind, *dice.sample(holders, 2)):
+                noise.assert_reads_back(blocks, dice.randrange(2))
+                time.sleep(dice.uniform(1, 3))
+    noise.wait_until_whole(saved())
+    print(f"(uploads by status: {dict(Counter(statuses.values()))})")
+    if len(saved()) < len(statuses):
+        yield "uploads were refused, though 16 holders were healthy"
 
 
 def leader_of(cluster: Cluster) -> Node | None:

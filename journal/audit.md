@@ -205,3 +205,28 @@ had 20. Short stalls were not taken for a choke. `dlvr render` and the viewer fa
 | Cluster tests fail if a node logs a bug | Stricter. |
 | Cluster tests keep their ports, know a process by its start time, and collect garbage only between tests | As strict. No limit, timing, workload or seed changed. |
 | The inlet's and the scheduler's tests, and the stage's finest level | The same checks, under new names. |
+
+## After the last fixes
+
+Another auditor, a model like the others, ran all 17 scenarios once at `289d806` with seed 3201, and `narrow` and `failover` with seed 3101, at load
+averages of 6 to 70. No scenario had checked the promise about saved blocks under load, so `saving` is new. Its 69 uploads were all saved, and read back
+while two of a block's holders were paused, killed, cut off or wiped. Of 8,858 requests none was out of order, and no picture was wrong.
+With seed 3203, 40 deletions and revocations held for all 23,575 requests. `narrow` and `failover` now pass. **`trickle` still fails.**
+
+| seen on 10 Mbit/s | who is wrong |
+|---|---|
+| Of 493 requests, two refusals and one frame were late, by 21 to 77 ms. All three were requests of 40 kB. | The product, since the clock runs at the client. The assumption that a request arrives without delay covers it. |
+| Eleven final frames had every block missing, in 9 to 32 kB, with `timeout`s that ended 283 to 617 ms before the limit. | The product. The docs describe the time kept for a PNG, but by the contract these frames' time had not run out. |
+
+Pictures with missing blocks were 67% in `bare`, 38% in `overload`, and at most 23% elsewhere. The Python client reported `late`, in time, for 4 of 165
+requests while gateways failed. Still not checked under load: failover of `dlvr render` and the viewer, refusal of uploads without three groups, and
+whether a refusal was needed or its `retry_limit_ms` would do.
+
+| change to a test or judge | verdict |
+|---|---|
+| `dlvr bench --gateways-may-fail` excuses a stalled gateway that comes back | It matches its manual, and order and pixels are still checked. But it is laxer than the contract, which sets apart only gateways that the test stopped: one missed probe excuses any gateway. `failover` lost 14 of 231 and 22 of 186 requests, so read that count beside the headline. |
+| `choke` counts as an outage of every holder | Weaker than needed: it also stops checking that a `timeout`'s work reached its holder. Judged without that excuse, nine frames were flagged. Two had tasks that arrived after 1.1 s. Seven had `failure`s of holders whose sockets had been silent for at least 1.1 to 2.3 s, which the docs count as cut off. So nothing was hidden in this run. |
+| `failover` allows 0.3 of the limit to notice a stall | Sound. The client waits a fifth of the limit for a probe, and half as long between probes. The docs do not give that figure. `late` must still come in time. |
+| The best cuts, at a price that the frame moves | As strict as at `d9bbc23`: the same 200 markets, and the exact optimum. It shares `Toll` with the product, so it checks the search and not the price. |
+| A choked link's figure falls within 2 s; the simulator's 4, 10 and 40 region copies | Both are as they first were, and pass. |
+| The stage's PNG size and client speed | Their defaults change no older test. |
