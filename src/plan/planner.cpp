@@ -22,6 +22,10 @@ size_t most_hopeful_of(size_t blocks) { return std::max({0.025 * blocks, std::mi
 // With more of the effort late than this, the plan is too big as a whole, and not only in a few hot spots.
 constexpr double kWidelyLate = 0.25;
 
+// On a swamped fleet every piece is late. A floor would then fall into single blocks, with over a hundred holders to
+// choose from for each, and planning it would stop the gateway for seconds.
+constexpr int kMostLateCoarsestSplits = 32;
+
 constexpr double kMostColdRegionBytes = 16e6;
 
 constexpr int kMostTrials = 7;
@@ -109,6 +113,7 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
   const double longest_s = kLongestPieceSeconds[static_cast<int>(terms.priority)] +
                            kWeightOfLink * assigner.floor_link_seconds() + assigner.crowding_s();
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
+  int late_coarsest_splits = 0;
   while (!waiting.empty()) {
     Allotment allotment{waiting.top()};
     waiting.pop();
@@ -118,7 +123,9 @@ PassPlan cover(Assigner& assigner, const std::vector<Piece>& pieces, const Cuts&
       allotment.sharing = assigner.share(sketch, sketch.stripes, candidates, terms.priority, terms.now);
       allotment.late = allotment.sharing.finish > terms.deadline;
     }
-    if (sketch.piece.size() > 1 && is_better_split(allotment, candidates, terms, longest_s)) {
+    const bool is_late_coarsest = allotment.late && sketch.finest == kCoarsest;
+    if (sketch.piece.size() > 1 && is_better_split(allotment, candidates, terms, longest_s) &&
+        (!is_late_coarsest || late_coarsest_splits++ < kMostLateCoarsestSplits)) {
       for (const Piece& part : assigner.lineup().split(sketch.piece)) waiting.push(assigner.sketch(part, cuts));
       continue;
     }

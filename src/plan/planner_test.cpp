@@ -137,5 +137,22 @@ TEST_F(PlannerTest, RefinementUsesTheTimeThatThereIs) {
   EXPECT_EQ(refine(lineup, 10s).cuts.level(lineup.ranking().size() - 1), 0);
 }
 
+TEST_F(PlannerTest, ASwampedFleetDoesNotBreakAFloorIntoSingleBlocks) {
+  const Geometry large{{512, 512, 512}, 32};
+  const size_t blocks = large.block_count();
+  const ReadyTimestep ready{
+      std::make_shared<const TimestepFacts>(TimestepKey{1, 0}, large, std::vector<Fingerprint>(blocks),
+                                            std::vector<Summary>(blocks)),
+      std::make_shared<const std::vector<Homes>>(blocks, Homes{0, 1, 2})};
+  for (HolderId holder = 0; holder < kTestHolders; ++holder) {
+    fleet.add_region(ready.facts->region(kCoarsest, 0), holder);
+    fleet.holders()[holder].book(Priority::urgent, 60, 0, kTestStart);
+  }
+  const Lineup lineup(large, kTestCamera, made_up_ranking(large, blocks, 1));
+  const PassPlan plan = plan_floor(lineup, ready, fleet, kCoarsest, {Priority::urgent, kTestStart, kTestStart + 2s});
+  EXPECT_LT(plan.allotments.size(), 300);
+  EXPECT_GT(plan.finish, kTestStart + 60s);
+}
+
 }  // namespace
 }  // namespace dlvr
