@@ -28,6 +28,13 @@ Two of those bounds were first too tight. Giving up the finer pass whenever the 
 its floor on a half-idle fleet. Counting all timeouts against level-3 pieces left holes in 4% of frames on slow cores. The
 simulator found both.
 
+### A plan that stopped the gateway
+
+A whole run at `2c909fb` had 23 late answers, all from one gateway. Its manifests showed floors of up to 2,300 tasks, and then 2.7 s in which its loop
+did nothing. The cause was found by reading, not by a profile: a late piece was split until it fitted, and on a swamped fleet none does. With 110 copies of
+level 3, each of up to 30,000 blocks then had over a hundred holders to weigh. A plan now splits at most 32 late pieces of level 3 (`b0b8ec2`), and one run
+since had none late. The simulator could not have shown it, since planning takes no time there.
+
 ## The way out
 
 The first version took every nearby frame's PNG off every frame's time, and then counted them all again to admit one. With
