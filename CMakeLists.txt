@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dlvr VERSION 0.2.0 LANGUAGES C CXX)
+project(dlvr VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,7 +14,7 @@ include(CTest)
 include(cmake/dependencies.cmake)
 include(cmake/folders.cmake)
 
-file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
+file(GLOB folders CONFIGURE_DEPENDS src/*/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
 foreach(list_file IN LISTS folders)
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})

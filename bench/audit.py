@@ -10,7 +10,9 @@ from __future__ import annotations
 
 import os
 import random
+import shutil
 import sys
+import tempfile
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -18,10 +20,11 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
 
+import audit_close_views as close
 import audit_trials as trials
 
-from harness import Cluster, Json, temporary_cluster
-from promises import broken_promises
+from harness import Cluster, Json, temporary_cluster, wait_for
+from promises import broken_promises, describe
 from recording import Record
 from traffic import Traffic, run, some_transfer, trouble
 
@@ -72,12 +75,17 @@ class Scenario:
     pixels: int = 16  # Of each frame are held against the reference.
     gateways: int = 2
     also: Sequence[trials.Trial] = ()
+    volume: Sequence[object] = trials.VOLUME
 
 
 SCENARIOS = {
     "mixed": Scenario(),
+    "eager": Scenario(faults=""),
     "mass": Scenario(most_out=14),
     "bare": Scenario("--slowdown 4:40 --set region_copies=0,0,0", faults="kill pause wipe cut", most_out=10),
+    "wiped": Scenario(
+        "--slowdown 1:4 --set region_copies=0,0,0", Traffic(4, 2, (100, 150, 200), ((16, 16),)), "wipe", most_out=8
+    ),
     "huge": Scenario(traffic=Traffic(3, 1, (100, 700, 2000, 8000), ((4096, 4096), (4095, 2049), (64, 64)))),
     "narrow": Scenario("--slowdown 4:40 --gateway-mbit 30"),
     "overload": Scenario("--slowdown 20:200", Traffic(24, 4, (300, 1000, 2000), ((512, 512), (1024, 768)))),
@@ -94,6 +102,30 @@ SCENARIOS = {
     "stutter": Scenario(faults="", also=[trials.stutter]),
     "saving": Scenario(faults="", also=[trials.save]),
     "leader": Scenario(also=[trials.pause_leader]),
+    "tiles": Scenario(
+        "--slowdown 1:8 --set holder.cache_mb=64",
+        Traffic(6, 4, (700, 2000, 4000), ((33, 33), (64, 64), (200, 130)), change=odd_view),
+        pixels=1024,
+        volume=("--shape", "200,193,215", "--block", 64),
+    ),
+    "borrow": Scenario(
+        "--slowdown 6:30",
+        Traffic(2, 1, (2000, 2000, 4000), ((768, 768), (1024, 613)), change=close.close_view),
+        faults="",
+        pixels=512,
+        also=[close.fail_loans, close.remake],
+        volume=("--shape", 256, "--block", 128),
+    ),
+    "hot": Scenario("--slowdown 1:2", Traffic(0, 0), also=[close.remake_hot]),
+    "blend": Scenario(
+        "--slowdown 2:10 --gateway-mbit 30 --set policy.schedule=blenders:8",
+        Traffic(2, 1, (2000, 3000, 5000), ((800, 613), (1024, 768), (700, 9)), change=close.layered_view),
+        faults="",
+        pixels=512,
+        also=[close.fail_blenders],
+        volume=("--shape", 192, "--block", 32),
+    ),
+    "idle": Scenario(traffic=Traffic(0, 0), faults="", also=[trials.follow_advice]),
     # Streams that cannot fail over go only to the first two gateways.
     "retire": Scenario(traffic=Traffic(2, 0, LIMITS_MS, SIZES), gateways=3, also=[trials.retire, *trials.CLIENTS]),
     "failover": Scenario(traffic=Traffic(0, 0), gateways=3, also=[trials.fail_gateways, *trials.CLIENTS]),
@@ -126,8 +158,19 @@ def note_stalls(_: random.Random, end: float) -> None:
             print(f"(the recorder stalled for {1000 * stall_s:.0f} ms from {datetime.fromtimestamp(began).time()})")
 
 
+def keep_frames(record: Record, broken: list[str]) -> None:
+    """Beside the logs, for each request that broke a promise."""
+    for exchange in record.exchanges:
+        if any(describe(exchange) in line for line in broken):
+            for number, frame in enumerate(exchange.frames):
+                assert isinstance(frame.body, bytes)
+                (record.cluster.dir / "logs" / f"{describe(exchange).split()[0]}-{number}.png").write_bytes(frame.body)
+
+
 def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
-    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *trials.VOLUME)
+    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *scenario.volume)
+    if close.fail_blenders in scenario.also:
+        wait_for(lambda: all(one.metrics()["dlvr_blenders_ready"] >= 8 for one in cluster.gateways), "the blenders")
     record = Record(cluster)
     holders = partial(trouble, record, scenario.faults.split(), scenario.most_out)
     gateways = partial(trouble_gateways, record, scenario.gateway_faults.split())
@@ -139,16 +182,18 @@ def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
 
     also = (partial(hold, trial) for trial in scenario.also)
     run(record, scenario.traffic, SECONDS, seed, holders, gateways, catalog, note_stalls, *also)
-    cluster.down()
     answers = [answer for exchange in record.exchanges for answer in exchange.answers]
     frames = [answer.fields for answer in answers if isinstance(answer.body, bytes)]
     counts = Counter(answer.status for answer in answers)
     counts.update(event["kind"] for frame in frames for event in frame["events"])
     counts["holed"] = sum(-1 in frame["blocks"]["level"] for frame in frames)
     print(f"{len(record.exchanges)} requests at a load average of {os.getloadavg()[0]:.0f}: {dict(counts)}")
+    cluster.wait_until_serving()  # The check of events asks who holds what.
     if trials.slow_spells in scenario.also:
         found += trials.needless_holes(record)
-    return found + broken_promises(record, *trials.TRUTH, pixels=scenario.pixels)
+    found += broken_promises(record, "--synth", "nova", "--threads", 1, *scenario.volume, pixels=scenario.pixels)
+    keep_frames(record, found)
+    return found
 
 
 def main() -> int:
@@ -160,8 +205,9 @@ def main() -> int:
             trials.enter_own_network()
         options = *CLUSTER.split(), *scenario.options.split(), "--gateways", scenario.gateways, "--seed", seed
         with temporary_cluster(*options) as cluster:
-            for line in audit(cluster, scenario, seed):
-                print("  ", line, flush=True)
+            if broken := audit(cluster, scenario, seed):
+                logs = shutil.copytree(cluster.dir / "logs", tempfile.mkdtemp(prefix=f"{name}-"), dirs_exist_ok=True)
+                print(*broken, f"The nodes' logs are in {logs}.", sep="\n", flush=True)
                 status = 1
     return status
 

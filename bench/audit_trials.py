@@ -64,6 +64,25 @@ def needless_holes(record: Record) -> Iterator[str]:
             yield f"{describe(exchange)}: {len(holes)} holes, though the holders had long recovered"
 
 
+def follow_advice(record: Record, dice: random.Random, end: float) -> Iterator[str]:
+    """One request at a time on a healthy cluster. Each is whole or refused, and a refusal's suggested limit works."""
+    sizes = (64, 64), (512, 512), (1024, 768), (2048, 2048)
+    traffic = Traffic(limits_ms=(100, 150, 200, 300, 450, 700, 1000), sizes=sizes)
+    while time.time() < end:
+        request, gateway = some_request(dice, traffic), dice.randrange(len(record.cluster.gateways))
+        exchange = record.post(request, gateway)
+        if exchange.ending and (limit_ms := exchange.ending.fields.get("retry_limit_ms")):
+            time.sleep(0.3)
+            exchange = record.post(request | {"limit_ms": limit_ms}, gateway)
+            if exchange.ending and exchange.ending.status == "refused":
+                yield f"{describe(exchange)}: refused at the suggested limit: {exchange.ending.fields}"
+        for frame in exchange.frames:
+            levels = frame.fields["blocks"]["level"]
+            if -1 in levels:
+                yield f"{describe(exchange)}: admitted, and {levels.count(-1)} of {len(levels)} blocks are missing"
+        time.sleep(0.3)
+
+
 def link_mbit(gateway: Node) -> float:
     return round(gateway.metrics()["dlvr_link_bytes_per_second"] * 8e-6)
 
@@ -100,8 +119,6 @@ def choke(record: Record, dice: random.Random, end: float) -> Iterator[str]:
 
     figures: list[list[float]] = []
     note_figures_until(time.time() + dice.uniform(4, 6))
-    outages = [Outage(holder, "cut") for holder in record.cluster.holders]  # Some go unheard for seconds.
-    record.outages += outages
     tc("qdisc add dev lo root handle 1: htb direct_qlen 100000")
     try:
         tc("class add dev lo parent 1: classid 1:1 htb rate 40mbit quantum 9000")
@@ -112,8 +129,6 @@ def choke(record: Record, dice: random.Random, end: float) -> Iterator[str]:
         note_figures_until(time.time() + 12)
     finally:
         tc("qdisc del dev lo root")
-        for outage in outages:
-            outage.ended = time.time()
     note_figures_until(end)
     print(f"(links in Mbit/s, every 2 s: {figures})")
     yield from ()
@@ -248,7 +263,8 @@ def python_user(streams: bool, record: Record, dice: random.Random, end: float) 
 
 def bench_users(record: Record, dice: random.Random, end: float) -> Iterator[str]:
     options = f"--dataset nova --synth nova --users 6 --rate 2 --size 256 --drags 0.3 --seed {dice.randrange(10**6)}"
-    options += f" --seconds {end - time.time():.0f} --pixels 64 --check-pixels 16 --gateways-may-fail"
+    options += f" --seconds {end - time.time():.0f} --pixels 64 --check-pixels 16 --holders-may-fail"
+    options += "".join(f" --gateways-may-fail {gateway.url}" for gateway in record.cluster.gateways)
     done = record.cluster.run("bench", *options.split(), "--json", check=False)
     assert done.stdout, done.stderr
     report = json.loads(done.stdout)

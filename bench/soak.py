@@ -68,7 +68,14 @@ def soak(cluster: Cluster, minutes: float) -> None:
     end = time.monotonic() + 60 * minutes
     with meanwhile(watch), meanwhile(upload), meanwhile(churn):
         while time.monotonic() < end:
-            done = cluster.run("bench", *f"{TRAFFIC} {CHECKS}".split(), "--seed", dice.randrange(10**6), check=False)
+            done = cluster.run(
+                "bench",
+                *f"{TRAFFIC} {CHECKS}".split(),
+                "--holders-may-fail",
+                "--seed",
+                dice.randrange(10**6),
+                check=False,
+            )
             result: Json = json.loads(done.stdout)
             print({key: result[key] for key in ("settled", "headline_db", "refused_share", "violations")}, flush=True)
 

@@ -21,6 +21,7 @@ endif()
 # nothing here uses.
 pkg_check_modules(hdf5 REQUIRED hdf5)
 find_library(hdf5_archive libhdf5.a HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
+find_library(hdf5_scales_archive libhdf5_hl.a HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
 add_library(static_hdf5 INTERFACE)
 target_include_directories(static_hdf5 SYSTEM INTERFACE ${hdf5_INCLUDE_DIRS})
-target_link_libraries(static_hdf5 INTERFACE ${hdf5_archive} sz z ${CMAKE_DL_LIBS})
+target_link_libraries(static_hdf5 INTERFACE ${hdf5_scales_archive} ${hdf5_archive} sz z ${CMAKE_DL_LIBS})

@@ -13,6 +13,9 @@ paths:
   /v1/frames:
     post:
       summary: Draw one frame within its time limit
+      parameters:
+        - {name: Dlvr-Link-Mbit, in: header, description: The client's link., schema: {type: number, minimum: 0.01, maximum: 1000000}}
+        - {name: Dlvr-Link-Rtt-Ms, in: header, description: Its round trip., schema: {type: number, minimum: 0, maximum: 60000}}
       requestBody: {$ref: "#/components/requestBodies/Request"}
       responses:
         "200":
@@ -49,6 +52,15 @@ paths:
           content:
             application/json:
               schema: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Triple"}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/filler/{bytes}:
+    parameters: [{name: bytes, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1048576}}]
+    get:
+      summary: Random bytes, by which a client measures its link
+      responses:
+        "200":
+          description: That many bytes.
+          content: {application/octet-stream: {}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/gateways:
     get:
@@ -109,18 +121,45 @@ paths:
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps:
+    post:
+      summary: Add timesteps at a dataset's end, unless it has them (write rights)
+      parameters: [{$ref: "#/components/parameters/name"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              description: Any other key of a Dataset but name and timesteps may be given too, and must agree with it.
+              type: object
+              oneOf: [{required: [times]}, {required: [first_timestep]}]
+              properties:
+                times: {type: array, minItems: 1, items: {type: number}}
+                first_timestep: {type: integer, minimum: 0}
+                count: {type: integer, minimum: 1, default: 1}
+      responses:
+        "200":
+          description: The Dataset, and first_timestep, the number of the first of them.
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}:
     get:
       summary: The blocks that are saved so far
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/timestep"
+        - $ref: "#/components/parameters/dataset_id"
+        - {name: check_copies, in: query, description: Also ask the holders., schema: {type: string}}
       responses:
         "200":
-          description: Their ids, rising.
+          description: Their ids, rising. `lacking_copies` has those that fewer than three holders confirm.
           content:
             application/json:
-              schema: {type: object, properties: {saved: {type: array, items: {type: integer}}}}
+              schema:
+                type: object
+                properties:
+                  saved: {type: array, items: {type: integer}}
+                  lacking_copies: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/histogram:
     get:
@@ -137,11 +176,49 @@ paths:
           description: Estimated counts, and exact totals.
           content: {application/json: {schema: {$ref: "#/components/schemas/Histogram"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}/voxels:
+    get:
+      summary: Read a box of voxels at one level
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/timestep"
+        - $ref: "#/components/parameters/dataset_id"
+        - $ref: "#/components/parameters/level"
+        - {name: min, in: query, explode: false, schema: {$ref: "#/components/schemas/Triple"}}
+        - {name: max, in: query, explode: false, schema: {$ref: "#/components/schemas/Triple"}}
+      responses:
+        "200":
+          description: The level's voxels from min up to, but without, max. Little-endian float32, x fastest.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/datasets/{name}/timesteps/{timestep}/value:
+    get:
+      summary: Read the voxel that holds a point
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/timestep"
+        - $ref: "#/components/parameters/dataset_id"
+        - $ref: "#/components/parameters/level"
+        - {name: at, in: query, required: true, explode: false, schema: {$ref: "#/components/schemas/Triple"}}
+      responses:
+        "200":
+          description: Its value, which is null where there is no data, and where it lies.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  value: {type: [number, "null"]}
+                  level: {type: integer}
+                  voxel: {$ref: "#/components/schemas/Triple"}
+                  centre: {$ref: "#/components/schemas/Triple"}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}:
     parameters: &block
       - $ref: "#/components/parameters/name"
       - $ref: "#/components/parameters/timestep"
       - {name: block, in: path, required: true, schema: {type: integer, minimum: 0}}
+      - $ref: "#/components/parameters/dataset_id"
     get:
       summary: Read a block's level-0 voxels
       responses:
@@ -182,7 +259,7 @@ paths:
     post:
       summary: Where to send blocks directly (write rights)
       requestBody: &protobuf
-        description: A message of src/protocol/ingest.proto.
+        description: A message of src/common/protocol/ingest.proto.
         content: {application/octet-stream: {}}
       responses:
         "200": *protobuf
@@ -230,12 +307,28 @@ paths:
     put:
       summary: Shut a holder out for good (admin rights)
       responses: *done
+  /v1/recovery:
+    post:
+      summary: Start rebuilding the catalog from the holders, as `dlvr recover` does (admin rights)
+      responses: &recovery
+        "200":
+          description: This gateway's latest run. Its `state` is `idle`, `running`, `done` or `failed`.
+          content: {application/json: {schema: {type: object}}}
+    get:
+      summary: How that is getting on (admin rights)
+      responses: *recovery
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
     timestep: {name: timestep, in: path, required: true, schema: {type: integer, minimum: 0}}
+    level: {name: level, in: query, schema: {type: integer, minimum: 0, maximum: 3, default: 0}}
+    dataset_id:
+      name: dataset_id
+      in: query
+      description: The `id` of the dataset's description. The call fails if another dataset has taken its name.
+      schema: {type: string}
   requestBodies:
     Request:
       required: true
@@ -281,6 +374,17 @@ components:
           properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
         background: {$ref: "#/components/schemas/Triple"}
         full_detail: {type: boolean, default: false}
+        changes:
+          description: Settings to change in the camera and the transfer function, in either form. All others are kept.
+          type: object
+          additionalProperties: false
+          properties: {camera: {type: object}, transfer: {type: object}}
+        for_timesteps:
+          description: Only for /v1/resolve. The automatic choices suit these timesteps together.
+          type: array
+          minItems: 1
+          maxItems: 16
+          items: {type: integer, minimum: 0}
         seq: {type: integer, description: Required on a stream.}
     Orbit:
       type: object
@@ -310,7 +414,9 @@ components:
         scale: {$ref: "#/components/schemas/Scale"}
         range: {$ref: "#/components/schemas/Pair"}
         linear_width: {type: number, exclusiveMinimum: 0}
-        colormap: {type: string, pattern: "^(viridis|inferno|magma|plasma|coolwarm|gr[ae]y)(_r)?$"}
+        colormap:
+          type: string
+          pattern: "^((viridis|inferno|magma|plasma|coolwarm|gr[ae]y)(_r)?|#[0-9a-fA-F]{6}( #[0-9a-fA-F]{6}){1,255})$"
         curve: {type: array, maxItems: 128, items: {$ref: "#/components/schemas/Pair"}}
         layers:
           oneOf:
@@ -347,7 +453,18 @@ components:
       type: object
       required: [request, final, blocks, events]
       properties:
+        shorthand:
+          description: The camera and the transfer function as they were given, where that was not in full.
+          type: object
+          properties: {camera: {$ref: "#/components/schemas/Orbit"}, transfer: {type: object}}
         request: {$ref: "#/components/schemas/Request"}
+        limited_by:
+          description: What kept a final frame from full detail.
+          type: object
+          properties:
+            cause: {enum: [limit, load, disk, link, gateway, failed_holders]}
+            better_limit_ms: {type: integer, description: 0 if no limit would do better.}
+        data: {type: string, description: Identifies the timestep's voxels and where they lie.}
         seq: {type: integer}
         final: {type: boolean}
         blocks:
@@ -380,7 +497,10 @@ components:
         spacing: {$ref: "#/components/schemas/Triple"}
         field: {type: string}
         units: {type: string}
+        length_units: {type: string}
+        time_units: {type: string}
         times: {type: array, items: {type: number}}
+        id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
     Histogram:
       type: object
@@ -404,6 +524,27 @@ components:
       properties:
         catalog_up: {type: boolean}
         catalog_members: {type: object, additionalProperties: {enum: [up, joining, down]}}
+        catalog_room:
+          type: object
+          properties:
+            used_bytes: {type: integer}
+            limit_bytes: {type: integer}
+            full: {type: boolean, description: New datasets and uploads are refused.}
+        policy: {type: object, description: This gateway's policy keys.}
+        certificates_expire:
+          type: object
+          description: In seconds since 1970, for this gateway and for the holders and catalog members that it reaches.
+          additionalProperties: {type: integer}
+        datasets_by_name:
+          type: object
+          additionalProperties:
+            type: object
+            properties:
+              timesteps: {type: integer}
+              ready_timesteps: {type: integer}
+              disk_bytes: {type: integer, description: All copies and regions on the holders that answer.}
+              coarse_copies: {type: integer}
+              coarse_copies_wanted: {type: integer}
         datasets: {type: integer}
         blocks: {type: integer}
         gateways: {type: array, items: {type: string}}

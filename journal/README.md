@@ -5,8 +5,15 @@ One page for each key design decision: the problem, the options with their numbe
 | area | page | the question |
 |---|---|---|
 | frames | [first-version](first-version.md) | What are later gains measured against? |
+| | [figures-of-0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | | [layout](layout.md) | Blocks alone, cubes, or coarse regions? |
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
+| | [scheduler](scheduler.md) | How few rules will do, and what does each gain? |
+| | [stability](stability.md) | Why did it collapse on real processes, and what made it steady? |
+| | [admission](admission.md) | When is a frame refused, and what limit is suggested? |
+| | [borrowing](borrowing.md) | How does the whole fleet get behind a close view? |
+| | [delivery](delivery.md) | How much time does a PNG need on its way out? |
+| | [blending](blending.md) | Does blending on other nodes pay? |
 | | [pricing](pricing.md) | Which frames get the fleet's time? Plan once, or in waves? |
 | | [floors](floors.md) | Does every frame need a coarse pass first? |
 | | [previews](previews.md) | How does a first picture come at once, without costing detail? |
@@ -18,17 +25,29 @@ One page for each key design decision: the problem, the options with their numbe
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
 | | [cold-disks](cold-disks.md) | How are 64 MB bricks read in time? |
+| | [tiles](tiles.md) | How few bytes does a cold view need? |
+| | [fresh-memory](fresh-memory.md) | Where does a large brick get decoded? |
 | | [network](network.md) | How do nodes talk? |
+| | [measuring](measuring.md) | How does a holder learn its speed, cores and link? |
+| | [gateway-cores](gateway-cores.md) | How many frames can one gateway carry? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
+| | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
+| | [recovery](recovery.md) | How is a lost catalog rebuilt? |
 | | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
+| | [deployment](deployment.md) | How do 600 machines get their keys and settings? |
 | | [recalls](recalls.md) | How does a deletion reach a gateway that is cut off? |
 | users | [ingest](ingest.md) | How do volumes get in? |
+| | [loading](loading.md) | What kept loading from the links' speed? |
+| | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
+| | [numbers](numbers.md) | How do values, slices and figures get out? |
+| | [importers](importers.md) | How does one file give one result by every route? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |
 | | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
+| | [viewer-from-anywhere](viewer-from-anywhere.md) | How does the viewer cope with proxies and slow links, and draw slices? |
 | proof | [checking](checking.md) | How are pictures checked at true size? |
 | | [audit](audit.md) | Which promises were found broken? |
 | | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |

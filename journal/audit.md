@@ -230,3 +230,128 @@ whether a refusal was needed or its `retry_limit_ms` would do.
 | The best cuts, at a price that the frame moves | As strict as at `d9bbc23`: the same 200 markets, and the exact optimum. It shares `Toll` with the product, so it checks the search and not the price. |
 | A choked link's figure falls within 2 s; the simulator's 4, 10 and 40 region copies | Both are as they first were, and pass. |
 | The stage's PNG size and client speed | Their defaults change no older test. |
+
+## The soak of 0.2.0
+
+`bench/soak.py` runs 12 slowed holders and two gateways. It makes and deletes a dataset every few seconds, and kills, pauses or wipes a holder
+every 12 s. On four cores of an AMD EPYC at `23bece2`, none of 5,040 settled requests broke a promise or was refused.
+
+| medians of five minutes | first | fourth | last |
+|---|---|---|---|
+| two gateways, MB allocated | 6.6 and 7.1 | 6.9 and 7.5 | 6.8 and 7.5 |
+| two gateways, MB of memory | 15 and 29 | 21 and 31 | 22 and 31 |
+| four holders with caches of 32 MB, MB allocated | 14 to 23 | 16 to 34 | 17 to 33 |
+| a catalog member, MB of memory | 88 | 197 | 230 |
+| a catalog member, MB of disk | 145 | 269 | 391 |
+
+Descriptors, threads and queues are flat. A member's disk has not levelled off by then: etcd trims its log files of 64 MB only once it has more than five.
+
+## The audit of 0.3.0
+
+Again by someone who wrote none of the code, with new seeds. The load average ran from 1 to 80. The promises were those of
+[promises.md](../docs/promises.md), [storage.md](../docs/storage.md#promises), revocations, borrowing, blending and tiles.
+
+| what is new | how it was checked |
+|---|---|
+| Borrowing | `audit.py borrow`: close views of 128³ blocks. Holders are killed, paused, cut off or slowed just as they borrow or lend. A dataset is deleted and made again from other voxels. |
+| Blenders | `audit.py blend`: a 30 Mbit/s gateway, and the same faults on holders that own a band. |
+| Admission | `audit.py idle`: one request at a time with no fault. It must be whole or refused, and a suggested limit is tried. |
+| Tiles | `audit.py tiles`: odd views under faults. `audit_precision.py`: every pixel, on fields and ramps that make the omitted bits matter. |
+| The upgrade, and `dlvr recover` | `audit_keeping.py`: 0.2.0 stores every kind of bit pattern. Up to all holders are killed during the conversion, again and again. Then two holders and the whole catalog are wiped, and nodes of every role fail during the recovery. |
+
+From `9b11a9c` to `1a2c692`, 31 runs of `audit.py` made 12,321 requests, 4,702 of them on the last. No frame went backwards or broke the order rule, and no `failure` was false.
+Two upgrades and recoveries gave back all 243 and 284 acknowledged blocks bit for bit. Eight deletions and revocations held against 5,376 requests.
+Under faults three pixels were wrong, all with the colours of the steep ramp below. The one that was drawn again was wrong without faults, tiles or borrowing too.
+Only 8% and 22% of the old packs were left at the first kill, since `dlvr up` returns late.
+
+| what broke | seen | could load explain it? | at `7a3b5d9` |
+|---|---|---|---|
+| A suggested limit was refused. | 3 of 8 at `9819990`, since a refusal before ranking left out the floor. Then 4 of 20, where a first forecast was 2.4 to 3.6 times too low. | No | Both causes are fixed. Not seen in two runs of `idle`. |
+| An idle cluster admitted a frame, and it had holes. | 219 of 220 blocks, at 2048² with 1,024 points and a suggested 5,841 ms (`audit.py 931 idle`). The trial missed a cost of over 3.5 times the forecast. Once also 9 of 1,083. | Only the second | Addressed ([admission.md](admission.md)). None in 54 requests. |
+| Hopeless work was recorded as a `timeout`. | Three times before `3479882`. Three times after it, each sent about one round trip before the end. | No | Still open: see below |
+| A picture that left early listed its open tasks as `timeout`s. | Once, 5.4 s before the limit of a 4096² request (`audit.py 935 huge`). | No | Narrowed, and still open: see below |
+| A blended frame's `timeout` ended 454 ms before its limit. | Once in three runs (`audit.py 9505 blend`). That time is kept for the seal, which then took under 100 ms. | No | Addressed. Not seen in two runs. |
+| A new stream's first answers were late. | They wait behind 516 pings. One Python thread answers those in 11 ms, and six in one process need 600 ms. With 24, refusals took up to 2.3 s (`audit.py 9202 eager` has six). | No | Narrowed from 2.3 s to 285 ms |
+| A steep, opaque ramp that changes colour gave wrong pixels. | Of 156,672, none at an opacity of 100 per 16 voxels, 1 at 10³, 22 at 10⁵ and 41 at 10⁶, by up to 11. Each is within the reference's range over a thousandth of a pixel. 0.2.0 does the same. | No | Fixed, but for a ray in a face: see below |
+| A transfer point at a subnormal float gave wrong pictures. | 9 of 40 frames of a field that has such values (`audit_precision.py 9303`). 0.2.0 does the same. | No | Fixed, and not seen again |
+| A view with no visible block was refused. | Three times, at limits of 100 and 150 ms (`audit.py 9505 mixed`). Admission adds the fleet's backlog even to an empty floor. | No | Fixed, and not seen again |
+| A refusal came after 221 ms. | Once, at a load of 74. | Yes | Not seen again |
+
+The late answers looked like a stall of both gateways, until they came at the same place in every run. The other scenarios now open their streams one at
+a time, and `eager` keeps the old way. The first fields of `audit_precision.py` had no exactly constant tile, and so missed the fault that `ac4c374` fixed.
+
+Not checked under load: the viewer, failover of `dlvr render`, damaged tiles at a lender, and more than 18 holders.
+
+### Tests that their authors had changed since 0.2.0
+
+These were read, and not run against broken code. No fault test of 0.2.0 has a looser limit, timing, workload or seed.
+
+| change | verdict |
+|---|---|
+| `promises.py`, the cold starts, the start rule, the 409, the upgrade, racing uploads, the store, HDF5, all-NaN, `test_launch.py`, `test_deploy.py`, `test_python_client.py` | As strict, or stricter. Sizes on disk are now measured and not worked out, but must still match exactly. |
+| Streams that vanish | As strict. It waits the same 0.5 s for no message, since pings now make the socket readable. |
+| `ATinyPicturesManifest…` | As strict: the same 50 ms, about a later deadline. |
+| The best cuts | The exact optimum as before, in 200 markets and not 400. `BuysLessWhenOthersPressOnTheHolders` has no direct heir, though `prices_test.cpp` has the feedback. |
+| `RefinementUsesTheTimeThatThereIs` | Weaker. A block counts as late from 250 ms and not 200, by its soonest finish, so nothing bounds the blocks in between. |
+| Cold bricks | The same assertions, but the pass has 300 ms and not 10 s. |
+| The inlet's tests, and `ARemovedMemberIsLeftAlone` | Deleted with their code. |
+| The upload queue | It no longer asserts that a failed holder's batch is incomplete, which the queue no longer decides. |
+| The regions' allowance | It is of the floats' size, so it is laxer by the coding's ratio. |
+| The simulator's holes | Laxer: a frame with holes scores 0 only if it is 0.5 dB below level 3. That is the headline's own rule, and the test still demands no holes. Older simulated figures do not compare. |
+| `test_catalog_chaos.py` | Both corrections are sound. Raft cannot return from three empty members, and every block must still be there after `dlvr recover`. Waiting for etcd only makes sure that there is a file to damage. |
+| `test_damaged_catalog.py` | Weaker than its first version. It counts copies that are set aside as kept, so it would miss a saved block being set aside, though it reads each back. Three of its seven cases went, among them a flip in a checksum's tag. |
+| `test_recovery.py` | Sound. A grace of 600 s keeps repair from spoiling its count of copied bytes, which is still 0. |
+| The viewer's labels | Its own assertions need no slowdown. But the frame that made it drop one had every block missing with no fault, like the second row above. Dropping the slowdown did not fix that. |
+| `NotEvenALastTryIsSentWithoutHope` | The same assertion on holders ten times as fast. |
+
+## The last audit of 0.3.0
+
+By someone who wrote none of the code, against the same promises. Two or three runs shared six cores, at load averages of 14 to 150. There were 19 runs of
+`audit.py` at `391cbfb` (seeds 9505 and 7401 to 7404) and 20 at `7a3b5d9` (7401, 7402, 7405 and 7406). No frame went backwards.
+
+| at `391cbfb`, seed 7403, unless it says otherwise | result |
+|---|---|
+| `audit_precision.py` | No wrong pixel in 140 frames. |
+| `audit_recalls.py` | 20 deletions and revocations held against 9,729 requests. |
+| `audit_keeping.py` | All 221 blocks were whole after the upgrade, and all 223 after the recovery. The conversion had ended before the first kill. |
+| `audit.py 7402 saving` | All 85 uploads were saved and read back. |
+| `audit.py hot`, which is new, at both commits | 19 datasets of one name were each drawn until a holder kept them decoded, and then deleted. All 456 frames were right. |
+
+| what broke | seen | now |
+|---|---|---|
+| **The order rule.** Blocks were missing with no event. | Once in `7405 bare`, and then in 73 frames of 575 requests in `7406 wiped`, which was written for it. A holder's "absent" leaves no record for a piece of several blocks, and recovery's new limit of 16 pieces a tick put off their next try past the end. | Fixed by `f0c7b6b` |
+| Outdated views were superseded after up to 908 ms, for a limit of 100. | `7401 huge`. They had missed their refusal, and waited for black PNGs of 4096². | Fixed by `09c0452` |
+| A holder handed back every new task that was ahead of a late one. | A copy that logged it counted 569 in three runs. 126 were needed, 419 would each have fitted alone, and 24 saved nothing. | Fixed by `59ffed4`, by reading |
+| Hopeless work was recorded as a `timeout`. | 8 frames at `391cbfb`. One cause was that only one share's round trip counted, and that is fixed. Tasks are still sent with no time left: 5 frames at `7a3b5d9`, and 53 in `wiped`. Most have limits of 300 ms or less. | Open |
+| Frames of 8 to 16 million pixels stopped drawing 280 to 660 ms before their limit. | Five in `7401 huge`, three of them black. None in `7405 huge`. | Open |
+| A pixel was 50 off. | `9505 mixed`, and again with no fault. Its ray lies in a block's face, under an opacity of 10⁶. It is right at 10³, or a thousandth of a voxel aside. | Open. It is one of the manual's assumptions. |
+| Answers were late on a gateway's link of 10 Mbit/s. | 7 of 426 and 11 of 495 in `trickle`, by up to 1.5 s. Those that were traced followed a drag of 40 kB requests, which sent more than the link carries. Two `timeout`s had time left. | Open |
+| Refusals were late, by up to 113 ms. | 5 of 3,201 in `overload`, four as 24 streams opened at once. 17 more, and one late frame, while three runs overlapped and the recorder itself stalled. | Open |
+| A refusal was needless. | Four times. Three were in a stream's first second, while its link still counted as 5 Mbit/s. | Open |
+| Seen once, and not traced | A blended frame was 46 ms late (`7401 blend`). A drag had no picture within 150 + 200 ms (`7405 narrow`). Python reported `late` though another gateway had time (`7402 failover`). A `timeout`'s task was not in its holder's log (`7406 wiped`). | Open |
+
+One alarm in `7401 bare` was the judge's: the holders' logs show that the three blamed holders had the block then.
+
+Three scenarios ran again at `ebb9468`, with 1,561 requests. The order rule held, no picture was wrong, and no frame was late.
+
+| run | seen |
+|---|---|
+| `7406 wiped` | One refusal took 262 ms. Its events were not judged: with a trial of the same fix they were 88,000, and the judge had not finished after 5 minutes. |
+| `7405 bare` | One hopeless `timeout`. Two others ended 262 and 264 ms before the limit, where 250 is allowed. That commit keeps 100 ms more for sending, which is the likely cause. |
+| `7407 mixed` | One needless refusal. |
+
+Not checked: any later commit, kills during the conversion, damaged catalog members under load, `choke`, `retire`, the viewer, failover of `dlvr render`, and more than 18 holders.
+
+### Tests that their authors had changed since `289fc95`
+
+These were read, and not run against broken code.
+
+| change | verdict |
+|---|---|
+| `test_damaged_catalog.py` | Stricter. It again demands that nothing is set aside, and the three cases are back. |
+| `test_regions_add_at_most_a_quarter` | An addition, so stricter than `289fc95`. It is laxer than 0.2.0, which held ordinary voxels to a quarter on disk. Their author measured 25.7%, and the manual now counts floats. |
+| `member_proxy.py` | As strict. It loses only delays of its own making, and can now add one on purpose. |
+| `start_rule_test.cpp`, `spare_buffers_test.cpp`, hot bricks | As strict, for the new rules. The old checks of a hot brick stay, on a small one. |
+| `pack_fuzz.cpp` | It covers more, but one check is laxer: any damage excuses any file that stays. The format does say that damaged files stay. |
+| `RefinementUsesTheTimeThatThereIs` | Stricter on late blocks, which count from 200 ms again. But its shortest time went from 1 ms to 0, needlessly: 1, 2 and 5 ms pass. It is 1 ms again. |
+| A lone user's prices | Their own backlog still costs exactly nothing. A large pass now has a price by design, which is held only within a factor of about six. |

@@ -119,8 +119,29 @@ narrow slope whose colour changes, that came to 0.2 of a level. A fit with less 
 There a sample's rounding alone took the whole margin, and the bias had happened to point the other way. The series now starts exactly, and
 slopes up to 2% wide get exact steps. The worst error in the ray caster's tests of ordinary views fell from 0.26 to 0.11.
 
+## A third round
+
+Variants ran as separate processes on one core, in turn on each scene, with packing included. Two copies of one build agree to 1 or 2%, since the machine has no
+counters of cycles. A profile of real holders with warm caches has the same shape as the benchmark's: decoding tiles is 0.5% of it, packing 4%, and the system 10%.
+
+| change in time with AVX2 | where | gain | kept |
+|---|---|---|---|
+| Aiming with a series for the reciprocal root, the camera scaled beforehand, and the divisions a column behind | floors of shells and opaque surfaces | −4% (−2% with AVX-512) | yes |
+| Pairs of voxels loaded straight into half vectors, 48 instructions for 64 | overviews at levels 0 and 1 | −2% | yes |
+| Dropping clear blocks around a box before dividing it, and no division for each row of blocks | the same floors | −0.4% | yes |
+| A fused multiply and a blend for masked sums | all | none | no |
+| `-O3` | all | 0 to +1% | no |
+
+| together, over the 16 views | level 3 | level 2 | level 1 | level 0 |
+|---|---|---|---|---|
+| AVX2 | −3% | −4% | −3% | −3% |
+| AVX-512 | −3% | −1% | +1% | 0 |
+
+I expected floors to be mostly the costs of rays and pixels. With AVX2, shading is 35% of a floor, sampling 23%, aiming and crossing 10%, and packing 5%. No pass leaves room for much more.
+Two larger ideas were counted and not built. A map of single voxels would take about 250 µs a task to make, which is more than it could skip. Bounding each station's 27 voxels first would save about 5% on shells, and nothing in fog.
+
 ## What is left
 
 Shading and blending are now 40 to 55% of floors and close views, and are bound by multiplications. On shells, two samples in three still end only clear steps. Bounding a
-beam's values before sampling it would save about a sixth there, by my estimate. Aiming is 8% of a close view. Every task maps its brick's cells anew, which takes 35 µs for a
+beam's values before sampling it would save about a sixth there, by my estimate. Every task maps its brick's cells anew, which takes 35 µs for a
 region, or about 2% of a floor. Keeping the maps would take an eighth more memory for each transfer function.

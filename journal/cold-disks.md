@@ -1,7 +1,7 @@
 # Bricks of 64 MB on cold disks
 
 Unless it says otherwise, a figure is from the simulator at true size (600 holders, 500 MB/s disks, 3 GB of cache each, 10 frames a second for
-30 s; [the command](../docs/separate-machines.md)), as a headline in dB for each seed. Level 3 alone gave 10.0. The score, the ray caster and the
+30 s; [the command](real-machines.md#the-simulator)), as a headline in dB for each seed. Level 3 alone gave 10.0. The score, the ray caster and the
 scheduler changed meanwhile (level 3 now gives 11.7), so compare figures only within a table.
 
 ## The problem

@@ -10,7 +10,7 @@ The tag `first-version` is commit `a900c90`. It is the first commit that was sho
 | `fullsize` 1 | 26.7 | 48 |
 | `collaboratory` 3 | 33.1 | 41.6 |
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the method. It already has cubes, regions and the price, since
+[figures-of-0.2.0.md](figures-of-0.2.0.md#measured) has the method. This version already has cubes, regions and the price, since
 all three were built side by side with the plain layout; [layout.md](layout.md) compares them.
 
 ## Earlier candidates

@@ -114,3 +114,49 @@ hyperthreads, and probably hide them. A busy machine flatters the ratio, since t
 
 Sampling is 45% of a level-0 zoom. At level 3, crossing and planning are 30%, and packets of 8×8 rays could share them. Rays are aimed again for every
 scene, which is 7% at level 0.
+
+## Jagged transfer functions
+
+A comb of 1,024 points cost 30 to 280 times one of 102. Two things multiplied. Its slopes are under 2% wide, so every step
+that ended on one was done again in double precision. And that exact step walked through every point between its ends.
+
+- The exact mean now comes from a tree of the slopes' integrals. Running sums would be simpler, but opacities span 18
+  decades, and a faint slope would lose its digits behind a dense one.
+- A sample's rounding moves a step's mean by the rounding over the step's whole change of value. So only steps that
+  change little are done again.
+
+On six holders a frame of 1,024 points now takes 0.8 s of processor, against 0.11 s for 102. One case is still worse than
+linear: level 3 of a nearly uniform volume, where most steps change little, counted 17 times the effort. The exact step
+has a fixed price, so that ratio cannot grow further.
+
+The score took 1.15 slopes for every step, and so expected a comb to cost what fog does: 20 to 40 times too little. It now
+counts the slopes in each band of a block's values, times the share of cells that straddle that band. For combs of 32 to
+1,024 points its estimate is within a factor of 1.6 of the count at levels 0 and 3.
+
+## The foot of a steep ramp
+
+[The audit](audit.md) found pixels up to 11 off under a ramp to an opacity of 10⁵ or more. Each lay within the reference's range over a thousandth of a pixel, and the
+tests accepted any value between a jump's sides. The definition accepts only a side, so those pixels were wrong.
+
+Slopes over 2% wide had been exempt from exact steps. But a step that reaches a distance `d` into a ramp has an opacity that grows as `d²`, so its alpha is off by up to
+`0.74 ε / d` for a sample that is off by `ε`, however wide the ramp is. The first hundredth of any steep ramp is a thin slope. It now counts as one, if the ramp would reach a depth of 200 a step.
+The benchmark's shells reach 27, at level 3.
+
+| wrong pixels of 160,000, under a spike 6% wide | 10³ | 10⁵ | 10⁶ | 10⁹ |
+|---|---|---|---|---|
+| before | 0 | 7 | 9 | 18, by up to 83 |
+| now | 0 | 0 | 0 | 0 |
+
+Those counts are before the allowance for jumps. Treating the whole ramp as delicate was not built: it would redo a step of every ray, at the cost of 150. Rays that are
+already opaque no longer get exact steps.
+
+**Two wrong guesses** about a last pixel at 0.36, where data rose from a plateau of zeros. I widened the foot, and then its margin. Both are needed by the formula above, and neither
+was the cause. The ramp had not been marked at all, since I had bounded the gradient by the step's change of value, and at a plateau's edge it is far greater.
+
+## Subnormal points
+
+A piece keeps the reciprocal of its width, which overflowed below 3·10⁻³⁹, and a sample of 10⁻⁴² has three digits. Scaling all values by a power of two cannot work, since one brick may hold 10⁻⁴²
+and 10³⁸. Instead such a piece is right for a step that rests at its start or crosses it whole, and zero always starts one. Other steps that end there are redone in double precision, but
+only in a brick that has tiny voxels. So a logarithmic scale from 10⁻¹⁰⁰ over empty space costs nothing.
+
+The new test found a third fault, among ordinary values. Data that rested exactly on a point, less than one float before the next point, took the mean colour of that gap.

@@ -1,7 +1,140 @@
 # What real machines taught
 
-[The figures](../docs/separate-machines.md) come from a rehearsal on 25 virtual machines, then 612, and later 107. Every fault below had
+The first two sections are about version 0.3.0. The others are about 0.2.0, which ran on 25 virtual machines, then 612, and later 107, warm. Every fault in them had
 passed all tests on one machine.
+
+## The reworked scheduler on 100 holders
+
+After the next section's runs, the scheduler was reworked on one machine. It then had 40 minutes on 100 holders, which took 84 core-hours.
+[The manual's table](../docs/separate-machines.md) has the runs with default settings, and with blenders. The seeds differ from the earlier runs'.
+
+| aim | before (`3479882`) | after (`30c9f7b`) | |
+|---|---|---|---|
+| 36 dB cold at 500 MiB/s | 23.1, 28.1, 27.7 | 32.8, 32.6, 27.5 | missed |
+| no holes there | none | none | met |
+| a first picture within 700 ms there (p95) | 1,620, 1,190, 1,170 | 704, 860, 897 | missed |
+| 30 dB cold at 150 MiB/s | 26.0, 22.9, 17.2 | 30.2, 20.9, 29.2 | missed |
+| 28 dB through 100 Mbit/s | 0 | 0 | missed |
+| nothing late or holed at five times the load | 25 late and 11 holed, of 765 settled | 9 and 6, of 1,149 | missed |
+
+**Cold frames.** Commit `a885aff` reuses the memory that bricks are decoded into. It is one of three commits between the first two pairs of rows, whose seeds differ too.
+
+| | seeds | headline, dB | median, dB | holed | first picture, ms (p95) |
+|---|---|---|---|---|---|
+| 500 MiB/s, `b78bbcc` | 1183, 1139, 1188 | 28.6, 30.9, 29.5 | 39.7, 39.7, 39.5 | 1, 0, 1 | 850, 1230, 1250 |
+| 150 MiB/s, `b78bbcc` | the same | 32.6, 26.9, 24.7 | 39.2, 38.3, 38.8 | 0, 0, 1 | 1080, 1200, 1170 |
+| 500 MiB/s, `30c9f7b` | 1048, 1201, 1247 | 32.8, 32.6, 27.5 | 40.7, 40.2, 40.2 | 0, 0, 0 | 700, 860, 900 |
+| 150 MiB/s, `30c9f7b` | the same | 30.2, 20.9, 29.2 | 38.9, 39.3, 39.5 | 0, 0, 0 | 710, 650, 700 |
+| 500 MiB/s, `30c9f7b`, `fine-piece:0.1+borrow:1e9` | 1048, 1201 | 30.0, 32.1 | 40.6, 41.5 | 0, 0 | 680, 760 |
+
+Holders used 15% of their processors at the median, and prices were mostly near zero. The worst frames were of three kinds:
+
+- Most had one small finer pass, which ended after 1.5 to 1.8 s and left no time for another. One had 30 tasks and 0.02 s of the fleet, and came out at 23.7 dB.
+- Some overviews sent 1,500 to 2,100 tasks, took nearly twice the expected effort, and had about 20 open at the end. They had 31 dB, or a hole, or fell to their floor of 19 dB.
+- In a burst, prices rose and two frames stayed at or near their floors.
+
+The fear had been that 0.42 s is too little for cold backups. Few frames fell back to their floors, so `rescue:0.45` was not run.
+
+**A send can stall for 200 ms.** That made all four late frames at ordinary load. Of 1,825 pictures in nine such runs, 19 took over 150 ms to send, where 2 MB
+usually take 40. A final frame that uses all its time leaves at about 2,000 ms, so it cannot afford that. The first guess was a retransmission timeout. But in a run with the
+gateway's TCP counters read every 20 ms, the one stall came with no timeout, retransmission or window probe. The next guess, untested, is BBR's probe of the
+round trip, which holds a connection to four packets for 200 ms. Whatever the cause, leaving 90 ms earlier would have saved all four.
+
+**The narrow link.** A floor brings 2.5 MB on average and up to 8, and drags add theirs. The link carried 10 of its 12.5 MB/s, with nine blocks in ten at level 3.
+With default settings the gateway's figure for it swung between 4 and 13 MB/s, and floors were refused as needing 3 s. The guess was that too many holders
+answer at once, since a floor had 80 tasks. Fewer tasks alone gained little, and holding finer passes back as well gained much:
+
+| warm, 100 Mbit/s | seeds | tasks in a floor | median, dB | late | refused, of 77 | holed |
+|---|---|---|---|---|---|---|
+| `30c9f7b` | 1048, 1201 | 79, 78 | 20.9, 21.0 | 8, 8 | 20, 15 | 3, 2 |
+| with `floor-grain:0.2+floor-piece:0.3+fine-grain:0.4` | 1048 | 17 | 22.4 | 10 | 9 | 5 |
+| with those and `free:0+lone:7.5+fullest:0.5` | 1048, 1201 | 13, 15 | 27.7, 29.3 | 0, 2 | 7, 3 | 1, 3 |
+| `7a3b5d9`, which leaves room for three floors on an idle link too | 1122 | 64 | 28.3 | 6 | 7 | 3 |
+
+Every headline was 0. The last three words were not run alone, so the grains may still be part of the third row's gain. On seed 1247 the defaults also starved
+a stream 7 times.
+
+**Blending was hardly tried.** With `blenders:8` the count of ready blenders swung between 0 and 10, and only 3 pictures were blended in three runs. Yet more
+requests were refused than without it, and the link's figure fell to 3 MB/s. Neither cause was found.
+
+**Five times the load** fills the gateway's link, at 70 to 80 MB/s, and the gateway's process takes 1.2 to 1.3 cores. Every refusal of the first run came in its first 14 s,
+while its 35 streams were new. Five of the nine late answers were refusals.
+
+**What disturbed the runs.** Two holders' machines were lost for good, one during the third row above and one during the warm runs. The cause is unknown: the fullest of 33
+other holders had 850 MB of memory to spare. Up to 300 copies of regions were made again after some restarts, during the start of the run that followed. Our script restarted the gateway before one of
+the two parts of a second narrow run of `7a3b5d9` had ended (seed 1059). The other part had a median of 29.1 dB, and 1 late and 1 refused of 34. The falling link was run once only.
+
+## Cold disks, tiles and the new scheduler
+
+Gateways ran commit `3479882`, and holders its near ancestor `9819990`, on seeds 1052, 1121 and 1136. The method is [the manual's](../docs/separate-machines.md#method), with
+`--close-views 0.3` and 18 users' machines for the 600. *Capped* is `gateway.link_mbit = 350`, and *jumbo* is packets of 9,000 bytes between holders and gateways.
+On 100 Mbit/s, blending was on.
+
+| run | headline, dB | median, dB | late | refused | holed | first picture, ms (p95) |
+|---|---|---|---|---|---|---|
+| **600 holders**: 450 settled requests, of 760 to 1,010 | | | | | | |
+| cold, 500 MiB/s, first 30 s | 0 | 41.7 | 21 | 25 | 12 | 2140 |
+| cold, 500 MiB/s, capped | 12.3, 7.4, 20.7 | 40.9, 41.2, 42.5 | 4, 4, 1 | 3, 8, 1 | 9, 10, 6 | 1600, 1620, 1510 |
+| cold, 150 MiB/s, capped | 0, 0, 9.8 | 37.5, 37.0, 40.7 | 8, 17, 2 | 15, 19, 1 | 7, 17, 14 | 1870, 2010, 1940 |
+| cold, 500 MiB/s, capped, a site lost in mid-run | 0 | 38.1 | 12 | 27 | 10 | 1850 |
+| cold, 500 MiB/s, capped, 40 frames a second for 25 s (1,000 settled) | 0 | 27.5 | 67 | 128 | 89 | 2020 |
+| cold, 500 MiB/s, capped, `schedule=level:3`, 30 s | 0 | 27.7 | 0 | 0 | 32 | 2010 |
+| cold, 500 MiB/s, jumbo | 24.7, 26.8 | 43.4, 43.4 | 2, 1 | 0, 0 | 4, 7 | 1280, 1310 |
+| warm, jumbo | 27.3 | 45.4 | 1 | 0 | 10 | 850 |
+| **100 holders**: 77 settled requests, of 100 to 170 | | | | | | |
+| cold, 500 MiB/s | 23.1, 28.1, 27.7 | 40.3, 41.3, 42.5 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 1620, 1190, 1170 |
+| cold, 150 MiB/s | 26.0, 22.9, 17.2 | 40.9, 40.8, 41.1 | 0, 1, 0 | 0, 0, 0 | 1, 0, 1 | 1200, 1260, 1110 |
+| warm | 26.7 | 42.1 | 0 | 0 | 0 | 1050 |
+| warm, five times the load for 30 s (255 settled) | 0, 0, 0 | 33.2, 35.8, 35.0 | 20, 0, 5 | 10, 16, 13 | 4, 3, 4 | 2090, 1880, 1760 |
+| warm, the gateway on 100 Mbit/s | 0, 0, 0 | 19.0, 19.7, 19.7 | 19, 7, 6 | 30, 18, 22 | 3, 13, 7 | 2070, 2160, 2090 |
+| warm, that link falls to 100 Mbit/s in mid-run (the first for 30 s) | 0, 0, 0 | 32.1, 30.8, 32.9 | 3, 3, 5 | 4, 11, 10 | 4, 5, 6 | 2090, 2060, 2130 |
+
+The aims were 35 dB cold at 500 MiB/s and 30 at 150 on 600 holders with
+nothing late, 36 and 30 on 100, 28 through a gateway on 100 Mbit/s, and five times the load without a late frame. **All were missed.** Version 0.2.0
+was not run beside them, since it cannot read tiles. Its earlier runs on 100 holders had 32.4 dB warm, and 29.4 and 14.4 cold, so only the last has improved.
+
+**Late frames on 600 holders.** The guess was the gateway's loop, which was 60 to 100% busy at 1.7 frames a second. But its profile is flat (`Assigner::share` 7%,
+recovery 7%, `malloc` 12%), and its largest entry is being woken. At 30 MB/s the machine takes in 55,000 packets a second and sends 49,000, and its tunnel
+reaches a full core in bursts. One late frame was composed at 1,984 ms and arrived at 2,919, in a burst of 33 MB. Many finals leave at about 2,000 ms, with no margin for that.
+Jumbo packets remove nearly all late frames, and all refusals, which points to the cost of a packet.
+
+| cold, 500 MiB/s, commit `9819990`, 60 s | seed | headline / median, dB | late | refused | holed |
+|---|---|---|---|---|---|
+| defaults | 1152 | 0 / 41.2 | 25 of 926 | 36 | 25 |
+| | 1025 | 0 / 42.2 | 21 of 1,037 | 15 | 16 |
+| `gateway.link_mbit = 350` | 1025 | 14.6 / 41.1 | 7 of 1,037 | 1 | 8 |
+| | 1153 | 16.4 / 42.3 | 4 of 939 | 2 | 9 |
+
+The cap was chosen from one run on seed 1, in which pairs of gateways had the defaults (2.4 dB), the cap (25.8) and eight blenders (11). That flattered it.
+It has a cost too: the link's price then keeps some frames with an estimated error above 200 at their floor. Leaving out every frame of 0 dB, the worst 5%
+had 23 to 24 dB with the cap, 28 with jumbo packets, and 21 at level 3.
+
+**Blending on holders lost.** With 100 warm holders and a gateway on 100 Mbit/s, three seeds each:
+
+| | median, dB | refused, of 77 | late | holed |
+|---|---|---|---|---|
+| no blenders, `9819990` | 29.7, 28.6, 30.0 | 3, 8, 5 | 2, 7, 3 | 3, 5, 6 |
+| eight, `3479882` | 19.0, 19.7, 19.7 | 30, 18, 22 | 19, 7, 6 | 3, 13, 7 |
+
+One run of `9819990` with eight had 20.0 dB, so the commits' other differences do not explain it. The cause was not found. This network delays the first packet
+between two machines that have not spoken for half a minute, which may harm blending and borrowing more than a real one would.
+
+**Warm frames got no better.** One run each on 100 holders, on different seeds: raw packs had 30.0 / 46.6 dB and a first picture within 370 ms (`b1a28e4`), and tiles 31.0 / 42.3
+and 790 ms (`9819990`), then 26.7 / 42.1 and 1,050 ms (`3479882`). At five times the load `9819990` had 13.9, 1.3 and 0 dB, with 2, 1 and 10 late.
+
+**Loading** 4096³ on 100 holders took 7.3 minutes with raw blocks, and 3.5 with coded ones. Converting those 1.2 TB to 384 GB of tiles took about 100 s at full speed.
+
+| also seen | |
+|---|---|
+| A frame ended as its floor though nearly all its refinement had come | One last backup was still open. On 100 holders the worst frame of most rehearsals was of this kind. |
+| A frame of 27,849 blocks sent 20,384 tasks | The median is 137, and 1% have over 2,650. Nothing bounds the count. |
+| The first 8 s after gateways restart are the worst | Up to 11 of 95 requests were late. Every run in the tables had a warm-up. |
+| New streams 60 ms from their gateway were refused | Slow start was taken for a narrow link (`572da9f`). |
+
+**Spoilt runs.** Our script restarted the gateways at the end of three runs: seed 1153 with the defaults lost most of its record, and the manual gives the first 30 s of the
+other two. In the capped run on seed 1152 five of the 18 parts never began, because the overview that finds favourite features was refused.
+
+**Next to try:** a send reserve that grows with the bytes still on order, a bound on a frame's tasks, fewer packets for reports and acknowledgements, and the cause of blending's loss.
 
 ## Why one machine was not enough
 
@@ -95,6 +228,12 @@ answers show off each frame's time.
 
 ## The simulator
 
+At true size, with 120 timesteps in place of one, it gave 16 dB where one gave 29 to 34, and level 3 gave 11.7.
+
+```sh
+dlvr simulate --block 256 --slowdown 1:10 --core-effort 6e8 --disk-mb-per-s 500 --cache-mb 3000 --rtt-ms 60 --timesteps 1
+```
+
 Given the fleet's measured speed it has the latencies within 20%, and the headline within 1 dB. It puts 25% of blocks at level 0, and
 the real run 7%. The likely cause, untested, is that its summaries come from a volume of 512³, whose coarse levels lose far more than
 those of 8192³: its median at level 3 is 16 dB, and the real one 28. No constant was fitted to close the gap.
@@ -106,6 +245,32 @@ On 100 holders its latencies were 31 to 46% too low, so the agreement on 600 may
 A run's pixels cost a core-hour. Fewer pixels bias the headline down, and separate seeds change the traffic's favourites. So
 `dlvr bench --part` deals one plan's users among machines, and `--log` lets their results be joined. On 48 cores, at idle priority,
 one run was checked during the next.
+
+## Faults on 25 machines
+
+There were 18 one-core holders and six gateways of 2 cores, with ordinary packets, and users 40 to 80 ms away. In each trial 18 users ask for
+120 settled frames of 384² in 30 s, with drags, from 256³ voxels. Meanwhile about 100 blocks are uploaded. Cuts, loss and caps last 15 s.
+These are single runs of commit `b6a4b56` (§: `b347e4c`, whose frames went by CUBIC).
+
+| trial | lost with a gateway | final frame, ms (p50 / p95) | headline, dB |
+|---|---|---|---|
+| § calm | | 355 / 562 | 48 |
+| § power loss on a block's three holders, straight after its 200 | | 376 / 616 | 48 |
+| § power loss everywhere | 23 | 379 / 880 | 48 |
+| two sites cut off from four | 0 | 371 / 1831 | 27.6 |
+| a site is not heard | 0 | 288 / 756 | 43.3 |
+| a site hears nothing | 0 | 267 / 1285 | 35.4 |
+| § a site lost | 3 | 381 / 875 | 47.9 |
+| 1% of packets lost | | 401 / 1552 | 48 |
+| § a site's disks at 20 operations and 2 MiB a second | | 397 / 634 | 48 |
+| every node's clock up to 6 hours out, then a load | | 270 / 511 | 48 |
+| a holder, and a gateway with its catalog member, destroyed; replaced afterwards | 3 | 253 / 487 | 48 |
+| 1024² | | 607 / 1578 | 40.9 |
+| 1024², and 1% of packets lost | | 740 / 1627 | 36.5 |
+
+No request was refused or had a late frame, and all 1,970 acknowledged blocks were read back at the end. In the three partitions the cut-off
+gateways hung up, and others answered their users in time. Without BBR, that last trial had 20 late
+requests and 143 refused.
 
 ## Every run on 600 holders
 
@@ -171,7 +336,7 @@ packets. *Cut* is its link at 250 Mbit/s. Loading took 6 minutes and the regions
 | § seed 1 | `554f3cc` | 0 | 0 | 0 | 38.0 | 48.0 | 262 / 588 | 1442 | 104–111 |
 
 ¶ Our script restarted the gateway in the run's last second. That lost one run's result, which is why seed 1 was run again. It also caused one late
-request in each of the second and fourth rows. The manual leaves that one out of its count, but not out of the headline.
+request in each of the second and fourth rows.
 
 § Meant to be `schedule=level:3`, but our script failed to set the key, and the manifests show the default policy. So there is still no fair run of that baseline.
 

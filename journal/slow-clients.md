@@ -21,6 +21,8 @@ A small `SO_SNDBUF` was not tried. It would also cap the bytes in flight, and so
 
 ## Telling the scheduler how long sending takes
 
+This is how 0.2.0 did it. [delivery.md](delivery.md) has what replaced it.
+
 With that option a write lasts about as long as the sending, so writes can be timed (`api/send_meter.h`). These choices
 are reasoned, not measured against each other:
 

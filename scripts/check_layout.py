@@ -10,7 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 SRC = Path(__file__).parents[1] / "src"
-CLOCKLESS = {"picture", "volume", "render", "composite", "score", "placement", "plan", "queue", "schedule", "sim"}
+FOLDERS = {path.name: path for path in sorted(SRC.glob("*/*"))}
+CLOCKLESS = {"view", "volume", "render", "composite", "score", "placement", "plan", "queue", "schedule", "sim"}
 TYPE_DEFINITION = re.compile(
     r"^(?:struct|class|enum class) (?:alignas\(\d+\) )?(\w+)(?: final)?(?: : [^{;]+)? \{", re.M
 )
@@ -19,7 +20,7 @@ INNER_NAMESPACE = re.compile(r"^namespace (?!dlvr \{).*?^\}  // namespace", re.M
 
 
 def declared(folder: str, keyword: str) -> set[str]:
-    text = (SRC / folder / "CMakeLists.txt").read_text()
+    text = (FOLDERS[folder] / "CMakeLists.txt").read_text()
     found = re.search(rf"\b{keyword}((?:\s+[a-z_]+(?=[\s)]))*)", text)
     return set(found[1].split()) if found else set()
 
@@ -35,13 +36,13 @@ def reachable(folders: set[str], path: tuple[str, ...] = ()) -> set[str]:
 
 def problems() -> Iterator[str]:
     definitions = defaultdict(list)
-    for folder in sorted(path.name for path in SRC.iterdir()):
+    for folder, path in FOLDERS.items():
         allowed = reachable({folder})
         allowed_in_tests = allowed | reachable(declared(folder, "TEST_USES"))
-        for file in sorted([*(SRC / folder).glob("*.h"), *(SRC / folder).glob("*.cpp")]):
+        for file in sorted([*path.glob("*.h"), *path.glob("*.cpp")]):
             text, is_test = file.read_text(), "test" in file.stem.split("_")
-            for used in re.findall(r'^#include "(\w+)/', text, re.M):
-                if (SRC / used).is_dir() and used not in (allowed_in_tests if is_test else allowed):
+            for used in re.findall(r'^#include "\w+/(\w+)/', text, re.M):
+                if used in FOLDERS and used not in (allowed_in_tests if is_test else allowed):
                     yield f"{file}: includes {used}/, which its CMakeLists.txt does not list under USES"
             if folder in CLOCKLESS and not is_test and "Clock::now" in text:
                 yield f"{file}: reads the clock; have the time passed in"

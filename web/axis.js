@@ -1,5 +1,5 @@
 import { make } from "./dom.js";
-import { clamp, digitsFor, formatValue } from "./numbers.js";
+import { clamp, digitsFor, formatValue, roundStep } from "./numbers.js";
 
 const MOST_TICKS = 7;
 
@@ -12,6 +12,14 @@ export class Axis {
     this.bins = histogram.counts.length;
   }
 
+  /**
+   * Whether it lays out this style's range.
+   * @param {Style} style
+   */
+  fits({ scale, range }) {
+    return this.histogram.scale === scale && String([this.edges[0], this.edges[this.bins]]) === String(range);
+  }
+
   /** @param {number} position */
   valueAt(position) {
     const bin = clamp(Math.floor(position * this.bins), 0, this.bins - 1);
@@ -20,14 +28,21 @@ export class Axis {
 
   /** @param {number} value */
   positionOf(value) {
-    const bin = clamp(this.edges.filter((edge) => edge <= value).length - 1, 0, this.bins - 1);
+    let bin = 0;
+    for (let end = this.bins; end - bin > 1; ) {
+      const middle = (bin + end) >> 1;
+      if (this.edges[middle] <= value) bin = middle;
+      else end = middle;
+    }
     return (bin + (value - this.edges[bin]) / (this.edges[bin + 1] - this.edges[bin])) / this.bins;
   }
 
   /** Labels at round values, each placed by its position. */
   tickLabels() {
-    const decades = this.histogram.scale === "linear" ? [] : this.#spaced(this.#decades());
-    const values = decades.length >= 3 ? decades : this.#spaced(this.#evenValues());
+    const decades = this.#decades(1);
+    const choices = [decades, [1, 3, 2, 5].flatMap((digit) => this.#decades(digit))];
+    const round = choices.map((choice) => this.#spaced(choice)).find(({ length }) => length >= 3);
+    const values = round ?? this.#spaced([...decades, ...this.#evenValues()]);
     const digits = digitsFor(this.edges[0], this.edges[this.bins]);
     return values.map((value) => {
       const label = make("span", "", formatValue(value, digits));
@@ -36,19 +51,20 @@ export class Axis {
     });
   }
 
-  /** The largest first, after zero. */
-  #decades() {
+  /**
+   * `digit` times each power of ten: the largest first, after zero. A linear scale has none.
+   * @param {number} digit
+   */
+  #decades(digit) {
+    if (this.histogram.scale === "linear") return [];
     const top = Math.floor(Math.log10(Math.max(-this.edges[0], this.edges[this.bins])));
-    const powers = Array.from({ length: 80 }, (_, n) => Number(`1e${top - n}`));
+    const powers = Array.from({ length: 80 }, (_, n) => Number(`${digit}e${top - n}`));
     return [0, ...powers.flatMap((power) => [power, -power])];
   }
 
   #evenValues() {
     const [low, high] = [this.edges[0], this.edges[this.bins]];
-    const least = (high - low) / (MOST_TICKS - 1);
-    const step = Math.min(
-      ...[1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(least))).filter((n) => n >= least),
-    );
+    const step = roundStep((high - low) / (MOST_TICKS - 1));
     return Array.from({ length: MOST_TICKS }, (_, n) => (Math.ceil(low / step) + n) * step);
   }
 

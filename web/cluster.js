@@ -1,3 +1,4 @@
+import { findAlarms } from "./alarms.js";
 import { byId, make } from "./dom.js";
 import { formatBytes, formatCount, formatSeconds, formatValue } from "./numbers.js";
 
@@ -9,7 +10,9 @@ export async function showCluster(gateways) {
     /** @type {ClusterStatus} */
     const status = await gateways.call("/v1/status");
     status.holders = status.holders.filter((holder) => !isRetired(holder));
-    byId("cluster-cards").replaceChildren(...cards(status));
+    const { alarms, silent, unchecked } = await findAlarms(status, gateways);
+    byId("alarms").replaceChildren(...alarms.map((alarm) => make("li", "", alarm)));
+    byId("cluster-cards").replaceChildren(...cards(status, silent, unchecked));
     byId("holders").replaceChildren(...holderRows(status.holders));
     byId("cluster-problem").textContent = "";
   } catch (error) {
@@ -22,22 +25,23 @@ function isRetired({ state, draining, copies }) {
   return state === "down" && draining && copies === 0;
 }
 
-/** @param {ClusterStatus} status */
-function cards({ holders, repair, catalog_up, datasets, blocks, gateways }) {
+/** @param {ClusterStatus} status @param {number} silent @param {number} unchecked */
+function cards({ holders, repair, catalog_up, catalog_members, datasets, blocks, gateways }, silent, unchecked) {
   /** @type {(figure: string, label: string, bad?: boolean) => HTMLElement} */
   const card = (figure, label, bad) => make("div", bad ? "bad" : "", make("strong", "", figure), label);
   const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
   const repairing = repair.copies_to_make > 0 ? `; ${formatSeconds(repair.seconds_left)} of repair left` : "";
+  const members = Object.values(catalog_members);
+  const voting = members.filter((state) => state === "up").length;
   return [
     card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, down > 0),
     card(formatCount(blocks), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
     card(formatCount(repair.blocks_short), `short of copies${repairing}`, repair.blocks_short > 0),
     card(formatCount(repair.blocks_unreadable), "with no live copy", repair.blocks_unreadable > 0),
-    card(
-      catalog_up ? "Up" : "Down",
-      `catalog; ${gateways.length} ${gateways.length === 1 ? "gateway" : "gateways"}`,
-      !catalog_up,
-    ),
+    card(`${voting} of ${members.length}`, "catalog members vote", !catalog_up || voting < members.length),
+    unchecked > 0
+      ? card(String(gateways.length), `gateways; ${unchecked} cannot be checked from this address`, silent > 0)
+      : card(`${gateways.length - silent} of ${gateways.length}`, "gateways answer", silent > 0),
   ];
 }
 

@@ -1,11 +1,24 @@
+import { Refusal } from "./gateways.js";
 import { clamp } from "./numbers.js";
 import { readManifest } from "./png.js";
 
-const GRACE_MS = 200;
+export const GRACE_MS = 200;
 // A timer on a busy machine fires late, so it is set this far inside the grace.
 const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
 const RECONNECT_MS = 1000;
+/** @type {Notice} */
+const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
+/** @type {Notice} */
+const NOT_OPEN = { status: "unconnected", reason: "not_open", message: "The stream of pictures has not opened yet." };
+/** @type {Notice} */
+const BLOCKED = {
+  status: "unconnected",
+  reason: "blocked",
+  message:
+    "The gateway answers, but its stream of pictures cannot be opened. A proxy on the way must pass WebSockets, and " +
+    "the browser's Host. Or this token has too many streams open.",
+};
 
 /**
  * @typedef {object} Ask One request, which keeps its deadline when it is sent again to another gateway.
@@ -16,7 +29,8 @@ const RECONNECT_MS = 1000;
  *
  * @typedef {object} Listener
  * @property {(frame: Frame, newest: boolean) => void} frame `newest` is whether it answers the newest request.
- * @property {(notice: Notice) => void} problem The newest request was refused, or is late.
+ * @property {(notice: Notice) => void} problem The newest request was refused or is late, or no picture has come for
+ *   as long as a request may take.
  * @property {(url: string) => void} connected
  */
 
@@ -28,6 +42,14 @@ export class Feed {
   #socket;
   #url = "";
   #failuresInARow = 0;
+  #hasWorked = false;
+  /**
+   * What is known to keep a stream from opening.
+   * @type {Notice | undefined}
+   */
+  #obstacle;
+  /** Whether the gateway answered a plain call after its stream last failed to open. */
+  #answersCalls = false;
   #seq = 0;
   /**
    * The requests that may still get a frame, by seq.
@@ -35,6 +57,12 @@ export class Feed {
    */
   #asks = new Map();
   #lateTimer = 0;
+  /**
+   * When the first request since the last picture or refusal was made.
+   * @type {number | undefined}
+   */
+  #unansweredSince;
+  #silenceTimer = 0;
   #watching = false;
   #heardAt = 0;
   #inbox = Promise.resolve();
@@ -52,11 +80,31 @@ export class Feed {
     this.#forget((old) => deadlineOf(old) < ask.askedAt);
     this.#asks.set(ask.seq, ask);
     clearTimeout(this.#lateTimer);
-    const late = () => this.#fail(ask, { status: "late", reason: "late", message: "no gateway answered in time" });
+    const late = () => this.#fail(ask, this.#silence);
     // A frame that came in time may still be being decoded.
     this.#lateTimer = setTimeout(() => this.#inbox.then(late), request.limit_ms + GRACE_MS - REPORTING_MS);
+    this.#timeSilence(ask);
     this.#send(request.limit_ms);
     this.#watch();
+    if (this.#obstacle) this.#fail(ask, this.#obstacle);
+  }
+
+  /**
+   * In a drag, no request is the newest for long enough to be late. But some picture is due within each limit.
+   * @param {Ask} ask
+   */
+  #timeSilence(ask) {
+    clearTimeout(this.#silenceTimer);
+    const since = (this.#unansweredSince ??= ask.askedAt);
+    if (since === ask.askedAt) return;
+    const report = () => this.#unansweredSince === since && this.#awaited && this.#listener.problem(this.#silence);
+    const waitMs = since + ask.request.limit_ms + GRACE_MS - REPORTING_MS - ask.askedAt;
+    this.#silenceTimer = setTimeout(() => this.#inbox.then(report), waitMs);
+  }
+
+  /** What to report when no picture comes. An error of set-up is never called late. */
+  get #silence() {
+    return this.#obstacle ?? (this.#hasWorked ? LATE : NOT_OPEN);
   }
 
   get #awaited() {
@@ -69,7 +117,11 @@ export class Feed {
     const socket = new WebSocket(`${this.#url.replace("http", "ws")}/v1/stream`, ["dlvr", this.#gateways.token]);
     this.#socket = socket;
     socket.binaryType = "arraybuffer";
+    let hasOpened = false;
     socket.onopen = () => {
+      hasOpened = this.#hasWorked = true;
+      this.#answersCalls = false;
+      this.#obstacle = undefined;
       this.#failuresInARow = 0;
       const ask = this.#awaited;
       if (ask) this.#send(Math.floor(ask.askedAt + ask.request.limit_ms - performance.now()));
@@ -81,7 +133,33 @@ export class Feed {
       const take = () => (typeof data === "string" ? this.#takeNotice(data) : this.#takeFrame(data, arrivedAt));
       this.#inbox = this.#inbox.then(take).catch(console.error);
     };
-    socket.onclose = () => this.#moveOn();
+    socket.onclose = () => {
+      if (!hasOpened) this.#findCause(this.#url);
+      this.#moveOn();
+    };
+  }
+
+  /**
+   * A browser does not say why a WebSocket failed, so a plain call tells an outage from a wrong set-up. One answer
+   * proves nothing, since the gateway may have just come back.
+   * @param {string} url
+   */
+  async #findCause(url) {
+    const failure = await this.#gateways.callAt(url, "/v1/user").then(
+      () => undefined,
+      (error) => error,
+    );
+    if (this.#socket?.readyState === WebSocket.OPEN) return;
+    let cause = !failure && this.#answersCalls ? BLOCKED : undefined;
+    if (failure instanceof Refusal && failure.status === 401) {
+      cause = { status: "refused", reason: "bad_token", message: failure.message };
+    }
+    const isNews = cause?.reason !== this.#obstacle?.reason;
+    this.#answersCalls = !failure;
+    this.#obstacle = cause;
+    if (!cause) return;
+    if (this.#awaited) this.#fail(this.#awaited, cause);
+    else if (isNews) this.#listener.problem(cause);
   }
 
   #moveOn() {
@@ -120,6 +198,7 @@ export class Feed {
     /** @type {Notice} */
     const notice = JSON.parse(text);
     const ask = this.#asks.get(notice.seq ?? this.#seq);
+    if (notice.status === "refused") this.#unansweredSince = undefined;
     if (ask) this.#fail(ask, notice);
   }
 
@@ -130,6 +209,7 @@ export class Feed {
     const ask = this.#asks.get(manifest.seq);
     if (!ask || ask.ended || arrivedAt > deadlineOf(ask)) return image.close();
     ask.ended = manifest.final;
+    this.#unansweredSince = undefined;
     this.#forget((old) => old.seq < ask.seq);
     const frame = { asked: ask.request, png, image, manifest, tookMs: arrivedAt - ask.askedAt, arrivedAt };
     this.#listener.frame(frame, ask.seq === this.#seq);
@@ -139,7 +219,9 @@ export class Feed {
   #fail(ask, notice) {
     const wasAwaited = ask === this.#awaited;
     ask.ended = true;
-    if (wasAwaited) this.#listener.problem(notice);
+    if (!wasAwaited) return;
+    this.#unansweredSince = undefined;
+    this.#listener.problem(notice);
   }
 
   /** @param {(ask: Ask) => boolean} isOver */

@@ -1,5 +1,8 @@
 const CALL_TIMEOUT_MS = 4000;
 
+/** Where the page came from, with no last slash. A proxy may serve it under a path. */
+export const HOME = new URL(".", location.href).href.slice(0, -1);
+
 export class Refusal extends Error {
   /** @param {number} status @param {Notice} notice */
   constructor(status, notice) {
@@ -8,28 +11,35 @@ export class Refusal extends Error {
   }
 }
 
+class NotAGateway extends Error {}
+
 /** @param {number} ms */
-function timeout(ms) {
-  const controller = new AbortController();
+function timeout(ms, controller = new AbortController()) {
   setTimeout(() => controller.abort(), ms);
   return controller.signal;
 }
+
+/** @param {{dataset: string, timestep: number}} view */
+export const timestepPath = ({ dataset, timestep }) =>
+  `/v1/datasets/${encodeURIComponent(dataset)}/timesteps/${timestep}`;
+
+/** @param {string} url */
+export const normalUrl = (url) => new URL(url).href.replace(/\/$/, "");
 
 /** The cluster's gateways, and which of them is in use. */
 export class Gateways {
   /** @param {string} token */
   constructor(token) {
     this.token = token;
-    this.urls = [location.origin];
-    this.url = location.origin;
+    this.urls = [HOME];
+    this.url = HOME;
   }
 
   async discover() {
     /** @type {string[]} */
-    const listed = await this.call("/v1/gateways");
+    const listed = (await this.call("/v1/gateways")).map(normalUrl);
     // The others would turn away a page that was opened under a name that they do not know.
-    const origins = listed.map((url) => new URL(url).origin);
-    if (origins.includes(location.origin)) this.urls = origins;
+    if (listed.includes(HOME)) this.urls = listed;
   }
 
   /**
@@ -49,29 +59,54 @@ export class Gateways {
   }
 
   /**
-   * A GET, or a POST of `body`, to the first gateway that answers. Throws a Refusal, or an Error if none does.
+   * One call to one gateway: a GET, or a POST of `body`. It gives JSON unless `read` says otherwise. Throws a Refusal,
+   * or an Error if no gateway answers there.
+   * @param {string} url
    * @param {string} path
-   * @param {object} [body]
+   * @param {CallOptions} options
    * @returns {Promise<any>}
    */
-  async call(path, body) {
+  async callAt(url, path, { body, read = (answer) => answer.json(), patienceMs = CALL_TIMEOUT_MS, cancel } = {}) {
+    const controller = new AbortController();
+    cancel?.addEventListener("abort", () => controller.abort());
+    // A long call waits for a gateway that has stalled only if there is no other.
+    const check = async () =>
+      this.urls.length === 1 || (await this.isAlive(url, CALL_TIMEOUT_MS)) || controller.abort();
+    const watch = setInterval(check, CALL_TIMEOUT_MS);
+    try {
+      const answer = await fetch(url + path, {
+        method: body ? "POST" : "GET",
+        headers: { Authorization: `Bearer ${this.token}` },
+        body: body && JSON.stringify(body),
+        signal: timeout(patienceMs, controller),
+      });
+      if (answer.ok) return await read(answer);
+      const notice = await answer.json().catch(() => undefined);
+      if (notice?.status === "refused") throw new Refusal(answer.status, notice);
+      throw new NotAGateway(`something other than a gateway answered, with status ${answer.status}`);
+    } finally {
+      clearInterval(watch);
+    }
+  }
+
+  /**
+   * The same, to the first gateway that answers.
+   * @param {string} path
+   * @param {CallOptions} options
+   * @returns {Promise<any>}
+   */
+  async call(path, options = {}) {
+    let failure = new Error("no gateway answers");
     for (let tries = 0; tries < this.urls.length; tries++) {
       const url = this.url;
       try {
-        const answer = await fetch(url + path, {
-          method: body ? "POST" : "GET",
-          headers: { Authorization: `Bearer ${this.token}` },
-          body: body && JSON.stringify(body),
-          signal: timeout(CALL_TIMEOUT_MS),
-        });
-        const json = await answer.json();
-        if (!answer.ok) throw new Refusal(answer.status, json);
-        return json;
+        return await this.callAt(url, path, options);
       } catch (error) {
-        if (error instanceof Refusal) throw error;
+        if (error instanceof Refusal || options.cancel?.aborted) throw error;
+        if (error instanceof NotAGateway) failure = error;
         this.leave(url);
       }
     }
-    throw new Error("no gateway answers");
+    throw failure;
   }
 }

@@ -1,4 +1,5 @@
 import { clamp, rounded } from "./numbers.js";
+import { axesAcross, heightOf } from "./plane.js";
 import { Projection, addScaled } from "./space.js";
 
 const DEGREES_PER_HEIGHT = 200;
@@ -7,7 +8,7 @@ const KEY_STEP = 0.025;
 const ARROWS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
 /**
- * Lets the mouse, fingers and keys orbit, zoom and pan.
+ * Lets the mouse, fingers and keys orbit, zoom and pan. A slice pans where the volume would orbit.
  * @param {HTMLElement} stage
  * @param {import("./model.js").Model} model
  * @param {() => Manifest | undefined} shown The manifest of the frame on show.
@@ -17,15 +18,27 @@ export function addGestures(stage, model, shown) {
    * Moves are in the stage's heights.
    * @type {(dx: number, dy: number) => void}
    */
-  const orbit = (dx, dy) =>
+  const orbit = (dx, dy) => {
+    if (model.view?.slice) return pan(dx, dy);
     model.change(({ camera }) => {
       const upright = Math.abs(camera.elevation_deg) <= 90 ? 1 : -1;
       camera.azimuth_deg = wrap(camera.azimuth_deg - upright * dx * DEGREES_PER_HEIGHT);
       camera.elevation_deg = wrap(camera.elevation_deg + dy * DEGREES_PER_HEIGHT);
     }, true);
+  };
+
+  /** @type {(dx: number, dy: number) => void} */
+  const panSlice = (dx, dy) =>
+    model.change(({ slice }) => {
+      if (!slice || !model.dataset) return;
+      const [[right, up], height] = [axesAcross(slice.axis), heightOf(model.dataset, slice, stage)];
+      slice.at[right] -= dx * height;
+      slice.at[up] += dy * height;
+    }, true);
 
   /** @type {(dx: number, dy: number) => void} */
   const pan = (dx, dy) => {
+    if (model.view?.slice) return panSlice(dx, dy);
     const manifest = shown();
     if (!manifest) return;
     const projection = new Projection(manifest.request.camera);
@@ -36,7 +49,10 @@ export function addGestures(stage, model, shown) {
   };
 
   const zoom = (/** @type {number} */ factor) =>
-    model.change(({ camera }) => (camera.zoom = rounded(clamp(camera.zoom * factor, 0.1, 1e4), 5)), true);
+    model.change(({ camera, slice }) => {
+      const zoomed = slice ?? camera;
+      zoomed.zoom = rounded(clamp(zoomed.zoom * factor, 0.1, 1e4), 5);
+    }, true);
 
   /**
    * The latest event of each pointer that is down.

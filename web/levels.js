@@ -9,7 +9,42 @@ export const LEVELS = [
   { level: MISSING, name: "missing", colour: "#ff3030" },
 ];
 
+/**
+ * The same words as Python's `Frame.why_coarse`.
+ * @type {Record<string, string | undefined>}
+ */
+export const CAUSES = {
+  limit: "The time limit was too short for more detail",
+  load: "The holders were busy with other frames",
+  disk: "The holders' disks could not read more in time",
+  link: "A network link could not carry more in time",
+  gateway: "The gateway could not handle more in time",
+  failed_holders: "Holders that have more detail have failed",
+};
+
+/**
+ * What kept a frame from full detail, if anything did, and a limit that would do better, or 0.
+ * @param {Manifest} manifest
+ */
+export function whyCoarse({ limited_by, request }) {
+  const cause = limited_by && CAUSES[limited_by.cause];
+  if (!cause) return { text: "", betterMs: 0 };
+  const betterMs = limited_by.better_limit_ms > request.limit_ms ? limited_by.better_limit_ms : 0;
+  return { text: `${cause}.${betterMs ? ` A limit of ${betterMs} ms would do better.` : ""}`, betterMs };
+}
+
 /** @param {Manifest} manifest @param {number} level */
 export function countAt(manifest, level) {
   return manifest.blocks.level.reduce((count, drawn) => count + Number(drawn === level), 0);
+}
+
+/**
+ * The blocks that are missing, or coarser than was tried, where a holder failed.
+ * @param {Manifest} manifest
+ */
+export function harmedByFailures({ blocks, events }) {
+  const failures = events.filter(({ kind }) => kind === "failure");
+  if (failures.length === 0) return [];
+  const levels = new Map(blocks.id.map((id, n) => [id, blocks.level[n] === MISSING ? Infinity : blocks.level[n]]));
+  return [...new Set(failures.flatMap((event) => event.blocks.filter((id) => (levels.get(id) ?? 0) > event.level)))];
 }

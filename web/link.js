@@ -1,13 +1,15 @@
 // The view lives in the URL's fragment, as a request in shorthand. The token never does.
 
-const KEYS = /** @type {const} */ (["timestep", "limit_ms", "camera", "transfer", "clip", "background"]);
+const KEYS = /** @type {const} */ (["timestep", "limit_ms", "camera", "transfer", "clip", "background", "slice"]);
 
 /** @param {View} view */
-export function linkTo(view) {
+export function fragmentFor(view) {
   const parts = new URLSearchParams({ dataset: view.dataset });
   for (const key of KEYS) if (view[key] !== undefined) parts.set(key, JSON.stringify(view[key]));
-  return `${location.origin}/#${parts}`;
+  return `#${parts}`;
 }
+
+export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
 
 /**
  * What the page's URL asks for. The gateway checks it. Throws if it was damaged on its way.
@@ -15,8 +17,19 @@ export function linkTo(view) {
  */
 export function linkedRequest() {
   const parts = new URLSearchParams(location.hash.slice(1));
-  const dataset = parts.get("dataset");
+  const dataset = linkedDataset();
   if (!dataset) return undefined;
   const given = KEYS.filter((key) => parts.has(key)).map((key) => [key, JSON.parse(parts.get(key) ?? "")]);
-  return { dataset, ...Object.fromEntries(given) };
+  const request = { dataset, ...Object.fromEntries(given) };
+  if (request.slice !== undefined && !isSlice(request.slice)) throw new Error("the slice is damaged");
+  return request;
+}
+
+/**
+ * No gateway sees a slice, so it is checked here.
+ * @param {Slice} slice
+ */
+function isSlice({ axis, at, zoom }) {
+  const isFinite = at.length === 3 && [...at, zoom].every(Number.isFinite);
+  return isFinite && [0, 1, 2].includes(axis) && zoom >= 0.1 && zoom <= 1e4;
 }

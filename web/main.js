@@ -1,9 +1,10 @@
 import { showCluster } from "./cluster.js";
 import { button, byId, input } from "./dom.js";
-import { Gateways, Refusal } from "./gateways.js";
+import { Gateways, HOME, Refusal } from "./gateways.js";
 import { Viewer } from "./viewer.js";
 
-const TOKEN_KEY = "dlvr-token";
+// A proxy may serve several clusters, each under its own path.
+const TOKEN_KEY = `dlvr-token${HOME.slice(location.origin.length)}`;
 const CLUSTER_PERIOD_MS = 2000;
 
 /** @param {string} token */
@@ -48,7 +49,8 @@ function addHeader(gateways) {
     };
   }
   button("copy-link").onclick = async () => {
-    await navigator.clipboard.writeText(location.href);
+    // The gateway that served the page may have died since.
+    await navigator.clipboard.writeText(`${gateways.url}/${location.hash}`);
     button("copy-link").textContent = "Copied";
     setTimeout(() => (button("copy-link").textContent = "Copy link"), 1500);
   };

@@ -11,9 +11,17 @@ export function formatValue(/** @type {number} */ value, digits = 3) {
   return rounded(value, digits).toExponential().replace("e+", "e");
 }
 
+/** @type {(number: string, unit?: string) => string} */
+export const withUnit = (number, unit) => (unit ? `${number} ${unit}` : number);
+
 /** How many digits tell values within this range apart. */
 export function digitsFor(/** @type {number} */ low, /** @type {number} */ high) {
   return Math.min(3 + Math.ceil(Math.log10(1 + Math.abs(low / (high - low)))), 17);
+}
+
+/** The least of 1, 2 and 5 times a power of ten that is at least `least`. */
+export function roundStep(/** @type {number} */ least) {
+  return Math.min(...[1, 2, 5, 10].map((n) => n * 10 ** Math.floor(Math.log10(least))).filter((n) => n >= least));
 }
 
 export function formatSeconds(/** @type {number} */ seconds) {

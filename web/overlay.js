@@ -144,6 +144,9 @@ function drawAxes(pen, projection, x, y) {
     textBaseline: "middle",
     lineWidth: 1.5,
   });
+  pen.fillStyle = getComputedStyle(pen.canvas).getPropertyValue("--backing");
+  pen.arc(x, y, 43, 0, 2 * Math.PI);
+  pen.fill();
   AXIS_COLOURS.forEach((colour, axis) => {
     const [dx, dy] = [projection.right[axis], -projection.up[axis]];
     pen.strokeStyle = pen.fillStyle = colour;

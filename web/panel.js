@@ -3,6 +3,7 @@
 import { button, byId, input, make, select } from "./dom.js";
 import { joinColormap, splitColormap } from "./model.js";
 import { clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
+import { centreOf, formatCoordinate, voxelAt } from "./plane.js";
 import { pointAt } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
@@ -10,6 +11,7 @@ import { pointAt } from "./space.js";
 /** @param {Model} model */
 export function addPanel(model) {
   addDataControls(model);
+  addSliceControls(model);
   addStyleControls(model);
   addClipControls(model);
   addCameraControls(model);
@@ -50,7 +52,7 @@ function addDataControls(model) {
     if (labels(options) !== labels([...picker.options])) picker.replaceChildren(...options);
     picker.value = model.view?.dataset ?? "";
   });
-  picker.onchange = () => model.open({ dataset: picker.value, limit_ms: model.view?.limit_ms });
+  picker.onchange = () => model.openDataset(picker.value);
   onSlide(model, time, (view) => (view.timestep = model.dataset?.ready[time.valueAsNumber] ?? view.timestep));
   limit.onchange = () =>
     limit.reportValidity() && model.change((view) => (view.limit_ms = Math.round(1000 * limit.valueAsNumber)));
@@ -66,6 +68,38 @@ function addDataControls(model) {
   });
 }
 
+/** @param {Dataset} dataset */
+function middleOf(dataset) {
+  const middle = dataset.shape.map((side) => side / 2);
+  return pointAt(dataset, middle);
+}
+
+/**
+ * The slider counts voxels.
+ * @param {Model} model
+ */
+function addSliceControls(model) {
+  const [mode, depth] = /** @type {const} */ ([select("mode"), input("depth")]);
+  mode.onchange = () =>
+    model.change((view) => {
+      if (!mode.value || !model.dataset) return delete view.slice;
+      view.slice = { at: middleOf(model.dataset), zoom: 1, ...view.slice, axis: Number(mode.value) };
+    });
+  onSlide(model, depth, ({ slice }) => {
+    if (!slice || !model.dataset) return;
+    slice.at[slice.axis] = centreOf(model.dataset, Array(3).fill(depth.valueAsNumber))[slice.axis];
+  });
+  onChange(model, ({ slice }, dataset) => {
+    mode.value = String(slice?.axis ?? "");
+    byId("controls").classList.toggle("sliced", Boolean(slice));
+    if (!slice) return;
+    const voxel = voxelAt(dataset, slice.at);
+    depth.max = String(dataset.shape[slice.axis] - 1);
+    depth.valueAsNumber = voxel[slice.axis];
+    byId("depth-value").textContent = formatCoordinate(dataset, centreOf(dataset, voxel), slice.axis);
+  });
+}
+
 /** @param {Model} model */
 function addStyleControls(model) {
   const [colormap, scale] = ["colormap", "scale"].map(select);
@@ -76,26 +110,53 @@ function addStyleControls(model) {
   colormap.onchange = reversed.onchange = () =>
     model.change(({ transfer }) => (transfer.colormap = joinColormap(colormap.value, reversed.checked)));
   onSlide(model, opacity, ({ transfer }) => (transfer.opacity = rounded(10 ** opacity.valueAsNumber, 3)));
-  button("automatic").onclick = () => model.rechoose("transfer");
 
-  /** @param {object} changes Those that are undefined are chosen by the gateway. */
-  const restyle = (changes) => {
-    const style = model.view?.transfer;
-    model.rechoose("transfer", { ...style, layers: style?.layers.length, ...changes });
+  /** The ends of the range that were typed, and are not in the view yet. One may be valid only with the other. */
+  const typed = new Set();
+  let shownRange = "";
+  button("automatic").onclick = () => {
+    typed.clear();
+    model.rechoose("transfer");
   };
-  scale.onchange = () =>
-    restyle({ scale: scale.value, range: undefined, linear_width: undefined, unit_length: undefined });
-  layers.oninput = () => restyle({ layers: layers.valueAsNumber, curve: undefined, unit_length: undefined });
-  [low, high].forEach((field, end) => {
-    const range = () => model.view?.transfer.range.map((kept, n) => (n === end ? field.valueAsNumber : kept));
-    field.onchange = () => field.reportValidity() && restyle({ range: range() });
-  });
 
-  onChange(model, ({ transfer }) => {
+  /** Layers that are still as the gateway spaced them are spaced anew. Any others stay at their values. */
+  let spacedLayers = "[]";
+  const hasOwnLayers = () => JSON.stringify(model.view?.transfer.layers) !== spacedLayers;
+  /** @param {object} changes Those that are undefined are chosen by the gateway. */
+  const restyle = async (changes) => {
+    const before = model.view?.transfer;
+    const style = { ...before, layers: hasOwnLayers() ? before?.layers : before?.layers.length, ...changes };
+    const chosen = await model.rechoose("transfer", style);
+    if (chosen && typeof style.layers === "number") spacedLayers = JSON.stringify(chosen.transfer.layers);
+  };
+  scale.onchange = () => {
+    const range = model.view?.transfer.range;
+    const keepsRange = hasOwnLayers() && range && (scale.value !== "log" || range[0] > 0);
+    restyle({
+      scale: scale.value,
+      range: keepsRange ? range : undefined,
+      linear_width: undefined,
+      unit_length: undefined,
+    });
+  };
+  layers.oninput = () => restyle({ layers: layers.valueAsNumber, curve: undefined, unit_length: undefined });
+  const ends = [low, high];
+  for (const field of ends) {
+    field.onchange = () => {
+      if (!field.reportValidity()) return typed.delete(field);
+      typed.add(field);
+      const range = model.view?.transfer.range.map((kept, n) => (typed.has(ends[n]) ? ends[n].valueAsNumber : kept));
+      return restyle({ range });
+    };
+  }
+
+  onChange(model, ({ dataset, transfer }) => {
     ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));
     scale.value = transfer.scale;
+    if (shownRange !== `${dataset} ${transfer.range}`) typed.clear();
+    shownRange = `${dataset} ${transfer.range}`;
     const digits = digitsFor(transfer.range[0], transfer.range[1]);
-    [low, high].forEach((field, end) => showInField(field, formatValue(transfer.range[end], digits)));
+    ends.forEach((field, end) => typed.has(field) || showInField(field, formatValue(transfer.range[end], digits)));
     opacity.valueAsNumber = clamp(Math.log10(transfer.opacity), -2, 2);
     byId("opacity-value").textContent = `×${formatValue(transfer.opacity, 2)}`;
     layers.valueAsNumber = transfer.layers.length;
@@ -162,7 +223,12 @@ function addCameraControls(model) {
     button(`from-${axis}`).onclick = () =>
       model.change(({ camera }) => Object.assign(camera, { azimuth_deg, elevation_deg }));
   }
-  button("reset-camera").onclick = () => model.rechoose("camera");
+  button("reset-camera").onclick = () => {
+    const [slice, dataset] = [model.view?.slice, model.dataset];
+    if (!slice || !dataset) return model.rechoose("camera");
+    const at = middleOf(dataset).map((middle, n) => (n === slice.axis ? slice.at[n] : middle));
+    model.change((view) => (view.slice = { axis: slice.axis, at, zoom: 1 }));
+  };
   orthographic.onchange = () =>
     model.change(({ camera }) => (camera.lens = orthographic.checked ? "orthographic" : "perspective"));
   white.onchange = () => model.change((view) => (view.background = white.checked ? [1, 1, 1] : undefined));

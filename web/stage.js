@@ -1,6 +1,6 @@
 import { button, byId, canvas, input, make, penOf } from "./dom.js";
-import { LEVELS, MISSING, countAt } from "./levels.js";
-import { formatCount, formatSeconds, formatShare, formatValue } from "./numbers.js";
+import { LEVELS, MISSING, countAt, harmedByFailures, whyCoarse } from "./levels.js";
+import { formatCount, formatSeconds, formatShare, formatValue, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
 
 const STATES = {
@@ -8,8 +8,10 @@ const STATES = {
   waiting: "Drawing…",
   preview: "Refining…",
   final: "Current",
+  degraded: "Current, but degraded",
   refused: "Refused",
   late: "Late",
+  unconnected: "Not connected",
 };
 
 /** Shows a frame, and says truly how it stands to what the user asked for. All its labels describe that frame. */
@@ -20,6 +22,11 @@ export class Stage {
   /** @type {keyof typeof STATES} */
   state = "idle";
   #model;
+  /**
+   * Of the frame or slice on show.
+   * @type {View | undefined}
+   */
+  #view;
 
   /** @param {import("./model.js").Model} model */
   constructor(model) {
@@ -45,19 +52,42 @@ export class Stage {
     frame.image.close();
     picture.dataset.seq = String(frame.manifest.seq);
     this.frame = frame;
-    if (current) this.setState(frame.manifest.final ? "final" : "preview");
-    if (current || this.state === "waiting") {
-      byId("problem").hidden = true;
-      this.element.classList.remove("outdated");
-    }
-    const background = frame.asked.background ?? [0, 0, 0];
-    this.element.classList.toggle("light", background[0] + background[1] + background[2] > 1.5);
-    button("save").disabled = false;
-    this.#showCaption(frame);
+    const isDegraded = this.#showLosses(frame.manifest);
+    if (current) this.setState(!frame.manifest.final ? "preview" : isDegraded ? "degraded" : "final");
+    else if (this.state === "late" && this.#model.passing) this.setState("waiting");
+    if (current || this.state === "waiting") this.clearProblem();
+    this.#label(frame.asked);
     this.#showLevels(frame.manifest);
-    this.#showColourBar();
+    this.#showWhyCoarse(current ? frame.manifest : undefined);
     this.#showAge();
     this.#drawOverlay();
+  }
+
+  /**
+   * Labels a slice, which takes the frame's place.
+   * @param {View} view @param {string} place @param {number} level
+   */
+  showSlice(view, place, level) {
+    this.frame = undefined;
+    this.#label(view, `, ${place}`);
+    this.element.classList.remove("holed");
+    for (const id of ["missing", "coarse", "why"]) byId(id).hidden = true;
+    for (const id of ["age", "slow-link", "level-bar"]) byId(id).replaceChildren();
+    const side = 2 ** level;
+    byId("levels").textContent = level ? `Means of ${side}³ voxels: zoom in for more detail` : "Full resolution";
+  }
+
+  /** @param {string} cause */
+  showSliceFailure(cause) {
+    this.setState("refused");
+    this.element.classList.add("outdated");
+    const text = `The slice could not be read: ${cause}.${this.#view ? " The dimmed picture is not current." : ""}`;
+    this.showProblem(text, "Try again", () => this.#model.change(() => {}));
+  }
+
+  clearProblem() {
+    byId("problem").hidden = true;
+    this.element.classList.remove("outdated");
   }
 
   /**
@@ -72,9 +102,11 @@ export class Stage {
     if (notice.status === "late")
       cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
     if (retryMs) cause = `The cluster is too busy to draw even a coarse picture in ${limit}.`;
-    this.setState(notice.status === "late" ? "late" : "refused");
+    if (notice.status === "unconnected") cause = notice.message;
+    this.setState(notice.status === "superseded" ? "refused" : notice.status);
+    this.#showWhyCoarse(undefined);
     this.element.classList.add("outdated");
-    const text = cause + (this.frame ? " The dimmed picture is not current." : "");
+    const text = cause + (this.#view ? " The dimmed picture is not current." : "");
     const retry = () => this.#model.change((view) => (view.limit_ms = retryMs ?? view.limit_ms));
     this.showProblem(text, retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again", retry);
   }
@@ -91,14 +123,19 @@ export class Stage {
   }
 
   get #dataset() {
-    return this.#model.datasets.find(({ name }) => name === this.frame?.asked.dataset);
+    return this.#model.datasets.find(({ name }) => name === this.#view?.dataset);
   }
 
-  /** @param {Frame} frame */
-  #showCaption({ asked: { dataset, timestep } }) {
+  /** @param {View} view */
+  #label(view, place = "") {
+    const { dataset, timestep, background = [0, 0, 0], slice } = (this.#view = view);
+    this.element.classList.toggle("light", background[0] + background[1] + background[2] > 1.5);
+    this.element.classList.toggle("sliced", Boolean(slice));
+    button("save").disabled = Boolean(slice);
+    this.#showColourBar();
     const time = this.#dataset?.times[timestep];
-    byId("caption").textContent =
-      `${dataset}\ntimestep ${timestep}${time === undefined ? "" : `, t = ${formatValue(time, 5)}`}`;
+    const stamp = time === undefined ? "" : withUnit(`, t = ${formatValue(time, 5)}`, this.#dataset?.time_units);
+    byId("caption").textContent = `${dataset}\ntimestep ${timestep}${stamp}${place}`;
     document.title = `${dataset} · dlvr`;
   }
 
@@ -118,22 +155,40 @@ export class Stage {
       });
     byId("level-bar").replaceChildren(...swatches(false));
     byId("levels").replaceChildren(...(visible ? swatches(true) : ["Nothing visible is in view"]));
+  }
 
-    const missing = countAt(manifest, MISSING);
+  /** @param {Manifest | undefined} manifest */
+  #showWhyCoarse(manifest) {
+    const { text, betterMs } = manifest ? whyCoarse(manifest) : { text: "", betterMs: 0 };
+    byId("why").hidden = !text;
+    byId("why-text").textContent = text;
+    Object.assign(button("allow"), { hidden: !betterMs, textContent: `Allow ${formatSeconds(betterMs / 1000)}` });
+    button("allow").onclick = () => this.#model.change((view) => (view.limit_ms = betterMs));
+  }
+
+  /**
+   * Says whether there are any.
+   * @param {Manifest} manifest
+   */
+  #showLosses(manifest) {
+    const visible = manifest.blocks.id.length;
+    const [missing, harmed] = [countAt(manifest, MISSING), harmedByFailures(manifest).length];
+    byId("coarse").hidden = harmed === 0 || missing > 0;
+    byId("coarse").textContent =
+      `Holders have failed, so ${formatCount(harmed)} of ${formatCount(visible)} visible blocks are coarser than ` +
+      "they should be. Fine structure may be absent there.";
     this.element.classList.toggle("holed", missing > 0);
     byId("missing").hidden = missing === 0;
     byId("missing").textContent =
       `Part of the data is missing: ${formatCount(missing)} of ${formatCount(visible)} visible blocks could not be ` +
       "drawn. Gaps in the area marked red are not physical.";
+    return missing + harmed > 0;
   }
 
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
-    const [axis, style, dataset] = [this.#model.axis, this.frame?.asked.transfer, this.#dataset];
-    const fits =
-      axis &&
-      axis.histogram.scale === style?.scale &&
-      String([axis.edges[0], axis.edges[axis.bins]]) === String(style.range);
+    const [axis, style, dataset] = [this.#model.axis, this.#view?.transfer, this.#dataset];
+    const fits = axis && style && axis.fits(style);
     byId("colour-bar").hidden = !fits;
     if (!fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);

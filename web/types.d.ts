@@ -35,7 +35,21 @@ interface Style {
   unit_length: number;
 }
 
-/** All that a shared URL holds. With a size, it is a request. */
+/** The plane across `axis` (0 is x) through the point `at`, which is in the middle of the screen. */
+interface Slice {
+  axis: number;
+  at: number[];
+  zoom: number;
+}
+
+/** It counts the voxels of its level, and `max` is exclusive. */
+interface VoxelBox {
+  level: number;
+  min: number[];
+  max: number[];
+}
+
+/** All that a shared URL holds. With a size and no slice, it is a request. */
 interface View {
   dataset: string;
   timestep: number;
@@ -44,6 +58,7 @@ interface View {
   transfer: Style;
   clip?: { min: number[]; max: number[] };
   background?: number[];
+  slice?: Slice;
 }
 
 interface FrameRequest extends View {
@@ -56,7 +71,8 @@ interface Manifest {
   seq: number;
   final: boolean;
   blocks: { id: number[]; level: number[] };
-  events: { kind: "timeout" | "failure"; holder: string }[];
+  events: { kind: "timeout" | "failure"; holder: string; level: number; blocks: number[] }[];
+  limited_by?: { cause: string; better_limit_ms: number };
 }
 
 interface Frame {
@@ -70,13 +86,14 @@ interface Frame {
 
 interface Notice {
   seq?: number;
-  status: "refused" | "superseded" | "late";
+  status: "refused" | "superseded" | "late" | "unconnected";
   reason: string;
   message: string;
   retry_limit_ms?: number;
 }
 
 interface Dataset {
+  id: string;
   name: string;
   shape: number[];
   block: number;
@@ -84,6 +101,8 @@ interface Dataset {
   spacing: number[];
   field: string;
   units: string;
+  length_units?: string;
+  time_units?: string;
   times: number[];
   ready: number[];
 }
@@ -110,11 +129,29 @@ interface HolderStatus {
 
 interface ClusterStatus {
   catalog_up: boolean;
+  catalog_members: Record<string, "up" | "joining" | "damaged" | "down">;
+  catalog_room: { full: boolean };
   datasets: number;
   blocks: number;
   gateways: string[];
+  gateways_by_name: Record<string, string>;
+  policy: object;
+  certificates_expire: Record<string, number>;
   holders: HolderStatus[];
-  repair: { blocks_short: number; blocks_unreadable: number; copies_to_make: number; seconds_left: number };
+  repair: {
+    blocks_short: number;
+    blocks_unreadable: number;
+    copies_to_make: number;
+    copies_unrecorded: number;
+    seconds_left: number;
+  };
+}
+
+interface CallOptions {
+  body?: object;
+  read?: (answer: Response) => Promise<unknown>;
+  patienceMs?: number;
+  cancel?: AbortSignal;
 }
 
 // TypeScript 4.8 does not declare it.

@@ -1,47 +1,71 @@
 import { button, byId } from "./dom.js";
 import { Editor } from "./editor.js";
 import { Feed } from "./feed.js";
+import { timestepPath } from "./gateways.js";
+import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
-import { linkTo, linkedRequest } from "./link.js";
+import { harmedByFailures } from "./levels.js";
+import { fragmentFor, linkedDataset, linkedRequest } from "./link.js";
 import { Model } from "./model.js";
+import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
+import { Sizer } from "./sizer.js";
+import { Slicer } from "./slicer.js";
 import { Stage } from "./stage.js";
 
 const PASSING_PERIOD_MS = 80;
 const SETTLE_MS = 300; // A gesture that rests this long gets the whole picture.
-const PASSING_SIDE = 480;
-const SETTLED_SIDE = 2048;
 const LEAST_PLAY_STEP_MS = 200;
 const CATALOG_PERIOD_MS = 5000;
+const RECOVERY_PERIOD_MS = 2000;
+const SLOW_LINK_PERIOD_MS = 30000; // A link that has made pictures smaller is measured again after this.
 
-/** The picture page. It decides when to ask for a frame, and how large. */
+/** The picture page. It decides when to ask for a frame. */
 export class Viewer {
+  #gateways;
   #model;
   #stage;
   #feed;
+  #gauge;
+  #sizer;
+  #slicer;
   #askedAt = 0;
   #askTimer = 0;
   #settleTimer = 0;
   #playing = false;
+  #datasetName = "";
 
   /** @param {import("./gateways.js").Gateways} gateways */
   constructor(gateways) {
+    this.#gateways = gateways;
+    this.#gauge = new Gauge(gateways);
+    this.#sizer = new Sizer(this.#gauge);
     const model = (this.#model = new Model(gateways));
     const stage = (this.#stage = new Stage(model));
+    this.#slicer = new Slicer(gateways, model, stage, () => this.#playOnAfter(LEAST_PLAY_STEP_MS));
     this.#feed = new Feed(gateways, {
       frame: (frame, newest) => {
         // During a gesture the view runs ahead of the requests.
         const current = newest && !model.passing;
+        // In Play, the last sharp picture stays until the next one comes.
+        const isPlayPreview = this.#playing && !model.passing && !frame.manifest.final;
+        if (isPlayPreview || model.view?.slice) return frame.image.close();
         stage.show(frame, current);
-        if (current && frame.manifest.final) setTimeout(() => this.#playOn(frame), LEAST_PLAY_STEP_MS - frame.tookMs);
+        if (!current || !frame.manifest.final) return;
+        this.#playOnAfter(LEAST_PLAY_STEP_MS - frame.tookMs);
+        this.#sizer.learnFrom(frame);
+        const isStale = performance.now() - this.#gauge.measuredAt > SLOW_LINK_PERIOD_MS;
+        if (isStale && (frame.manifest.limited_by?.cause === "link" || this.#size().isReduced)) this.#remeasure();
       },
       problem: (notice) => {
+        if (model.view?.slice) return;
         this.#setPlaying(false);
         stage.showFailure(notice, model.view?.limit_ms ?? 0);
+        if (notice.status === "late" || notice.retry_limit_ms) this.#remeasure();
       },
       connected: (url) => {
         byId("gateway").textContent = `via ${new URL(url).host}`;
-        if (stage.state === "late") this.#ask();
+        if (stage.state === "late" || stage.state === "unconnected") this.#ask();
       },
     });
     addPanel(model);
@@ -54,15 +78,36 @@ export class Viewer {
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
       this.#setPlaying(!this.#playing);
-      this.#playOn(stage.frame);
+      this.#playOnAfter(0);
     };
   }
 
   async start() {
-    await this.#model.loadCatalog();
+    await Promise.all([this.#model.loadCatalog(), this.#gauge.measure()]);
     await this.#openLink();
     // A failed look is simply repeated: the feed is what reports an outage.
     setInterval(() => document.hidden || this.#refreshCatalog().catch(() => {}), CATALOG_PERIOD_MS);
+    setInterval(() => document.hidden || this.#redrawIfRecovered().catch(() => {}), RECOVERY_PERIOD_MS);
+  }
+
+  /** Measures the link again, and asks again if that calls for a clearly different size. */
+  async #remeasure() {
+    const before = this.#size().width;
+    if ((await this.#gauge.measure()) && Math.abs(Math.log(this.#size().width / before)) > 0.2) this.#ask();
+  }
+
+  #size() {
+    return this.#sizer.choose(this.#stage.element, this.#model.view?.limit_ms ?? 0, this.#model.passing);
+  }
+
+  /** Asks after one of the blocks that failed holders cost the picture, and draws again if it has a live holder. */
+  async #redrawIfRecovered() {
+    const { frame, state } = this.#stage;
+    const harmed = frame && state === "degraded" ? harmedByFailures(frame.manifest) : [];
+    if (!frame || harmed.length === 0) return;
+    const block = harmed[Math.floor(Math.random() * harmed.length)];
+    const holders = await this.#gateways.call(`${timestepPath(frame.asked)}/blocks/${block}/holders`);
+    if (holders.length > 0 && frame === this.#stage.frame && this.#stage.state === "degraded") this.#ask();
   }
 
   async #refreshCatalog() {
@@ -84,7 +129,9 @@ export class Viewer {
   #viewChanged() {
     const { view, passing } = this.#model;
     if (!view) return;
-    this.#stage.setState("waiting");
+    if (view.dataset !== this.#datasetName) this.#setPlaying(false);
+    this.#datasetName = view.dataset;
+    this.#showWaiting();
     clearTimeout(this.#askTimer);
     clearTimeout(this.#settleTimer);
     if (passing) {
@@ -93,26 +140,30 @@ export class Viewer {
       if (waitMs > 0) this.#askTimer = setTimeout(() => this.#ask(), waitMs);
       else this.#ask();
     } else {
-      history.replaceState(null, "", linkTo(view));
+      // Each change of dataset is a step that Back undoes.
+      const isStep = (linkedDataset() ?? view.dataset) !== view.dataset;
+      history[isStep ? "pushState" : "replaceState"](null, "", fragmentFor(view));
       this.#ask();
     }
   }
 
+  /** A gesture that is late stays so until a picture comes. */
+  #showWaiting() {
+    if (!this.#model.passing || this.#stage.state !== "late") this.#stage.setState("waiting");
+  }
+
   #ask() {
     const { view, passing } = this.#model;
-    const { clientWidth, clientHeight } = this.#stage.element;
-    if (!view || clientHeight === 0) return;
-    const scale = Math.min(
-      devicePixelRatio,
-      (passing ? PASSING_SIDE : SETTLED_SIDE) / Math.max(clientWidth, clientHeight),
-    );
+    if (!view || this.#stage.element.clientHeight === 0) return;
     this.#askedAt = performance.now();
-    this.#stage.setState("waiting");
-    this.#feed.ask({
-      ...view,
-      width: Math.round(scale * clientWidth) || 1,
-      height: Math.round(scale * clientHeight) || 1,
-    });
+    this.#gauge.cancel();
+    this.#showWaiting();
+    if (view.slice) return void this.#slicer.show(this.#sizer);
+    this.#slicer.stop();
+    const { width, height, isReduced } = this.#size();
+    const mbit = formatValue(this.#gauge.bytesPerMs / 125, 2);
+    if (!passing) byId("slow-link").textContent = isReduced ? `Smaller, for a link of ${mbit} Mbit/s` : "";
+    this.#feed.ask({ ...view, width, height });
   }
 
   /** @param {boolean} playing */
@@ -122,12 +173,15 @@ export class Viewer {
   }
 
   /**
-   * Steps on from a frame that is still on show, so no timestep is skipped.
-   * @param {Frame | undefined} frame
+   * Steps on from the view on show, unless that has changed by then, so no timestep is skipped.
+   * @param {number} waitMs
    */
-  #playOn(frame) {
-    const ready = this.#model.dataset?.ready;
-    if (!this.#playing || !ready || frame !== this.#stage.frame) return;
-    this.#model.change((view) => (view.timestep = ready[(ready.indexOf(view.timestep) + 1) % ready.length]));
+  #playOnAfter(waitMs) {
+    const shown = this.#model.view;
+    setTimeout(() => {
+      const ready = this.#model.dataset?.ready;
+      if (!this.#playing || !ready || shown !== this.#model.view) return;
+      this.#model.change((view) => (view.timestep = ready[(ready.indexOf(view.timestep) + 1) % ready.length]));
+    }, waitMs);
   }
 }

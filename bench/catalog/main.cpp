@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "catalog/block_writer.h"
-#include "catalog/keys.h"
-#include "node/config.h"
+#include "catalog/records/block_writer.h"
+#include "catalog/records/keys.h"
+#include "common/node/config.h"
 
 namespace dlvr {
 namespace {
@@ -40,7 +40,7 @@ BlockChange made_up_block(BlockId block, std::mt19937_64& random) {
   }
   const uint64_t first_group = random();
   for (int place = 0; place < kCopies; ++place) {
-    change.homes[place] = random() % (kHolders / kGroups) * kGroups + (first_group + place) % kGroups;
+    change.replicas[place] = random() % (kHolders / kGroups) * kGroups + (first_group + place) % kGroups;
   }
   return change;
 }

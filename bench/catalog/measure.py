@@ -29,7 +29,6 @@ def found_lone_member(cluster: Cluster) -> Node:
     member.keep_first("peers")
     for node in member, cluster.gateways[0]:
         node.keep_first("endpoints")
-    member.command.append("--new")
     member.restart()
     return member
 

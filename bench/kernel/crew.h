@@ -6,7 +6,7 @@
 
 #include <latch>
 
-#include "render/caster.h"
+#include "image/render/caster.h"
 
 namespace dlvr {
 

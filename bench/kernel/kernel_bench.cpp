@@ -8,11 +8,11 @@
 #include <mutex>
 #include <numeric>
 
-#include "base/machine.h"
-#include "base/parallel.h"
-#include "render/caster.h"
-#include "render/optics.h"
-#include "volume/keys.h"
+#include "common/base/machine.h"
+#include "common/base/parallel.h"
+#include "common/volume/keys.h"
+#include "image/render/caster.h"
+#include "image/render/optics.h"
 #include "workbench.h"
 
 namespace dlvr {

@@ -8,11 +8,11 @@
 #include <fstream>
 #include <utility>
 
-#include "base/machine.h"
-#include "base/parallel.h"
+#include "common/base/machine.h"
+#include "common/base/parallel.h"
+#include "common/protocol/frame_json.h"
 #include "crew.h"
-#include "protocol/frame_json.h"
-#include "render/march.h"
+#include "image/render/march.h"
 #include "workbench.h"
 
 namespace dlvr {
@@ -127,11 +127,11 @@ class Peer {
 // Shows that both drew the same thing. OSPRay takes point samples, so thin shells differ most.
 double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
   for (const Stripe& stripe : stripes) {
-    for (int n = 0; n < std::ssize(stripe.tiles) * kTilePixels; ++n) {
-      const int tile = n / kTilePixels, lane = n % kTilePixels;
+    for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
+      const int quad = n / kQuadPixels, lane = n % kQuadPixels;
       const auto [x, y] = pixel_of(stripe, n);
       if (x >= side || y >= side) continue;
-      const Tile& ours = stripe.tiles[tile];
+      const PixelQuad& ours = stripe.quads[quad];
       float* pixel = &peer[4 * (y * side + x)];
       pixel[0] -= ours.red[lane], pixel[1] -= ours.green[lane], pixel[2] -= ours.blue[lane],
           pixel[3] -= ours.alpha[lane];

@@ -2,7 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "crew.h"
 #include "workbench.h"
 
@@ -11,7 +11,7 @@ namespace {
 
 bool is_same(const Stripe& a, const Stripe& b) {
   return a.first_column == b.first_column &&
-         std::ranges::equal(std::as_bytes(std::span(a.tiles)), std::as_bytes(std::span(b.tiles)));
+         std::ranges::equal(std::as_bytes(std::span(a.quads)), std::as_bytes(std::span(b.quads)));
 }
 
 void compare(const Geometry& geometry, const View& view, const Scene& scene, int threads, int runs) {

@@ -5,11 +5,11 @@
 
 #include <map>
 
-#include "base/machine.h"
-#include "base/parallel.h"
-#include "base/time.h"
-#include "source/npy.h"
-#include "source/synthetic.h"
+#include "common/base/machine.h"
+#include "common/base/parallel.h"
+#include "common/base/time.h"
+#include "tools/source/npy.h"
+#include "tools/source/synthetic.h"
 
 namespace dlvr {
 namespace {

@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "picture/view.h"
-#include "render/caster.h"
-#include "source/source.h"
+#include "common/view/view.h"
+#include "image/render/caster.h"
+#include "tools/source/source.h"
 
 namespace dlvr {
 

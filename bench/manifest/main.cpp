@@ -6,8 +6,8 @@
 #include <numeric>
 #include <random>
 
-#include "base/time.h"
-#include "protocol/frame_json.h"
+#include "common/base/time.h"
+#include "common/protocol/frame_json.h"
 
 namespace dlvr {
 namespace {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <ctime>
 
-#include "net/authority.h"
-#include "net/endpoint.h"
-#include "protocol/net.pb.h"
+#include "common/net/authority.h"
+#include "common/net/endpoint.h"
+#include "common/protocol/net.pb.h"
 
 namespace dlvr {
 namespace {

@@ -1,2 +1,2 @@
 add_executable(partial_images_bench main.cpp)
-target_link_libraries(partial_images_bench PRIVATE dlvr_composite dlvr_load dlvr_render)
+target_link_libraries(partial_images_bench PRIVATE dlvr_composite dlvr_bench dlvr_render)

@@ -5,15 +5,15 @@
 
 #include <ctime>
 
-#include "base/machine.h"
-#include "base/parallel.h"
-#include "base/time.h"
-#include "composite/blend.h"
-#include "composite/codec.h"
-#include "composite/compose.h"
-#include "load/traffic.h"
-#include "render/test_picture.h"
-#include "source/synthetic.h"
+#include "common/base/machine.h"
+#include "common/base/parallel.h"
+#include "common/base/time.h"
+#include "image/composite/blend.h"
+#include "image/composite/codec.h"
+#include "image/composite/compose.h"
+#include "image/render/test_picture.h"
+#include "tools/bench/traffic.h"
+#include "tools/source/synthetic.h"
 
 namespace dlvr {
 namespace {
@@ -38,7 +38,7 @@ std::vector<PartialImage> draw(const VoxelSource& volume, const View& view, cons
     for (int index = 0; index < stripe_count(view.height); ++index) {
       Stripe stripe;
       caster.draw(index, false, stripe);
-      if (!stripe.tiles.empty()) images[n].push_back(std::move(stripe));
+      if (!stripe.quads.empty()) images[n].push_back(std::move(stripe));
     }
   });
   return images;
@@ -56,7 +56,8 @@ Packed pack(const std::vector<PartialImage>& images, Packing packing) {
   for (size_t n = 0; n < images.size(); ++n) {
     for (const Stripe& stripe : images[n]) {
       warm = stripe;
-      for (const Tile& tile : warm.tiles) packed.tinted_pixels += std::ranges::max(tile.alpha) > 0 ? kTilePixels : 0;
+      for (const PixelQuad& quad : warm.quads)
+        packed.tinted_pixels += std::ranges::max(quad.alpha) > 0 ? kQuadPixels : 0;
       const Time began = Clock::now();
       pack_stripe(warm, packing, n, packed.images[n]);
       packed.seconds += to_seconds(Clock::now() - began);
@@ -72,12 +73,12 @@ double worst_packing_error(const View& view, const std::vector<PartialImage>& im
   std::vector<Stripe> canvas;
   canvas.reserve(stripe_count(kSide));
   for (int index = 0; index < stripe_count(kSide); ++index)
-    canvas.push_back({index, 0, std::vector<Tile>(kSide / kTileSide * kTilesPerColumn)});
+    canvas.push_back({index, 0, std::vector<PixelQuad>(kSide / kQuadSide * kQuadsPerColumn)});
   for (size_t n = 0; n < images.size(); ++n) {
     for (const Stripe& stripe : images[n]) blend_behind(stripe, view, exact);
     std::string_view rest = packed.images[n];
     while (const auto stripe = take_stripe(rest))
-      blend_behind(*stripe, columns_of(stripe->header, canvas[stripe->header.index].tiles));
+      blend_behind(*stripe, columns_of(stripe->header, canvas[stripe->header.index].quads));
   }
   for (const Stripe& stripe : canvas) blend_behind(stripe, view, unpacked);
   double worst = 0;

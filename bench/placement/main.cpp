@@ -7,8 +7,8 @@
 #include <random>
 #include <set>
 
-#include "base/time.h"
-#include "placement/placement.h"
+#include "common/base/time.h"
+#include "gateway/placement/placement.h"
 
 namespace dlvr {
 namespace {
@@ -16,8 +16,8 @@ namespace {
 constexpr int kHolders = 600, kGroups = 6, kTimesteps = 120, kTrials = 20'000, kBalancingRounds = 40;
 const IndexBox kGrid{{0, 0, 0}, {16, 16, 16}};
 
-using Timestep = std::vector<Homes>;
-using Triples = std::set<Homes>;
+using Timestep = std::vector<Replicas>;
+using Triples = std::set<Replicas>;
 
 struct Machines {
   Machines() {
@@ -52,8 +52,8 @@ double loss_chance(const Triples& triples, int down, Machines& fleet) {
 // The holders that can give a lost holder's copies, for the holder at the 5th percentile.
 size_t repair_sources(const Triples& triples) {
   std::vector<std::set<HolderId>> partners(kHolders);
-  for (const Homes& homes : triples) {
-    for (const HolderId home : homes) partners[home].insert(homes.begin(), homes.end());
+  for (const Replicas& replicas : triples) {
+    for (const HolderId home : replicas) partners[home].insert(replicas.begin(), replicas.end());
   }
   std::ranges::sort(partners, {}, [](const auto& set) { return set.size(); });
   return std::max<size_t>(partners[kHolders / 20].size(), 1) - 1;
@@ -66,9 +66,9 @@ double time_for(const IndexBox& box, const Timestep& timestep, const Machines& f
   for (int round = 0; round < kBalancingRounds; ++round) {
     std::ranges::fill(time, 0);
     for (int64_t i = 0; i < box.count(); ++i) {
-      const Homes& homes = timestep[kGrid.offset(box.at(i))];
-      const double total = weight[homes[0]] + weight[homes[1]] + weight[homes[2]];
-      for (const HolderId home : homes) time[home] += weight[home] / total / fleet.holders[home].speed;
+      const Replicas& replicas = timestep[kGrid.offset(box.at(i))];
+      const double total = weight[replicas[0]] + weight[replicas[1]] + weight[replicas[2]];
+      for (const HolderId home : replicas) time[home] += weight[home] / total / fleet.holders[home].speed;
     }
     for (int id = 0; id < kHolders; ++id) weight[id] /= time[id] > 0 ? time[id] : 1;
   }
@@ -98,9 +98,9 @@ void measure(const char* name, Machines& fleet, const std::function<Timestep(con
   const double ms_each = 1000 * to_seconds(Clock::now() - began) / kTimesteps;
   Triples triples;
   for (const Timestep& timestep : timesteps) {
-    for (Homes homes : timestep) {
-      std::ranges::sort(homes);
-      triples.insert(homes);
+    for (Replicas replicas : timestep) {
+      std::ranges::sort(replicas);
+      triples.insert(replicas);
     }
   }
   fmt::print("| {} | {} | {:.2f}% | {:.2f}% | {} | {:.2f} | {:.2f} | {:.2f} | {:.0f} |\n", name, triples.size(),
@@ -111,7 +111,8 @@ void measure(const char* name, Machines& fleet, const std::function<Timestep(con
 
 Timestep independent(Machines& fleet, std::span<const Candidate> weights) {
   Timestep timestep(kGrid.count());
-  for (Homes& homes : timestep) homes = *usable_homes({kHolders, kHolders, kHolders}, weights, fleet.random());
+  for (Replicas& replicas : timestep)
+    replicas = *usable_replicas({kHolders, kHolders, kHolders}, weights, fleet.random());
   return timestep;
 }
 

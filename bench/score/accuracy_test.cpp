@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "plans.h"
-#include "source/synthetic.h"
+#include "tools/source/synthetic.h"
 #include "truth.h"
 #include "views.h"
 
@@ -27,6 +27,28 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
       const double error =
           summed_error(predicted, cuts) / mean_squared_error(draw_picture(volume, view, predicted, cuts), finest);
       EXPECT_NEAR(10 * std::log10(error), 0, 6);
+    }
+  }
+}
+
+// Admission rests on this: a frame whose transfer function is costly must be known to be.
+TEST(Score, EffortFollowsACostlyTransferFunction) {
+  const LoadedVolume volume(Nova({128, 128, 128}), 32, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  for (auto [name, view] : make_views("nova", 128, 128)) {
+    if (!name.ends_with("fog")) continue;
+    for (const int points : {32, 256, 1024}) {
+      view.transfer = {Scale::log, 32, {}};
+      for (int n = 0; n < points; ++n) {
+        const double place = static_cast<double>(n) / points, tooth = n % 2;
+        view.transfer.points.push_back({0.003 * std::pow(1e4, place), {place, 0.5, tooth}, tooth});
+      }
+      const Ranking predicted = ranker.rank(view);
+      for (const Level level : {0, 3}) {
+        const double effort = summed_effort(predicted, level) / measure_effort(volume, view, predicted, level);
+        EXPECT_GT(effort, 1 / 1.5) << name << ", " << points << " points, level " << int{level};
+        EXPECT_LT(effort, 1.6) << name << ", " << points << " points, level " << int{level};
+      }
     }
   }
 }

@@ -6,7 +6,7 @@
 #include <map>
 
 #include "plans.h"
-#include "source/synthetic.h"
+#include "tools/source/synthetic.h"
 #include "truth.h"
 #include "views.h"
 

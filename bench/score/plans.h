@@ -1,6 +1,6 @@
 #pragma once
 
-#include "score/ranking.h"
+#include "image/score/ranking.h"
 
 namespace dlvr {
 

@@ -6,32 +6,32 @@
 #include <mutex>
 #include <ranges>
 
-#include "base/parallel.h"
-#include "render/brick.h"
-#include "score/lanes.h"
-#include "volume/keys.h"
+#include "common/base/parallel.h"
+#include "common/volume/keys.h"
+#include "image/render/brick.h"
+#include "image/score/lanes.h"
 
 namespace dlvr {
 namespace {
 
 const std::atomic<bool> kNeverCancelled = false;
 
-// A stripe's pixels, tile by tile: premultiplied red, green and blue, and alpha.
+// A stripe's pixels, quad by quad: premultiplied red, green and blue, and alpha.
 struct Span {
   int first = 0;
   std::vector<Float4> pixels;
 
-  explicit Span(const Stripe& stripe) : first(stripe.first_column * kTilesPerColumn * kTilePixels) {
-    for (const Tile& tile : stripe.tiles) {
-      for (int n = 0; n < kTilePixels; ++n)
-        pixels.push_back(Float4{tile.red[n], tile.green[n], tile.blue[n], tile.alpha[n]});
+  explicit Span(const Stripe& stripe) : first(stripe.first_column * kQuadsPerColumn * kQuadPixels) {
+    for (const PixelQuad& quad : stripe.quads) {
+      for (int n = 0; n < kQuadPixels; ++n)
+        pixels.push_back(Float4{quad.red[n], quad.green[n], quad.blue[n], quad.alpha[n]});
     }
   }
   int end() const { return first + std::ssize(pixels); }
   Float4 at(int pixel) const { return pixel >= first && pixel < end() ? pixels[pixel - first] : Float4{}; }
 };
 
-// Pictures are a whole number of tiles wide and of stripes high.
+// Pictures are a whole number of quads wide and of stripes high.
 int pixels_in_stripe(const View& view) { return view.width * kStripeRows; }
 
 // Nearer blocks have lower ranks.

@@ -5,10 +5,10 @@
 #include <cmath>
 #include <vector>
 
+#include "image/render/caster.h"
+#include "image/score/ranking.h"
 #include "plans.h"
-#include "render/caster.h"
-#include "score/ranking.h"
-#include "source/source.h"
+#include "tools/source/source.h"
 
 namespace dlvr {
 

@@ -4,7 +4,7 @@
 
 #include <numbers>
 
-#include "load/dice.h"
+#include "tools/bench/dice.h"
 
 namespace dlvr {
 namespace {

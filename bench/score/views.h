@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "picture/view.h"
+#include "common/view/view.h"
 
 namespace dlvr {
 

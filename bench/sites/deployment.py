@@ -6,6 +6,7 @@ import ctypes
 import json
 import os
 import random
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -35,30 +36,28 @@ class Deployment:
         self.access += [f"--token-file={self.site}/admin-token", f"--ca-file={self.site}/cluster-ca.pem"]
 
     def install(self) -> None:
-        hosts = [gateway.address for gateway in self.gateways]
-        members = self.gateways[:CATALOG_MEMBERS]
-        lists = f"--catalog={','.join(hosts[:CATALOG_MEMBERS])}", f"--gateways={','.join(hosts)}"
-        run(self.dlvr, "keys", "init", "--site", self.site, *lists, "--set=policy.repair_grace_s=20")
-        for n, machine in enumerate(self.gateways):
-            self.issue(machine, "gateway", f"gw{n}")
+        lines = [self.enlist(machine, "gateway", f"gw{n}") for n, machine in enumerate(self.gateways)]
+        lines += [
+            self.enlist(machine, "catalog", f"cat{n}") for n, machine in enumerate(self.gateways[:CATALOG_MEMBERS])
+        ]
         least, most = SLOWDOWNS
         ranks = random.Random(1).sample(range(len(self.holders)), len(self.holders))
         for n, (machine, rank) in enumerate(zip(self.holders, ranks, strict=True)):
             slowdown = least * (most / least) ** ((rank + 0.5) / len(ranks))
-            self.issue(machine, "holder", f"h{n}", f"--set=injected.slowdown={slowdown}")
-        for n, machine in enumerate(members):
-            self.issue(machine, "catalog", f"cat{n}")
-            machine.start("catalog", "--new")
-        time.sleep(10)
-        for machine in members:
-            machine.halt()
+            lines.append(self.enlist(machine, "holder", f"h{n}") + f" injected.slowdown={slowdown}")
+        hosts = self.root / "hosts.txt"
+        hosts.write_text("\n".join(lines))
+        run(self.dlvr, "keys", "init", "--site", self.site, "--hosts", hosts, "--set=policy.repair_grace_s=20")
+        for machine in self.machines:
+            shutil.copytree(self.site / "machines" / machine.address, machine.folder, dirs_exist_ok=True)
         self.boot()
 
-    def issue(self, machine: Machine, role: str, name: str, *options: str) -> None:
+    @staticmethod
+    def enlist(machine: Machine, role: str, name: str) -> str:
+        """Gives the node's line in the list of hosts."""
         machine.nodes[role] = name
-        identity = f"--role={role}", f"--name={name}", f"--group=s{machine.site}", f"--host={machine.address}"
-        folders = f"--site={self.site}", f"--set=data_dir={machine.disk / role}", f"--out={machine.folder / role}"
-        run(self.dlvr, "keys", "issue", *identity, *folders, *options)
+        named = role if role == "catalog" else f"{role}={name}"
+        return f"{machine.address} s{machine.site} {named} data_dir={machine.disk / role}"
 
     def boot(self) -> None:
         for machine in self.machines:

@@ -38,10 +38,10 @@ class Machine:
     def inside(self, *command: object) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{self.address}", *map(str, command)]
 
-    def start(self, role: str, *options: str) -> None:
+    def start(self, role: str) -> None:
         clock = [f"LD_PRELOAD={FAKETIME}", f"FAKETIME={self.clock_hours:+}h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
         clock += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]
-        command = [self._dlvr, role, "--config", self.folder / role / "node.toml", *options]
+        command = [self._dlvr, role, "--config", self.folder / role / "node.toml"]
         with (self.folder / f"{role}.log").open("ab") as log:
             self._running[role] = subprocess.Popen(
                 self.inside("env", *(clock if self.clock_hours else []), *command),

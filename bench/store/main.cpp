@@ -7,8 +7,8 @@
 #include <ctime>
 #include <thread>
 
-#include "protocol/convert.h"
-#include "store/answers.h"
+#include "common/protocol/convert.h"
+#include "holder/store/answers.h"
 
 namespace dlvr {
 namespace {

@@ -1,16 +1,30 @@
 """The client of dlvr: the best picture of a huge remote volume that a time limit allows."""
 
 from .client import Client
-from .errors import BadVolume, DlvrError, Late, MissingBlocksWarning, NotFullDetail, Refused, Unreachable
+from .errors import (
+    BadSetup,
+    BadVolume,
+    DlvrError,
+    Late,
+    MissingBlocksWarning,
+    NotFullDetail,
+    OtherDataWarning,
+    Refused,
+    Unreachable,
+)
 from .figures import figure
 from .frame import Frame
 from .movies import orbit, save_movie, time_sweep
+from .provenance import load_manifests
 from .readers import open_volume
 from .readers.yt_grid import from_yt
+from .slices import Slice
 from .stream import Stream
 from .volume import Volume
+from .voxels import Voxels
 
 __all__ = [
+    "BadSetup",
     "BadVolume",
     "Client",
     "DlvrError",
@@ -18,12 +32,16 @@ __all__ = [
     "Late",
     "MissingBlocksWarning",
     "NotFullDetail",
+    "OtherDataWarning",
     "Refused",
+    "Slice",
     "Stream",
     "Unreachable",
     "Volume",
+    "Voxels",
     "figure",
     "from_yt",
+    "load_manifests",
     "open_volume",
     "orbit",
     "save_movie",

@@ -1,93 +1,159 @@
-"""`python3 -m dlvr ingest`: loads the files that are best read by their Python libraries."""
+"""`python3 -m dlvr`: the commands that need Python's libraries, to read a file or to draw a figure."""
 
 from __future__ import annotations
 
 import argparse
-import dataclasses
 import json
+import math
+import re
 import sys
+import warnings
 from pathlib import Path
+from typing import Any
 
 from . import Client, DlvrError, Refused, Volume, open_volume
+from .readers import open_timesteps
 
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
   python3 -m dlvr ingest --dir cluster --dataset run7 --array rho out.*.vtk
+  python3 -m dlvr ingest --dir cluster --dataset run7 --array rho --append --time 0.25 out.0042.vtk
   python3 -m dlvr ingest --url https://gateway:7443 --token-file token --dataset big --array gas/rho big.zarr
+A negative --spacing turns an axis round.
 An upload that was interrupted carries on when the same command is run again."""
 
-_DESCRIPTION_KEYS = "block", "origin", "spacing", "field", "units", "times", "timesteps"
+_SLICE_EXAMPLE = """example:
+  python3 -m dlvr slice --dir cluster --dataset nova --axis y --at 128 --colormap cividis -o slice.pdf"""
+
+_DESCRIPTION_KEYS = "block", "origin", "spacing", "field", "units", "length_units", "time_units", "times", "timesteps"
 
 
 def numbers(text: str) -> list[float]:
     return [float(word) for word in text.split(",")]
 
 
-def _parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(prog="python3 -m dlvr")
-    add = parser.add_subparsers(required=True, dest="command").add_parser(
-        "ingest",
-        help="load Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy files",
-        epilog=_EXAMPLES,
-        formatter_class=argparse.RawDescriptionHelpFormatter,
-    ).add_argument  # fmt: skip
-    add("files", nargs="+", type=Path, metavar="FILE", help="one file a timestep, in order")
+def finite(text: str) -> float:
+    if not math.isfinite(number := float(text)):
+        raise ValueError(text)
+    return number
+
+
+def nonzero(text: str) -> float:
+    if not (number := finite(text)):
+        raise ValueError(text)
+    return number
+
+
+def _with_negative_values_attached(words: list[str]) -> list[str]:
+    """argparse takes -1,-1,-1 and -1e30 for options, unless they are written as --origin=-1,-1,-1."""
+    attached: list[str] = []
+    for word in words:
+        if attached and re.fullmatch(r"--[a-z-]+", attached[-1]) and re.match(r"-(\.?\d|inf)", word):
+            attached[-1] += f"={word}"
+        else:
+            attached.append(word)
+    return attached
+
+
+def _add_command(commands: Any, name: str, purpose: str, examples: str) -> Any:
+    """Gives the function that adds its own options."""
+    style = argparse.RawDescriptionHelpFormatter
+    add = commands.add_parser(name, help=purpose, epilog=examples, formatter_class=style).add_argument
     add("--dir", type=Path, help="the folder of a cluster that `dlvr up` started")
     add("--url", action="append", help="a gateway of a remote cluster (or set DLVR_URL)")
     add("--token-file", type=Path, help="a file that holds your token (or set DLVR_TOKEN)")
     add("--ca-file", type=Path, help="the authority that signed the gateways' certificates")
     add("--dataset", required=True, help="the dataset's name")
+    return add
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python3 -m dlvr")
+    commands = parser.add_subparsers(required=True, dest="command")
+    _add_ingest(commands)
+    _add_slice(commands)
+    return parser
+
+
+def _add_slice(commands: Any) -> None:
+    add = _add_command(commands, "slice", "draw a slice with its coordinates and a colour bar", _SLICE_EXAMPLE)
+    add("--axis", choices=["x", "y", "z"], default="z", help="the axis that it cuts across (z)")
+    add("--at", type=finite, help="its coordinate along that axis (the middle)")
+    add("--min", type=numbers, metavar="X,Y,Z", help="the low corner of the part to draw")
+    add("--max", type=numbers, metavar="X,Y,Z", help="its high corner")
+    add("--timestep", type=int, help="by default, the first that is ready")
+    add("--level", type=int, choices=range(4), help="by default, the finest with at most 2048 x 2048 voxels")
+    add("--colormap", help="any of Matplotlib's")
+    add("--scale", choices=["linear", "log", "symlog"])
+    add("--range", type=numbers, metavar="LOW,HIGH", help="the values at the colormap's ends")
+    add("-o", "--output", type=Path, default="slice.png", help="a .png, .pdf or .svg (slice.png)")
+
+
+def _add_ingest(commands: Any) -> None:
+    add = _add_command(commands, "ingest", "load Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy files", _EXAMPLES)
+    add("files", nargs="+", type=Path, metavar="FILE", help="one file a timestep, in order")
     add("--array", help="which of the file's arrays to load")
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
-    add("--axes", choices=["zyx", "xyz"], help="the array's axes in order (default: zyx, or as they are named)")
+    add("--axes", choices=["zyx", "xyz"], help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
-    add("--scale", type=float, default=1.0, help="multiply the values by this, to bring them into float32's range")
+    add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
+    add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")
     add("--field", help="what the values measure, such as density")
     add("--units", help="the values' units, such as g/cm^3")
-    add("--times", type=numbers, metavar="T0,T1,...", help="every timestep's simulation time")
+    add("--length-units", help="those of the origin and the spacing, such as km")
+    add("--time-units", help="those of the times, such as ms (default: the file's)")
+    add("--times", "--time", type=numbers, metavar="T0,T1,...", help="every timestep's simulation time")
+    add("--append", action="store_true", help="add to the dataset's end; --times are then those of the new files")
     add("--timesteps", type=int, help="how many the dataset has in all, if more will follow")
-    add("--first-timestep", type=int, default=0, help="the number of the first one to load")
+    add("--first-timestep", type=int, help="the number of the first one to load")
     add("--compare-all", action="store_true", help="on resuming, compare every saved block, not a sample")
     add("--json", action="store_true", help="print the dataset's description")
-    return parser
 
 
 def _volumes_in(path: Path, args: argparse.Namespace) -> list[Volume]:
-    first = open_volume(path, args.array, at=0 if args.first_axis_is_time else None)
-    adjusted = dataclasses.replace(
-        first,
-        axes=args.axes,
-        fill_values=[*first.fill_values, *args.fill],
-        scale=first.scale * args.scale,
-        offset=first.offset * args.scale,
-        units=first.units if args.scale == 1 else "",
-    )
-    if not args.first_axis_is_time:
-        return [adjusted]
-    return [dataclasses.replace(adjusted, at=timestep) for timestep in range(first.array.shape[0])]
+    options = {key: getattr(args, key) for key in ("axes", "scale", "offset", "spacing")} | {"fill_values": args.fill}
+    if args.first_axis_is_time:
+        return open_timesteps(path, args.array, **options)
+    return [open_volume(path, args.array, **options)]
+
+
+def _client(args: argparse.Namespace) -> Client:
+    token = args.token_file and args.token_file.read_text(encoding="utf-8-sig")
+    return Client.local(args.dir) if args.dir else Client(args.url, token, ca_file=args.ca_file)
+
+
+def _slice(args: argparse.Namespace) -> None:
+    with _client(args) as client:
+        which = {"timestep": args.timestep, "level": args.level}
+        plane = client.slice(args.dataset, args.axis, args.at, low=args.min, high=args.max, **which)
+    plane.figure(colormap=args.colormap, scale=args.scale, range=args.range).savefig(args.output)
 
 
 def _ingest(args: argparse.Namespace) -> None:
-    token = args.token_file and args.token_file.read_text(encoding="utf-8-sig")
-    with Client.local(args.dir) if args.dir else Client(args.url, token, ca_file=args.ca_file) as client:
-        dataset = client.upload(
+    with _client(args) as client:
+        dataset = (client.append if args.append else client.upload)(
             args.dataset,
             *(volume for path in args.files for volume in _volumes_in(path, args)),
-            first_timestep=args.first_timestep,
             compare_all=args.compare_all,
-            **{key: getattr(args, key) for key in _DESCRIPTION_KEYS if getattr(args, key) is not None},
+            **{
+                key: getattr(args, key)
+                for key in (*_DESCRIPTION_KEYS, "first_timestep")
+                if getattr(args, key) is not None
+            },
         )
     if args.json:
         print(json.dumps(dataset))
 
 
 def main() -> int:
-    """Exits with 0 once every block is saved, 2 for bad input, and otherwise 1."""
+    """Exits with 0 once every block or the figure is saved, 2 for bad input, and otherwise 1."""
+    warnings.formatwarning = lambda message, *_: f"dlvr: warning: {message}\n"
     try:
-        _ingest(_parser().parse_args())
+        args = _parser().parse_args(_with_negative_values_attached(sys.argv[1:]))
+        (_slice if args.command == "slice" else _ingest)(args)
     except (DlvrError, OSError, ValueError) as error:
         print(f"dlvr: {error}", file=sys.stderr)
         is_bad_input = error.status == 400 if isinstance(error, Refused) else isinstance(error, OSError | ValueError)

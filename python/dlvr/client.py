@@ -3,23 +3,31 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
-from urllib.parse import quote
 
 from .errors import DlvrError, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted
-from .gateways import Gateways, to_json
+from .gateways import Gateways, Timing, dataset_path, to_json
+from .link import LinkGauge
 from .race import Race, complete_request
+from .series import as_volumes, describe, describe_appended
+from .slices import Slice, read_slice
 from .stream import Stream
-from .upload import Progress, Upload, describe
+from .upload import Progress, Upload, make_room
 from .volume import Sliceable, Volume
+from .voxels import READ_TIMEOUT_S, Triple, Voxels, read_voxels, timestep_path, voxels_meeting
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+
+def _first_ready(dataset: Json) -> int:
+    return int(min(dataset["ready"], default=0))
 
 
 class Client:
@@ -41,6 +49,7 @@ class Client:
             raise ValueError("give a gateway's URL and a token, or set DLVR_URL and DLVR_TOKEN")
         urls = url.split(",") if isinstance(url, str) else url
         self._gateways = Gateways(urls, token.strip(), ca_file or os.environ.get("DLVR_CA_FILE"))
+        self._gauge = LinkGauge(self._gateways)
 
     @classmethod
     def local(cls, folder: str | os.PathLike[str]) -> Client:
@@ -53,11 +62,14 @@ class Client:
 
     def dataset(self, name: str) -> Json:
         """Its description. `ready` lists the timesteps that are wholly saved."""
-        return dict(self._gateways.call("GET", f"/v1/datasets/{quote(name, safe='')}"))
+        return dict(self._gateways.call("GET", dataset_path(name)))
 
     def resolve(self, request: str | Json | Frame, /, **options: Any) -> Json:
         """The request with the gateway's automatic choices written in. It gives the same look at every timestep."""
-        return dict(self._gateways.call("POST", "/v1/resolve", complete_request(request, options))["shorthand"])
+        complete = complete_request(request, options)
+        return dict(
+            self._gateways.call("POST", "/v1/resolve", complete, limit_s=complete["limit_ms"] / 1000)["shorthand"]
+        )
 
     def render(self, request: str | Json | Frame, /, **options: Any) -> Frame:
         """The best frame that the limit allows, for a dataset's name, a request, or a saved frame to draw again.
@@ -65,10 +77,15 @@ class Client:
         `options` are a request's keys, such as timestep, limit_ms, width, camera and transfer. The gateway chooses
         what is left out. With full_detail=True the limit is ten minutes unless it is given, and anything less than
         level 0 everywhere raises NotFullDetail. Raises Refused or Late, and warns if blocks are missing.
+        The limit begins once the link has been measured, which the first large frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
-        (frame,) = Race(self._gateways, complete, self._post).start().frames()
-        return vetted(frame)
+        try:
+            (frame,) = Race(self._gateways, complete, self._post, self._gauge.prepare(complete)).start().frames()
+        except DlvrError:
+            self._gauge.forget()
+            raise
+        return vetted(frame, request)
 
     def stream(self) -> Stream:
         """For a sequence of views, each with previews. Close it, or use it in a `with`."""
@@ -79,12 +96,64 @@ class Client:
         with self.stream() as stream:
             yield from stream.render(request, **options)
 
-    def figure(self, request: str | Json | Frame, /, **options: Any) -> Figure:
-        """Renders, and adds a colour bar with the field and its units, and the time. Needs Matplotlib."""
-        resolved = self.resolve(request, **options)
-        style = resolved["transfer"]
-        linear_width = style["linear_width"] if style["scale"] == "symlog" else None
-        return figure(self.render(resolved), self.dataset(resolved["dataset"]), linear_width=linear_width)
+    def figure(
+        self,
+        request: str | Json | Frame,
+        /,
+        *,
+        ax: Any = None,
+        colour_bar: bool = True,
+        time: bool = True,
+        scale_bar: bool = True,
+        **options: Any,
+    ) -> Figure:
+        """Renders, and draws the frame with its labels into `ax` or a new figure. Needs Matplotlib."""
+        frame = self.render(request, **options)
+        dataset = self.dataset(frame.request["dataset"])
+        return figure(frame, dataset, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar)
+
+    def value(self, name: str, point: Triple, *, timestep: int | None = None, level: int = 0) -> float:
+        """The value of the voxel that holds a point (x, y, z), or NaN where there is no data."""
+        timestep = _first_ready(self.dataset(name)) if timestep is None else timestep
+        path = timestep_path(name, timestep, "value", at=point, level=level)
+        value = json.loads(self._gateways.call_for_bytes("GET", path, timeout_s=READ_TIMEOUT_S))["value"]
+        return math.nan if value is None else float(value)
+
+    def voxels(
+        self,
+        name: str,
+        low: Triple | None = None,
+        high: Triple | None = None,
+        *,
+        timestep: int | None = None,
+        level: int = 0,
+    ) -> Voxels:
+        """The voxels that meet the box between two points (x, y, z), by default the whole volume.
+
+        Level 0 is bit for bit what was saved, and level L has means of 2**L voxels a side.
+        """
+        dataset = self.dataset(name)
+        timestep = _first_ready(dataset) if timestep is None else timestep
+        return read_voxels(self._gateways, dataset, timestep, level, *voxels_meeting(dataset, level, low, high))
+
+    def slice(
+        self,
+        name: str,
+        axis: str = "z",
+        at: float | None = None,
+        *,
+        low: Triple | None = None,
+        high: Triple | None = None,
+        timestep: int | None = None,
+        level: int | None = None,
+    ) -> Slice:
+        """The plane of voxels that holds the coordinate `at` along an axis, by default the middle.
+
+        `low` and `high` cut it to a box. Without a level, it takes the finest that gives at most 2048² voxels.
+        """
+        dataset = self.dataset(name)
+        timestep = _first_ready(dataset) if timestep is None else timestep
+        return read_slice(self._gateways, dataset, timestep, level, (axis, at), (low, high))
 
     def upload(
         self,
@@ -97,19 +166,49 @@ class Client:
     ) -> Json:
         """Saves arrays of shape (nz, ny, nx), one a timestep, without loading them whole. Returns the description.
 
-        `description` may give block, origin, spacing, field, units, times, and timesteps if more will follow. Wrap an
-        array in a Volume for another axis order, fill values or a change of units.
+        `description` may give block, origin, spacing, field, units, length_units, time_units, times, and timesteps if
+        more will follow. Wrap an array in a Volume for another axis order, fill values or a change of units. Arrays
+        that all state their times are put in that order.
 
         It returns only once every block is saved. After an interruption, the same call carries on. It first sends a
         sample of the saved blocks again (all of them with compare_all), and raises Refused if their values differ.
         `progress` is a bar on standard error, or a function of the blocks saved and the blocks in all.
         """
-        volumes = [array if isinstance(array, Volume) else Volume(array) for array in timesteps]
+        volumes = as_volumes(timesteps, description)
         dataset = describe(name, volumes, first_timestep, description)
         for volume in volumes:
             volume.require_fits_float32()
-        Upload(self._gateways, dataset, progress).run(dict(enumerate(volumes, first_timestep)), compare_all)
-        return self.dataset(name)
+        dataset = self._gateways.call("PUT", dataset_path(name), dataset)
+        return Upload(self._gateways, dataset, progress).run(dict(enumerate(volumes, first_timestep)), compare_all)
+
+    def append(
+        self,
+        name: str,
+        *timesteps: Sliceable | Volume,
+        time: float | None = None,
+        first_timestep: int | None = None,
+        progress: bool | Progress = True,
+        compare_all: bool = False,
+        **description: Any,
+    ) -> Json:
+        """As upload(), but adds to the end of a dataset, which it creates if there is none.
+
+        A timestep is known by its `time` (`times` for several), unless the array states that itself. In a dataset
+        without times, give `first_timestep`. So the same call again adds nothing twice. The description need not be
+        repeated. What is given of it, or what the array says of its grid and units, must agree with the dataset's.
+        """
+        description |= {} if time is None else {"times": [time]}
+        volumes = as_volumes(timesteps, description)
+        request = describe_appended(volumes, first_timestep, description)
+        for volume in volumes:
+            volume.require_fits_float32()
+
+        def new_dataset() -> Json:
+            return describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
+
+        dataset = make_room(self._gateways, request, new_dataset, name)
+        numbered = dict(enumerate(volumes, dataset["first_timestep"]))
+        return Upload(self._gateways, dataset, progress).run(numbered, compare_all)
 
     def close(self) -> None:
         self._gateways.close()
@@ -121,9 +220,19 @@ class Client:
         self.close()
 
     def _post(self, race: Race, url: str, request: Json) -> None:
-        body, timeout_s = to_json(request).encode(), race.seconds_left() + 1
+        body, timeout_s, timing = to_json(request).encode(), race.seconds_left() + 1, Timing()
         try:
-            png = self._gateways.exchange(url, "POST", "/v1/frames", body, timeout_s=timeout_s, hangup=race.hangup)
+            png = self._gateways.exchange(
+                url,
+                "POST",
+                "/v1/frames",
+                body,
+                timeout_s=timeout_s,
+                hangup=race.hangup,
+                headers=self._gauge.headers(),
+                timing=timing,
+            )
+            self._gauge.note_frame(len(png), timing)
             race.deliver(Frame(png))
         except Unreachable as failure:
             race.give_up_on(url, failure)

@@ -26,6 +26,10 @@ class Unreachable(DlvrError):
     """A gateway did not answer."""
 
 
+class BadSetup(Unreachable):
+    """No gateway can be reached as the client is set up: a wrong address or certificate. Waiting will not help."""
+
+
 class Late(DlvrError):
     """No gateway gave a final frame within the limit and its 200 ms of grace."""
 
@@ -34,7 +38,7 @@ class NotFullDetail(DlvrError):
     """Full detail was asked for, and the manifest shows less. `frame` is what came."""
 
     def __init__(self, frame: Frame) -> None:
-        super().__init__(f"not full detail: {frame.describe_levels()}")
+        super().__init__(f"not full detail: {frame.describe_levels()}. {frame.why_coarse}".rstrip(". "))
         self.frame = frame
 
 
@@ -44,3 +48,7 @@ class BadVolume(DlvrError, ValueError):
 
 class MissingBlocksWarning(UserWarning):
     """A frame has holes, which could be mistaken for physics."""
+
+
+class OtherDataWarning(UserWarning):
+    """A saved frame was drawn again, and the dataset of that name no longer has the data that it showed."""

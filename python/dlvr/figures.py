@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
-import io
-from collections.abc import Callable
+import itertools
+import math
+from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
+from PIL import Image
 
+from . import labels, provenance
 from .frame import Frame, Json
 
 if TYPE_CHECKING:
@@ -18,43 +21,89 @@ _BAR_INCHES = 1.4
 _BAR_COLOURS = 512
 
 
-def figure(frame: Frame, dataset: Json, *, linear_width: float | None = None) -> Figure:
-    """The frame, pixel for pixel, with a colour bar of the colours that it was drawn in.
+def figure(
+    frame: Frame,
+    dataset: Json,
+    *,
+    ax: Any = None,
+    colour_bar: bool = True,
+    time: bool = True,
+    scale_bar: bool = True,
+    linear_width: float | None = None,
+) -> Figure:
+    """Draws the frame into `ax`, or pixel for pixel into a new figure, with a bar of the colours that it was drawn in.
 
-    `dataset` is Client.dataset()'s description, for the field, its units and the time. A `linear_width` makes the bar
-    signed-log. The figure says so if blocks are missing.
+    `dataset` is Client.dataset()'s description, for the field, the time and their units. In perspective, the scale bar
+    holds at the point that the camera looks at. The colour bar has the frame's scale, and a `linear_width` makes it
+    signed-log. The figure says so if blocks are missing, and its savefig keeps the manifest.
     """
-    from matplotlib.figure import Figure
+    if ax is None:
+        ax, bar = _new_axes(frame, colour_bar)
+    else:
+        bar = labels.colour_bar_beside(ax) if colour_bar else None
+    provenance.attach(ax.imshow(frame.image, interpolation="none"), frame.manifest)
+    ax.set_axis_off()
 
-    class NotebookFigure(Figure):  # type: ignore[misc]
-        def _repr_png_(self) -> bytes:
-            self.savefig(png := io.BytesIO(), format="png")
-            return png.getvalue()
-
-    height, width, _ = frame.image.shape
-    dpi = max(height, width) / _PICTURE_INCHES
-    picture_share = width / (width + round(_BAR_INCHES * dpi))
-    result = NotebookFigure(figsize=(width / picture_share / dpi, height / dpi), dpi=dpi)
-    picture = result.add_axes((0, 0, picture_share, 1))
-    picture.imshow(frame.image, interpolation="none", aspect="auto")
-    picture.set_axis_off()
-    _annotate(picture, frame, dataset)
-
-    bar = result.add_axes((picture_share + 0.1 * (1 - picture_share), 0.06, 0.14 * (1 - picture_share), 0.88))
-    _draw_colour_bar(bar, frame.request["transfer"], linear_width)
-    units = dataset.get("units")
-    bar.set_ylabel((dataset.get("field") or dataset["name"]) + (f" ({units})" if units else ""), parse_math=False)
-    return result
+    _annotate(ax, frame, dataset, time=time, scale_bar=scale_bar)
+    if bar:
+        if (style := frame.shorthand["transfer"])["scale"] == "symlog":
+            linear_width = linear_width or style["linear_width"]
+        _draw_colour_bar(bar, frame.request["transfer"], linear_width)
+        labels.label_colour_bar(bar, dataset)
+    return ax.figure.figure
 
 
-def _annotate(picture: Any, frame: Frame, dataset: Json) -> None:
-    timestep, times = frame.request["timestep"], dataset.get("times")
-    ink = "white" if np.mean(frame.request["background"]) < 0.5 else "black"
-    when = f"t = {times[timestep]:.6g}" if times else f"timestep {timestep}"
-    picture.text(0.03, 0.97, when, color=ink, va="top", transform=picture.transAxes)
+def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
+    """The pixels of each frame's figure(). Drawing a colour bar is slow, so frames with one look share it."""
+    from matplotlib.backends.backend_agg import FigureCanvasAgg
+
+    for _, alike in itertools.groupby(frames, lambda frame: (frame.request["transfer"], frame.image.shape)):
+        canvas = None
+        for frame in alike:
+            if canvas is None:
+                canvas = FigureCanvasAgg(figure(frame, dataset, time=False, scale_bar=False))
+                canvas.draw()
+                empty = canvas.copy_from_bbox(canvas.figure.bbox)
+            canvas.restore_region(empty)
+            ax, pixels = canvas.figure.axes[0], np.asarray(canvas.buffer_rgba())
+            pixels[:, : frame.image.shape[1], :3] = frame.image
+            for label in *ax.lines, *ax.texts:
+                label.remove()
+            _annotate(ax, frame, dataset, time=True, scale_bar=True)
+            for label in *ax.lines, *ax.texts:
+                ax.draw_artist(label)
+            picture = Image.fromarray(pixels).convert("RGB")
+            picture.info["manifest"] = frame.manifest
+            yield picture
+
+
+def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bool) -> None:
+    on_dark = bool(np.mean(frame.request["background"]) < 0.5)
+    if time:
+        labels.stamp_time(ax, dataset, frame.request["timestep"], on_dark=on_dark)
+    if scale_bar:
+        labels.add_scale_bar(ax, dataset, _width_in_view(frame.request), on_dark=on_dark)
     if missing := len(frame.missing_blocks):
         warning = f"{missing} blocks are missing from this picture"
-        picture.text(0.03, 0.03, warning, color="white", backgroundcolor="firebrick", transform=picture.transAxes)
+        ax.text(0.03, 0.03, warning, color="white", backgroundcolor="firebrick", transform=ax.transAxes)
+
+
+def _new_axes(frame: Frame, has_bar: bool) -> tuple[Any, Any]:
+    """For the picture, and for its colour bar."""
+    height, width, _ = frame.image.shape
+    dpi = max(height, width) / _PICTURE_INCHES
+    share = width / (width + round(_BAR_INCHES * dpi)) if has_bar else 1
+    # Matplotlib rounds a figure's size in pixels down, and a picture's up.
+    result = labels.new_figure(figsize=((width / share + 1e-6) / dpi, (height + 1e-6) / dpi), dpi=dpi)
+    picture = result.add_axes((0, 0, share * (1 - 1e-7), 1 - 1e-7))
+    return picture, result.add_axes((share + 0.1 * (1 - share), 0.06, 0.14 * (1 - share), 0.88)) if has_bar else None
+
+
+def _width_in_view(request: Json) -> float:
+    camera = request["camera"]
+    distance = math.dist(camera["position"], camera["target"])
+    height = camera.get("ortho_height") or 2 * distance * math.tan(math.radians(camera["fov_deg"]) / 2)
+    return float(height * request["width"] / request["height"])
 
 
 def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> None:

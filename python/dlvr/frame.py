@@ -17,12 +17,20 @@ import numpy as np
 import numpy.typing as npt
 from PIL import Image
 
-from .errors import DlvrError, MissingBlocksWarning, NotFullDetail
+from .errors import DlvrError, MissingBlocksWarning, NotFullDetail, OtherDataWarning
 
 Json = dict[str, Any]
 
 MISSING = -1
 _SIGNATURE = b"\x89PNG\r\n\x1a\n"
+_CAUSES = {
+    "limit": "The time limit was too short for more detail",
+    "load": "The holders were busy with other frames",
+    "disk": "The holders' disks could not read more in time",
+    "link": "A network link could not carry more in time",
+    "gateway": "The gateway could not handle more in time",
+    "failed_holders": "Holders that have more detail have failed",
+}
 
 
 def _manifest_of(png: bytes) -> Json:
@@ -64,6 +72,11 @@ class Frame:
         return dict(self.manifest["request"])
 
     @property
+    def shorthand(self) -> Json:
+        """The request with its camera and transfer function in the form that they were given in, such as an orbit."""
+        return shorthand_of(self.manifest)
+
+    @property
     def final(self) -> bool:
         """False for a stream's preview."""
         return bool(self.manifest["final"])
@@ -82,20 +95,52 @@ class Frame:
     def is_full_detail(self) -> bool:
         return set(self.levels) <= {0}
 
+    @property
+    def why_coarse(self) -> str:
+        """What kept it from full detail, and what limit would do better, in plain words. Empty at full detail."""
+        limited_by = self.manifest.get("limited_by", {})
+        if not (cause := _CAUSES.get(limited_by.get("cause"))):
+            return ""
+        better_ms = limited_by.get("better_limit_ms") or 0
+        advice = f" A limit of {better_ms} ms would do better." if better_ms > self.request["limit_ms"] else ""
+        return f"{cause}.{advice}"
+
     def describe_levels(self) -> str:
         parts = [f"{n} missing" if level == MISSING else f"{n} at level {level}" for level, n in self.levels.items()]
         return f"{sum(self.levels.values())} visible blocks" + "".join(f", {part}" for part in parts)
 
     def __repr__(self) -> str:
         request = self.request
-        return f"<Frame of {request['dataset']} at timestep {request['timestep']}: {self.describe_levels()}>"
+        detail = f"{self.describe_levels()}. {self.why_coarse}".rstrip(". ")
+        return f"<Frame of {request['dataset']} at timestep {request['timestep']}: {detail}>"
 
     def _repr_png_(self) -> bytes:
         return self.png
 
 
-def vetted(frame: Frame) -> Frame:
-    """Raises if a frame lacks the full detail that was asked for, and warns the caller's caller of holes."""
+def saved_manifest(request: str | Json | Frame) -> Json | None:
+    """The manifest, if what is to be drawn is a frame or a manifest."""
+    if isinstance(request, Frame):
+        return request.manifest
+    return request if isinstance(request, dict) and "request" in request else None
+
+
+def shorthand_of(manifest: Json) -> Json:
+    return dict(manifest["request"] | manifest.get("shorthand", {}))
+
+
+def _has_other_data(frame: Frame, saved: Json) -> bool:
+    """Asking for another dataset or timestep is no surprise. The frames of 0.2.0 do not identify their data."""
+    is_same_name = all(frame.request[key] == saved["request"][key] for key in ("dataset", "timestep"))
+    return is_same_name and "data" in saved and frame.manifest.get("data") != saved["data"]
+
+
+def vetted(frame: Frame, asked: str | Json | Frame) -> Frame:
+    """Raises if a frame lacks the full detail that was asked for. Warns the caller's caller of holes and other data."""
+    if frame.final and (saved := saved_manifest(asked)) and _has_other_data(frame, saved):
+        where = f"timestep {frame.request['timestep']} of {frame.request['dataset']}"
+        message = f"{where} now has other data ({frame.manifest.get('data')}) than the saved frame ({saved['data']})"
+        warnings.warn(message, OtherDataWarning, stacklevel=3)
     if frame.final and frame.request.get("full_detail") and not frame.is_full_detail:
         raise NotFullDetail(frame)
     if MISSING in frame.levels:

@@ -7,17 +7,33 @@ import http.client
 import ipaddress
 import json
 import os
+import queue
 import socket
 import ssl
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
-from .errors import Refused, Unreachable
+from .errors import BadSetup, Refused, Unreachable
 
 USUAL_TIMEOUT_S = 30.0
+
+
+@dataclass
+class Timing:
+    """From sending a call to its answer's header, and from there to the last byte."""
+
+    header_s: float = 0
+    body_s: float = 0
+
+
+def patience_for(limit_s: float) -> float:
+    """How long a gateway may be silent before a call with this limit goes to another too."""
+    return min(max(limit_s / 5, 0.25), 3.0)
 
 
 def _is_loopback(host: str) -> bool:
@@ -34,6 +50,10 @@ def _is_safe(url: str) -> bool:
     )
 
 
+def dataset_path(name: str) -> str:
+    return f"/v1/datasets/{quote(name, safe='')}"
+
+
 def to_json(value: object) -> str:
     """JSON in which NumPy's arrays and numbers count as plain ones."""
 
@@ -45,13 +65,31 @@ def to_json(value: object) -> str:
     return json.dumps(value, default=plain, allow_nan=False)
 
 
-def _body_or_raise(status: int, body: bytes) -> bytes:
+def unreachable(url: str, error: Exception) -> Unreachable:
+    """Tells what is set up wrongly from what may pass."""
+    if isinstance(error, ssl.SSLCertVerificationError):
+        cure = "Is ca_file the cluster's cluster-ca.pem?"
+        return BadSetup(f"{url}: its certificate is not trusted ({error.verify_message}). {cure}")
+    if isinstance(error, ssl.SSLError) and error.reason == "WRONG_VERSION_NUMBER":
+        return BadSetup(f"{url}: it does not speak TLS. Should the URL begin with http://?")
+    if isinstance(error, socket.gaierror) and error.errno == socket.EAI_NONAME:
+        return BadSetup(f"{url}: there is no such host")
+    return Unreachable(f"{url}: {error}")
+
+
+def not_a_gateway(url: str, status: int) -> Unreachable:
+    """A proxy answers with 502, 503 or 504 while its gateway is down."""
+    kind = Unreachable if status in (502, 503, 504) else BadSetup
+    return kind(f"{url}: something other than a gateway answered, with status {status}")
+
+
+def _body_or_raise(url: str, status: int, body: bytes) -> bytes:
     if 200 <= status < 300:
         return body
     try:
         refusal = dict(json.loads(body))
     except (ValueError, TypeError):
-        raise Unreachable(f"something other than a gateway answered, with status {status}") from None
+        raise not_a_gateway(url, status) from None
     raise Refused(refusal, status)
 
 
@@ -108,6 +146,7 @@ class Gateways:
     def tls(self) -> ssl.SSLContext:
         with self._lock:
             self._tls = self._tls or ssl.create_default_context(cafile=self._ca_file and os.fspath(self._ca_file))
+            self._tls.hostname_checks_common_name = False  # Or a holder's certificate from 0.2.0 could pass.
             return self._tls
 
     def demote(self, url: str) -> None:
@@ -122,17 +161,67 @@ class Gateways:
             with self._lock:
                 self._urls += [other for other in listed if other not in self._urls and _is_safe(other)]
 
-    def call(self, method: str, path: str, body: object = None) -> Any:
-        """JSON each way, with each gateway in turn until one answers. So the call must be safe to repeat."""
+    def is_silent(self, url: str, timeout_s: float) -> bool:
+        try:
+            self.probe(url, timeout_s)
+        except Unreachable:
+            return True
+        return False
+
+    def call(self, method: str, path: str, body: object = None, *, limit_s: float = 2.0) -> Any:
+        """JSON each way. It goes to the next gateway too once one is dead or stalled, so it must be safe to repeat.
+
+        A shorter `limit_s` makes it less patient. The first answer wins.
+        """
         payload = None if body is None else to_json(body).encode()
-        failures = []
-        for url in self.urls:
+        return json.loads(self.call_for_bytes(method, path, payload, limit_s=limit_s) or b"null")
+
+    def call_for_bytes(
+        self,
+        method: str,
+        path: str,
+        payload: bytes | None = None,
+        *,
+        limit_s: float = 2.0,
+        timeout_s: float = USUAL_TIMEOUT_S,
+    ) -> bytes:
+        """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer."""
+        outcomes: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
+        hangup, patience_s = Hangup(), patience_for(limit_s)
+
+        def ask(url: str) -> None:
             try:
-                return json.loads(self.exchange(url, method, path, payload) or b"null")
-            except Unreachable as failure:
-                self.demote(url)
-                failures.append(str(failure))
-        raise Unreachable("; ".join(failures))
+                outcomes.put(self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup))
+            except Exception as error:  # The caller's thread raises it.
+                outcomes.put(error)
+
+        tried: list[str] = []
+        failures: list[Unreachable] = []
+        is_suspect = True
+        try:
+            while True:
+                untried = [url for url in self.urls if url not in tried]
+                if is_suspect and untried:
+                    if tried:
+                        self.demote(tried[-1])
+                    tried.append(untried[0])
+                    threading.Thread(target=ask, args=(untried[0],), daemon=True).start()
+                elif len(failures) == len(tried):
+                    kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
+                    raise kind("; ".join(map(str, failures)))
+                try:
+                    outcome = outcomes.get(timeout=patience_s / 2)
+                except queue.Empty:
+                    is_suspect = bool(untried) and self.is_silent(tried[-1], patience_s)
+                    continue
+                if isinstance(outcome, bytes):
+                    return outcome
+                if not isinstance(outcome, Unreachable):
+                    raise outcome
+                failures.append(outcome)
+                is_suspect = True
+        finally:
+            hangup()
 
     def exchange(
         self,
@@ -143,8 +232,11 @@ class Gateways:
         *,
         timeout_s: float = USUAL_TIMEOUT_S,
         hangup: Hangup | None = None,
+        headers: dict[str, str] | None = None,
+        timing: Timing | None = None,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable."""
+        target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         while True:
             connection = self._take_connection(url)
             was_idle = connection.sock is not None
@@ -153,19 +245,24 @@ class Gateways:
                     connection.timeout = timeout_s
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
+                sent = time.monotonic()
                 with (hangup or Hangup()).covering(connection.sock):
-                    with contextlib.suppress(ConnectionError):  # A refusal may come before the body has been taken.
-                        connection.request(method, path, body, self.headers)
+                    # A refusal may come before the body has been taken.
+                    with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                        connection.request(method, target, body, {**self.headers, **(headers or {})})
                     response = connection.getresponse()
+                    begun = time.monotonic()
                     answer = response.read()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
-                if was_idle and isinstance(error, ConnectionError | http.client.ImproperConnectionState):
+                if was_idle and isinstance(error, ConnectionError | ssl.SSLError | http.client.ImproperConnectionState):
                     continue  # The gateway had closed it while it lay idle.
-                raise Unreachable(f"{url}: {error}") from error
+                raise unreachable(url, error) from error
+            if timing:
+                timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
                 self._idle[url].append(connection)
-            return _body_or_raise(response.status, answer)
+            return _body_or_raise(url, response.status, answer)
 
     def close(self) -> None:
         with self._lock:

@@ -2,24 +2,48 @@
 
 from __future__ import annotations
 
-import itertools
+import io
 import os
 import shutil
 import subprocess
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 from PIL import Image
+from PIL.PngImagePlugin import PngInfo
 
 from .client import Client
 from .errors import DlvrError
-from .frame import Frame, Json
+from .figures import labelled
+from .frame import Frame, Json, saved_manifest
+from .provenance import packed
+from .race import complete_request
+
+if TYPE_CHECKING:
+    from matplotlib.figure import Figure
+
+    Picture: TypeAlias = Frame | Figure | Image.Image  # The last is a frame with its labels.
+
+_SAMPLED_TIMESTEPS = 16
+
+# Browsers show a picture with a shorter delay for 100 ms.
+_SHORTEST_DELAY_MS = 20
 
 
-def orbit(client: Client, request: str | Json, /, frames: int = 72, **options: Any) -> Iterator[Frame]:
-    """One turn about the z axis. The other arguments are those of Client.render, with an orbit as the camera."""
-    look = client.resolve(request, **options)
+def _movie_request(request: str | Json | Frame, options: Json) -> Json:
+    """Under a time limit, the detail would flicker from frame to frame."""
+    stated = options | request if isinstance(request, dict) and not saved_manifest(request) else options
+    has_chosen = "limit_ms" in stated or "full_detail" in stated
+    return complete_request(request, options if has_chosen else options | {"full_detail": True})
+
+
+def orbit(client: Client, request: str | Json | Frame, /, frames: int = 72, **options: Any) -> Iterator[Frame]:
+    """One turn about the z axis. The other arguments are those of Client.render, with an orbit as the camera.
+
+    Its frames have full detail, unless limit_ms or full_detail is given.
+    """
+    look = client.resolve(_movie_request(request, options))
     camera = look["camera"]
     if "azimuth_deg" not in camera:
         raise ValueError("an orbit's camera has azimuth_deg, elevation_deg, zoom and focus, not a position")
@@ -28,32 +52,79 @@ def orbit(client: Client, request: str | Json, /, frames: int = 72, **options: A
 
 
 def time_sweep(
-    client: Client, request: str | Json, /, timesteps: Iterable[int] | None = None, **options: Any
+    client: Client, request: str | Json | Frame, /, timesteps: Iterable[int] | None = None, **options: Any
 ) -> Iterator[Frame]:
-    """The given timesteps, or all that are ready. The colours are chosen once, for the request's own timestep."""
-    look = client.resolve(request, **options)
-    for timestep in client.dataset(look["dataset"])["ready"] if timesteps is None else timesteps:
+    """The given timesteps, or all that are ready, in colours that suit them all, or that suit a named `timestep`.
+
+    Its frames have full detail, unless limit_ms or full_detail is given.
+    """
+    given = _movie_request(request, options)
+    steps = list(client.dataset(given["dataset"])["ready"] if timesteps is None else timesteps)
+    if steps and "timestep" not in given:
+        count = min(len(steps), _SAMPLED_TIMESTEPS)
+        given["for_timesteps"] = [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
+    look = client.resolve(given)
+    for timestep in steps:
         yield client.render(look, timestep=timestep)
 
 
-def save_movie(frames: Iterable[Frame], path: str | os.PathLike[str], fps: float = 24) -> None:
-    """Writes .gif or .webp, .mp4 (which needs ffmpeg), or with no suffix a folder of frames with their manifests."""
+def save_movie(
+    frames: Iterable[Frame | Figure], path: str | os.PathLike[str], fps: float = 24, *, labels: Json | None = None
+) -> None:
+    """Writes .gif or .webp, .mp4 (which needs ffmpeg), or with no suffix a folder of frames with their manifests.
+
+    With Client.dataset()'s description as `labels`, each frame gets a colour bar, the time and a scale bar. Without
+    that, Matplotlib figures, such as those of slices, may stand in for frames.
+    """
     path = Path(path)
+    pictures: Iterable[Picture] = labelled(cast(Iterable[Frame], frames), labels) if labels else frames
     if not path.suffix:
         path.mkdir(parents=True, exist_ok=True)
-        for number, frame in enumerate(frames):
-            frame.save(path / f"{number:05}.png")
+        for number, frame in enumerate(pictures):
+            (path / f"{number:05}.png").write_bytes(_png_of(frame))
     elif path.suffix == ".mp4":
-        _encode_with_ffmpeg(frames, path, fps)
+        _encode_with_ffmpeg(pictures, path, fps)
     elif path.suffix in (".gif", ".webp"):
-        images = (Image.fromarray(frame.image) for frame in frames)
-        for first in itertools.islice(images, 1):
-            first.save(path, save_all=True, append_images=images, duration=round(1000 / fps), loop=0)
+        if shown := list(_timed(pictures, fps, tick_ms=10 if path.suffix == ".gif" else 1)):
+            (first, *others), delays = zip(*shown, strict=True)
+            duration = list(delays) if others else delays[0]
+            first.save(path, save_all=True, append_images=others, duration=duration, loop=0)
     else:
         raise ValueError(f"a movie is .mp4, .gif, .webp or a folder, not {path.suffix}")
 
 
-def _encode_with_ffmpeg(frames: Iterable[Frame], path: Path, fps: float) -> None:
+def _png_of(frame: Picture, **pillow_options: Any) -> bytes:
+    if isinstance(frame, Frame):
+        return frame.png
+    png = io.BytesIO()
+    if isinstance(frame, Image.Image):
+        (notes := PngInfo()).add_text("Comment", packed([frame.info["manifest"]]))
+        frame.save(png, "png", pnginfo=notes, **pillow_options)
+    else:
+        frame.savefig(png, format="png", pil_kwargs=pillow_options)
+    return png.getvalue()
+
+
+def _picture_of(frame: Picture) -> Image.Image:
+    if isinstance(frame, Image.Image):
+        return frame
+    if hasattr(frame, "image"):
+        return Image.fromarray(frame.image)
+    return Image.open(io.BytesIO(_png_of(frame, compress_level=0))).convert("RGB")
+
+
+def _timed(frames: Iterable[Picture], fps: float, tick_ms: int) -> Iterator[tuple[Image.Image, int]]:
+    """Pictures with delays in whole ticks that add up to the right length. Above 50 a second, some are left out."""
+    shown_ms = 0
+    for count, frame in enumerate(frames, 1):
+        delay_ms = tick_ms * round(1000 * count / fps / tick_ms) - shown_ms
+        if delay_ms >= _SHORTEST_DELAY_MS or count == 1:
+            delay_ms = max(delay_ms, _SHORTEST_DELAY_MS)
+            shown_ms += delay_ms
+            yield _picture_of(frame), delay_ms
+
+
+def _encode_with_ffmpeg(frames: Iterable[Picture], path: Path, fps: float) -> None:
     if not shutil.which("ffmpeg"):
         raise DlvrError("an .mp4 needs ffmpeg: install it, or save a .webp or a .gif")
     command = ["ffmpeg", "-loglevel", "error", "-y", "-f", "image2pipe", "-framerate", str(fps), "-i", "-"]
@@ -61,6 +132,6 @@ def _encode_with_ffmpeg(frames: Iterable[Frame], path: Path, fps: float) -> None
     command += ["-vf", "pad=ceil(iw/2)*2:ceil(ih/2)*2", "-pix_fmt", "yuv420p", "-crf", "18", f"file:{path}"]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as ffmpeg:
         assert ffmpeg.stdin
-        ffmpeg.stdin.writelines(frame.png for frame in frames)
+        ffmpeg.stdin.writelines(_png_of(frame, compress_level=0) for frame in frames)
     if ffmpeg.returncode:
         raise DlvrError(f"ffmpeg could not write {path}")

@@ -7,9 +7,10 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
-from .errors import DlvrError, Late, Unreachable
-from .frame import Frame, Json
-from .gateways import Gateways, Hangup
+from .colormaps import with_listed_colours
+from .errors import BadSetup, DlvrError, Late
+from .frame import Frame, Json, saved_manifest, shorthand_of
+from .gateways import Gateways, Hangup, patience_for
 
 USUAL_LIMIT_MS = 2000
 SHORTEST_LIMIT_MS = 100
@@ -21,9 +22,16 @@ _GRACE_S = 0.15
 
 def complete_request(request: str | Json | Frame, options: Json) -> Json:
     """Applies options to a dataset's name, a request or a frame's request, and states the limit for the timer."""
-    if isinstance(request, Frame):
-        request = request.request
-    base: Json = {"dataset": request} if isinstance(request, str) else request
+    if "transfer" in options:
+        options = options | {"transfer": with_listed_colours(options["transfer"])}
+    if saved := saved_manifest(request):
+        base = shorthand_of(saved)
+        if changes := {part: options[part] for part in ("camera", "transfer") if options.get(part)}:
+            options = {key: value for key, value in options.items() if key not in changes} | {"changes": changes}
+    elif isinstance(request, dict):
+        base = {key: with_listed_colours(value) if key == "transfer" else value for key, value in request.items()}
+    else:
+        base = {"dataset": request}
     merged = base | {"limit_ms": LONGEST_LIMIT_MS} | options if options.get("full_detail") else base | options
     merged.setdefault("limit_ms", USUAL_LIMIT_MS)
     if not SHORTEST_LIMIT_MS <= merged["limit_ms"] <= LONGEST_LIMIT_MS:
@@ -38,14 +46,17 @@ class Race:
     deliver() or give_up_on().
     """
 
-    def __init__(self, gateways: Gateways, request: Json, ask: Callable[[Race, str, Json], None]) -> None:
-        self._gateways, self._request, self._ask = gateways, request, ask
+    def __init__(
+        self, gateways: Gateways, request: Json, ask: Callable[[Race, str, Json], None], lost_s: float = 0
+    ) -> None:
+        """`lost_s` of the limit has gone already."""
+        self._gateways, self._request, self._ask, self._lost_s = gateways, request, ask, lost_s
         limit_s: float = request["limit_ms"] / 1000
-        self._due = time.monotonic() + limit_s
-        self._patience_s = min(max(limit_s / 5, 0.25), 3.0)
+        self._due = time.monotonic() + limit_s - lost_s
+        self._patience_s = patience_for(limit_s)
         self._outcomes: queue.SimpleQueue[Frame | DlvrError | None] = queue.SimpleQueue()
         self._changed = threading.Condition()
-        self._failures: dict[str, str] = {}
+        self._failures: dict[str, object] = {}
         self._over = False
         self.hangup = Hangup()
 
@@ -67,11 +78,11 @@ class Race:
 
     def give_up_on(self, url: str, why: object) -> None:
         with self._changed:
-            self._failures[url] = str(why)
+            self._failures[url] = why
             self._changed.notify_all()
 
     def frames(self) -> Iterator[Frame]:
-        """Previews, and then the final frame. Raises Refused or Late."""
+        """Previews, and then the final frame. Raises Refused, Late or BadSetup."""
         try:
             while isinstance(outcome := self._outcomes.get(timeout=self.seconds_left()), Frame):
                 yield outcome
@@ -85,14 +96,21 @@ class Race:
             self.deliver(None)
             self.hangup()
 
-    def _late(self) -> Late:
+    def _left_ms(self) -> int:
+        return int(1000 * (self._due - time.monotonic()))
+
+    def _late(self) -> DlvrError:
         with self._changed:
-            why = "; ".join(self._failures.values()) or "no answer came"
+            why = "; ".join(map(str, self._failures.values())) or "no answer came"
+            if all(isinstance(self._failures.get(url), BadSetup) for url in self._gateways.urls):
+                return BadSetup(why)
         return Late(f"late: no frame within {self._request['limit_ms']} ms ({why})")
 
     def _try_gateways(self) -> None:
         tried: list[str] = []
         request = self._request
+        if self._lost_s > _GRACE_S / 5:
+            request = request | {"limit_ms": max(self._left_ms(), SHORTEST_LIMIT_MS)}
         while url := next((url for url in self._gateways.urls if url not in tried), None):
             tried.append(url)
             threading.Thread(target=self._ask, args=(self, url, request), daemon=True).start()
@@ -102,7 +120,7 @@ class Race:
             if self._over:
                 return
             # The gateway uses part of the grace, so a little less than the shortest limit may still do.
-            left_ms = int(1000 * (self._due - time.monotonic()))
+            left_ms = self._left_ms()
             if left_ms < SHORTEST_LIMIT_MS / 2:
                 break
             request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
@@ -114,9 +132,7 @@ class Race:
     def _fails(self, url: str) -> bool:
         """Waits until the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
         while self.seconds_left() > 0:
-            try:
-                self._gateways.probe(url, self._patience_s)
-            except Unreachable:
+            if self._gateways.is_silent(url, self._patience_s):
                 return True
             with self._changed:
                 if self._changed.wait_for(lambda: self._over or url in self._failures, self._patience_s / 2):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import http.client
 import json
 import threading
 from collections.abc import Iterator
@@ -13,11 +14,13 @@ import websocket
 
 from .errors import DlvrError, Refused
 from .frame import Frame, Json, vetted
-from .gateways import USUAL_TIMEOUT_S, Gateways, to_json
+from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, to_json, unreachable
 from .race import Race, complete_request
 
 # With a timeout, the listening thread waits outside OpenSSL, which another thread enters to send.
 _LONGEST_SILENCE_S = 3600
+
+_REFUSALS = (401, 403, 429)
 
 
 class _Line:
@@ -47,7 +50,7 @@ class Stream:
         with self._lock:
             race = Race(self._gateways, json.loads(to_json(complete | {"seq": self._seq + 1})), self._ask)
             self._replace_race(race)
-            return self._frames_of(race.start())
+            return self._frames_of(race.start(), request)
 
     def close(self) -> None:
         with self._lock:
@@ -69,11 +72,11 @@ class Stream:
         self._seq += 1
         self._race = race
 
-    def _frames_of(self, race: Race) -> Iterator[Frame]:
+    def _frames_of(self, race: Race, asked: str | Json | Frame) -> Iterator[Frame]:
         for frame in race.frames():
             if race is not self._race:
                 return
-            yield vetted(frame)
+            yield vetted(frame, asked)
 
     def _ask(self, race: Race, url: str, request: Json) -> None:
         line = self._lines.setdefault(url, _Line())
@@ -83,25 +86,38 @@ class Stream:
                     socket = line.socket or self._open(url, line)
                     socket.send(to_json(request))
             except websocket.WebSocketBadStatusException as error:
-                message = f"the gateway refused the stream with status {error.status_code}: check the token"
-                race.deliver(Refused({"reason": "no_stream", "message": message}, error.status_code))
+                if error.status_code in _REFUSALS:
+                    message = f"the gateway refused the stream with status {error.status_code}: check the token"
+                    race.deliver(Refused({"reason": "no_stream", "message": message}, error.status_code))
+                else:
+                    race.give_up_on(url, not_a_gateway(url, error.status_code))
             except (OSError, websocket.WebSocketException) as error:
-                race.give_up_on(url, f"{url}: {error}")
+                race.give_up_on(url, unreachable(url, error))
 
     def _open(self, url: str, line: _Line) -> Any:
         line.socket = socket = websocket.create_connection(
             "ws" + url.removeprefix("http") + "/v1/stream",
+            socket=self._connect(url),
             timeout=USUAL_TIMEOUT_S,
             header=self._gateways.headers,
-            sslopt={"context": self._gateways.tls()} if url.startswith("https") else {},
             suppress_origin=True,
             redirect_limit=0,
-            http_no_proxy=[urlsplit(url).hostname],
             skip_utf8_validation=True,
         )
         socket.settimeout(_LONGEST_SILENCE_S)
         threading.Thread(target=self._listen, args=(url, line, socket), daemon=True).start()
         return socket
+
+    def _connect(self, url: str) -> Any:
+        """By the route of every other call. The WebSocket library's own would follow http_proxy."""
+        host = urlsplit(url).netloc
+        connection = (
+            http.client.HTTPSConnection(host, timeout=USUAL_TIMEOUT_S, context=self._gateways.tls())
+            if url.startswith("https")
+            else http.client.HTTPConnection(host, timeout=USUAL_TIMEOUT_S)
+        )
+        connection.connect()
+        return connection.sock
 
     def _listen(self, url: str, line: _Line, socket: Any) -> None:
         with contextlib.suppress(OSError, ValueError, DlvrError, websocket.WebSocketException):

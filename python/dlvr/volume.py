@@ -3,35 +3,25 @@
 from __future__ import annotations
 
 import itertools
-import math
+import warnings
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from dataclasses import field as dataclass_field
-from typing import Any, Literal, Protocol
+from dataclasses import dataclass, replace
+from typing import Any, Literal
 
 import numpy as np
 import numpy.typing as npt
 
+from . import grid
+from .encoding import Encoding, ValueRange
 from .errors import BadVolume
+from .metadata import Described, Sliceable, described
+
+__all__ = ["Box", "Sliceable", "Volume", "boxes"]
 
 # Along z, y and x.
 Box = tuple[slice, ...]
 
-_FLOAT32 = np.finfo(np.float32)
-_RANGE_TO_KEEP = 1e12
 _PIECE_SHAPE = (64, 128, 512)
-
-
-class Sliceable(Protocol):
-    """An array of NumPy, h5py, Zarr, xarray, netCDF4, Dask or the like."""
-
-    @property
-    def shape(self) -> tuple[int, ...]: ...
-
-    @property
-    def dtype(self) -> Any: ...
-
-    def __getitem__(self, key: Any, /) -> Any: ...
 
 
 def boxes(shape: Sequence[int], sides: Sequence[int]) -> Iterator[Box]:
@@ -40,123 +30,143 @@ def boxes(shape: Sequence[int], sides: Sequence[int]) -> Iterator[Box]:
     return itertools.product(*cuts)
 
 
-def _numbers(attributes: Any, name: str) -> list[float]:
-    values = np.ravel(attributes.get(name, []))
-    if values.dtype.kind not in "fiu":
-        raise BadVolume(f"the attribute {name} is not a number. Open the file with xarray, and upload its array.")
-    return [float(value) for value in values]
-
-
-def _text(value: object) -> str:
-    return value.decode(errors="replace") if isinstance(value, bytes) else str(value)
-
-
 @dataclass
 class Volume:
     """One timestep. Masked values, NaN, ±Inf and `fill_values` mean no data, and the rest `value * scale + offset`.
 
-    The array's own CF attributes (_FillValue, missing_value, valid_range, scale_factor, add_offset, units) apply first.
+    What the array says of itself applies first: its CF attributes, axis names, coordinates and time. What is left out
+    here comes from there. Raises BadVolume if the array is no scalar field on an even grid.
     """
 
-    array: Sliceable
-    axes: Literal["zyx", "xyz"] | None = None  # By default "zyx", unless the array names its axes x, y and z.
-    at: int | None = None  # Takes this index along a first axis, of time.
+    array: Sliceable | Described
+    axes: Literal["zyx", "xyz"] | None = None  # By default as they are named, or else "zyx".
+    at: int | None = None  # Takes this index along the axis of time: the one so named, or else the first.
     fill_values: Sequence[float] = ()
     scale: float = 1.0
-    offset: float = 0.0
+    offset: float | None = None  # Any offset, 0 too, accepts that float32 may lose the field's variation.
     origin: Sequence[float] | None = None  # This and the spacing are x, y, z.
-    spacing: Sequence[float] | None = None
+    spacing: Sequence[float] | None = None  # Negative along an axis that is stored from its high end.
     field: str = ""
     units: str = ""
     time: float | None = None
-    _kept_axes: list[int] = dataclass_field(init=False, repr=False)
+    length_units: str = ""
+    time_units: str = ""
 
     def __post_init__(self) -> None:
-        if np.dtype(self.array.dtype).kind not in "fiub":
-            raise BadVolume(f"the array holds {self.array.dtype}, but a dataset is one real field")
+        self._source = source = described(self.array, self.axes)
+        if np.dtype(source.array.dtype).kind not in "fiub":
+            raise BadVolume(f"the array holds {source.array.dtype}, but a dataset is one real field")
+        self.path = source.path  # Of its file, if that is known.
+        self._name = source.path or source.field or "the array"
         self._kept_axes = self._find_axes()
-        self._attributes = dict(getattr(self.array, "attrs", {}))
-        self._packing = (
-            [*_numbers(self._attributes, "scale_factor"), 1.0][0],
-            sum(_numbers(self._attributes, "add_offset")),
+        self._find_place()
+        if self.time is None:
+            self.time, own_units = source.time_at(self.at, self._kept_axes)
+            self.time_units = self.time_units or own_units
+        self._encoding = replace(
+            source.encoding,
+            fill_values=(*source.encoding.fill_values, *self.fill_values),
+            scale=source.encoding.scale * self.scale,
+            offset=source.encoding.offset * self.scale + (self.offset or 0),
         )
-        if self.scale == 1:
-            self.units = self.units or _text(self._attributes.get("units", getattr(self.array, "units", "")))
-        self.field = self.field or _text(getattr(self.array, "name", None) or "").rpartition("/")[2]
+        self.units = self.units or (source.units if self.scale == 1 else "")
+        self.field = self.field or source.field
 
     @property
     def shape(self) -> tuple[int, ...]:
         """(nz, ny, nx)"""
-        return tuple(int(self.array.shape[axis]) for axis in self._kept_axes)
+        return tuple(int(self._source.array.shape[axis]) for axis in self._kept_axes)
 
     def read(self, box: Box) -> npt.NDArray[np.float32]:
         with np.errstate(over="ignore"):
-            return np.asarray(self._values(box), dtype="<f4")
+            return np.asarray(self._encoding.decode(self._stored(box)), dtype="<f4")
 
     def require_fits_float32(self) -> None:
-        """Reads everything, unless the type rules a loss out. Values twelve decades below the largest may vanish."""
-        dtype = np.dtype(self.array.dtype)
-        if (dtype.kind != "f" or dtype.itemsize <= 4) and not self._scalings():
-            return
-        largest, underflows = 0.0, False
+        """Raises BadVolume if the field would be lost, and warns if it has no data at all.
+
+        Reads everything, unless the type rules a loss out.
+        """
+        is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
+        found = self._range(self._encoding, until_data=is_exact)
+        try:
+            if found.is_empty:
+                self._report_no_data()
+            elif not is_exact:
+                found.require_size_fits_float32(self.scale)
+                if self.offset is None:
+                    found.require_variation_fits_float32()
+        except BadVolume as error:
+            raise BadVolume(f"{self._name}: {error}") from None
+
+    def _range(self, encoding: Encoding, *, until_data: bool) -> ValueRange:
+        found = ValueRange()
         for box in boxes(self.shape, _PIECE_SHAPE):
-            sizes = np.abs(self._values(box))
-            largest = max(largest, float(sizes.max(where=np.isfinite(sizes), initial=0)))
-            underflows = underflows or bool(np.any((sizes > 0) & (sizes < float(_FLOAT32.tiny))))
-        overflows = largest > float(_FLOAT32.max)
-        if overflows or (underflows and largest < float(_FLOAT32.tiny) * _RANGE_TO_KEEP):
-            factor = f"1e{-math.floor(math.log10(largest / abs(self.scale)))}"
-            raise BadVolume(
-                f"the largest value is {largest:.3g}, and float32 holds only 1.2e-38 to 3.4e38, so values would become "
-                f"{'infinite' if overflows else 'zero'}. Change the units with Volume(array, scale={factor}), or "
-                f"--scale {factor}."
-            )
+            found.add(encoding.decode(self._stored(box)))
+            if until_data and not found.is_empty:
+                break
+        return found
+
+    def _report_no_data(self) -> None:
+        unlimited = self._encoding.without_range()
+        if unlimited != self._encoding and not self._range(unlimited, until_data=True).is_empty:
+            raise BadVolume("every value is outside its valid_range, valid_min or valid_max. Correct or remove those.")
+        warnings.warn(f"{self._name}{'' if self.at is None else f' at {self.at}'} has no data at all", stacklevel=1)
 
     def _find_axes(self) -> list[int]:
         """The array's axes for z, y and x. Further axes of length 1 are dropped."""
-        shape = self.array.shape
-        axes = list(range(0 if self.at is None else 1, len(shape)))
-        while len(axes) > 3 and (single := [axis for axis in axes if shape[axis] == 1]):
-            axes.remove(single[0])
+        shape = self._source.array.shape
+        roles = [axis.role for axis in self._source.axes]
+        axes = list(range(len(shape)))
+        if self.at is not None:
+            axes.remove(self._source.time_axis())
+        singles = [axis for axis in axes if shape[axis] == 1]
+        if self.axes is None:
+            singles.sort(key=lambda axis: roles[axis] in ("x", "y", "z"))
+        axes = [axis for axis in axes if axis not in singles[: max(len(axes) - 3, 0)]]
         if len(axes) != 3 or 0 in shape:
-            hint = ". If its first axis is time, give Volume(array, at=t) or --first-axis-is-time" * (len(axes) == 4)
+            which = "one axis" if "t" in roles[1:] else "its first axis"
+            hint = f". If {which} is time, give Volume(array, at=t) or --first-axis-is-time" * (len(axes) == 4)
             raise BadVolume(f"an array of shape {tuple(shape)} is no volume, which has the shape (nz, ny, nx){hint}")
-        names = getattr(self.array, "dims", None) or getattr(self.array, "dimensions", None)
-        if self.axes is None and isinstance(names, tuple):
-            by_name = {str(names[axis]).lower(): axis for axis in axes}
-            if by_name.keys() == set("xyz"):
-                return [by_name[name] for name in "zyx"]
+        if self.axes is None:
+            return [axes[position] for position in grid.order_by_roles([roles[axis] for axis in axes])]
         return axes[::-1] if self.axes == "xyz" else axes
 
-    def _scalings(self) -> list[tuple[float, float]]:
-        return [scaling for scaling in (self._packing, (self.scale, self.offset)) if scaling != (1, 0)]
+    def _find_place(self) -> None:
+        axes = [self._source.axes[axis] for axis in reversed(self._kept_axes)]
+        stated = [1.0] * 3 if self.spacing is None else self.spacing
+        if len(stated) != 3:
+            raise BadVolume("the spacing is three numbers: x, y, z")
+        self._flips = [axis.descends or step < 0 for axis, step in zip(axes, stated, strict=True)][::-1]
+
+        irregularity = self._source.irregularity
+        if self.axes is None and any(axis.role == "angle" for axis in axes):
+            irregularity = grid.CURVED
+        if any(axis.extent and not axis.extent.is_even for axis in axes):
+            irregularity = irregularity or grid.STRETCHED
+        if irregularity and self.spacing is None:
+            raise BadVolume(
+                f"{irregularity}. Resample it evenly first, as ParaView's Resample To Image or xarray's interp does. "
+                "To draw its cells as equal boxes instead, give --spacing, or spacing=."
+            )
+        found = None if irregularity else grid.place(axes, self.shape[::-1])
+        if found:
+            self.origin = found[0] if self.origin is None else self.origin
+            self.spacing = found[1] if self.spacing is None else self.spacing
+        elif self.spacing is None and any(axis.extent for axis in axes):
+            grid.warn_of_no_scale()
 
     def _stored(self, box: Box) -> Any:
-        key: list[int | slice] = [self.at or 0, *[0] * (len(self.array.shape) - 1)]
-        for axis, cut in zip(self._kept_axes, box, strict=True):
-            key[axis] = cut
-        stored = self.array[tuple(key)]
-        stored = stored if isinstance(stored, np.ma.MaskedArray) else np.asarray(stored)
-        return stored.transpose([sorted(self._kept_axes).index(axis) for axis in self._kept_axes])
-
-    def _gaps(self, stored: npt.NDArray[Any]) -> Iterator[Any]:
-        def markers(*names: str, more: Sequence[float] = ()) -> npt.NDArray[Any]:
-            # In the array's own precision, since 1e20 typed as a double is not the 1e20 in a float32 file.
-            numbers = [number for name in names for number in _numbers(self._attributes, name)]
-            return np.array([*numbers, *more], stored.dtype if stored.dtype.kind == "f" else np.float64)
-
-        yield from (stored == fill for fill in markers("_FillValue", "missing_value", more=self.fill_values))
-        yield from (stored < low for low in markers("valid_range", "valid_min")[:1])
-        yield from (stored > high for high in markers("valid_max", "valid_range")[-1:])
-
-    def _values(self, box: Box) -> npt.NDArray[Any]:
-        stored = self._stored(box)
-        values = np.asarray(stored)
-        gaps = [*self._gaps(values), *([stored.mask] if hasattr(stored, "mask") else [])]
-        if _text(self._attributes.get("_Unsigned", "")).lower() == "true" and values.dtype.kind == "i":
-            values = values.view(values.dtype.str.replace("i", "u"))
-        for scale, offset in self._scalings():
-            values = values.astype(np.float64) * scale + offset
-        for gap in gaps:
-            values = np.where(gap, np.nan, values)
-        return values
+        array = self._source.array
+        key: list[int | slice] = [0] * len(array.shape)
+        if self.at is not None:
+            key[self._source.time_axis()] = self.at
+        for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, self._flips, strict=True):
+            start, stop, _ = cut.indices(size)
+            key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
+        try:
+            stored = array[tuple(key)]
+            stored = stored if isinstance(stored, np.ma.MaskedArray) else np.asarray(stored)
+        except Exception as error:  # Each library has errors of its own for a damaged file.
+            raise BadVolume(f"{self._name} cannot be read: {error}") from error
+        stored = stored.transpose([sorted(self._kept_axes).index(axis) for axis in self._kept_axes])
+        return stored[tuple(slice(None, None, -1 if is_flipped else 1) for is_flipped in self._flips)]

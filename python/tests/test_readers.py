@@ -7,14 +7,15 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
 import zarr
 from astropy.io import fits
 from test_volume import RAMP, whole
-from vtkmodules import vtkCommonDataModel, vtkIOLegacy, vtkIOXML
-from vtkmodules.util.numpy_support import numpy_to_vtk
+from vtkmodules import vtkCommonDataModel, vtkFiltersCore, vtkFiltersExtraction, vtkIOLegacy, vtkIOXML
+from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 
 from dlvr import BadVolume, open_volume
 
@@ -112,6 +113,125 @@ def test_legacy_vtk_with_values_in_cells(tmp_path: Path) -> None:
         open_volume(write([1.0, 2, 4, 8]), "rho")
 
 
+def test_vtk_goes_by_content_and_gives_directions_and_time(tmp_path: Path) -> None:
+    image = vtkCommonDataModel.vtkImageData()
+    image.SetDimensions(3, 4, 5)
+    time = numpy_to_vtk(np.array([2.5]), deep=True)
+    time.SetName("TimeValue")
+    image.GetFieldData().AddArray(time)
+
+    def write(*directions: float) -> Path:
+        image.SetDirectionMatrix(*directions)
+        return write_vtk(vtkIOXML.vtkXMLImageDataWriter(), image, image.GetPointData(), tmp_path / "out.0001")
+
+    volume = open_volume(write(0, -1, 0, 1, 0, 0, 0, 0, 1), "rho")
+    np.testing.assert_array_equal(whole(volume), RAMP.transpose(0, 2, 1)[:, :, ::-1])
+    assert (volume.origin, volume.time) == ([-3.5, -0.5, -0.5], 2.5)
+    with pytest.raises(BadVolume, match="turned"):
+        open_volume(write(0.6, -0.8, 0, 0.8, 0.6, 0, 0, 0, 1), "rho")
+
+
+def test_legacy_vtk_with_descending_coordinates_hidden_cells_and_a_time_in_its_title(tmp_path: Path) -> None:
+    (tmp_path / "a").write_text(
+        "# vtk DataFile Version 2.0\nAthena++ data at time=3.0e+02 cycle=3\nASCII\nDATASET RECTILINEAR_GRID\n"
+        "DIMENSIONS 4 2 2\nX_COORDINATES 4 float\n6 4 2 0\nY_COORDINATES 2 float\n0 1\nZ_COORDINATES 2 float\n0 1\n"
+        "CELL_DATA 3\nFIELD f 2\nrho 1 3 float\n9999 3 1\nvtkGhostType 1 3 unsigned_char\n32 1 0\n"
+    )
+    volume = open_volume(tmp_path / "a")
+    np.testing.assert_array_equal(whole(volume), [[[1, 3, np.nan]]])
+    assert (volume.origin, volume.spacing, volume.time) == ([0, 0, 0], [2, 1, 1], 300)
+
+
+@pytest.mark.parametrize("dropped", ["vtkGhostType", "vtkValidPointMask"])
+def test_points_that_resample_to_image_marks_invalid_have_no_data(tmp_path: Path, dropped: str) -> None:
+    image = vtkCommonDataModel.vtkImageData()
+    image.SetDimensions(3, 4, 5)
+    writer = vtkIOXML.vtkXMLImageDataWriter()
+    write_vtk(writer, image, image.GetPointData(), tmp_path / "a.vti")
+    with_a_corner_cut_out = vtkFiltersExtraction.vtkExtractCells()
+    with_a_corner_cut_out.SetInputData(image)
+    with_a_corner_cut_out.AddCellRange(1, image.GetNumberOfCells() - 1)
+    resampling = vtkFiltersCore.vtkResampleToImage()
+    resampling.SetInputConnection(with_a_corner_cut_out.GetOutputPort())
+    resampling.SetSamplingDimensions(3, 4, 5)
+    resampling.Update()
+    is_valid = vtk_to_numpy(resampling.GetOutput().GetPointData().GetArray("vtkValidPointMask")).reshape(5, 4, 3) != 0
+    assert not is_valid[0, 0, 0] and is_valid[2:].all()
+    resampling.GetOutput().GetPointData().RemoveArray(dropped)
+    writer.SetInputData(resampling.GetOutput())
+    writer.Write()
+    values = whole(open_volume(tmp_path / "a.vti", "rho"))
+    np.testing.assert_allclose(values, np.where(is_valid, RAMP, np.nan), atol=0.01)
+
+
+def test_vtkhdf(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a", "w") as file:
+        file["VTKHDF/PointData/rho"] = RAMP
+        place = {"WholeExtent": [0, 2, 0, 3, 0, 4], "Origin": [1.0, 1, 1], "Spacing": [2.0, 1, 4]}
+        file["VTKHDF"].attrs.update(place, Version=[1, 0], Type=np.bytes_("ImageData"), Direction=np.eye(3).ravel())
+    volume = open_volume(tmp_path / "a")
+    np.testing.assert_array_equal(whole(volume), RAMP)
+    assert (volume.origin, volume.spacing) == ([0, 0.5, -1], [2, 1, 4])
+
+
+@pytest.mark.parametrize("name", ["cube.fit.gz", "cube.fits.bz2"])
+def test_compressed_fits_under_any_name(tmp_path: Path, name: str) -> None:
+    fits.writeto(tmp_path / name, RAMP)
+    path = (tmp_path / name).rename(tmp_path / "cube")
+    np.testing.assert_array_equal(whole(open_volume(path)), RAMP)
+    with pytest.raises(BadVolume):
+        open_volume(cut_in_half(path))
+
+
+def test_fits_keeps_the_small_values_of_uint64(tmp_path: Path) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP.astype("u8"))
+    np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
+
+
+def test_fits_is_placed_by_linear_axes_only(tmp_path: Path) -> None:
+    def read(*kinds: str) -> Any:
+        header = fits.Header()
+        for n, kind, step in zip((1, 2, 3), kinds, (-2.0, 1.0, 4.0), strict=True):
+            header.update({f"CTYPE{n}": kind, f"CDELT{n}": step, f"CRPIX{n}": 1, f"CRVAL{n}": 10})
+        fits.writeto(tmp_path / "a.fits", RAMP, header, overwrite=True)
+        return open_volume(tmp_path / "a.fits")
+
+    volume = read("LINEAR", "LINEAR", "LINEAR")
+    np.testing.assert_array_equal(whole(volume), RAMP[:, :, ::-1])
+    assert (volume.origin, volume.spacing) == ([5, 9.5, 8], [2, 1, 4])
+    with pytest.warns(UserWarning, match="no common unit"):
+        np.testing.assert_array_equal(whole(read("RA---SIN", "DEC--SIN", "VRAD")), RAMP)
+
+
+@pytest.mark.parametrize("model", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_OFFSET", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("names", [["rho"], ["other", "rho"]])
+def test_classic_netcdf_needs_the_last_byte_of_its_last_record(tmp_path: Path, model: str, names: list[str]) -> None:
+    path = tmp_path / "a.nc"
+    with netCDF4.Dataset(path, "w", format=model) as file:
+        file.title = "seven.."
+        for name, size in zip("zyx", (None, 3, 3), strict=True):
+            file.createDimension(name, size)
+        for name in names:
+            file.createVariable(name, "i2", tuple("zyx"))[:] = np.full((5, 3, 3), 0x1234)
+    values_end = path.read_bytes().rindex(b"\x12\x34") + 2
+    os.truncate(path, values_end)
+    assert (whole(open_volume(path, "rho")) == 0x1234).all()
+    os.truncate(path, values_end - 1)
+    with pytest.raises(BadVolume, match="incomplete"):
+        open_volume(path, "rho")
+
+
+def test_ome_zarr_and_a_path_that_leads_into_a_store(tmp_path: Path) -> None:
+    group = zarr.open_group(str(tmp_path / "store"), mode="w")
+    group.array("0", RAMP.T)
+    level = {"path": "0", "coordinateTransformations": [{"type": "scale", "scale": [2, 1, 4]}]}
+    group.attrs["multiscales"] = [{"axes": [{"name": name} for name in "xyz"], "datasets": [level]}]
+    for path in tmp_path / "store", tmp_path / "store/0":
+        volume = open_volume(path)
+        np.testing.assert_array_equal(whole(volume), RAMP)
+        assert volume.spacing == [2, 1, 4]
+
+
 def read_with_newer_libraries(folder: Path, writing: str) -> Any:
     """`writing` saves the array `ramp` as "volume"."""
     np.save(folder / "ramp.npy", RAMP)
@@ -120,7 +240,8 @@ import dlvr, nrrd, numpy as np, zarr
 ramp = np.load("ramp.npy")
 {writing}
 volume = dlvr.open_volume("volume")
-np.savez("read", values=volume.read(tuple(slice(0, n) for n in volume.shape)), spacing=volume.spacing or [])
+np.savez("read", values=volume.read(tuple(slice(0, n) for n in volume.shape)), spacing=volume.spacing or [],
+         origin=volume.origin or [])
 """
     environment = os.environ | {"PYTHONPATH": str(ROOT / "python")}
     subprocess.run([NEWER_PYTHON, "-c", script], cwd=folder, env=environment, check=True)
@@ -139,6 +260,33 @@ def test_compressed_nrrd(tmp_path: Path) -> None:
     read = read_with_newer_libraries(tmp_path, writing)
     np.testing.assert_array_equal(read["values"], RAMP)
     assert list(read["spacing"]) == [1, 2, 3]
+
+
+@needs_newer_libraries
+def test_zarr_v3_as_xarray_writes_it(tmp_path: Path) -> None:
+    writing = """
+import base64, struct
+group, marks = zarr.open_group("volume", mode="w"), {"_FillValue": base64.b64encode(struct.pack("<d", 312)).decode()}
+group.create_array("rho", data=ramp.T, dimension_names=tuple("xyz"), attributes=marks)
+for name, size in zip("xyz", (3, 4, 5)):
+    group.create_array(name, data=np.arange(size) * 2.0, dimension_names=(name,))"""
+    read = read_with_newer_libraries(tmp_path, writing)
+    np.testing.assert_array_equal(read["values"], np.where(RAMP == 312, np.nan, RAMP))
+    assert list(read["spacing"]) == [2, 2, 2]
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize(
+    "header",
+    [
+        {"space dimension": 3, "space directions": [[0, 0, -4], [0, 1, 0], [2, 0, 0]], "space origin": [1, 0.5, 18]},
+        {"labels": ["z", "y", "x"], "axis mins": [20, 0, 0], "axis maxs": [0, 4, 6]},
+    ],
+)
+def test_nrrd_with_axes_in_another_order_and_direction(tmp_path: Path, header: dict[str, Any]) -> None:
+    read = read_with_newer_libraries(tmp_path, f'nrrd.write("volume", ramp[::-1], {header})')
+    np.testing.assert_array_equal(read["values"], RAMP)
+    assert (list(read["origin"]), list(read["spacing"])) == ([0, 0, 0], [2, 1, 4])
 
 
 def test_an_unknown_file_is_refused(tmp_path: Path) -> None:

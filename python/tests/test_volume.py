@@ -9,10 +9,10 @@ import h5py
 import numpy as np
 import pytest
 import xarray
-import yt
 
-from dlvr import BadVolume, Volume, from_yt
-from dlvr.upload import describe, pieces_of
+from dlvr import BadVolume, Volume
+from dlvr.series import describe
+from dlvr.upload import pieces_of
 
 RAMP: Any = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3))
 NAN = float("nan")
@@ -68,8 +68,19 @@ def test_what_float32_would_lose_is_refused_with_a_cure_that_works(factor: float
 
 
 def test_small_fields_and_vanishing_tails_fit() -> None:
-    for values in row(1e-30, 0), row(1, 1e-200), row(NAN, float("inf")):
+    for values in row(1e-30, 0), row(1, 1e-200):
         Volume(values).require_fits_float32()
+    with pytest.warns(UserWarning, match="no data at all"):
+        Volume(row(NAN, float("inf"))).require_fits_float32()
+
+
+def test_axes_with_no_common_unit_give_cubic_voxels_and_say_so() -> None:
+    units = {"lev": "hPa", "lat": "degrees_north", "lon": "degrees_east"}
+    coordinates = {
+        name: (name, np.arange(n), {"units": units[name]}) for name, n in zip(units, RAMP.shape, strict=True)
+    }
+    with pytest.warns(UserWarning, match="no common unit"):
+        assert Volume(xarray.DataArray(RAMP, coordinates)).spacing is None
 
 
 def test_pieces_cover_every_block_once_with_a_margin_cut_off_at_the_faces() -> None:
@@ -86,14 +97,3 @@ def test_timesteps_must_agree() -> None:
     assert describe("d", [Volume(RAMP, time=1), Volume(RAMP, time=2)], 0, {})["times"] == [1, 2]
     with pytest.raises(BadVolume, match="array 1"):
         describe("d", [Volume(RAMP), Volume(RAMP.T)], 0, {})
-
-
-def test_yts_covering_grid_is_read_in_pieces() -> None:
-    bounds = np.array([[-3, 3], [0, 4], [0, 10]])
-    dataset = yt.load_uniform_grid({"density": (RAMP.T, "g/cm**3")}, (3, 4, 5), bbox=bounds, sim_time=2.5)
-    volume = from_yt(dataset, ("gas", "density"), level=1)
-    refined = RAMP.repeat(2, axis=0).repeat(2, axis=1).repeat(2, axis=2)
-    piece = slice(3, 10), slice(1, 4), slice(2, 5)
-    np.testing.assert_array_equal(volume.read(piece), refined[piece])
-    assert (volume.origin, volume.spacing) == ([-3, 0, 0], [1, 0.5, 1])
-    assert (volume.shape, volume.field, volume.units, volume.time) == ((10, 8, 6), "density", "g/cm**3", 2.5)

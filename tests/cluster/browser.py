@@ -21,7 +21,12 @@ FLAGS = (
 
 # Stands between the page and its WebSockets. It records or changes requests, and can keep real frames back for later.
 TAP = """
-window.tap = {sent: [], kept: [], keeping: false, changes: {}};
+window.tap = {sent: [], kept: [], keeping: false, changes: {}, states: []};
+addEventListener("DOMContentLoaded", () => {
+  const state = document.getElementById("state");
+  const note = () => tap.states.at(-1) === state.dataset.state || tap.states.push(state.dataset.state);
+  if (state) new MutationObserver(note).observe(state, {attributes: true});
+});
 window.WebSocket = class extends WebSocket {
   constructor(...options) {
     super(...options);
@@ -75,9 +80,22 @@ class Browser:
                 "const data = (id) => document.getElementById(id).dataset;"
                 "return [data('state').state, +data('picture').seq || 0, tap.sent.at(-1)]"
             )
-            return dict(sent) if state == "final" and seq > after_seq and seq == sent["seq"] else None
+            return dict(sent) if state in ("final", "degraded") and seq > after_seq and seq == sent["seq"] else None
 
         return wait_for(current, "a current frame")
+
+    def wait_for_slice(self, place: str) -> None:
+        wait_for(lambda: place in self["caption"].text and self.states[-1] == "final", f"the slice at {place}")
+
+    def copy_link(self) -> str:
+        self.run("navigator.clipboard.writeText = async (text) => { tap.copied = text; }")
+        self["copy-link"].click()
+        return str(wait_for(lambda: self.run("return tap.copied"), "the link"))
+
+    @property
+    def states(self) -> list[str]:
+        """All that the page has shown."""
+        return list(self.run("return tap.states"))
 
     @property
     def sent(self) -> list[Json]:

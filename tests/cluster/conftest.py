@@ -8,12 +8,14 @@ import shutil
 import socket
 from collections.abc import Iterator
 from functools import partial
+from pathlib import Path
 
 import pytest
 
+from browser import Browser
 from harness import Cluster, StartCluster, wait_for
 
-BLOCK_PORTS = 32  # As in src/launch/ports.cpp.
+BLOCK_PORTS = 32  # As in src/tools/launch/ports.cpp.
 BUG = re.compile(r"^bug: .*|stopping on a bug.*|^terminate called.*|\w+Sanitizer: .*|: runtime error: .*", re.M)
 
 
@@ -63,6 +65,13 @@ def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartClu
 def start_module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[StartCluster]:
     """The same, for a fixture that a whole file shares."""
     yield from _clusters(tmp_path_factory)
+
+
+@pytest.fixture
+def browser(tmp_path: Path) -> Iterator[Browser]:
+    browser = Browser(tmp_path)
+    yield browser
+    assert browser.close() == []
 
 
 @pytest.fixture(autouse=True)

@@ -18,7 +18,11 @@ REFUSAL_S = 0.2
 COMEBACK_S = 3.0  # A node that is back needs a moment to be dialled and heard again.
 TRANSIT_S = 1.0  # From a client to a holder's log, at most.
 ROUNDING_S = 0.005
-OUT_OF_TIME_MS = 250  # A frame's time may run out this long before its limit, and as much again for each megapixel.
+REPAIR_GRACE_S = 15  # A little less than that of `dlvr up`.
+COPIES = 3
+OUT_OF_TIME_MS = 250  # A frame's time may run out this long before its limit, or longer if its delivery needs that.
+BARE_LINK_BYTES_PER_MS = 12_500  # What a gateway may assume of a link that it has not measured.
+HOPELESS = 2  # Times the time that was left, for an idle holder at its best.
 
 
 @dataclass
@@ -29,6 +33,7 @@ class Task:
     timestep: int
     blocks: set[str]  # "ID@LEVEL"
     asked_at: float
+    hopeless: bool
     answer: str = ""  # "declined" or "absent"
     answered_at: float = 0
 
@@ -37,20 +42,23 @@ def tasks_logged_by(holder: Node) -> list[Task]:
     """Needs log_level=debug."""
     tasks: list[Task] = []
     latest: dict[tuple[str, str], Task] = {}
-    line = r"(\S+) \S+ debug: (asked|declined|absent) (\S+) (frame \d+ task \d+)(?: timestep (\d+):(.*))?"
-    for stamp, verb, gateway, name, timestep, blocks in re.findall(line, holder.log.read_text()):
+    line = r"(\S+) \S+ debug: (asked|declined|absent) (\S+) (frame \d+ task \d+)"
+    line += r"(?: of (\d+) ms within (\d+) ms timestep (\d+):(.*))?"
+    for stamp, verb, gateway, name, needs_ms, left_ms, timestep, blocks in re.findall(line, holder.log.read_text()):
         at = datetime.fromisoformat(stamp).timestamp()
         if verb == "asked":
-            tasks.append(Task(gateway, int(timestep), set(blocks.split()), at))
+            tasks.append(
+                Task(gateway, int(timestep), set(blocks.split()), at, int(needs_ms) >= HOPELESS * int(left_ms))
+            )
             latest[gateway, name] = tasks[-1]
         else:
             latest[gateway, name].answer, latest[gateway, name].answered_at = verb, at
     return tasks
 
 
-def was_out(record: Record, node: Node, began: float, ended: float) -> bool:
+def was_out(record: Record, node: Node, began: float, ended: float, *kinds: str) -> bool:
     return any(
-        outage.node is node and outage.kind != "slow" and outage.began <= ended and began <= outage.ended + COMEBACK_S
+        outage.node is node and outage.kind in kinds and outage.began <= ended and began <= outage.ended + COMEBACK_S
         for outage in record.outages
     )
 
@@ -92,11 +100,22 @@ def check_time(record: Record) -> Iterator[str]:
 
 
 def check_refusals(record: Record) -> Iterator[str]:
-    """For traffic that is valid, and within its user's limits."""
+    """For traffic that is valid, and within its user's limits. A refusal was needless if the same view, asked for
+    just then with a longer limit, had a whole picture well within the refused one."""
+
+    def view_of(exchange: Exchange) -> tuple[str, Json]:
+        return exchange.gateway.id, {**exchange.request, "limit_ms": 0}
+
     for exchange in record.exchanges:
         ending = exchange.ending
         if ending and ending.status == "refused" and ending.fields["reason"] != "no_time":
             yield f"{describe(exchange)}: {ending.fields}"
+        elif ending and ending.status == "refused":
+            soon_after = (other for other in record.exchanges if 0 <= other.sent_at - exchange.sent_at < REFUSAL_S / 2)
+            for other in (other for other in soon_after if other.frames and view_of(other) == view_of(exchange)):
+                took_ms = 1000 * (other.frames[0].at - other.sent_at)
+                if took_ms < exchange.request["limit_ms"] / 2 and -1 not in other.frames[0].fields["blocks"]["level"]:
+                    yield f"{describe(exchange)}: refused, though that view was drawn in {took_ms:.0f} ms just then"
 
 
 def check_stream(record: Record, user: User) -> Iterator[str]:
@@ -154,16 +173,41 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
         and (task.gateway, task.timestep) == (exchange.gateway.id, request["timestep"])
         and blocks <= task.blocks
     ]
-    answers = {task.answer for task in tasks if task.answered_at <= frame.at}
-    is_out = was_out(record, holder, exchange.sent_at, frame.at)
+    ended_at = exchange.sent_at + event["ended_ms"] / 1000
+    is_out = was_out(record, holder, exchange.sent_at, frame.at, "kill", "wipe", "pause", "cut")
     if event["kind"] == "failure":
-        is_cut_off = was_out(record, exchange.gateway, exchange.sent_at, frame.at)
-        return "" if is_out or is_cut_off or "absent" in answers else "its holder was well"
+        is_cut_off = was_out(record, exchange.gateway, exchange.sent_at, frame.at, "cut")
+        lacked = any(task.answer == "absent" and task.answered_at <= frame.at for task in tasks)
+        return "" if is_out or is_cut_off or lacked else "its holder was well"
     if not tasks and not is_out:
         return "its holder was never asked"
-    reserve_ms = OUT_OF_TIME_MS * (1 + request["width"] * request["height"] / 1e6)
+    hopeful = [task for task in tasks if not task.hopeless]
+    if tasks and not hopeful:
+        return "it was hopeless when it was sent"
+    declined = any(task.answer == "declined" and task.answered_at <= frame.at for task in hopeful)
+    delivery_ms = 1000 * (frame.at - ended_at) + len(frame.body) / BARE_LINK_BYTES_PER_MS
+    reserve_ms = max(
+        OUT_OF_TIME_MS, 2 * min(delivery_ms, OUT_OF_TIME_MS / 2 * (1 + request["width"] * request["height"] / 1e6))
+    )
     ran_out = frame.status == "final" and event["ended_ms"] >= request["limit_ms"] - reserve_ms
-    return "" if ran_out or "declined" in answers else "there was time left, and its holder did not decline"
+    return "" if ran_out or declined else "there was time left, and its holder did not decline"
+
+
+def check_unsent(record: Record, frame: Message) -> Iterator[str]:
+    """Work that was never sent names the block's own holders. Repair may have moved some of its copies since."""
+    blamed: dict[int, set[str]] = {}
+    for event in frame.fields["events"]:
+        for block in event["blocks"] if event["sent_ms"] is None else []:
+            blamed.setdefault(block, set()).add(event["holder"])
+    request = frame.fields["request"]
+    for block, names in itertools.islice(blamed.items(), 4):
+        path = f"/v1/datasets/{request['dataset']}/timesteps/{request['timestep']}/blocks/{block}/holders"
+        live = {home["holder"] for home in record.cluster.call("GET", path).json()}
+        may_have_moved = any(
+            outage.kind == "wipe" or outage.ended > outage.began + REPAIR_GRACE_S for outage in record.outages
+        )
+        if len(live) == COPIES and len(names) >= COPIES and not (names & live if may_have_moved else live <= names):
+            yield f"unsent work on block {block} is blamed on {sorted(names)}, and its holders are {sorted(live)}"
 
 
 def check_events(record: Record) -> Iterator[str]:
@@ -178,6 +222,8 @@ def check_events(record: Record) -> Iterator[str]:
                 if flaw:
                     yield f"{describe(exchange)}: {flaw}: { {**event, 'blocks': event['blocks'][:3]} }"
                     break
+            else:
+                yield from (f"{describe(exchange)}: {flaw}" for flaw in check_unsent(record, frame))
 
 
 def broken_promises(record: Record, *truth: object, pixels: int = 16) -> list[str]:

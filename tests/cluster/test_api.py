@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
-import select
 import socket
 from collections.abc import Iterator
 from urllib.parse import urlsplit
@@ -123,7 +122,13 @@ def test_the_histogram_counts_every_voxel(cluster: Cluster) -> None:
         ("POST", "/v1/frames", {**SMALL, "timestep": 2}, 404, "timestep"),
         ("POST", "/v1/frames", {"dataset": "partial"}, 409, "saved"),
         pytest.param("POST", "/v1/frames", b" " * 8_000_000, 413, "bytes", id="too large"),
-        ("PUT", "/v1/datasets/nova", {"shape": [1, 1, 1], "block": 16, "timesteps": 1}, 409, "another description"),
+        (
+            "PUT",
+            "/v1/datasets/nova",
+            {"shape": [1, 1, 1], "block": 16, "timesteps": 1},
+            409,
+            "shape: the dataset has [64,64,64]",
+        ),
         ("PUT", "/v1/datasets/new", {"shape": [1, 1, 1], "block": 17, "timesteps": 1}, 400, "block"),
         ("PUT", "/v1/datasets/..%2Fnew", {"shape": [1, 1, 1], "block": 16, "timesteps": 1}, 400, "name"),
         ("PUT", BLOCK, b"1234", 400, str(24 * 16 * 16 * 4)),
@@ -323,7 +328,10 @@ def test_streams_that_vanish_in_mid_frame_or_during_a_cut_leave_nothing_behind(c
         for stream in streams[2::2]:
             stream.close()
         streams[0].send(1)
-        assert select.select([streams[0].socket], [], [], 0.5)[0] == []
+        streams[0].socket.settimeout(0.5)
+        with pytest.raises(websocket.WebSocketTimeoutException):
+            streams[0].receive()
+        streams[0].socket.settimeout(60)
     finally:
         cluster.fault("heal", gateway)
     assert streams[0].until_ended(1)[-1]["seq"] == 1

@@ -1,7 +1,7 @@
 """Faults that users of other volume renderers have reported, each on a real cluster.
 
 Fog is a constant 32^3 volume in blocks of 16, white, with an optical depth of 1 across its side. A client cannot choose
-levels, so the cases that need every level are in src/composite/compose_test.cpp too.
+levels, so the cases that need every level are in src/image/composite/compose_test.cpp too.
 """
 
 from __future__ import annotations

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import json
+import os
 import random
+import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +18,8 @@ from pathlib import Path
 
 import pytest
 
+from catalog_records import leads
+from distance import far_from
 from harness import Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 
 
@@ -44,6 +50,15 @@ def voters(member: Node) -> dict[str, int]:
     done = etcdctl(member, "member", "list", "--write-out=json")
     seats = json.loads(done.stdout)["members"] if done.returncode == 0 else []
     return {seat["name"]: seat["ID"] for seat in seats if "name" in seat and not seat.get("isLearner")}
+
+
+def set_aside(member: Node) -> list[Path]:
+    return list(member.dir.glob("set-aside/*/member"))
+
+
+def addresses_of(member: Node) -> list[tuple[str, int]]:
+    peer = next(peer for peer in member.config["catalog"]["peers"] if peer.startswith(member.id + "="))
+    return [("127.0.0.1", int(address.rpartition(":")[2])) for address in (member.config["listen"], peer)]
 
 
 def wait_for_five_voters(cluster: Cluster) -> None:
@@ -144,22 +159,211 @@ def test_the_whole_cluster_comes_back_after_being_killed_at_once(cluster: Cluste
     assert cluster.call("GET", "/v1/datasets/kept").status == 200
 
 
-def test_a_write_that_one_disk_alone_still_has_survives_a_cold_start(cluster: Cluster) -> None:
-    """Two members miss a write, and two more forget it. Those four could outvote the fifth, which starts last."""
-    witness, *others = cluster.catalog
+def write_that_two_miss_and_two_can_forget(witness: Node, others: list[Node]) -> None:
     for member in others[:2]:
         member.snapshot()
     for member in others[2:]:
         member.kill()
     put(witness, "rare")
+
+
+@pytest.mark.parametrize("delay", ["late", "slow_to_open"])
+def test_a_write_that_one_disk_alone_still_has_survives_a_cold_start(cluster: Cluster, delay: str) -> None:
+    """Two members miss a write, and two more forget it. Those four could outvote the fifth, which comes last."""
+    witness, *others = cluster.catalog
+    write_that_two_miss_and_two_can_forget(witness, others)
     witness.kill()
     for member in others[:2]:
         member.roll_back()
+    # A slow member's ports are open, as etcd's are while it reads its files.
+    ports = [socket.create_server(address) for address in addresses_of(witness) if delay != "late"]
+    for member in others:
+        member.restart()
+    wait_for(lambda: "waiting for a quorum" in others[0].log.read_text(), "ten seconds of waiting")
+    assert all(etcdctl(member, "get", "test/rare").returncode != 0 for member in others[1:3])
+    for port in ports:
+        port.close()
+    witness.restart()
+    wait_until_whole(cluster, {"rare"})
+    assert not set_aside(witness)
+
+
+def test_old_images_that_look_intact_do_not_outvote_the_one_disk_that_has_a_write(cluster: Cluster) -> None:
+    witness, *others = cluster.catalog
+    write_that_two_miss_and_two_can_forget(witness, others)
+    etcdctl(witness, "endpoint", "hashkv")  # By now etcd may have written its database, or only its log.
+    witness.kill()
+    for member in others[:2]:
+        member.roll_back()
+        dlvr("catalog", "--config", member.config_file, "--trust-disk")
     for member in others:
         member.restart()
     assert etcdctl(others[0], "get", "test/rare").returncode != 0
     witness.restart()
     wait_until_whole(cluster, {"rare"})
+
+
+def etcd_that_opens_slowly(member: Node, folder: Path) -> dict[str, str]:
+    """An environment in which the member's first etcd has its ports open for 15 s before it reads its files."""
+    (folder / "etcd").write_text(
+        f"#!{sys.executable}\n"
+        "import os, socket, sys, time\n"
+        "os.remove(__file__)\n"
+        f"ports = [socket.create_server(address) for address in {addresses_of(member)}]\n"
+        "time.sleep(15)\n"
+        "os.execvp('etcd', sys.argv)\n"
+    )
+    (folder / "etcd").chmod(0o700)
+    return {"PATH": f"{folder}:{os.environ['PATH']}"}
+
+
+@pytest.mark.parametrize("trouble", ["none", "slow_to_open", "one_absent"])
+def test_old_images_do_not_outvote_a_write_that_is_only_in_a_log(
+    cluster: Cluster, tmp_path: Path, trouble: str
+) -> None:
+    witness, *others = cluster.catalog
+    witness.restart({"ETCD_BACKEND_BATCH_INTERVAL": "1h"})
+    wait_for_five_voters(cluster)
+    put(others[0], "before")
+    write_that_two_miss_and_two_can_forget(witness, others)
+    witness.kill()
+    for member in others[:2]:
+        member.roll_back()
+        dlvr("catalog", "--config", member.config_file, "--trust-disk")
+    witness.restart(etcd_that_opens_slowly(witness, tmp_path) if trouble == "slow_to_open" else None)
+    present = others[:3] if trouble == "one_absent" else others
+    for member in present:
+        member.restart()
+    for member in *present, witness:
+        assert "rare" in first_answer(member)
+    assert not set_aside(witness)
+
+
+def test_a_restart_costs_no_redundancy(cluster: Cluster) -> None:
+    first, restarted, second, *others = cluster.catalog
+    put(first, "before")
+    seats = voters(first)
+    first.wipe()
+    restarted.restart({"ETCDCTL_ENDPOINTS": "https://127.0.0.1:1"})
+    second.wipe()
+    put(restarted, "after")
+    assert voters(others[0]) == seats
+    assert not set_aside(restarted)
+    first.restart({"ETCDCTL_ENDPOINTS": "https://127.0.0.1:1"})
+    second.restart()
+    wait_until_whole(cluster, {"before", "after"})
+
+
+def test_a_power_cut_leaves_every_member_its_seat_and_its_disk(cluster: Cluster) -> None:
+    put(cluster.catalog[0], "before")
+    seats = voters(cluster.catalog[0])
+    for member in cluster.catalog:
+        member.kill()
+    for member in cluster.catalog:
+        member.restart()
+    wait_until_whole(cluster, {"before"})
+    assert voters(cluster.catalog[0]) == seats
+    assert not any(map(set_aside, cluster.catalog))
+
+
+def test_a_distant_member_with_an_old_disk_catches_up_before_it_votes(cluster: Cluster) -> None:
+    member, *others = cluster.catalog
+    member.snapshot()
+    put(member, "before")
+    old_seat = voters(member)[member.id]
+    member.roll_back()
+    with contextlib.ExitStack() as relays:
+        for other in others:
+            far = relays.enter_context(far_from(other.config["listen"], round_trip_s=0.3))
+            member.config_file.write_text(member.config_file.read_text().replace(other.config["listen"], far))
+        member.restart()
+        wait_until_whole(cluster, {"before"})
+    assert voters(member)[member.id] != old_seat
+
+
+def overwrite_in_place(old: Path, member: Node) -> None:
+    shutil.copytree(old, member.dir, dirs_exist_ok=True)
+
+
+def replace_what_differs(old: Path, member: Node) -> None:
+    """As rsync does."""
+    for file in (old / "etcd/member").rglob("*"):
+        if file.is_file():
+            (member.dir / file.relative_to(old)).unlink()
+            shutil.copy2(file, member.dir / file.relative_to(old))
+
+
+def restore_an_image(old: Path, member: Node) -> None:
+    """An image of the whole disk leaves no trace in the files. Only etcd can notice."""
+    overwrite_in_place(old, member)
+    dlvr("catalog", "--config", member.config_file, "--trust-disk")
+
+
+def damage_the_log(_old: Path, member: Node) -> None:
+    with next(member.dir.glob("etcd/member/wal/*.wal")).open("r+b") as log:
+        log.seek(300)
+        log.write(b"damage")
+
+
+def test_an_old_or_damaged_disk_is_set_aside_however_it_got_there(cluster: Cluster, tmp_path: Path) -> None:
+    keys = set()
+    for harm in overwrite_in_place, replace_what_differs, damage_the_log, restore_an_image:
+        member = next(member for member in cluster.catalog if not leads(member))
+        before = set_aside(member)
+        member.pause()
+        old = shutil.copytree(member.dir / "etcd", tmp_path / "old" / "etcd").parent
+        member.resume()
+        put(member, harm.__name__)
+        keys.add(harm.__name__)
+        member.kill()
+        harm(old, member)
+        shutil.rmtree(old)
+        member.restart()
+        wait_until_whole(cluster, keys)
+        assert len(set_aside(member)) == len(before) + 1, harm.__name__
+
+
+def test_a_member_that_the_others_removed_comes_back_at_its_next_start(cluster: Cluster) -> None:
+    member, other = cluster.catalog[:2]
+    put(other, "before")
+    seat = f"{voters(other)[member.id]:x}"
+    wait_for(lambda: etcdctl(other, "member", "remove", seat) and member.id not in voters(other), "the removal")
+    member.restart()
+    wait_until_whole(cluster, {"before"})
+    assert len(set_aside(member)) == 1
+
+
+def test_a_catalog_opens_after_all_its_folders_were_copied(cluster: Cluster) -> None:
+    """As after a move, or an upgrade from 0.2.0. The last two copies are old."""
+    for member in cluster.catalog[3:]:
+        member.snapshot()
+    put(cluster.catalog[0], "before")
+    for member in cluster.catalog[:3]:
+        assert first_answer(member) == {"before"}
+        etcdctl(member, "endpoint", "hashkv")
+        member.snapshot()
+    for member in cluster.catalog:
+        member.roll_back()
+    cluster.up()
+    wait_until_whole(cluster, {"before"})
+
+
+def test_only_five_empty_members_found_a_new_catalog(cluster: Cluster) -> None:
+    def identity() -> int:
+        return int(json.loads(etcdctl(last, "get", "x", "--write-out=json").stdout)["header"]["cluster_id"])
+
+    *others, last = cluster.catalog
+    put(last, "before")
+    old = identity()
+    for member in cluster.catalog:
+        member.wipe()
+    for member in others:
+        member.restart()
+    assert etcdctl(others[0], "get", "x").returncode != 0
+    assert not any((member.dir / "etcd").exists() for member in others)
+    last.restart()
+    wait_until_whole(cluster, set())
+    assert identity() != old
 
 
 def test_a_cold_start_goes_on_without_two_members(cluster: Cluster) -> None:

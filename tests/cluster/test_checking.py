@@ -74,12 +74,28 @@ def test_bench_catches_pictures_of_other_voxels(cluster: Cluster, tmp_path: Path
     assert list(tmp_path.glob("*.png"))
 
 
+def test_bench_excuses_only_the_nodes_that_it_is_told_will_fail(start_cluster: StartCluster) -> None:
+    cluster = load(start_cluster("--set", "region_copies=0,0,0", gateways=2))
+    for holder in cluster.holders[1:]:
+        holder.kill()
+    brief = *TRAFFIC, "--synth", "nova", "--close-views", 0.5, "--sweeps", 0.5
+    assert kinds_in(result_of(cluster.run("bench", *brief, check=False))) == {"order.event"}
+    victim, other = cluster.gateways
+    with ThreadPoolExecutor() as pool:
+        bench = pool.submit(cluster.run, "bench", *brief, "--gateways-may-fail", other.url, check=False)
+        wait_for(lambda: victim.metrics()["dlvr_client_streams"] > 0, "a stream")
+        victim.kill()
+        assert "stream.broke" in kinds_in(result_of(bench.result()))
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_bench_users_leave_a_failed_gateway(start_cluster: StartCluster, fault: str) -> None:
     cluster = load(start_cluster(gateways=2))
     victim = cluster.gateways[0]
     with ThreadPoolExecutor() as pool:
-        bench = pool.submit(cluster.run, "bench", *TRAFFIC, "--synth", "nova", "--gateways-may-fail", check=False)
+        bench = pool.submit(
+            cluster.run, "bench", *TRAFFIC, "--synth", "nova", "--gateways-may-fail", victim.url, check=False
+        )
         wait_for(lambda: victim.metrics()["dlvr_effort_ordered"] > 0, "a frame")
         getattr(victim, fault)()
         result = result_of(bench.result())

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import random
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import tomllib
 
 from harness import DLVR, dlvr, manifest_of, wait_for
 
@@ -17,53 +19,139 @@ class Site:
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.folder, self._stack = folder, stack
         self._network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
-        self.secrets = folder / "site"
+        self.secrets, self.hosts = folder / "site", folder / "hosts.txt"
+        self.untrusting = "--url", f"https://{self.host(0)}:7443", "--token-file", self.secrets / "admin-token"
+        self.access = *self.untrusting, "--ca-file", self.secrets / "cluster-ca.pem"
+        self.running: dict[Path, subprocess.Popen[bytes]] = {}
 
     def host(self, number: int) -> str:
         return f"{self._network}.{number + 1}"
 
-    def issue(self, role: str, name: str, number: int, *, check: bool = True) -> subprocess.CompletedProcess[str]:
-        identity = "--role", role, "--name", name, "--group", f"g{number}", "--host", self.host(number)
-        local = "--set", f"data_dir={self.folder / 'data' / name}", "--set", "status_listen="
-        return dlvr("keys", "issue", "--site", self.secrets, *identity, *local, "-o", self.folder / "out", check=check)
+    def keys(self, verb: str, *options: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return dlvr("keys", verb, "--site", self.secrets, *options, check=check)
 
-    def start(self, role: str, name: str, number: int, *flags: str) -> None:
-        self.issue(role, name, number)
-        moved = (self.folder / "out").rename(self.folder / name)
-        node = self._stack.enter_context(subprocess.Popen([DLVR, role, "--config", moved / "node.toml", *flags]))
-        self._stack.callback(node.kill)
+    def line(self, number: int, role: str) -> str:
+        return f"{self.host(number)} g{number} {role} data_dir={self.folder}/data/{role}{number} status_listen=\n"
+
+    def start(self, config: Path) -> None:
+        if old := self.running.get(config):
+            old.kill()
+            old.wait()
+        role = tomllib.loads(config.read_text())["role"]
+        self.running[config] = self._stack.enter_context(subprocess.Popen([DLVR, role, "--config", config]))
+        self._stack.callback(self.running[config].kill)
+
+    def install(self, host: str) -> list[str]:
+        """Runs a machine's script, with stand-ins for the system's tools. Gives the calls that those got."""
+        tools, root = self.folder / "tools", self.folder / host
+        tools.mkdir(exist_ok=True)
+        for tool in "apt-get", "chown", "dpkg", "systemctl":
+            (tools / tool).write_text(f'#!/bin/sh\necho {tool} "$@"\n[ {tool} != dpkg ]\n')
+            (tools / tool).chmod(0o700)
+        environment = {"PATH": f"{tools}:{os.environ['PATH']}", "DESTDIR": str(root)}
+        calls = subprocess.check_output([self.secrets / "machines" / host / "install"], env=environment, text=True)
+        for call in calls.splitlines():
+            if call.startswith("systemctl restart"):
+                self.start(root / "etc/dlvr" / call.partition("@")[2] / "node.toml")
+        return calls.splitlines()
+
+    def load(self) -> None:
+        synth = "synth", *self.access, "--dataset", "nova", "--shape", 32
+        wait_for(lambda: dlvr(*synth, check=False).returncode == 0, "ingest")
+
+    def draws(self) -> bool:
+        request, frame = self.folder / "request.json", self.folder / "frame.png"
+        request.write_text('{"dataset": "nova", "width": 64, "height": 64, "limit_ms": 20000}')
+        assert dlvr("render", *self.untrusting, request, "-o", frame, check=False).returncode != 0
+        done = dlvr("render", *self.access, request, "-o", frame, check=False)
+        return done.returncode == 0 and min(manifest_of(frame.read_bytes())["blocks"]["level"]) >= 0
 
 
 @pytest.fixture
 def site(tmp_path: Path) -> Iterator[Site]:
     with contextlib.ExitStack() as stack:
-        site = Site(tmp_path, stack)
-        catalog = ",".join(site.host(number) for number in range(3))
-        dlvr("keys", "init", "--site", site.secrets, "--catalog", catalog, "--gateways", site.host(0))
-        yield site
+        yield Site(tmp_path, stack)
 
 
-def test_issued_folders_make_a_cluster_that_serves_https(site: Site) -> None:
-    site.start("gateway", "gw0", 0)
+def test_a_list_of_hosts_makes_a_cluster_that_can_grow_and_be_renewed(site: Site) -> None:
+    lines = [site.line(0, "gateway"), *(site.line(n, role) for n in range(3) for role in ("catalog", "holder"))]
+    site.hosts.write_text("".join(lines))
+    (package := site.folder / "any.deb").write_text("a package")
+    site.keys("init", "--hosts", site.hosts, "--package", package)
     for number in range(3):
-        site.start("holder", f"h{number}", number)
-        site.start("catalog", f"cat{number}", number, "--new")
+        calls = site.install(site.host(number))
+        assert {"apt-get install -y ./dlvr.deb", "systemctl disable --now etcd"} <= set(calls)
+    site.load()
+    assert site.draws()
 
-    untrusting = "--url", f"https://{site.host(0)}:7443", "--token-file", site.secrets / "admin-token"
-    access = *untrusting, "--ca-file", site.secrets / "cluster-ca.pem"
-    wait_for(lambda: dlvr("synth", *access, "--dataset", "nova", "--shape", 32, check=False).returncode == 0, "ingest")
-    request, frame = site.folder / "request.json", site.folder / "frame.png"
-    request.write_text('{"dataset": "nova", "width": 64, "height": 64, "limit_ms": 20000}')
-    assert dlvr("render", *untrusting, request, "-o", frame, check=False).returncode != 0
-    dlvr("render", *access, request, "-o", frame)
-    assert min(manifest_of(frame.read_bytes())["blocks"]["level"]) >= 0
+    certificate = site.folder / site.host(0) / "etc/dlvr/gateway/keys/cluster.pem"
+    old = certificate.read_text()
+    site.hosts.write_text("".join([*lines, site.line(3, "holder=extra")]))
+    site.keys("renew", "--hosts", site.hosts)
+    assert not any("apt-get" in call for call in site.install(site.host(3)))
+    site.install(site.host(0))  # The other two machines keep their old certificates.
+    assert certificate.read_text() != old
+    wait_for(site.draws, "a frame")
+    wait_for(lambda: "4 up" in dlvr("status", *site.access).stdout, "the new holder")
 
 
-def test_mistakes_are_refused(site: Site) -> None:
+def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
+    def issue(role: str, name: str, number: int, *, check: bool = True) -> subprocess.CompletedProcess[str]:
+        identity = "--role", role, "--name", name, "--group", f"g{number}", "--host", site.host(number)
+        local = "--set", f"data_dir={site.folder / 'data' / name}", "--set", "status_listen="
+        return site.keys("issue", *identity, *local, "-o", site.folder / "out", check=check)
+
+    site.keys("init", "--catalog", site.host(0), "--gateways", site.host(0))
     key = (site.secrets / "cluster-ca.key").read_text()
-    assert (
-        dlvr("keys", "init", "--site", site.secrets, "--catalog", "a", "--gateways", "b", check=False).returncode != 0
-    )
+    assert site.keys("init", "--catalog", "a", "--gateways", "b", check=False).returncode != 0
     assert (site.secrets / "cluster-ca.key").read_text() == key
-    assert "name" in site.issue("holder", "../h1", 0, check=False).stderr
-    assert "catalog.peers" in site.issue("catalog", "cat9", 0, check=False).stderr
+    assert "name" in issue("holder", "../h1", 0, check=False).stderr
+    assert "catalog.peers" in issue("catalog", "cat9", 0, check=False).stderr
+    for role, name, number in (
+        ("gateway", "gw0", 0),
+        ("catalog", "cat0", 0),
+        *(("holder", f"h{n}", n) for n in range(3)),
+    ):
+        issue(role, name, number)
+        site.start((site.folder / "out").rename(site.folder / name) / "node.toml")
+    site.load()
+    assert site.draws()
+
+
+def test_a_list_as_an_editor_saves_it_gives_each_machine_only_its_own_secrets(site: Site) -> None:
+    lines = ["# host group roles", "", *(f"c{n}.example.org\ts{n} gateway,catalog # fast" for n in range(5))]
+    lines += [f"h{n}.example.org s{n % 6} holder holder.cache_mb={n + 1}" for n in range(95)]
+    site.hosts.write_text("\r\n".join(lines), encoding="utf-8-sig")
+    assert "105 nodes on 100 machines" in site.keys("init", "--hosts", site.hosts, "--set", "orphan_age_s=7").stdout
+    machine = site.secrets / "machines/h17.example.org"
+    files = {file.name for file in machine.rglob("*") if file.is_file()}
+    assert files == {"install", "node.toml", "cluster-ca.pem", "cluster.pem", "cluster.key"}
+    config = tomllib.loads((machine / "holder/node.toml").read_text())
+    assert (config["name"], config["group"], config["advertise"]) == ("h17", "s5", "h17.example.org:7400")
+    assert (config["holder"]["cache_mb"], len(config["holder"]["gateways"])) == (18, 5)
+    assert config["policy"] == {"orphan_age_s": 7}
+
+    site.hosts.write_text("\n".join(lines[:2] + lines[3:]))
+    assert "5 members" in site.keys("renew", "--hosts", site.hosts, check=False).stderr
+    assert machine.exists()
+
+
+@pytest.mark.parametrize(
+    ("line", "named"),
+    [
+        ("b.org oslo", "a host, a group and roles"),
+        ("b.org oslo holdr", "'holdr' is no role"),
+        ("../b oslo holder=b", "host"),
+        ("a.org oslo holder", "a.org is a holder already"),
+        ("a.com oslo holder", "holder=NAME"),
+        ("b.org oslo holder cache=1", "cache"),
+        ("b.org oslo holder,gateway data_dir=/data", "its own data_dir"),
+    ],
+)
+def test_a_mistake_in_the_list_is_named_and_makes_nothing(site: Site, line: str, named: str) -> None:
+    site.hosts.write_text(f"a.org oslo holder,gateway,catalog\n{line}\n")
+    done = site.keys("init", "--hosts", site.hosts, check=False)
+    assert done.returncode == 2
+    assert "line 2" in done.stderr
+    assert named in done.stderr
+    assert not site.secrets.exists()

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+import pytest
 
 from harness import Cluster, Json, Node, StartCluster, manifest_of, wait_for
 
@@ -21,6 +22,11 @@ BLOCK_PATH = "/v1/datasets/rot/timesteps/0/blocks/{}"
 def volume(seed: int) -> Volume:
     coarse = np.random.default_rng(seed).random([2 * side for side in reversed(GRID)], dtype=np.float32)
     return coarse.repeat(BLOCK // 2, 0).repeat(BLOCK // 2, 1).repeat(BLOCK // 2, 2)
+
+
+def incompressible_volume(seed: int) -> Volume:
+    shape = [BLOCK * side for side in reversed(GRID)]
+    return np.random.default_rng(seed).integers(0, 0x7F000000, shape, np.uint32).view(np.float32)
 
 
 def cut(values: Volume, block: int, margin: int = 0) -> bytes:
@@ -128,7 +134,7 @@ def test_the_scrub_finds_damage_that_nobody_reads(start_cluster: StartCluster) -
 
 
 def test_full_disks_refuse_uploads_and_keep_what_was_saved(start_cluster: StartCluster) -> None:
-    cluster, values = start_cluster("--set", "holder.disk_mb=1", holders=3), volume(3)
+    cluster, values = start_cluster("--set", "holder.disk_mb=1", holders=3), incompressible_volume(3)
     description = {"name": "rot", "shape": [BLOCK * side for side in GRID], "block": BLOCK, "timesteps": 1}
 
     def upload_all() -> list[int]:
@@ -149,11 +155,22 @@ def test_full_disks_refuse_uploads_and_keep_what_was_saved(start_cluster: StartC
     wait_for(lambda: sum(status < 300 for status in upload_all()) >= len(saved), "the space to be used again")
 
 
+@pytest.mark.parametrize(("holders", "copies", "least"), [(6, "3,10,110", 0.1), (15, "15,15,15", 0.2)])
+def test_regions_add_at_most_a_quarter(start_cluster: StartCluster, holders: int, copies: str, least: float) -> None:
+    """The allowance counts floats, which these voxels are on disk too. Fifteen copies of each would exceed it."""
+    cluster = start_cluster("--set", f"region_copies={copies}", holders=holders)
+    ingest(cluster, incompressible_volume(4))
+    wait_for_regions(cluster)
+    assert least < stored(cluster, "regions") / stored(cluster, "blocks") <= 0.25
+
+
 def test_frames_need_no_regions_and_they_are_made_again(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     ingest(cluster, volume(4))
     wait_for_regions(cluster)
-    assert 0 < stored(cluster, "regions") <= 0.25 * stored(cluster, "blocks")
+    # The allowance is of the blocks as floats, each level with a border of one voxel where it has a neighbour.
+    voxels = sum(np.prod([side * (BLOCK >> level) + 2 * (side - 1) for side in GRID]) for level in range(4))
+    assert 0 < stored(cluster, "regions") <= 0.25 * 3 * 4 * voxels
 
     # Behind the holders' backs, so that they still announce them.
     for path in files(cluster.holders, ".region"):
@@ -198,10 +215,15 @@ def test_a_new_holder_takes_a_share_of_the_regions(start_cluster: StartCluster) 
 
 def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster) -> None:
     cluster, old, new = start_cluster(), volume(5), volume(6)
+    # Coded sizes depend on the voxels, so the new one is first measured by itself.
+    ingest(cluster, new)
+    wait_for_regions(cluster)
+    one_dataset = stored(cluster, "blocks"), stored(cluster, "regions")
+    assert cluster.call("DELETE", "/v1/datasets/rot").status < 300
+
     ingest(cluster, old)
     wait_for_regions(cluster)
     expect_whole_frame(cluster)
-    one_dataset = stored(cluster, "blocks"), stored(cluster, "regions")
     sleeper = cluster.holders[0]
     sleeper.kill()
 

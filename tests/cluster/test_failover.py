@@ -110,7 +110,7 @@ def test_the_viewer(cluster: Cluster, fault: str, tmp_path: Path) -> None:
 def test_the_benchmarks_users_lose_no_settled_request(cluster: Cluster, fault: str, tmp_path: Path) -> None:
     traffic = ("--dataset", "nova", "--users", 4, "--rate", 0.5, "--seconds", 12, "--size", 256, "--limit-ms", LIMIT_MS)
     log = tmp_path / "log.jsonl"
-    options = ("--synth", "nova", "--gateways-may-fail", "--log", log)
+    options = ("--synth", "nova", "--gateways-may-fail", cluster.gateways[0].url, "--log", log)
     struck_midway(cluster, fault, lambda: cluster.run("bench", *traffic, *options))
     requests = [json.loads(line) for line in log.read_text().splitlines()]
     settled = [request for request in requests if request["settled"]]
@@ -122,7 +122,16 @@ def test_the_benchmark_does_not_blame_a_gateway_that_comes_back(cluster: Cluster
     traffic = ("--dataset", "nova", "--users", 4, "--rate", 0.4, "--seconds", 15, "--size", 256, "--limit-ms", LIMIT_MS)
     slow_holders(cluster, 60)
     with ThreadPoolExecutor() as pool:
-        run = pool.submit(cluster.run, "bench", *traffic, "--synth", "nova", "--gateways-may-fail", check=False)
+        run = pool.submit(
+            cluster.run,
+            "bench",
+            *traffic,
+            "--synth",
+            "nova",
+            "--gateways-may-fail",
+            cluster.gateways[0].url,
+            check=False,
+        )
         wait_for(lambda: cluster.gateways[0].metrics()["dlvr_effort_ordered"] > 0, "a frame's work", pause_s=0.005)
         strike(cluster, fault)
         slow_holders(cluster, 1)

@@ -15,6 +15,7 @@ import pytest
 from dlvr import Client
 from harness import DLVR, Cluster, StartCluster, wait_for
 from read_back import noise, read_back, saved_blocks
+from uploads import block_bytes_on
 
 
 @pytest.fixture(scope="module")
@@ -149,6 +150,21 @@ def test_an_upload_outlasts_a_fault(start_cluster: StartCluster, tmp_path: Path,
         FAULTS[fault](cluster)
     assert writer.returncode == 0
     np.testing.assert_array_equal(read_back(cluster, "d", gateway=1), values)
+
+
+def test_a_failed_holder_costs_only_its_own_copies(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster("--link-mbit", 40, "--set", "repair_grace_s=600", holders=4, groups=4)
+    values = noise(128, 192, 192)
+    files = [npy(tmp_path / "a.npy", values)] * 2
+    command = [DLVR, "ingest", "--dir", cluster.dir, "--dataset", "d", "--wait", 0, "--json", *files]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as writer:
+        wait_for(lambda: saved_blocks(cluster, "d"), "the first blocks")
+        cluster.holders[0].kill()
+        sent = json.loads(writer.communicate()[0])["bytes_sent"]
+    # Each block is needed three times. The dead holder had been sent three quarters of them, at most.
+    one_copy = max(map(block_bytes_on, cluster.holders[1:]))
+    assert 3 * one_copy < sent < 3.9 * one_copy
+    np.testing.assert_array_equal(read_back(cluster, "d", 1), values)
 
 
 def test_without_three_groups_the_upload_is_refused(start_cluster: StartCluster) -> None:

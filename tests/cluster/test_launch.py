@@ -51,10 +51,25 @@ def test_down_leaves_nothing_and_up_brings_the_same_cluster_back(start_cluster: 
     cluster.down()
     assert processes_of(cluster) == []
 
-    assert cluster.run("up", "--holders", 4, check=False).returncode == 2
+    assert cluster.run("up", "--holders", 2, check=False).returncode == 2
     cluster.up()
     assert (cluster.token, [(node.id, node.url, node.slowdown) for node in cluster.nodes]) == before
     assert cluster.call("GET", "/v1/datasets/kept").status == 200
+
+
+def test_a_running_cluster_gains_holders_that_take_copies(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "orphan_age_s=77", holders=3)
+    block, voxels = "/v1/datasets/kept/timesteps/0/blocks/0", bytes(range(64)) * 256
+    assert cluster.call("PUT", "/v1/datasets/kept", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}).status < 300
+    assert cluster.call("PUT", block, voxels).status < 300
+    before = [node.pid for node in cluster.nodes]
+    cluster.up("--holders", 5)
+    assert [node.pid for node in cluster.nodes[:-2]] == before
+    assert [(node.id, node.group) for node in cluster.holders[3:]] == [("h3", "g0"), ("h4", "g1")]
+    assert cluster.holders[4].config["policy"]["orphan_age_s"] == 77
+    cluster.run("drain", "h0")
+    assert {entry["holder"] for entry in cluster.call("GET", f"{block}/holders").json()} >= {"h2", "h3"}
+    assert cluster.call("GET", block).body == voxels
 
 
 def test_up_starts_only_what_is_not_running(start_cluster: StartCluster) -> None:

@@ -35,6 +35,12 @@ def homes_of(cluster: Cluster, block: int) -> list[str]:
     ]
 
 
+def first_answered(record: Record) -> Exchange:
+    """The first request that a starting gateway does not hang up on. Only that one stays in the record."""
+    wait_for(lambda: record.post(VIEW).ending or record.posts.clear(), "the gateway", pause_s=0.005)
+    return record.posts[0]
+
+
 def events_of(exchange: Exchange) -> list[Json]:
     assert exchange.ending
     return list(exchange.ending.fields["events"])
@@ -57,8 +63,9 @@ def test_frames_keep_their_promises_while_holders_fail(
 def test_a_slowed_holder_with_many_threads_does_not_claim_the_speed_of_many(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     holder = cluster.holders[0]
-    before = wait_for(lambda: holder.metrics()["dlvr_holder_speed"], "a first measurement")
-    one_core = before / len(os.sched_getaffinity(0))
+    before = holder.metrics()
+    assert before["dlvr_holder_cores"] <= len(os.sched_getaffinity(0))
+    one_core = before["dlvr_holder_speed"] / before["dlvr_holder_cores"]
     cluster.fault("slow", holder, 100)
     wait_for(lambda: holder.metrics()["dlvr_holder_speed"] < one_core / 10, "a tenth of one core, or less")
 
@@ -98,9 +105,20 @@ def test_a_gateway_that_starts_while_holders_stall_is_on_time_and_names_them(sta
     cluster, homes = record.cluster, homes_of(record.cluster, 21)
     with record.outage("pause", *map(cluster.node, homes)):
         cluster.gateways[0].restart()
-        wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW).status == 200, "the gateway")
+        first = first_answered(record)
         record.post({**VIEW, "limit_ms": 100})
-        assert {event["holder"] for event in events_of(record.post(VIEW))} == set(homes)
+        assert {event["holder"] for event in events_of(first)} == set(homes)
+    assert broken_promises(record, *TRUTH) == []
+
+
+def test_a_gateway_that_has_just_started_blames_no_holder_that_it_has_yet_to_reach(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "log_level=debug", "--rtt-ms", 300, *NO_REGIONS, holders=6, groups=6)
+    cluster.run("synth", "--dataset", "nova", *VOLUME)
+    record = Record(cluster)
+    cluster.gateways[0].restart()
+    first = first_answered(record)
+    assert events_of(first) == []
+    assert -1 not in first.frames[0].fields["blocks"]["level"]
     assert broken_promises(record, *TRUTH) == []
 
 

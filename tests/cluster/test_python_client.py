@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -100,11 +101,16 @@ def test_https_needs_the_right_authority(start_cluster: StartCluster, tmp_path: 
         client.upload("d", noise(40, 40, 40))
         assert client.render("d", **UNHURRIED).image.any()
         assert list(client.progressive("d", **UNHURRIED))[-1].final
+        gateway.restart()  # It ends the client's idle connections, as two idle minutes do.
+        cluster.wait_until_serving()
+        assert client.render("d", **UNHURRIED).final
     trusting_others = dlvr.Client(url, cluster.token)
     with pytest.raises(dlvr.Unreachable, match="certificate"):
         trusting_others.datasets()
-    with pytest.raises(dlvr.Late, match="certificate"):
+    with pytest.raises(dlvr.BadSetup, match="certificate"):
         list(trusting_others.progressive("d"))
+    with pytest.raises(dlvr.Refused, match="https://"):
+        dlvr.Client(gateway.url, cluster.token).render("d")
 
 
 def test_a_stream_shows_only_the_newest_request(client: dlvr.Client) -> None:
@@ -114,6 +120,16 @@ def test_a_stream_shows_only_the_newest_request(client: dlvr.Client) -> None:
         assert [list(view) for view in views] == [[]] * 9
     assert [frame.final for frame in frames] == [False] * (len(frames) - 1) + [True]
     assert {(frame.manifest["seq"], frame.request["timestep"]) for frame in frames} == {(10, 1)}
+
+
+def test_a_stream_takes_the_route_of_other_calls(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{closed.getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "elsewhere.invalid")
+        with dlvr.Client.local(cluster.dir) as client:
+            assert client.render("nova", **UNHURRIED).final
+            assert list(client.progressive("nova", **UNHURRIED))[-1].final
 
 
 @pytest.mark.parametrize("streamed", [False, True])
@@ -185,7 +201,7 @@ def test_an_upload_resumes_and_notices_another_array(cluster: Cluster, client: d
 def test_a_figure_has_units_time_and_the_frames_own_colours(client: dlvr.Client) -> None:
     transfer = {"scale": "log", "range": [0.01, 10], "colormap": "grey"}
     picture, bar = client.figure("nova", timestep=1, transfer=transfer, **UNHURRIED).axes
-    assert [text.get_text() for text in picture.texts] == ["t = 2.5"]
+    assert picture.texts[0].get_text() == "t = 2.5"
     assert (bar.get_ylabel(), bar.get_yscale()) == ("density (g/cm^3)", "log")
     assert bar.get_ylim() == pytest.approx((0.01, 10))
     greys = bar.images[0].get_array()[:, 0, 0]
@@ -194,6 +210,19 @@ def test_a_figure_has_units_time_and_the_frames_own_colours(client: dlvr.Client)
     signed = {"scale": "symlog", "range": [-2, 2], "linear_width": 0.05}
     ticks = client.figure("nova", transfer=signed, **UNHURRIED).axes[1].get_yticks()
     np.testing.assert_allclose(ticks, [-1, -0.1, 0, 0.1, 1])
+
+    saved = dlvr.Frame(client.render("nova", transfer=signed, **UNHURRIED).png)
+    bar = client.figure(saved, transfer={"colormap": "grey"}).axes[1]
+    np.testing.assert_allclose(bar.get_yticks(), ticks)
+    assert bar.get_ylim() == pytest.approx((-2, 2))
+
+
+def test_a_sweep_from_a_uniform_start_has_colours_for_the_whole_run(client: dlvr.Client) -> None:
+    clump = np.exp(-10 * sum(axis**2 for axis in np.meshgrid(*[np.linspace(-1, 1, 32)] * 3)))
+    client.upload("growing", *[peak * clump for peak in (0, 1e-7, 1e-6)], progress=False)
+    last = list(dlvr.time_sweep(client, "growing", **UNHURRIED))[-1]
+    assert 3e-7 < last.request["transfer"]["points"][-1][0] <= 1e-6
+    assert last.image.max() > 50
 
 
 def test_movies_keep_one_look(client: dlvr.Client, tmp_path: Path) -> None:
@@ -224,8 +253,12 @@ def test_the_example_notebook_runs(cluster: Cluster, tmp_path: Path) -> None:
     cells = json.loads((ROOT / "python/example.ipynb").read_text())["cells"]
     script = "\n".join("".join(cell["source"]) for cell in cells if cell["cell_type"] == "code")
     access = {"DLVR_URL": cluster.gateways[0].url, "DLVR_TOKEN": cluster.token, "PYTHONPATH": str(ROOT / "python")}
-    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env=os.environ | access, check=True)
-    assert (tmp_path / "orbit.gif").exists()
+    subprocess.run(
+        [sys.executable, "-c", script], cwd=tmp_path, env=os.environ | access | {"MPLBACKEND": "agg"}, check=True
+    )
+    assert Image.open(tmp_path / "sweep.gif").n_frames == 5
+    picture, plane = dlvr.load_manifests(tmp_path / "figure.pdf")
+    assert (set(picture["blocks"]["level"]), plane["slice"]["name"]) == ({0}, "blast-temperature")
 
 
 def test_the_installed_wheel_loads_a_file(cluster: Cluster, tmp_path: Path) -> None:

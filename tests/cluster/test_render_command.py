@@ -36,6 +36,15 @@ def test_options_files_and_saved_frames_all_make_requests(cluster: Cluster) -> N
     assert set(paper["blocks"]["level"]) == {0}
     assert report["at_level"] == [len(paper["blocks"]["id"]), 0, 0, 0]
 
+    # Each change to a saved frame leaves its other settings alone.
+    cluster.run("render", "file.png", "--zoom", 2, "-o", "closer.png")
+    cluster.run("render", "closer.png", "--colormap", "grey", "-o", "grey.png")
+    expected = json.loads(Path("view.json").read_text(encoding="utf-8-sig"))
+    expected["camera"] |= {"zoom": 2, "azimuth_deg": 5}
+    expected["transfer"]["colormap"] = "grey"
+    expected["background"] = [0, 0, 0]
+    assert json.loads(cluster.run("render", "grey.png", "--azimuth", 5, "--resolve").stdout) == expected
+
     for arguments, code, named in (
         ((*SMALL, "--colormap", "jet"), 2, "transfer.colormap"),
         (("absent.json",), 2, "absent.json"),
@@ -51,6 +60,7 @@ def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:
         holder.kill()
     assert "missing" in cluster.run("render", *SMALL, "--limit-ms", 3000).stderr
     assert "missing" in dlvr("manifest", "frame.png").stderr
+    assert dlvr("manifest", "frame.png").stdout.endswith("Holders that have more detail have failed.\n")
     assert (
         cluster.run("render", *SMALL, "--full-detail", "--limit-ms", 3000, "-o", "paper.png", check=False).returncode
         == 4

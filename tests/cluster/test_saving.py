@@ -64,6 +64,16 @@ def test_takes_substitutes_for_a_full_disk(start_cluster: StartCluster) -> None:
 
 def test_one_of_two_racing_uploads_wins_whole(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "orphan_age_s=4", holders=3, gateways=2)
+    # A block's coded size depends on its voxels, so each is first saved where it has no rival.
+    sizes = {}
+    for seed in 1, 2:
+        alone = Noise(cluster, name=f"alone{seed}", seed=seed)
+        for block in alone.blocks:
+            before = block_bytes_on(cluster.holders[0])
+            assert is_saved(alone.put(block))
+            sizes[seed, block] = block_bytes_on(cluster.holders[0]) - before
+    stored_once = sum(sizes.values())
+
     rivals = Noise(cluster, seed=1), Noise(cluster, seed=2)
     with ThreadPoolExecutor(2) as pool:
         for block in rivals[0].blocks:
@@ -71,13 +81,13 @@ def test_one_of_two_racing_uploads_wins_whole(start_cluster: StartCluster) -> No
             statuses = [put.result() for put in puts]
             assert sorted(map(is_saved, statuses)) == [False, True] and 409 in statuses
             loser, winner = rivals if statuses[0] == 409 else reversed(rivals)
+            stored_once += sizes[rivals.index(winner) + 1, block]
             for gateway in 0, 1:
                 winner.assert_reads_back([block], gateway)
                 assert is_saved(winner.put(block, gateway))
                 assert loser.put(block, gateway) == 409
 
     # With three holders each has every block, so they are even once the losers' copies are gone.
-    stored_once = 4 * sum(((48 >> level) + 4) ** 3 for level in range(4))
     wait_for(lambda: all(block_bytes_on(node) == stored_once for node in cluster.holders), "the losers to be dropped")
 
 

@@ -1,90 +1,18 @@
-"""A leader of etcd 3.4.23 that was paused and replaced can answer a read from its old state. Here a proxy does so."""
+"""A leader of etcd 3.4.23 that was paused and replaced can answer a read from its old state, and a member can skip
+a watch's events. Here a proxy does so."""
 
 from __future__ import annotations
 
-import contextlib
 import http.client
-import http.server
-import json
-import re
-import ssl
-import threading
-from collections.abc import Iterable, Iterator
-from pathlib import Path
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster, Node, StartCluster, wait_for
+from harness import Cluster, StartCluster, wait_for
+from member_proxy import MemberProxy, proxies_for
 from uploads import Noise, is_saved
-
-
-class OldLeader(http.server.ThreadingHTTPServer):
-    """Passes calls on to a member until it is deposed. Then it repeats old answers to reads, and fails all else."""
-
-    def __init__(self, member: Node) -> None:
-        super().__init__(("127.0.0.1", 0), Relay)
-        keys = Path(member.config["keys_dir"])
-        self.member_address = member.config["listen"]
-        self.client_tls = ssl.create_default_context(cafile=keys / "catalog-ca.pem")
-        server_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        for tls in self.client_tls, server_tls:
-            tls.load_cert_chain(keys / "catalog.pem", keys / "catalog.key")
-        self.socket = server_tls.wrap_socket(self.socket, server_side=True)
-        self.first_answers: dict[bytes, bytes] = {}
-        self.last_answers: dict[bytes, bytes] = {}
-        self.deposed = False
-        self.lapses = 0  # So many of the next reads get the first answer that they ever got.
-
-
-def only_reads(path: str, body: bytes) -> bool:
-    """By etcd's own rule, which looks at both branches."""
-    txn = json.loads(body)
-    return path == "/v3/kv/txn" and all("request_range" in step for step in txn["success"] + txn.get("failure", []))
-
-
-class Relay(http.server.BaseHTTPRequestHandler):
-    server: OldLeader
-
-    def do_POST(self) -> None:
-        leader, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
-        is_read = only_reads(self.path, body)
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            if leader.deposed:
-                self.answer(200 if is_read else 503, leader.last_answers.get(body, b""))
-            elif leader.lapses and body in leader.first_answers:
-                leader.lapses -= 1
-                self.answer(200, leader.first_answers[body])
-            else:
-                self.relay(body, is_read)
-
-    def relay(self, body: bytes, is_read: bool) -> None:
-        leader = self.server
-        with contextlib.closing(
-            http.client.HTTPSConnection(leader.member_address, context=leader.client_tls)
-        ) as member:
-            member.request("POST", self.path, body)
-            response = member.getresponse()
-            if self.path == "/v3/watch":
-                return self.stream(response)
-            answer = response.read()
-        if is_read:
-            leader.last_answers[body] = answer
-            leader.first_answers.setdefault(body, answer)
-        self.answer(response.status, answer)
-
-    def stream(self, lines: Iterable[bytes]) -> None:
-        self.send_response_only(200)
-        self.end_headers()
-        for line in lines:
-            if self.server.deposed:
-                return
-            self.wfile.write(line)
-
-    def answer(self, status: int, body: bytes) -> None:
-        self.send_response_only(status)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
 
 
 @pytest.fixture
@@ -93,22 +21,13 @@ def cluster(start_cluster: StartCluster) -> Cluster:
 
 
 @pytest.fixture
-def leader(cluster: Cluster) -> Iterator[OldLeader]:
+def leader(cluster: Cluster) -> Iterator[MemberProxy]:
     """The only member that gateway 1 knows."""
-    with OldLeader(cluster.catalog[0]) as leader:
-        threading.Thread(target=leader.serve_forever).start()
-        try:
-            file = cluster.gateways[1].config_file
-            own = f'endpoints = ["127.0.0.1:{leader.server_port}"]'
-            file.write_text(re.sub(r"endpoints = \[[^\]]*\]", own, file.read_text()))
-            cluster.gateways[1].restart()
-            cluster.wait_until_serving()
-            yield leader
-        finally:
-            leader.shutdown()
+    with proxies_for(cluster, cluster.gateways[1], cluster.catalog[:1]) as (leader,):
+        yield leader
 
 
-def test_one_stale_read_is_not_taken_for_a_restore(cluster: Cluster, leader: OldLeader) -> None:
+def test_one_stale_read_is_not_taken_for_a_restore(cluster: Cluster, leader: MemberProxy) -> None:
     noise = Noise(cluster, side=2)
     assert is_saved(noise.put(0, gateway=1))
     leader.lapses = 1
@@ -116,7 +35,7 @@ def test_one_stale_read_is_not_taken_for_a_restore(cluster: Cluster, leader: Old
     assert is_saved(noise.put(1, gateway=1))
 
 
-def test_a_stale_read_does_not_renew_the_lease(cluster: Cluster, leader: OldLeader) -> None:
+def test_a_stale_read_does_not_renew_the_lease(cluster: Cluster, leader: MemberProxy) -> None:
     noise = Noise(cluster, side=2).put_all()
     wait_for(lambda: noise.draws_whole(gateway=1), "the other gateway to draw it")
     # This reads the catalog, so the last answer is no older than what the gateway knows.
@@ -132,3 +51,34 @@ def test_a_stale_read_does_not_renew_the_lease(cluster: Cluster, leader: OldLead
     leader.deposed = False
     cluster.wait_until_serving()
     assert noise.frame(gateway=1).status == 404
+
+
+def test_a_gateway_notices_events_that_its_watch_skipped(cluster: Cluster, leader: MemberProxy) -> None:
+    precious, other = Noise(cluster, side=1, name="precious"), Noise(cluster, side=2)
+    assert precious.get(0, gateway=1).status == 404
+    leader.skips = True
+    assert is_saved(precious.put(0))
+    wait_for(lambda: leader.skipped_a_page, "the event to be skipped")
+    leader.skips = False
+    other.put_all()
+    other.assert_reads_back(gateway=1)
+    precious.assert_reads_back(gateway=1)
+
+
+@pytest.mark.parametrize("news", ["token", "dataset", "block"])
+def test_a_slow_catalog_makes_nothing_seem_absent(cluster: Cluster, leader: MemberProxy, news: str) -> None:
+    noise, token, path = Noise(cluster, side=1), cluster.token, "/v1/datasets"
+    assert noise.get(0, gateway=1).status == 404
+    leader.skips = True
+    if news == "token":
+        token = cluster.run("token create", "ada").stdout.strip()
+    elif news == "dataset":
+        path += "/" + Noise(cluster, name="new").name
+    else:
+        path = noise.put_all().path(0)
+    leader.delay_s = 2
+    with ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(cluster.call, "GET", path, gateway=1, token=token)
+        time.sleep(2)
+        leader.skips, leader.delay_s = False, 0
+        assert answer.result().status == 200

@@ -39,7 +39,16 @@ def expect_true_frame(cluster: Cluster, token: str, level: int) -> None:
     cluster.run("verify", cluster.dir / "frame.png")
 
 
-@pytest.mark.parametrize("release", ["0.1.0"])
+def expect_all_blocks(cluster: Cluster, values: np.ndarray) -> None:
+    for dataset, grid in ("whole", GRID), ("partial", (1, 1, 1)):
+        for block, corner in enumerate(np.ndindex(grid)):
+            path = f"/v1/datasets/{dataset}/timesteps/0/blocks/{block}"
+            voxels = values[tuple(slice(n * BLOCK, (n + 1) * BLOCK) for n in corner)].tobytes()
+            assert cluster.call("GET", path).body == voxels, path
+            assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
@@ -48,12 +57,7 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
 
     assert [entry["name"] for entry in cluster.call("GET", "/v1/datasets", token=token).json()] == ["partial", "whole"]
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
-    for dataset, grid in ("whole", GRID), ("partial", (1, 1, 1)):
-        for block, corner in enumerate(np.ndindex(grid)):
-            path = f"/v1/datasets/{dataset}/timesteps/0/blocks/{block}"
-            voxels = values[tuple(slice(n * BLOCK, (n + 1) * BLOCK) for n in corner)].tobytes()
-            assert cluster.call("GET", path).body == voxels, path
-            assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
+    expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
 
     cluster.down()
@@ -63,6 +67,14 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     Noise(cluster).put_all().wait_until_whole()
     for holder in cluster.holders:
         assert holder.metrics()["dlvr_damaged_copies"] == 0
-        assert (holder.dir / "identity").read_bytes() == (tmp_path / holder.id / "identity").read_bytes()
-        of_saved_blocks = {path.name for path in (tmp_path / holder.id).glob("*.blocks")}
-        assert of_saved_blocks <= {path.name for path in holder.dir.iterdir()}
+        identity, released = ((folder / "identity").read_bytes() for folder in (holder.dir, tmp_path / holder.id))
+        assert identity[:16] == b"DLVS\2\0\0\0" + released[8:16], "the same store, in a version that 0.2.0 refuses"
+
+    raw_packs = [
+        holder.dir / path.name for holder in cluster.holders for path in (tmp_path / holder.id).glob("*.blocks")
+    ]
+    wait_for(lambda: not any(path.exists() for path in raw_packs), "the packs to be converted")
+    cluster.down()
+    cluster.up("--set", "schedule=level:0")
+    expect_all_blocks(cluster, values)
+    expect_true_frame(cluster, token, level=0)

@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
-from pathlib import Path
+import io
+from collections.abc import Callable
 
+import numpy as np
 import pytest
+from PIL import Image
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.common.by import By
 
 from browser import Browser
+from dlvr.frame import _CAUSES, Frame
 from harness import Cluster, Json, StartCluster, manifest_of, wait_for
 from uploads import status_of
 
@@ -30,13 +33,6 @@ def link(cluster: Cluster, dataset: str = "nova", limit_ms: int = 30_000) -> str
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster: StartCluster) -> Cluster:
     return with_nova(start_module_cluster(gateways=2))
-
-
-@pytest.fixture
-def browser(tmp_path: Path) -> Iterator[Browser]:
-    browser = Browser(tmp_path)
-    yield browser
-    assert browser.close() == []
 
 
 @pytest.fixture
@@ -226,3 +222,145 @@ def test_each_control_changes_its_part_of_the_request(page: Browser) -> None:
     lower = mouse().move_to_element_with_offset(*corner).click_and_hold().move_by_offset(0, 55).release()
     assert after(lower.perform)["transfer"]["curve"][-1][1] == pytest.approx(0.25, abs=0.03)
     assert after(mouse().double_click().perform)["transfer"]["curve"] == automatic["curve"][:-1]
+
+
+def test_failed_holders_are_told_of_until_they_return(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", "--set", "region_copies=0,0,9", holders=9)
+    cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16)
+    browser.sign_in(link(cluster, limit_ms=5000), cluster.token)
+    browser.wait_for_state("final")
+    holders = cluster.call("GET", "/v1/datasets/nova/timesteps/0/blocks/21/holders").json()
+    for home in holders:
+        cluster.node(home["holder"]).kill()
+    browser["from-x"].click()
+    browser.wait_for_state("degraded")
+    assert "Holders have failed" in browser["coarse"].text
+    browser.driver.save_screenshot(str(browser.folder / "coarse.png"))
+    for home in holders:
+        cluster.node(home["holder"]).restart()
+    browser.wait_for_state("final")
+    assert not browser["coarse"].is_displayed()
+
+
+def test_a_drag_that_gets_no_picture_is_late_while_it_goes_on(page: Browser) -> None:
+    page.run("tap.keeping = true")
+    page.set("limit", 1)
+    page.run("window.dragging = setInterval(() => arguments[0].dispatchEvent(new Event('input')), 50)", page["opacity"])
+    page.wait_for_state("late")
+    seq = page.sent[-1]["seq"]
+    wait_for(lambda: page.sent[-1]["seq"] > seq + 2, "the drag to go on")
+    assert page["state"].text == "Late"
+    page.run("tap.keeping = false; clearInterval(dragging)")
+    page.set("limit", 30)
+    page.wait_for_frame(seq)
+
+
+def test_another_dataset_stops_the_play_and_the_first_comes_back_as_it_was(page: Browser, cluster: Cluster) -> None:
+    cluster.run("synth", "--dataset", "still", "--shape", 32, "--wait", 0)
+    page.set("colormap", "viridis")
+    page["from-z"].click()
+    wait_for(lambda: "still" in page["dataset"].text, "the new dataset")
+    page["play"].click()
+    page.set("dataset", "still")
+    wait_for(lambda: page.sent[-1]["dataset"] == "still", "its request")
+    assert page["play"].text == "Play"
+    seq = page.wait_for_frame()["seq"]
+    page.set("dataset", "nova")
+    back = page.wait_for_frame(seq)
+    assert (back["transfer"]["colormap"], back["camera"]["elevation_deg"]) == ("viridis", 90)
+
+
+def test_a_range_can_be_typed_past_its_old_end_and_moved_layers_stay(page: Browser) -> None:
+    def style_once(condition: Callable[[Json], object]) -> Json:
+        return dict(wait_for(lambda: style if condition(style := page.sent[-1]["transfer"]) else None, "the style"))
+
+    page.set("high", 5)
+    style_once(lambda style: style["range"][1] == 5)
+    page["layers"].send_keys(Keys.RIGHT)
+    style_once(lambda style: style["layers"])
+    ActionChains(page.driver).move_to_element_with_offset(page["editor"], -80, -30).click().perform()
+    layers = style_once(lambda style: len(style["layers"]) == 2)["layers"]
+
+    page["low"].send_keys(Keys.CONTROL, "a", Keys.NULL, "10", Keys.TAB)
+    page["high"].send_keys(Keys.CONTROL, "a", Keys.NULL, "100", Keys.ENTER)
+    assert style_once(lambda style: style["range"] == [10, 100])["layers"] == layers
+    page.set("scale", "linear")
+    assert style_once(lambda style: style["scale"] == "linear")["layers"] == layers
+
+
+def test_after_a_failover_the_link_opens_and_cluster_raises_the_alarms(
+    browser: Browser, start_cluster: StartCluster
+) -> None:
+    cluster = with_nova(start_cluster(holders=3, gateways=2))
+    browser.sign_in(link(cluster), cluster.token)
+    before = browser.wait_for_frame()
+    browser["show-cluster"].click()
+    wait_for(lambda: "2 of 2\ngateways answer" in browser["cluster-cards"].text, "both gateways")
+    wait_for(lambda: browser["alarms"].text == "", "no alarm")
+
+    dead = [cluster.gateways[0], *cluster.catalog[:2]]
+    for node in dead:
+        node.kill()
+    wait_for(lambda: "3 of 5\ncatalog members vote" in browser["cluster-cards"].text, "the lost members")
+    told = [line.strip() for line in cluster.run("status").stdout.splitlines()]
+    faults = [line.removeprefix("gateways").strip() for line in told if line.endswith(("is down", "does not answer"))]
+    assert len(faults) == len(dead)
+    wait_for(lambda: all(fault in browser["alarms"].text for fault in faults), "what dlvr status says")
+    browser.driver.save_screenshot(str(browser.folder / "alarms.png"))
+
+    browser["show-picture"].click()
+    browser["from-z"].click()
+    browser.wait_for_frame(before["seq"])
+    browser.sign_in(browser.copy_link(), cluster.token)
+    assert browser.wait_for_frame()["camera"]["elevation_deg"] == 90
+
+
+def test_labels_stand_out_from_a_bright_picture_and_a_log_bar_has_its_decades(
+    browser: Browser, cluster: Cluster
+) -> None:
+    style = '{"scale":"log","range":[0.03,9],"colormap":"%23ffff80 %23ffffff","curve":[[0,1],[1,1]],"opacity":100}'
+    browser.sign_in(f'{link(cluster)}&transfer={style}&camera={{"zoom":8}}', cluster.token)
+    browser.wait_for_frame()
+    wait_for(lambda: {"0.1", "1"} <= set(browser["colour-bar-ticks"].text.split()), "the decades")
+
+    def greys(element_id: str) -> np.ndarray:
+        return np.asarray(Image.open(io.BytesIO(browser[element_id].screenshot_as_png)).convert("L"))
+
+    assert np.median(greys("picture")) > 220
+    for label in "caption", "colour-bar-title", "colour-bar-ticks":
+        assert np.median(greys(label)) < 80 and greys(label).max() > 180
+
+
+def test_play_shows_no_previews(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = with_nova(start_cluster("--slowdown", "10:10", holders=3))
+    browser.sign_in(link(cluster), cluster.token)
+    browser.wait_for_frame()
+    assert "preview" in browser.states
+    browser.run("tap.states = []")
+    browser["play"].click()
+    wait_for(lambda: browser.states.count("final") >= 3, "a round of timesteps")
+    assert "preview" not in browser.states
+
+
+def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--slowdown", "30:30", holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 128, "--block", 32, "--wait", 0)
+    browser.sign_in(link(cluster, limit_ms=100), cluster.token)
+
+    def has_frame() -> bool:
+        """Takes the least limit that the gateway offers."""
+        if browser["state"].text in ("Refused", "Late"):
+            browser.run("arguments[0].click()", browser["retry"])
+        return browser["state"].text.startswith("Current")
+
+    wait_for(has_frame, "a frame")
+    coarse = browser.wait_for_frame()
+    browser["save"].click()
+    frame = Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t*.png"), None), "the download"))
+    assert browser["why-text"].text == frame.why_coarse != ""
+    browser.driver.save_screenshot(str(browser.folder / "why.png"))
+    browser["allow"].click()
+    asked = wait_for(lambda: browser.sent[-1]["seq"] > coarse["seq"] and browser.sent[-1], "the next request")
+    assert asked["limit_ms"] == frame.manifest["limited_by"]["better_limit_ms"]
+    causes = browser.driver.execute_async_script("import('./levels.js').then(({CAUSES}) => arguments[0](CAUSES))")
+    assert causes == _CAUSES

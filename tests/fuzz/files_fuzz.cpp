@@ -1,12 +1,11 @@
-// Takes the input for a .npy file, a BOV header and a log of etcd.
+// Takes the input for a .npy file and a BOV header.
 #include <unistd.h>
 
 #include <fstream>
 
-#include "base/fault.h"
-#include "formats/bov.h"
-#include "quorum/wal.h"
-#include "source/npy.h"
+#include "common/base/fault.h"
+#include "tools/formats/bov.h"
+#include "tools/source/npy.h"
 
 namespace dlvr {
 namespace {
@@ -15,7 +14,7 @@ namespace fs = std::filesystem;
 
 struct Scratch {
   Scratch() {
-    fs::create_directories(folder / "member/wal");
+    fs::create_directories(folder);
     write("data.raw", std::string(4096, '\0'));
   }
   Scratch(const Scratch&) = delete;
@@ -52,7 +51,5 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (input.find('/') == std::string_view::npos) {
     read_last_voxel([&] { return open_bov(scratch.write("in.bov", input)).array; });
   }
-  scratch.write("member/wal/0.wal", input);
-  last_log_position(scratch.folder);
   return 0;
 }

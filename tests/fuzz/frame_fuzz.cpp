@@ -1,6 +1,6 @@
 // A saved frame, or its manifest's text, gives a Fault or a manifest with a score and a level for each block.
-#include "base/check.h"
-#include "protocol/frame_json.h"
+#include "common/base/check.h"
+#include "common/protocol/frame_json.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace dlvr;

@@ -1,9 +1,9 @@
 // Any bytes give packets or a Fault, and the same ones however the stream is cut.
 #include <string>
 
-#include "base/check.h"
-#include "base/fault.h"
-#include "net/framing.h"
+#include "common/base/check.h"
+#include "common/base/fault.h"
+#include "common/net/framing.h"
 
 namespace dlvr {
 namespace {

@@ -1,8 +1,8 @@
 // What a gateway reads from a call before it knows the caller: its headers' values, and its path.
-#include "base/check.h"
-#include "base/fault.h"
-#include "http/headers.h"
-#include "http/url.h"
+#include "common/base/check.h"
+#include "common/base/fault.h"
+#include "common/http/headers.h"
+#include "common/http/url.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace dlvr;

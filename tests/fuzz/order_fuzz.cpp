@@ -1,9 +1,9 @@
 // Any bytes give a Fault, or an order that a holder can index by and that survives being sent on.
 #include <algorithm>
 
-#include "base/check.h"
-#include "base/fault.h"
-#include "protocol/work_wire.h"
+#include "common/base/check.h"
+#include "common/base/fault.h"
+#include "common/protocol/work_wire.h"
 
 namespace dlvr {
 namespace {

@@ -1,7 +1,7 @@
 // Any text gives a Fault, or a request that reads back as the same view once it is written out in full.
-#include "base/check.h"
-#include "look/shorthand.h"
-#include "protocol/frame_json.h"
+#include "common/base/check.h"
+#include "common/protocol/frame_json.h"
+#include "gateway/look/shorthand.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace dlvr;

@@ -2,76 +2,93 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 from ..errors import BadVolume
+from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume
-from .arrays import read_fits, read_hdf5, read_netcdf, read_npy, read_nrrd, read_zarr
-from .found import Found, Reader
-from .vtk_grids import read_vtk
+from .arrays import is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from .fits_cubes import read_fits
+from .nrrd_grids import read_nrrd
+from .vtk_grids import read_legacy_vtk, read_xml_vtk
+
+# Gives a file's arrays by name.
+_Reader = Callable[[Path], Mapping[str, Sliceable | Described]]
 
 _MOST_ARRAYS_LISTED = 60
+_GZIP_BZIP2_OR_XZ = b"\x1f\x8b", b"BZh", b"\xfd7zXZ"
 
-_BY_FIRST_BYTES: dict[bytes, Reader] = {
-    b"\x93NUMPY": read_npy,
-    b"SIMPLE  =": read_fits,
-    b"CDF": read_netcdf,
-    b"NRRD": read_nrrd,
-    b"# vtk": read_vtk,
-}
-_BY_SUFFIX: dict[str, Reader] = {
-    ".fits.gz": read_fits,
-    ".nc": read_netcdf,
-    ".nc4": read_netcdf,
-    ".vti": read_vtk,
-    ".vtr": read_vtk,
-    ".pvti": read_vtk,
-    ".pvtr": read_vtk,
+_BY_FIRST_BYTES: dict[tuple[bytes, ...], _Reader] = {
+    (b"\x93NUMPY",): read_npy,
+    (b"SIMPLE  =", *_GZIP_BZIP2_OR_XZ): read_fits,
+    classic_netcdf.MAGIC: read_netcdf,
+    (b"NRRD",): read_nrrd,
+    (b"# vtk",): read_legacy_vtk,
 }
 
 
-def _reader_of(path: Path) -> Reader:
+def _reader_of(path: Path) -> _Reader:
     if path.is_dir():
         return read_zarr
     with path.open("rb") as file:
-        start = file.read(16)
-    readers = [reader for magic, reader in _BY_FIRST_BYTES.items() if start.startswith(magic)]
-    readers += [reader for suffix, reader in _BY_SUFFIX.items() if path.name.lower().endswith(suffix)]
-    readers += [read_hdf5] * start.startswith(b"\x89HDF")
-    if not readers:
-        raise BadVolume("it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For raw and BOV, use `dlvr ingest`.")
-    return readers[0]
+        start = file.read(4096)
+    if not start:
+        raise BadVolume("it is empty")
+    if reader := next((reader for magic, reader in _BY_FIRST_BYTES.items() if start.startswith(magic)), None):
+        return reader
+    if b"<VTKFile" in start:
+        return read_xml_vtk
+    if is_hdf5(path):
+        return read_hdf5
+    raise BadVolume("it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For raw and BOV, use `dlvr ingest`.")
 
 
-def _choose(arrays: dict[str, Found], wanted: str | None) -> Found:
+def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> Sliceable | Described:
     """A full path, or the last part of one, names an array. No name is enough if only one can be a volume."""
     if wanted and wanted.lstrip("/") in arrays:
         return arrays[wanted.lstrip("/")]
-    volumes = {name: found for name, found in arrays.items() if len(found.array.shape) >= 3}
-    matches = [found for name, found in volumes.items() if not wanted or name.endswith(f"/{wanted}")]
+    volumes = {name: array for name, array in arrays.items() if len(array.shape) >= 3}
+    matches = [array for name, array in volumes.items() if not wanted or name.endswith(f"/{wanted}")]
     if len(matches) == 1:
         return matches[0]
     if not volumes:
         raise BadVolume("it holds no array with three axes")
-    listing = [f"\n  {name}  {tuple(found.array.shape)}" for name, found in volumes.items()]
+    listing = [f"\n  {name}  {tuple(array.shape)}" for name, array in volumes.items()]
     raise BadVolume(
         (f"{wanted!r} is not the name of just one array; " if wanted else "")
         + f"choose one of its {len(volumes)} arrays with --array NAME:{''.join(listing[:_MOST_ARRAYS_LISTED])}"
     )
 
 
-def open_volume(path: str | os.PathLike[str], array: str | None = None, *, at: int | None = None) -> Volume:
-    """One array of a Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy file, to upload.
-
-    `at` takes one index along a first axis, of time. Raises BadVolume, which lists the arrays if the choice is unclear.
-    """
+@contextlib.contextmanager
+def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
+    """Whatever goes wrong within is a BadVolume that names the file."""
     try:
-        found = _choose(_reader_of(Path(path))(Path(path)), array)
-        return Volume(found.array, at=at, **found.facts)
+        yield replace(described(_choose(_reader_of(Path(path))(Path(path)), array), order), path=str(path))
     except ImportError as error:
         raise BadVolume(
             f"{path}: reading it needs a library ({error}). `pip install 'dlvr[files]'` adds it."
         ) from error
     except Exception as error:  # Each library has errors of its own for a damaged file.
         raise BadVolume(f"{path}: {error}") from error
+
+
+def open_volume(path: str | os.PathLike[str], array: str | None = None, **options: Any) -> Volume:
+    """One array of a Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy file, to upload.
+
+    `options` are those of Volume, such as at, axes and spacing. Raises BadVolume, which lists the arrays if the choice
+    is unclear.
+    """
+    with _opened(path, array, options.get("axes")) as found:
+        return Volume(found, **options)
+
+
+def open_timesteps(path: str | os.PathLike[str], array: str | None = None, **options: Any) -> list[Volume]:
+    """The same for each index along the array's axis of time."""
+    with _opened(path, array, options.get("axes")) as found:
+        return [Volume(found, at=at, **options) for at in range(found.shape[found.time_axis()])]

@@ -1,7 +1,8 @@
-"""VTK's evenly spaced grids, legacy and XML."""
+"""VTK's images and rectilinear grids: legacy, XML and VTKHDF."""
 
 from __future__ import annotations
 
+import re
 from pathlib import Path
 from typing import Any
 
@@ -9,22 +10,42 @@ import numpy as np
 import numpy.typing as npt
 
 from ..errors import BadVolume
-from .found import Found, placement
+from ..grid import TURNED, Axis, Extent, axes_along
+from ..metadata.described import Described
+
+_GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
+_HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
+_TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)", re.IGNORECASE)
 
 
-def _read_grid(path: Path) -> Any:
-    from vtkmodules import vtkCommonCore, vtkIOLegacy, vtkIOXML
+def read_legacy_vtk(path: Path) -> dict[str, Described]:
+    from vtkmodules.vtkIOLegacy import vtkDataSetReader
 
-    reader: Any
-    if path.suffix.lower() in (".vti", ".vtr", ".pvti", ".pvtr"):
-        reader = vtkIOXML.vtkXMLGenericDataObjectReader()
-    else:
-        reader = vtkIOLegacy.vtkDataSetReader()
-        reader.ReadAllScalarsOn()
-        reader.ReadAllVectorsOn()
-        reader.ReadAllFieldsOn()
+    reader = vtkDataSetReader()
+    reader.ReadAllScalarsOn()
+    reader.ReadAllVectorsOn()
+    reader.ReadAllFieldsOn()
+    grid = _read_grid(reader, path)
+    stated = _TIME_IN_TITLE.search(reader.GetHeader() or "")  # Where Athena and Athena++ put it.
+    return _arrays_of(grid, float(stated[1]) if stated else None)
+
+
+def read_xml_vtk(path: Path) -> dict[str, Described]:
+    from vtkmodules.vtkIOXML import vtkXMLGenericDataObjectReader
+
+    return _arrays_of(_read_grid(vtkXMLGenericDataObjectReader(), path))
+
+
+def read_hdf5_vtk(path: Path) -> dict[str, Described]:
+    from vtkmodules.vtkIOHDF import vtkHDFReader
+
+    return _arrays_of(_read_grid(vtkHDFReader(), path))
+
+
+def _read_grid(reader: Any, path: Path) -> Any:
+    from vtkmodules import vtkCommonCore
+
     reader.SetFileName(str(path))
-
     # VTK reports a damaged file only by printing, and then hands over whatever it has.
     window, complaints = vtkCommonCore.vtkOutputWindow.GetInstance(), vtkCommonCore.vtkStringOutputWindow()
     vtkCommonCore.vtkOutputWindow.SetInstance(complaints)
@@ -34,44 +55,64 @@ def _read_grid(path: Path) -> Any:
         vtkCommonCore.vtkOutputWindow.SetInstance(window)
     if complaints.GetOutput():
         raise BadVolume("VTK cannot read it: " + " ".join(complaints.GetOutput().split()))
-    return reader.GetOutput()
+    grid = reader.GetOutputDataObject(0)
+    if not grid.IsA("vtkImageData") and not grid.IsA("vtkRectilinearGrid"):
+        raise BadVolume(
+            f"it holds a {grid.GetClassName()}, not an image or a rectilinear grid. Resample it first, as ParaView's "
+            "Resample To Image does."
+        )
+    return grid
 
 
-def _even_step(coordinates: npt.NDArray[Any]) -> float:
-    if len(coordinates) < 2:
-        return 1.0
-    even, step = np.linspace(float(coordinates[0]), float(coordinates[-1]), len(coordinates), retstep=True)
-    if np.abs(coordinates - even).max() > 0.01 * abs(step):
-        raise BadVolume("its grid is stretched. Resample it evenly first, as ParaView's Resample To Image does.")
-    return float(step)
-
-
-def _first_point_and_steps(grid: Any) -> tuple[npt.NDArray[Any], npt.NDArray[Any]]:
+def _numpy(array: Any) -> Any:
     from vtkmodules.util.numpy_support import vtk_to_numpy
 
+    return vtk_to_numpy(array)
+
+
+def _axes(grid: Any, in_cells: bool) -> list[Axis] | None:
+    """In the order x, y, z. None for an image that is turned."""
     if grid.IsA("vtkImageData"):
-        directions = np.reshape(grid.GetDirectionMatrix().GetData(), (3, 3))
-        return np.array(grid.GetPoint(0)), (directions * grid.GetSpacing()).T
-    if grid.IsA("vtkRectilinearGrid"):
-        axes = [vtk_to_numpy(axis) for axis in (grid.GetXCoordinates(), grid.GetYCoordinates(), grid.GetZCoordinates())]
-        return np.array([axis[0] for axis in axes]), np.diag([_even_step(axis) for axis in axes])
-    raise BadVolume(f"it holds a {grid.GetClassName()}, not an image or a rectilinear grid. Resample it first.")
+        steps = (np.reshape(grid.GetDirectionMatrix().GetData(), (3, 3)) * grid.GetSpacing()).T
+        return axes_along(grid.GetPoint(0) - (not in_cells) * steps.sum(axis=0) / 2, steps)
+    lines = grid.GetXCoordinates(), grid.GetYCoordinates(), grid.GetZCoordinates()
+    return [Axis(role, Extent.of(_numpy(line), are_edges=in_cells)) for role, line in zip("xyz", lines, strict=True)]
 
 
-def read_vtk(path: Path) -> dict[str, Found]:
+def _blanked(data: Any, shape: list[int], hidden_bit: int) -> npt.NDArray[np.bool_]:
+    blanked = np.zeros(shape, bool)
+    if data.HasArray(_GHOSTS):
+        blanked |= _numpy(data.GetArray(_GHOSTS)).reshape(shape).astype("u1") & hidden_bit != 0
+    if data.HasArray(_VALID_POINTS):
+        blanked |= _numpy(data.GetArray(_VALID_POINTS)).reshape(shape) == 0
+    return blanked
+
+
+def _arrays_of(grid: Any, time: float | None = None) -> dict[str, Described]:
     """Each component of a vector is an array of its own, such as `velocity/0`."""
-    from vtkmodules.util.numpy_support import vtk_to_numpy
+    for stated in filter(None, map(grid.GetFieldData().GetArray, ("TIME", "Time", "TimeValue"))):
+        time = stated.GetTuple1(0) if stated.GetNumberOfValues() == 1 else time
+    sizes = list(reversed(grid.GetDimensions()))
+    points = _blanked(grid.GetPointData(), sizes, _HIDDEN_POINT)
+    corners = np.lib.stride_tricks.sliding_window_view(points, tuple(min(n, 2) for n in sizes))
+    cells = _blanked(grid.GetCellData(), list(corners.shape[:3]), _HIDDEN_CELL)
+    if points.any():  # VTK hides a cell with any of its corners.
+        cells |= corners.any(axis=(3, 4, 5))
 
-    grid = _read_grid(path)
-    first_point, steps = _first_point_and_steps(grid)
     found = {}
-    for kind, data in (("points", grid.GetPointData()), ("cells", grid.GetCellData())):
-        in_cells = kind == "cells"
-        shape = [max(n - in_cells, 1) for n in reversed(grid.GetDimensions())]
-        place = placement(first_point + in_cells * steps.sum(axis=0) / 2, steps)
+    for kind, data, blanked in ("points", grid.GetPointData(), points), ("cells", grid.GetCellData(), cells):
+        axes = _axes(grid, in_cells=kind == "cells")
         for stored in filter(None, map(data.GetArray, range(data.GetNumberOfArrays()))):
-            values = vtk_to_numpy(stored).reshape(*shape, -1)
+            if stored.GetName() in (_GHOSTS, _VALID_POINTS):
+                continue
+            values = _numpy(stored).reshape(*blanked.shape, -1)
             for component in range(values.shape[-1]):
-                name = stored.GetName() + (f"/{component}" if values.shape[-1] > 1 else "")
-                found[f"{kind}/{name}"] = Found(values[..., component], place | {"field": name})
+                name = (stored.GetName() or "") + (f"/{component}" if values.shape[-1] > 1 else "")
+                array = values[..., component]
+                if blanked.any():
+                    array = array.view(np.ma.MaskedArray)
+                    array.mask = blanked
+                found[f"{kind}/{name}"] = Described(
+                    array, axes=(axes or [])[::-1], irregularity="" if axes else TURNED, field=name, time=time
+                )
     return found

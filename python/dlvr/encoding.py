@@ -1,0 +1,150 @@
+"""What an array's stored numbers mean, by its CF attributes, and whether float32 can hold them."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from .errors import BadVolume
+
+_TINY, _HUGE, _EPSILON = (float(getattr(np.finfo(np.float32), name)) for name in ("tiny", "max", "eps"))
+_RANGE_TO_KEEP = 1e12
+
+# A field that varies by less than this share of its size is a constant with float64's rounding errors.
+_ROUNDING_NOISE = 1e-13
+
+
+def text_of(value: object) -> str:
+    if isinstance(value, np.ndarray) and value.size == 1:
+        value = value.item()
+    return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip(" ")
+
+
+def _numbers(attributes: Mapping[str, Any], name: str, count: int | None = None) -> npt.NDArray[Any]:
+    values = np.ravel(attributes.get(name, []))
+    if values.dtype.kind not in "fiu" or (count and len(values) not in (0, count)):
+        raise BadVolume(f"its attribute {name} is not {'two numbers' if count == 2 else 'a number'}. Correct it.")
+    return values
+
+
+def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
+    """NetCDF's classic model has only signed integers, and marks those that are meant as unsigned."""
+    return dtype.kind == "i" and text_of(attributes.get("_Unsigned", "")).lower() == "true"
+
+
+def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> list[float]:
+    """What NetCDF leaves where nothing was written. For bytes and _Unsigned, that number may well be data."""
+    if "_FillValue" in attributes or _is_unsigned(attributes, dtype):
+        return []
+    if dtype.kind == "f":
+        return [9.9692099683868690e36]
+    if dtype.kind not in "iu" or dtype.itemsize == 1:
+        return []
+    return [float(np.iinfo(dtype).min + 1 if dtype.kind == "i" else np.iinfo(dtype).max)]
+
+
+@dataclass(frozen=True)
+class Encoding:
+    """A stored number means `stored * scale + offset`, unless it is a fill value or outside `low` to `high`."""
+
+    fill_values: tuple[float, ...] = ()
+    low: float = -math.inf
+    high: float = math.inf
+    scale: float = 1.0
+    offset: float = 0.0
+    is_unsigned: bool = False  # Signed integers stand for unsigned ones.
+
+    @classmethod
+    def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
+        scale = float([*_numbers(attributes, "scale_factor", 1), 1][0])
+        offset = float([*_numbers(attributes, "add_offset", 1), 0][0])
+        is_unsigned = _is_unsigned(attributes, dtype)
+
+        def stored(marker: Any) -> float:
+            return float(marker) + (2.0 ** (8 * dtype.itemsize) if is_unsigned and marker < 0 else 0)
+
+        limits = [-math.inf, math.inf]
+        both = _numbers(attributes, "valid_range", 2)
+        for side, name in enumerate(("valid_min", "valid_max")):
+            for limit in both[side : side + 1] if len(both) else _numbers(attributes, name, 1):
+                # A limit in floating point on packed integers is in the unpacked units, as NetCDF's guide has it.
+                if limit.dtype.kind == "f" and dtype.kind in "iu" and (scale, offset) != (1, 0):
+                    limits[side if scale > 0 else 1 - side] = float(np.rint((np.float64(limit) - offset) / scale))
+                else:
+                    limits[side] = stored(limit)
+        fills = *_numbers(attributes, "_FillValue"), *_numbers(attributes, "missing_value"), *more_fills
+        return cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned)
+
+    @property
+    def is_scaled(self) -> bool:
+        return (self.scale, self.offset) != (1, 0)
+
+    def without_range(self) -> Encoding:
+        return replace(self, low=-math.inf, high=math.inf)
+
+    def decode(self, stored: Any) -> npt.NDArray[Any]:
+        """The values, with NaN for no data. A masked array's mask counts too."""
+        values = np.asarray(stored)
+        if self.is_unsigned:
+            values = values.view(values.dtype.str.replace("i", "u"))
+        # In the array's own precision, since 1e20 typed as a double is not the 1e20 in a float32 file.
+        with np.errstate(over="ignore"):
+            markers = np.array(
+                [self.low, self.high, *self.fill_values], values.dtype if values.dtype.kind == "f" else "f8"
+            )
+        gaps = [values == fill for fill in markers[2:]]
+        if np.isfinite(markers[:2]).any():
+            gaps.append((values < markers[0]) | (values > markers[1]))
+        if isinstance(stored, np.ma.MaskedArray):
+            gaps.append(stored.mask)
+        if self.is_scaled:
+            values = values.astype(np.float64) * self.scale + self.offset
+        for gap in gaps:
+            values = np.where(gap, np.nan, values)
+        return values
+
+
+@dataclass
+class ValueRange:
+    """A field's finite values, before they are rounded to float32."""
+
+    low: float = math.inf
+    high: float = -math.inf
+    underflows: bool = False
+
+    @property
+    def is_empty(self) -> bool:
+        return self.low > self.high
+
+    def add(self, values: npt.NDArray[Any]) -> None:
+        values = values.astype(np.float64, copy=False)
+        is_finite = np.isfinite(values)
+        self.low = min(self.low, float(values.min(where=is_finite, initial=math.inf)))
+        self.high = max(self.high, float(values.max(where=is_finite, initial=-math.inf)))
+        self.underflows = self.underflows or bool(np.any((np.abs(values) < _TINY) & (values != 0)))
+
+    def require_size_fits_float32(self, scale: float) -> None:
+        """Values twelve decades below the largest may vanish. `scale` is what the user has already multiplied by."""
+        largest = max(-self.low, self.high)
+        if largest > _HUGE or (self.underflows and largest < _TINY * _RANGE_TO_KEEP):
+            factor = f"1e{-math.floor(math.log10(largest / abs(scale)))}"
+            raise BadVolume(
+                f"the largest value is {largest:.3g}, and float32 holds only 1.2e-38 to 3.4e38, so values would become "
+                f"{'infinite' if largest > _HUGE else 'zero'}. Change the units with Volume(array, scale={factor}), or "
+                f"--scale {factor}."
+            )
+
+    def require_variation_fits_float32(self) -> None:
+        largest, width = max(-self.low, self.high), self.high - self.low
+        if _ROUNDING_NOISE * largest < width < 4 * _EPSILON * largest:
+            offset = f"{-(self.low + width / 2):.{math.ceil(math.log10(largest / width)) + 1}g}"
+            raise BadVolume(
+                f"its values differ by only {width:.3g} in {largest:.3g}, which float32 would lose. Take the "
+                f"background away with Volume(array, offset={offset}), or --offset {offset}. An offset of 0 accepts "
+                "the loss."
+            )

@@ -1,0 +1,137 @@
+"""Where an array's voxels lie: which axis is which, which way each runs, and the origin and spacing."""
+
+from __future__ import annotations
+
+import re
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+
+from .errors import BadVolume
+
+# How far a coordinate may lie from an even grid, in steps.
+TOLERANCE = 0.01
+
+STRETCHED = "its grid is stretched"
+CURVED = "its grid is curved"
+TURNED = "its grid is turned against x, y and z"
+
+_NAMES_BY_ROLE = {
+    "t": r"t|.*time.*",
+    "x": r"n?x([cfth]|_.*)?|lon|longitude",
+    "y": r"n?y([cfth]|_.*)?|lat|latitude",
+    "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
+    "angle": r"theta|phi",
+}
+_PARSEC = 3.0856775814913674e16
+_METRES = {
+    **dict.fromkeys(("m", "meter", "meters", "metre", "metres"), 1.0),
+    "nm": 1e-9,
+    "um": 1e-6,
+    "mm": 1e-3,
+    "cm": 1e-2,
+    "km": 1e3,
+    "pc": _PARSEC,
+    "kpc": 1e3 * _PARSEC,
+    "Mpc": 1e6 * _PARSEC,
+}
+
+
+def role_of(name: str) -> str:
+    """What an axis of this name is: "x", "y", "z", "t", "angle", or "" if the name does not say."""
+    return next((role for role, names in _NAMES_BY_ROLE.items() if re.fullmatch(names, name.lower())), "")
+
+
+@dataclass(frozen=True)
+class Extent:
+    """How the voxels along one axis are placed."""
+
+    start: float  # The outer face of the first voxel, or its centre if the step is unknown.
+    step: float | None  # Negative if the coordinates descend. Unknown for a single point.
+    units: str = ""
+    is_even: bool = True
+
+    @classmethod
+    def of(cls, coordinates: npt.ArrayLike, units: str = "", *, are_edges: bool = False) -> Extent:
+        stored = np.asarray(coordinates)
+        points = stored.astype(np.float64)
+        if len(points) == 1:
+            return cls(float(points[0]), None, units)
+        step = float(points[-1] - points[0]) / (len(points) - 1)
+        rounding = float(np.spacing(np.abs(stored).max())) if stored.dtype.kind == "f" else 0
+        error = np.abs(points - (points[0] + step * np.arange(len(points)))).max()
+        is_even = step != 0 and bool(error <= TOLERANCE * abs(step) + rounding)
+        return cls(float(points[0]) - (0 if are_edges else step / 2), step, units, is_even)
+
+
+@dataclass
+class Axis:
+    """What a file says about one axis of an array."""
+
+    role: str = ""
+    extent: Extent | None = None
+    times: npt.NDArray[np.float64] | None = None  # The coordinates, for an axis that may be taken as time.
+    time_units: str = ""
+
+    @property
+    def descends(self) -> bool:
+        return self.extent is not None and (self.extent.step or 0) < 0
+
+
+def axes_along(start: npt.ArrayLike, steps: npt.ArrayLike, units: Sequence[str] = ("", "", "")) -> list[Axis] | None:
+    """The axes of a grid with its outer corner at `start`. Each row of `steps` leads to the next voxel along one axis.
+
+    None if the grid is turned or sheared against x, y and z.
+    """
+    axes = []
+    for step in np.asarray(steps, dtype=float):
+        along = int(np.abs(step).argmax())
+        if np.count_nonzero(np.abs(step) > 1e-6 * abs(step[along])) != 1:
+            return None
+        axes.append(Axis("xyz"[along], Extent(float(np.asarray(start)[along]), float(step[along]), units[along])))
+    return axes
+
+
+def order_by_roles(roles: Sequence[str]) -> list[int]:
+    """The positions of z, y and x among three axes. Those with no role take what is left, in that order."""
+    named = [role for role in roles if role in ("x", "y", "z")]
+    if len(set(named)) < len(named):
+        raise BadVolume(f'its axes are named as {", ".join(named)}. State their order with --axes, or axes="zyx".')
+    others = (position for position, role in enumerate(roles) if role not in named)
+    return [roles.index(role) if role in named else next(others) for role in "zyx"]
+
+
+def _unit_factors(units: Sequence[str]) -> list[float] | None:
+    """What brings each unit to the first. None if they have no common measure."""
+    plain = ["degrees" if unit.startswith("deg") else unit for unit in units]
+    if len(set(plain) - {""}) <= 1:
+        return [1.0] * len(units)
+    return [_METRES[unit] / _METRES[plain[0]] for unit in plain] if set(plain) <= _METRES.keys() else None
+
+
+def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list[float]] | None:
+    """The origin and spacing that even axes give, in their order. None if they do not say."""
+    extents = [axis.extent or (Extent(0, None) if n == 1 else None) for axis, n in zip(axes, sizes, strict=True)]
+    known = [extent for extent in extents if extent is not None]
+    factors = _unit_factors([extent.units for extent in known])
+    if len(known) < len(axes) or factors is None:
+        return None
+    steps = [abs(extent.step) * factor for extent, factor in zip(known, factors, strict=True) if extent.step]
+    origin, spacing = [], []
+    for extent, factor, size in zip(known, factors, sizes, strict=True):
+        step = extent.step * factor if extent.step else min(steps, default=1.0)
+        start = extent.start * factor - (0 if extent.step else step / 2)
+        origin.append(start if step > 0 else start + size * step)
+        spacing.append(abs(step))
+    return origin, spacing
+
+
+def warn_of_no_scale() -> None:
+    warnings.warn(
+        "the array's axes have no common unit of length, so each voxel is a cube of side 1. "
+        "--spacing, or spacing=, gives other proportions.",
+        stacklevel=1,
+    )

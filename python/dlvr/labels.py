@@ -1,0 +1,85 @@
+"""What is written on a figure's panel: the time, a scale bar, and the names of quantities."""
+
+from __future__ import annotations
+
+import io
+import math
+from functools import cache
+from typing import TYPE_CHECKING, Any
+
+from .frame import Json
+
+if TYPE_CHECKING:
+    from matplotlib.figure import Figure
+
+_SUPERSCRIPTS = str.maketrans("-0123456789", "⁻⁰¹²³⁴⁵⁶⁷⁸⁹")
+_LONGEST_BAR = 0.3  # Of the panel's width.
+
+
+@cache
+def _notebook_figure() -> Any:
+    from matplotlib.figure import Figure
+
+    class NotebookFigure(Figure):  # type: ignore[misc]
+        def _repr_png_(self) -> bytes:
+            self.savefig(png := io.BytesIO(), format="png")
+            return png.getvalue()
+
+    return NotebookFigure
+
+
+def new_figure(**options: Any) -> Figure:
+    """One that shows inline in a notebook, without pyplot."""
+    return _notebook_figure()(**options)
+
+
+def quantity(number: float, units: str | None) -> str:
+    digits, _, exponent = f"{number:.6g}".partition("e")
+    if exponent:
+        power = "10" + str(int(exponent)).translate(_SUPERSCRIPTS)
+        digits = power if digits == "1" else f"{digits} \N{MULTIPLICATION SIGN} {power}"
+    return f"{digits} {units or ''}".rstrip()
+
+
+def with_units(name: str, units: str | None) -> str:
+    return f"{name} ({units})" if units else name
+
+
+def colour_bar_beside(ax: Any) -> Any:
+    """Axes as tall as the panel, whatever its aspect. A constrained or tight layout makes room for them."""
+    return ax.inset_axes((1.03, 0, 0.045, 1))
+
+
+def label_colour_bar(bar: Any, dataset: Json) -> None:
+    bar.set_ylabel(with_units(dataset.get("field") or dataset["name"], dataset.get("units")), parse_math=False)
+
+
+def _ink(on_dark: bool) -> Json:
+    """Outlined, so that it can be read on any part of the picture."""
+    from matplotlib.patheffects import withStroke
+
+    ink, outline = ("white", "black") if on_dark else ("black", "white")
+    return {"color": ink, "path_effects": [withStroke(linewidth=2, foreground=outline)]}
+
+
+def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -> None:
+    times = dataset.get("times") or []
+    known = timestep < len(times)
+    when = f"t = {quantity(times[timestep], dataset.get('time_units'))}" if known else f"timestep {timestep}"
+    ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, parse_math=False, **_ink(on_dark))
+
+
+def add_scale_bar(ax: Any, dataset: Json, width: float, *, on_dark: bool = True) -> None:
+    """`width` is the length that the panel's width stands for."""
+    from matplotlib.lines import Line2D
+    from matplotlib.patheffects import withStroke
+
+    decade = 10.0 ** math.floor(math.log10(_LONGEST_BAR * width))
+    length = max((n * decade for n in (2, 5) if n * decade <= _LONGEST_BAR * width), default=decade)
+    right, left, ink = 0.96, 0.96 - length / width, _ink(on_dark)
+    outline = withStroke(linewidth=3.5, foreground="black" if on_dark else "white")
+    bar = Line2D([left, right], [0.04, 0.04], color=ink["color"], linewidth=2, solid_capstyle="butt")
+    bar.set(transform=ax.transAxes, path_effects=[outline])
+    ax.add_artist(bar)
+    label = quantity(length, dataset.get("length_units"))
+    ax.text(right, 0.06, label, ha="right", va="bottom", transform=ax.transAxes, parse_math=False, **ink)

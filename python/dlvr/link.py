@@ -1,0 +1,81 @@
+"""The client's measurements of its own link, which it states with each frame's request."""
+
+from __future__ import annotations
+
+import math
+import time
+
+from .errors import Refused, Unreachable
+from .frame import Json
+from .gateways import Gateways, Timing, patience_for
+
+_SLOWEST_BYTES_PER_S = 0.95 * 5e6 / 8
+_WIDE_BYTES_PER_S = 1e9 / 8
+_SMALL_PIXELS = 160 * 160  # Such a picture crosses the slowest link within the grace.
+_FILLER_BYTES = (96 << 10, 288 << 10, 864 << 10)
+_UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
+# A body that takes this long, and this many round trips, has timed the link and not a thread or TCP's slow start.
+_LONG_ENOUGH_S = 0.08
+_SLOW_START_ROUND_TRIPS = 4
+
+
+def _rate_of(size: int, timing: Timing) -> float:
+    return (size - _UNTIMED_BYTES) / max(timing.body_s, 1e-4)
+
+
+def _has_timed_the_link(timing: Timing, round_trip_s: float) -> bool:
+    return timing.body_s > max(_LONG_ENOUGH_S, _SLOW_START_ROUND_TRIPS * round_trip_s)
+
+
+def _is_small(request: Json) -> bool:
+    width, height = request.get("width", request.get("height")), request.get("height", request.get("width"))
+    return isinstance(width, int) and isinstance(height, int) and width * height <= _SMALL_PIXELS
+
+
+class LinkGauge:
+    def __init__(self, gateways: Gateways) -> None:
+        self._gateways = gateways
+        self._link: tuple[float, float] | None = None  # Bytes a second, and the round trip.
+
+    def headers(self) -> dict[str, str]:
+        if not (link := self._link):
+            return {}
+        mbit = min(max(link[0] / 125e3, 0.01), 1e6)
+        return {"Dlvr-Link-Mbit": f"{mbit:.2f}", "Dlvr-Link-Rtt-Ms": f"{1000 * link[1]:.1f}"}
+
+    def prepare(self, request: Json) -> float:
+        """Measures the link if this frame needs that. Returns the seconds that were lost to silent gateways."""
+        if self._link or _is_small(request):
+            return 0.0
+        start, limit_s, lost_s = time.monotonic(), request["limit_ms"] / 1000, 0.0
+        for url in self._gateways.urls:
+            try:
+                self._measure(url, patience_for(limit_s))
+                break
+            except Refused:  # The frame's own request will say why.
+                break
+            except Unreachable:
+                self._gateways.demote(url)
+                if (lost_s := time.monotonic() - start) > limit_s / 2:
+                    break
+        return lost_s
+
+    def note_frame(self, size: int, timing: Timing) -> None:
+        if (link := self._link) and size >= _FILLER_BYTES[0]:
+            rate = _rate_of(size, timing)
+            if rate > link[0] or _has_timed_the_link(timing, link[1]):
+                self._link = rate, link[1]
+
+    def forget(self) -> None:
+        """After a refusal or a late frame, which a wrong figure may have caused."""
+        self._link = None
+
+    def _measure(self, url: str, patience_s: float) -> None:
+        rate, round_trip_s = _SLOWEST_BYTES_PER_S, math.inf
+        for size in _FILLER_BYTES:
+            timing = Timing()
+            self._gateways.exchange(url, "GET", f"/v1/filler/{size}", timeout_s=patience_s, timing=timing)
+            rate, round_trip_s = max(rate, _rate_of(size, timing)), min(round_trip_s, timing.header_s)
+            if _has_timed_the_link(timing, round_trip_s) or rate > _WIDE_BYTES_PER_S:
+                break
+        self._link = rate, round_trip_s

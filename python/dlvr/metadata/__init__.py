@@ -1,0 +1,36 @@
+"""What an array says about itself. A file's array passes through here whether dlvr opened it or the user did."""
+
+from __future__ import annotations
+
+import numpy as np
+
+from ..encoding import Encoding, text_of
+from ..grid import Axis, role_of
+from .conventions import interpret
+from .described import Described, Sliceable
+from .hdf5 import hdf5_variable
+from .netcdf import netcdf_variable, xarray_variable
+from .zarr_store import zarr_variable
+
+__all__ = ["Described", "Sliceable", "described"]
+
+# By the package that defines the array's class, so that none of them has to be imported to ask.
+_VARIABLES = {"h5py": hdf5_variable, "netCDF4": netcdf_variable, "xarray": xarray_variable, "zarr": zarr_variable}
+
+
+def described(array: Sliceable | Described, order: str | None = None) -> Described:
+    """`order` is that of the axes, "zyx" or "xyz", if the user has stated it."""
+    if isinstance(array, Described):
+        return array
+    for kind in type(array).__mro__:
+        if variable_of := _VARIABLES.get(kind.__module__.partition(".")[0]):
+            return interpret(variable_of(array), order)
+    attributes = dict(getattr(array, "attrs", {}))
+    names = getattr(array, "dims", None) or getattr(array, "dimensions", None)
+    return Described(
+        array,
+        Encoding.of(attributes, np.dtype(array.dtype)),
+        [Axis(role_of(str(name))) for name in names] if isinstance(names, tuple) else [],
+        field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
+        units=text_of(attributes.get("units", getattr(array, "units", ""))),
+    )

@@ -1,0 +1,184 @@
+"""How arrays in HDF5, NetCDF and Zarr name their axes, coordinates and times: CF, and the ways of simulation codes."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from .. import grid
+from ..encoding import Encoding, text_of
+from ..grid import Axis, Extent, role_of
+from .described import Described, Sliceable
+
+_TIME_NAMES = "time", "Time", "TIME"
+
+
+@dataclass
+class Variable:
+    """An array as one of these libraries holds it, with the ways to what lies around it."""
+
+    array: Sliceable  # Gives the stored numbers.
+    name: str
+    dimensions: Sequence[str]  # "" for one with no name.
+    attributes: Mapping[str, Any]
+    encoding: Callable[[], Encoding]
+    find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
+    group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
+    path: str = ""
+
+    @property
+    def units(self) -> str:
+        return text_of(self.attributes.get("units", ""))
+
+    @property
+    def role(self) -> str:
+        stated = text_of(self.attributes.get("axis", "")).lower()
+        is_time = " since " in self.units
+        return role_of(self.name) or (stated if stated in ("x", "y", "z", "t") else "t" if is_time else "")
+
+    def values(self, key: Any = ...) -> npt.NDArray[Any]:
+        return self.encoding().decode(self.array[key])
+
+    def extent(self, coordinates: npt.NDArray[Any], *, are_edges: bool = False) -> Extent:
+        is_depth = text_of(self.attributes.get("positive", "")).lower() == "down"
+        return Extent.of(coordinates * -1.0 if is_depth else coordinates, self.units, are_edges=are_edges)
+
+    def numbers_named(self, name: str) -> Variable | None:
+        found = self.find(name) if name else None
+        return found if found and np.dtype(found.array.dtype).kind in "fiu" and 0 not in found.array.shape else None
+
+    def inherited(self, name: str) -> Any:
+        return next((found[name] for found in (self.attributes, *self.group_attributes) if name in found), None)
+
+
+def interpret(variable: Variable, order: str | None) -> Described:
+    axes = [_dimension(variable, number) for number in range(len(variable.dimensions))]
+    found = Described(
+        variable.array, variable.encoding(), axes, field=variable.name, units=variable.units, path=variable.path
+    )
+    if len(axes) >= 3:
+        for convention in _auxiliary_coordinates, _open_pmd, _carpet, _ome:
+            convention(variable, found)
+        if not any(axis.extent for axis in axes[-3:]):
+            _coordinate_arrays(variable, found, order)
+    found.time, found.time_units = next(_times(variable), (None, ""))
+    return found
+
+
+def _dimension(variable: Variable, number: int) -> Axis:
+    name = variable.dimensions[number]
+    coordinate = variable.numbers_named(name)
+    if not coordinate or tuple(coordinate.array.shape) != (variable.array.shape[number],):
+        return Axis(role_of(name))
+    values = coordinate.values()
+    return Axis(role_of(name) or coordinate.role, coordinate.extent(values), values.astype("f8"), coordinate.units)
+
+
+def _auxiliaries(variable: Variable) -> Iterator[Variable]:
+    return filter(None, map(variable.numbers_named, text_of(variable.attributes.get("coordinates", "")).split()))
+
+
+def _times(variable: Variable) -> Iterator[tuple[float, str]]:
+    arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
+    for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
+        if math.prod(array.array.shape) == 1 and math.isfinite(time := float(array.values().item())):
+            yield time, array.units
+    for attributes in variable.attributes, *variable.group_attributes:
+        for value in (np.ravel(attributes[name]) for name in _TIME_NAMES if name in attributes):
+            if value.size == 1 and value.dtype.kind in "fiu" and np.isfinite(value[0]):
+                yield float(value[0]), ""
+
+
+def _lines(coordinate: Variable, axis: int) -> npt.NDArray[Any]:
+    """Its values along one axis: through the first corner, the middle and the last corner."""
+    shape = coordinate.array.shape
+    points = [0] * len(shape), [n // 2 for n in shape], [n - 1 for n in shape]
+    return np.array([coordinate.values((*point[:axis], slice(None), *point[axis + 1 :])) for point in points])
+
+
+def _straight_extent(coordinate: Variable, axis: int, *, are_edges: bool = False) -> Extent | None:
+    """None if the coordinate changes along its other axes too."""
+    lines = _lines(coordinate, axis)
+    extent = coordinate.extent(lines[0], are_edges=are_edges)
+    drift = np.ptp(lines.astype(np.float64), axis=0).max()
+    return extent if drift <= grid.TOLERANCE * abs(extent.step or 0) else None
+
+
+def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
+    """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate comes first."""
+    for other in _auxiliaries(variable):
+        if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
+            continue
+        numbers = [variable.dimensions.index(name) for name in other.dimensions]
+        if other.role == "t" and len(numbers) == 1:
+            found.axes[numbers[0]] = Axis("t", times=other.values().astype("f8"), time_units=other.units)
+        is_placed = any(axis.role == other.role and axis.extent for axis in found.axes)
+        if other.role not in ("x", "y", "z") or is_placed or math.prod(other.array.shape) == 1:
+            continue
+        along = max(range(len(numbers)), key=lambda axis: float(np.ptp(_lines(other, axis), axis=1).max()))
+        if extent := _straight_extent(other, along):
+            found.axes[numbers[along]] = Axis(other.role, extent)
+        else:
+            found.irregularity = grid.CURVED
+
+
+def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:
+    """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges."""
+    sizes, named = found.shape[-3:], "".join(axis.role for axis in found.axes[-3:])
+    orders = [order] if order else [named] if sorted(named) == list("xyz") else ["zyx", "xyz"]
+    for prefix, spell in ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper):
+        for roles in orders:
+            arrays = list(filter(None, (variable.numbers_named(prefix + spell(role)) for role in roles)))
+            shapes = [array.array.shape for array in arrays]
+            if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
+                continue
+            surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
+            if not set(surplus) <= {0, 1}:
+                continue
+            for axis, array in enumerate(arrays):
+                extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
+                found.axes[axis - 3] = Axis(roles[axis], extent)
+                found.irregularity = found.irregularity if extent else grid.CURVED
+            return
+
+
+def _open_pmd(variable: Variable, found: Described) -> None:
+    facts = [variable.inherited(name) for name in ("axisLabels", "gridGlobalOffset", "gridSpacing")]
+    if any(np.size(fact) != len(found.axes) for fact in facts):
+        return
+    positions = variable.attributes.get("position", [0.5] * len(found.axes))
+    axes = [
+        Axis(role_of(text_of(label)), Extent(float(offset) + (float(position) - 0.5) * float(step), float(step)))
+        for label, offset, step, position in zip(*facts, positions, strict=True)
+    ]
+    found.axes[:] = axes[::-1] if text_of(variable.inherited("dataOrder")) == "F" else axes
+    if text_of(variable.inherited("geometry") or "cartesian") != "cartesian":
+        found.irregularity = grid.CURVED
+
+
+def _carpet(variable: Variable, found: Described) -> None:
+    """The Einstein Toolkit's `origin`, which is the first point, and `delta`. Both are x, y, z."""
+    origin, delta = (np.ravel(variable.attributes.get(name, [])) for name in ("origin", "delta"))
+    if len(origin) == len(delta) == 3:
+        for axis, (first, step) in enumerate(zip(origin.tolist(), delta.tolist(), strict=True)):
+            found.axes[-1 - axis] = Axis("xyz"[axis], Extent(first - step / 2, step))
+
+
+def _ome(variable: Variable, found: Described) -> None:
+    """OME-Zarr's axes, with the scale and translation of this array and then those of its whole image."""
+    for image in (variable.inherited("ome") or {}).get("multiscales") or variable.inherited("multiscales") or []:
+        levels = [level for level in image.get("datasets", []) if level.get("path") == variable.name]
+        if not levels or len(image.get("axes", [])) != len(found.axes):
+            continue
+        first, step = np.zeros(len(found.axes)), np.ones(len(found.axes))
+        for change in (*levels[0].get("coordinateTransformations", []), *image.get("coordinateTransformations", [])):
+            first, step = first * change.get("scale", 1) + change.get("translation", 0), step * change.get("scale", 1)
+        for number, stated in enumerate(image["axes"]):
+            name, units = (stated, "") if isinstance(stated, str) else (stated["name"], stated.get("unit", ""))
+            extent = Extent(float(first[number] - step[number] / 2), float(step[number]), units)
+            found.axes[number] = replace(found.axes[number], role=role_of(name), extent=extent)

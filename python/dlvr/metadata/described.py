@@ -1,0 +1,73 @@
+"""An array with all that its file says about it, in terms that no longer depend on the format."""
+
+from __future__ import annotations
+
+import dataclasses
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from ..encoding import Encoding
+from ..errors import BadVolume
+from ..grid import Axis
+
+
+class Sliceable(Protocol):
+    """An array of NumPy, h5py, Zarr, xarray, netCDF4, Dask or the like."""
+
+    @property
+    def shape(self) -> tuple[int, ...]: ...
+
+    @property
+    def dtype(self) -> Any: ...
+
+    def __getitem__(self, key: Any, /) -> Any: ...
+
+
+@dataclass
+class LazyArray:
+    shape: tuple[int, ...]
+    dtype: Any
+    read: Callable[[Any], Any]
+
+    def __getitem__(self, key: Any, /) -> Any:
+        return self.read(key)
+
+
+@dataclass
+class Described:
+    array: Sliceable  # Gives the stored numbers.
+    encoding: Encoding = dataclasses.field(default_factory=Encoding)
+    axes: list[Axis] = dataclasses.field(default_factory=list)  # In the array's order.
+    irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
+    field: str = ""
+    units: str = ""
+    time: float | None = None
+    time_units: str = ""
+    path: str = ""
+
+    def __post_init__(self) -> None:
+        self.axes = self.axes or [Axis() for _ in self.array.shape]
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(self.array.shape)
+
+    def time_axis(self) -> int:
+        """For an array that the user says holds several timesteps."""
+        roles = [axis.role for axis in self.axes]
+        if len(roles) < 4:
+            raise BadVolume(f"the array has the shape {self.shape}, not (timesteps, nz, ny, nx)")
+        if "t" not in roles and roles[0]:
+            raise BadVolume(f"its first axis is {roles[0]}, not time. Upload one slice of its fourth axis from Python.")
+        return roles.index("t") if "t" in roles else 0
+
+    def time_at(self, at: int | None, volume_axes: Sequence[int]) -> tuple[float | None, str]:
+        """The time of one volume in the array, and its units."""
+        if at is not None:
+            axis = self.axes[self.time_axis()]
+            return (None, "") if axis.times is None else (float(axis.times[at]), axis.time_units)
+        for number, axis in enumerate(self.axes):
+            if axis.role == "t" and axis.times is not None and number not in volume_axes:
+                return float(axis.times[0]), axis.time_units
+        return self.time, self.time_units

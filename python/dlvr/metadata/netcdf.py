@@ -1,0 +1,104 @@
+"""The arrays of netCDF4 and xarray, which decode some of what they read by themselves."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from ..encoding import Encoding, netcdf_default_fill
+from .classic_netcdf import require_whole
+from .conventions import Variable
+from .described import LazyArray
+
+_PACKING = "scale_factor", "add_offset", "_Unsigned"
+_LIMITS = "valid_range", "valid_min", "valid_max"
+
+
+def netcdf_variable(array: Any) -> Variable:
+    require_whole(Path(array.group().filepath()))
+    return _netcdf_variable(array)
+
+
+def _netcdf_variable(array: Any) -> Variable:
+    groups = [array.group()]
+    while groups[-1].parent is not None:
+        groups.append(groups[-1].parent)
+
+    def read_stored(key: Any) -> Any:
+        masks, scales = array.mask, array.scale
+        array.set_auto_maskandscale(False)
+        try:
+            return array[key]
+        finally:
+            array.set_auto_mask(masks)
+            array.set_auto_scale(scales)
+
+    def find(name: str) -> Variable | None:
+        return next((_netcdf_variable(group.variables[name]) for group in groups if name in group.variables), None)
+
+    def encoding() -> Encoding:
+        return Encoding.of(attributes, dtype, netcdf_default_fill(attributes, dtype))
+
+    attributes, dtype = array.__dict__, np.dtype(array.dtype)
+    stored, above = LazyArray(array.shape, dtype, read_stored), [group.__dict__ for group in groups]
+    return Variable(stored, array.name, array.dimensions, attributes, encoding, find, above, groups[0].filepath())
+
+
+def xarray_variable(array: Any) -> Variable:
+    require_whole(Path(array.encoding.get("source", "")))
+    coordinates = getattr(array, "coords", {})
+
+    def find(name: str) -> Variable | None:
+        if name not in coordinates:
+            return None
+        other = coordinates[name].variable
+        return _xarray_variable(_as_numbers(other) if other.dtype.kind in "MmO" else other, name)
+
+    variable = _xarray_variable(array, str(getattr(array, "name", None) or ""))
+    auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
+    return replace(variable, attributes={**array.attrs, "coordinates": auxiliary}, find=find)
+
+
+def _as_numbers(times: Any) -> Any:
+    """Dates and durations, counted as their file counts them."""
+    import xarray
+
+    times = times.to_base_variable().copy()
+    times.encoding = {key: times.encoding[key] for key in ("units", "calendar") if key in times.encoding}
+    times.encoding.setdefault("units", "seconds" if times.dtype.kind == "m" else "seconds since 1970-01-01")
+    times.encoding["dtype"] = np.dtype("f8")
+    for coder in xarray.coding.times.CFDatetimeCoder(), xarray.coding.times.CFTimedeltaCoder():
+        times = coder.encode(times)
+    return times
+
+
+def _xarray_variable(array: Any, name: str) -> Variable:
+    dimensions, path = [str(dimension) for dimension in array.dims], str(array.encoding.get("source", ""))
+    return Variable(array, name, dimensions, array.attrs, lambda: _what_is_left(array), lambda _: None, path=path)
+
+
+def _what_is_left(array: Any) -> Encoding:
+    """xarray unpacks values, but leaves the valid range and NetCDF's default fill in the packed units."""
+    stored_type = np.dtype(array.encoding.get("dtype", array.dtype))
+    is_zarr = "preferred_chunks" in array.encoding and "zlib" not in array.encoding
+    is_netcdf = "source" in array.encoding and not is_zarr
+    unwritten = netcdf_default_fill({**array.attrs, **array.encoding}, stored_type) if is_netcdf else []
+    undone = {name: array.encoding[name] for name in _PACKING if name in array.encoding}
+    if not undone:
+        # Arithmetic drops the record of the packing, and may keep limits that only packed values can be held against.
+        is_computed = array.dtype.kind == "f" and "dtype" not in array.encoding
+        packed = [name for name in _LIMITS if is_computed and np.asarray(array.attrs.get(name)).itemsize <= 2]
+        return Encoding.of({key: array.attrs[key] for key in array.attrs if key not in packed}, array.dtype, unwritten)
+
+    packing = Encoding.of({**array.attrs, **undone}, stored_type, unwritten)
+    slack = 0.5 if stored_type.kind in "iu" else 0
+    low, high = packing.low - slack, packing.high + slack
+    if unwritten and slack:  # It lies at one end of its type.
+        low, high = (
+            (max(low, unwritten[0] + slack), high) if unwritten[0] < 0 else (low, min(high, unwritten[0] - slack))
+        )
+    low, high = sorted(limit * packing.scale + packing.offset for limit in (low, high))
+    return Encoding(() if packing.is_scaled else packing.fill_values, low, high)

@@ -1,0 +1,59 @@
+"""Keeps the manifests of a figure's panels in the file that it is saved to."""
+
+from __future__ import annotations
+
+import base64
+import functools
+import json
+import os
+import re
+import warnings
+import zlib
+from pathlib import Path
+from typing import Any
+
+from .errors import DlvrError
+from .frame import Frame, Json
+
+# The entry of each format's metadata that Matplotlib writes uncompressed.
+_METADATA_KEYS = {"png": "Comment", "pdf": "Keywords", "svg": "Description"}
+_MARK = "dlvr-manifests:"
+
+
+def packed(manifests: list[Json]) -> str:
+    """As text that load_manifests finds anywhere in a file."""
+    return _MARK + base64.b64encode(zlib.compress(json.dumps(manifests).encode())).decode()
+
+
+def attach(image: Any, manifest: Json) -> None:
+    """From now on, savefig stores the manifest for as long as this Matplotlib image is in its figure."""
+    image.dlvr_manifest = manifest
+    figure = image.figure.figure  # The first may be a subfigure.
+    figure.savefig = functools.partial(_save_with_manifests, figure)
+
+
+def _save_with_manifests(figure: Any, fname: Any, **options: Any) -> None:
+    from matplotlib import rcParams
+
+    suffix = Path(fname).suffix[1:] if isinstance(fname, str | os.PathLike) else ""
+    kind = (options.get("format") or suffix or rcParams["savefig.format"]).lower()
+    manifests = [image.dlvr_manifest for image in figure.findobj(lambda artist: hasattr(artist, "dlvr_manifest"))]
+    if manifests and (key := _METADATA_KEYS.get(kind)):
+        metadata = options.get("metadata") or {}
+        options["metadata"] = metadata | {key: f"{metadata.get(key) or ''} {packed(manifests)}".lstrip()}
+    elif manifests:
+        warnings.warn(f"a .{kind} file cannot keep the figure's manifests, as .png, .pdf and .svg do", stacklevel=2)
+    type(figure).savefig(figure, fname, **options)
+
+
+def load_manifests(path: str | os.PathLike[str]) -> list[Json]:
+    """Those of a saved figure's panels, or of a saved frame. Client.render draws a frame's manifest again."""
+    saved = Path(path).read_bytes()
+    # A PDF's entry is in UTF-16 if the user's own part of it is not ASCII, and may be broken into lines.
+    found = re.search(_MARK.encode() + rb"([\w+/=]+)", saved.replace(b"\\\n", b"").replace(b"\0", b""))
+    if not found:
+        return [Frame(saved).manifest]
+    try:
+        return list(json.loads(zlib.decompress(base64.b64decode(found[1]))))
+    except (zlib.error, ValueError) as error:
+        raise DlvrError("the figure's manifests are damaged") from error

@@ -1,0 +1,102 @@
+"""Makes timesteps into one dataset: their order, and the description that they share."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import re
+from collections.abc import Sequence
+from dataclasses import replace
+
+from .errors import BadVolume
+from .frame import Json
+from .volume import Sliceable, Volume
+
+_USUAL_MOST_BLOCKS = 32768
+_NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
+
+
+def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
+    """In the order of their own times, if they all have one. A `stated` spacing counts as each one's own."""
+    place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
+    volumes = [_placed(array, place) if isinstance(array, Volume) else Volume(array, **place) for array in timesteps]
+    times = [volume.time for volume in volumes if volume.time is not None]
+    units = {volume.time_units for volume in volumes}
+    if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
+        raise BadVolume(f"the arrays count time differently, in {sorted(units)}. Give --times, or times=.")
+    if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
+        _require_numbered_in_order([volume.path for volume in volumes])
+        return volumes
+    if "times" not in stated:
+        return [volumes[n] for n in sorted(range(len(times)), key=times.__getitem__)]
+    if times not in (sorted(times), sorted(times, reverse=True)):
+        raise BadVolume(f"the arrays' own times, {times}, are out of order. List them in the order of time.")
+    return volumes
+
+
+def _placed(volume: Volume, place: Json) -> Volume:
+    return replace(volume, **place) if min(place.get("spacing", [1])) < 0 else volume
+
+
+def _require_numbered_in_order(paths: Sequence[str]) -> None:
+    """For files with no times of their own. Refuses s10 before s2, which is how a shell sorts them."""
+    for earlier, later in itertools.pairwise(paths):
+        ours, theirs = _NUMBER.split(earlier), _NUMBER.split(later)
+        if ours[::2] != theirs[::2]:
+            continue
+        a, b = next(((a, b) for a, b in zip(ours[1::2], theirs[1::2], strict=True) if a != b), ("0", "0"))
+        if float(a) > float(b) and (a < b or a.startswith(b)):
+            raise BadVolume(
+                f"{earlier} comes before {later}, as a shell sorts names. List the files in the order of time, for "
+                "example with $(ls -v PATTERN), or load them one at a time with --first-timestep."
+            )
+
+
+def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
+    """What these timesteps all say of their grid and their units. What is `stated` overrides that."""
+    if not volumes:
+        raise BadVolume("there is no array to upload")
+
+    def facts(volume: Volume) -> Json:
+        place = {"origin": volume.origin, "spacing": volume.spacing}
+        known = {key: [float(x) for x in value] for key, value in place.items() if value is not None}
+        units = {key: text for key in ("units", "length_units") if (text := getattr(volume, key))}
+        merged: Json = {"shape": list(volume.shape[::-1]), **units, **known, **stated}
+        return {key: [abs(float(x)) for x in value] if key == "spacing" else value for key, value in merged.items()}
+
+    for number, volume in enumerate(volumes):
+        if facts(volume) != facts(volumes[0]):
+            raise BadVolume(f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}")
+    return facts(volumes[0])
+
+
+def _own_times(volumes: Sequence[Volume]) -> Json:
+    times, units = [volume.time for volume in volumes], volumes[0].time_units
+    return {} if None in times else {"times": times} | ({"time_units": units} if units else {})
+
+
+def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: Json) -> Json:
+    """The dataset that these timesteps belong to. What is `stated` overrides what they say themselves."""
+    facts, first = _shared_facts(volumes, stated), volumes[0]
+
+    def fits(block: int) -> bool:
+        return math.prod(math.ceil(n / block) for n in first.shape) <= _USUAL_MOST_BLOCKS
+
+    block = next(filter(fits, (32, 64, 128)), 256)
+    dataset: Json = {"name": name, "block": block, "timesteps": first_timestep + len(volumes), "field": first.field}
+    dataset |= facts
+    if first_timestep + len(volumes) > dataset["timesteps"]:
+        raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
+    has_every_time = len(volumes) == dataset["timesteps"] and "times" not in stated
+    return _own_times(volumes) | dataset if has_every_time else dataset
+
+
+def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:
+    """The request that makes room for these timesteps. It has only what they or the user say of the dataset."""
+    facts = _shared_facts(volumes, stated)
+    if first_timestep is not None:
+        return facts | {"first_timestep": first_timestep, "count": len(volumes)}
+    request = facts if "times" in stated else _own_times(volumes) | facts
+    if len(request.get("times", [])) != len(volumes):
+        raise BadVolume("give each appended timestep's time, or in a dataset without times the first one's number")
+    return request

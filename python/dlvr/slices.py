@@ -1,0 +1,165 @@
+"""A plane of voxels across one axis, and its figure."""
+
+from __future__ import annotations
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+import numpy.typing as npt
+
+from . import labels, provenance
+from .colormaps import matplotlib_colormap
+from .frame import Json
+from .gateways import Gateways
+from .voxels import LEVELS, Triple, Voxels, bounds_of, read_voxels, voxels_meeting
+
+if TYPE_CHECKING:
+    from matplotlib.figure import Figure
+
+_AXES = ("x", "y", "z")
+_USUAL_MOST_VOXELS = 2048**2
+_LOG_FROM_RATIO = 100
+_SIGNED_FROM_SHARE = 0.1  # Values count as signed once the weaker sign reaches this share of the stronger.
+
+
+@dataclass(frozen=True, eq=False)
+class Slice:
+    """It shows inline in a notebook, and NumPy takes it as an array."""
+
+    voxels: Voxels
+    axis: str
+    at: float
+
+    @property
+    def values(self) -> npt.NDArray[np.float32]:
+        """Of shape (ny, nx) across z, (nz, nx) across y, and (nz, ny) across x."""
+        return self.voxels.values.squeeze(2 - _AXES.index(self.axis))
+
+    @property
+    def centres(self) -> list[npt.NDArray[np.float64]]:
+        """The coordinates of the columns, and of the rows."""
+        return [self.voxels.centres[axis] for axis in self._in_plane]
+
+    @property
+    def extent(self) -> tuple[float, ...]:
+        """Left, right, bottom and top, for Matplotlib's imshow with origin="lower"."""
+        low = self.voxels.origin
+        high = low + self.voxels.spacing * self.voxels.values.shape[::-1]
+        return tuple(float(corner[axis]) for axis in self._in_plane for corner in (low, high))
+
+    @property
+    def manifest(self) -> Json:
+        """`slice` has the arguments of Client.slice that read it again, and `sha256` is of its values."""
+        voxels = self.voxels
+        high = voxels.origin + voxels.spacing * voxels.values.shape[::-1]
+        where = {"axis": self.axis, "at": self.at, "low": voxels.origin.tolist(), "high": high.tolist()}
+        what = {"name": voxels.dataset["name"], "timestep": voxels.timestep, "level": voxels.level}
+        return {"slice": what | where, "sha256": hashlib.sha256(voxels.values.data).hexdigest()}
+
+    def figure(
+        self,
+        *,
+        ax: Any = None,
+        colormap: Any = None,
+        scale: str | None = None,
+        range: Sequence[float] | None = None,
+        linear_width: float | None = None,
+        colour_bar: bool = True,
+        time: bool = True,
+        scale_bar: bool = False,
+    ) -> Figure:
+        """Draws it with its coordinates, into `ax` or a new figure. Voxels with no data are left clear.
+
+        `colormap` is any of Matplotlib's. `scale` is linear, log or symlog. What is left out suits the slice's values.
+        """
+        dataset, level = self.voxels.dataset, self.voxels.level
+        is_finite = np.isfinite(self.values)
+        limits = _usual_range(self.values[is_finite], scale) if range is None else range
+        scale = scale or _usual_scale(*limits)
+        norm = _norm_for(scale, limits, linear_width)
+        colours = matplotlib_colormap(colormap or ("coolwarm" if norm.vmin == -norm.vmax else "inferno"))
+        # On a log scale, Matplotlib would show zero as no data.
+        shown = np.where(is_finite & (self.values <= 0), norm.vmin, self.values) if scale == "log" else self.values
+        ax = ax or labels.new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
+        image = ax.imshow(shown, cmap=colours, norm=norm, origin="lower", extent=self.extent, interpolation="none")
+        provenance.attach(image, self.manifest)
+
+        # A coarse level's last voxels may reach past the volume.
+        (across, up), (left, right, bottom, top), end = self._in_plane, self.extent, bounds_of(dataset)[1]
+        ax.set(xlim=(left, min(right, end[across])), ylim=(bottom, min(top, end[up])))
+        units = dataset.get("length_units")
+        ax.set_xlabel(labels.with_units(_AXES[across], units), parse_math=False)
+        ax.set_ylabel(labels.with_units(_AXES[up], units), parse_math=False)
+        means = f", means of {1 << level}³ voxels" if level else ""
+        ax.set_title(f"{self.axis} = {labels.quantity(self.at, units)}{means}", parse_math=False)
+        if time:
+            labels.stamp_time(ax, dataset, self.voxels.timestep)
+        if scale_bar:
+            labels.add_scale_bar(ax, dataset, min(right, end[across]) - left)
+        if colour_bar:
+            labels.label_colour_bar(ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax, dataset)
+        return ax.figure.figure
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> npt.NDArray[Any]:
+        return self.voxels.__array__(dtype, copy).reshape(self.values.shape)
+
+    def _repr_png_(self) -> bytes:
+        return bytes(self.figure()._repr_png_())
+
+    @property
+    def _in_plane(self) -> list[int]:
+        return [number for number, name in enumerate(_AXES) if name != self.axis]
+
+
+def _usual_scale(low: float, high: float) -> str:
+    return "log" if 0 < low < high / _LOG_FROM_RATIO else "linear"
+
+
+def _usual_range(finite: npt.NDArray[np.float32], scale: str | None) -> tuple[float, float]:
+    shown = finite[finite > 0] if scale == "log" else finite
+    low, high = (float(shown.min()), float(shown.max())) if shown.size else (1.0, 1.0)
+    if low == high:
+        return (min(low / 2, low * 2), max(low / 2, low * 2)) if low else (-1, 1)
+    largest = max(-low, high)
+    return (-largest, largest) if min(-low, high) >= _SIGNED_FROM_SHARE * largest else (low, high)
+
+
+def _norm_for(scale: str, limits: Sequence[float], linear_width: float | None) -> Any:
+    from matplotlib.colors import AsinhNorm, LogNorm, Normalize
+
+    low, high = limits
+    if scale not in ("linear", "log", "symlog"):
+        raise ValueError(f"scale must be linear, log or symlog, not {scale!r}")
+    if not (0 if scale == "log" else -np.inf) < low < high:
+        raise ValueError("range must be a low and a higher value, and positive on a log scale")
+    if scale == "symlog":
+        return AsinhNorm(linear_width or max(-low, high) / _LOG_FROM_RATIO, low, high)
+    return (LogNorm if scale == "log" else Normalize)(low, high)
+
+
+def read_slice(
+    gateways: Gateways,
+    dataset: Json,
+    timestep: int,
+    level: int | None,
+    plane: tuple[str, float | None],
+    window: tuple[Triple | None, Triple | None],
+) -> Slice:
+    """`plane` is an axis and a coordinate along it. `window` is a box in space, whose extent along that is ignored."""
+    axis, at = plane
+    if axis not in _AXES:
+        raise ValueError(f"axis must be x, y or z, not {axis!r}")
+    across, bounds = _AXES.index(axis), bounds_of(dataset)
+    at = float(np.mean(bounds, axis=0)[across] if at is None else at)
+    low, high = (
+        [at if n == across else x for n, x in enumerate(whole if given is None else given)]
+        for given, whole in zip(window, bounds, strict=True)
+    )
+    for chosen in LEVELS if level is None else [level]:
+        first, stop = voxels_meeting(dataset, chosen, low, high)
+        if np.prod(stop - first) <= _USUAL_MOST_VOXELS:
+            break
+    return Slice(read_voxels(gateways, dataset, timestep, chosen, first, stop), axis, at)

@@ -1,1 +1,0 @@
-dlvr_folder(catalog USES net score)

@@ -1,0 +1,1 @@
+dlvr_folder(member USES node records)

@@ -1,0 +1,28 @@
+// A catalog member's data folder.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "catalog/member/start_rule.h"
+#include "common/node/config.h"
+
+namespace dlvr {
+
+// What etcd votes with.
+inline std::filesystem::path etcd_dir(const NodeConfig& config) { return config.data_dir / "etcd"; }
+// What a learner fills.
+inline std::filesystem::path learner_dir(const NodeConfig& config) { return config.data_dir / "learner"; }
+
+// Never says `damaged`: only running etcd shows that.
+MemberDisk inspect_disk(const std::filesystem::path& folder);
+
+// From now on the folder counts as intact, until someone copies it or puts other files into it.
+void stamp_disk(const std::filesystem::path& folder);
+
+void agree_to_found(const std::filesystem::path& folder, const std::string& token);
+
+// Empties etcd's folder. Any data that it has moves to a new folder under `set-aside`, and stays there.
+void set_disk_aside(const NodeConfig& config);
+
+}  // namespace dlvr

@@ -1,0 +1,137 @@
+#include "catalog/member/etcd.h"
+
+#include <boost/asio/experimental/awaitable_operators.hpp>
+
+#include <algorithm>
+
+#include "catalog/records/member_client.h"
+#include "common/base/fault.h"
+#include "common/net/address.h"
+#include "common/net/credentials.h"
+#include "common/net/tcp.h"
+
+namespace dlvr {
+namespace {
+
+void require_config(bool holds, const char* otherwise) {
+  if (!holds) throw Fault(FaultKind::bad_input, "bad_config", otherwise);
+}
+
+void append(CommandLine& command, const CommandLine& more) { command.insert(command.end(), more.begin(), more.end()); }
+
+CommandLine tls_flags(const CredentialFiles& files, const std::string& prefix) {
+  return {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + files.authority.string(),
+          prefix + "cert-file=" + files.certificate.string(), prefix + "key-file=" + files.key.string()};
+}
+
+// Without a body, it is a GET.
+Async<std::string> ask(const NodeConfig& config, std::string address, std::string path,
+                       std::shared_ptr<const std::string> body) {
+  const auto loop = co_await asio::this_coro::executor;
+  Link link(static_cast<asio::io_context&>(loop.context()), {});
+  MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link);
+  co_return co_await member.post(path, body, Clock::now() + kMemberPatience);
+}
+
+}  // namespace
+
+std::vector<EtcdMember> configured_members(const NodeConfig& config) {
+  const auto& [endpoints, peers] = config.catalog;
+  require_config(peers.size() == endpoints.size(), "catalog.peers and catalog.endpoints must list the same members");
+  std::vector<EtcdMember> members;
+  for (size_t i = 0; i < peers.size(); ++i) {
+    const size_t equals = peers[i].find('=');
+    require_config(equals != std::string::npos, "each of catalog.peers must be name=host:port");
+    members.push_back({peers[i].substr(0, equals), peers[i].substr(equals + 1), endpoints[i]});
+  }
+  return members;
+}
+
+EtcdMember own_member(const NodeConfig& config) {
+  const auto members = configured_members(config);
+  const auto own = std::ranges::find(members, config.name, &EtcdMember::name);
+  require_config(own != members.end(), "catalog.peers must include this node");
+  return *own;
+}
+
+std::string own_peer_listen(const NodeConfig& config) {
+  return HostPort{HostPort::parse(config.listen).host, HostPort::parse(own_member(config).peer_address).port}
+      .to_string();
+}
+
+CommandLine identity_flags(const NodeConfig& config, const std::filesystem::path& folder,
+                           const std::vector<EtcdMember>& members) {
+  std::string cluster;
+  for (const EtcdMember& member : members)
+    cluster += (cluster.empty() ? "" : ",") + member.name + "=" + member.peer_url();
+  return {"--name=" + config.name, "--data-dir=" + folder.string(), "--initial-cluster=" + cluster,
+          "--initial-advertise-peer-urls=" + own_member(config).peer_url()};
+}
+
+CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& folder,
+                         const std::vector<EtcdMember>& members, const std::string& founding_token) {
+  CommandLine command = {
+      "etcd",
+      founding_token.empty() ? "--initial-cluster-state=existing" : "--initial-cluster-token=" + founding_token,
+      "--listen-client-urls=https://" + config.listen,
+      "--advertise-client-urls=https://" + own_member(config).client_address,
+      "--listen-peer-urls=https://" + own_peer_listen(config),
+      "--pre-vote",
+      "--strict-reconfig-check=false",  // It would forbid replacing one member while another is down.
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",  // History counts against the quota, and each commit adds whole pages.
+      "--snapshot-count=10000",          // The log since the last snapshot stays in memory.
+      "--max-txn-ops=256",
+      "--quota-backend-bytes=8589934592",
+      "--logger=zap",
+      "--log-level=" + std::string(config.log_level == "debug" ? "info" : "error"),
+  };
+  const auto files = CredentialFiles::of_catalog(config.keys_dir);
+  append(command, identity_flags(config, folder, members));
+  append(command, tls_flags(files, "--"));
+  append(command, tls_flags(files, "--peer-"));
+  return command;
+}
+
+Async<nlohmann::json> call_member(const NodeConfig& config, std::string client_address, std::string path,
+                                  nlohmann::json request) {
+  const auto body = std::make_shared<const std::string>(request.dump());
+  const std::string answer = co_await ask(config, client_address, path, body);
+  co_return nlohmann::json::parse(answer);
+}
+
+Async<bool> has_quorum(const NodeConfig& config, std::string client_address) {
+  const nlohmann::json read_any_key = {{"key", "AA=="}};
+  try {
+    co_await call_member(config, client_address, "/v3/kv/range", read_any_key);
+    co_return true;
+  } catch (const Fault&) {
+    co_return false;
+  }
+}
+
+Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {
+  try {
+    co_await ask(config, peer_address, "/version", nullptr);
+    co_return true;
+  } catch (const Fault&) {
+    co_return false;
+  }
+}
+
+Async<bool> is_listening(std::string address) {
+  asio::ip::tcp::socket socket(co_await asio::this_coro::executor);
+  using namespace asio::experimental::awaitable_operators;
+  const auto connects = [&]() -> Async<bool> {
+    try {
+      co_await connect_tcp(socket, address);
+      co_return true;
+    } catch (const boost::system::system_error&) {
+      co_return false;
+    }
+  };
+  const auto first = co_await (connects() || sleep_for(kMemberPatience));
+  co_return first.index() == 0 && std::get<0>(first);
+}
+
+}  // namespace dlvr

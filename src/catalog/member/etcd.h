@@ -1,0 +1,59 @@
+// etcd's command lines, from a node's config, and calls to its members.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <string>
+#include <vector>
+
+#include "common/net/async.h"
+#include "common/node/child.h"
+#include "common/node/config.h"
+
+namespace dlvr {
+
+// For one question to a member, with its connection. Past it the member is asked again: nothing else follows.
+constexpr Duration kMemberPatience = std::chrono::seconds(10);
+
+struct EtcdMember {
+  std::string name, peer_address, client_address;
+
+  std::string peer_url() const { return "https://" + peer_address; }
+};
+
+// Pairs catalog.peers with catalog.endpoints. Throws a Fault unless they match, and include this node.
+std::vector<EtcdMember> configured_members(const NodeConfig& config);
+EtcdMember own_member(const NodeConfig& config);
+
+// Where this node listens for its peers.
+std::string own_peer_listen(const NodeConfig& config);
+
+// The flags that name this member, its folder and its cluster. etcd reads the names only when the folder is empty.
+CommandLine identity_flags(const NodeConfig& config, const std::filesystem::path& folder,
+                           const std::vector<EtcdMember>& members);
+
+// With a token, an empty folder founds a catalog. Without, it joins one.
+CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& folder,
+                         const std::vector<EtcdMember>& members, const std::string& founding_token = "");
+
+// Calls one member's JSON gateway. Throws an unavailable Fault.
+Async<nlohmann::json> call_member(const NodeConfig& config, std::string client_address, std::string path,
+                                  nlohmann::json request);
+
+// Whether the member answers a read that needs a quorum.
+Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
+
+// Whether etcd has read its files, after which it answers on its peer port.
+Async<bool> has_opened(const NodeConfig& config, std::string peer_address);
+
+// etcd serves clients only once it has had a quorum, but its ports are open from the start.
+Async<bool> is_listening(std::string address);
+
+// For code that has no loop of its own.
+template <class T>
+T wait_for(Async<T> work) {
+  asio::io_context loop;
+  return run_until_done(loop, std::move(work));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,136 @@
+#include "catalog/member/rejoin.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "catalog/member/disk.h"
+#include "catalog/member/etcd.h"
+#include "common/base/fault.h"
+#include "common/base/text_file.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr Duration kPause = 200ms;
+constexpr Duration kDeadLearnerAfter = 15s;
+
+// A member as the quorum knows it.
+struct Seat {
+  std::string id, name, peer_url;
+  bool learner = false;
+
+  std::string peer_address() const { return peer_url.substr(peer_url.rfind('/') + 1); }
+};
+
+class Rejoin {
+ public:
+  Rejoin(const NodeConfig& config, std::string address)
+      : config_(config), address_(std::move(address)), own_url_(own_member(config).peer_url()) {}
+
+  void run() {
+    leave();
+    set_disk_aside(config_);
+    std::filesystem::remove_all(learner_dir(config_));
+    wait_until_no_learner();
+    const json added = member("add", {{"peerURLs", json::array({own_url_})}, {"isLearner", true}});
+    learn_until_promoted(added.at("member").at("ID"));
+    stamp_disk(learner_dir(config_));
+    std::filesystem::rename(learner_dir(config_), etcd_dir(config_));
+    sync_folder(etcd_dir(config_));
+  }
+
+ private:
+  json member(const std::string& verb, json request = json::object()) const {
+    return wait_for(call_member(config_, address_, "/v3/cluster/member/" + verb, std::move(request)));
+  }
+
+  std::vector<Seat> seats() const {
+    const json list = member("list");
+    std::vector<Seat> seats;
+    for (const json& seat : list.at("members")) {
+      seats.push_back(
+          {seat.at("ID"), seat.value("name", ""), seat.at("peerURLs").at(0), seat.value("isLearner", false)});
+    }
+    return seats;
+  }
+
+  // By name too, so that a member can move to another machine.
+  std::optional<Seat> own_seat(const std::vector<Seat>& all) const {
+    for (const Seat& seat : all) {
+      if (seat.peer_url == own_url_ || seat.name == config_.name) return seat;
+    }
+    return std::nullopt;
+  }
+
+  // The voters stay a majority of all members. Otherwise something that stops every etcd in turn would leave just one.
+  void leave() const {
+    const std::vector<Seat> all = seats();
+    const auto old = own_seat(all);
+    if (!old) return;
+    const size_t voters = std::ranges::count(all, false, &Seat::learner);
+    if (!old->learner && voters <= majority_of(config_.catalog.peers.size())) {
+      throw Fault(FaultKind::unavailable, "too_few_voters", "another member must rejoin before this one leaves");
+    }
+    member("remove", {{"ID", old->id}});
+  }
+
+  // etcd allows one learner at a time. One that runs is waited for, however slow. One that has died is removed.
+  void wait_until_no_learner() const {
+    std::string watched;
+    for (Time last_seen;; std::this_thread::sleep_for(kPause)) {
+      const std::vector<Seat> all = seats();
+      const auto learner = std::ranges::find_if(all, &Seat::learner);
+      if (learner == all.end()) return;
+      const bool is_new = std::exchange(watched, learner->id) != learner->id;
+      if (is_new || wait_for(is_listening(learner->peer_address()))) last_seen = Clock::now();
+      if (Clock::now() - last_seen > kDeadLearnerAfter) member("remove", {{"ID", learner->id}});
+    }
+  }
+
+  void learn_until_promoted(const std::string& id) {
+    std::vector<EtcdMember> members;
+    for (const Seat& seat : seats()) {
+      members.push_back({seat.peer_url == own_url_ ? config_.name : seat.id, seat.peer_address()});
+    }
+    Child learner(etcd_command(config_, learner_dir(config_), members));
+    while (!try_promotion(id)) {
+      if (!learner.is_running())
+        throw Fault(FaultKind::unavailable, "learner_stopped", "etcd stopped while catching up");
+      std::this_thread::sleep_for(kPause);
+    }
+  }
+
+  // If the member that is asked fails, the next one is asked, so that a long catching up is not undone.
+  bool try_promotion(const std::string& id) {
+    try {
+      const std::vector<Seat> all = seats();
+      const auto seat = std::ranges::find(all, id, &Seat::id);
+      if (seat != all.end() && !seat->name.empty()) {  // The learner has announced itself.
+        if (seat->learner) member("promote", {{"ID", id}});
+        return true;
+      }
+    } catch (const Fault& fault) {
+      spdlog::debug("{}", fault.what());
+      const std::vector<std::string>& addresses = config_.catalog.endpoints;
+      address_ = addresses[++failures_ % addresses.size()];
+    }
+    return false;
+  }
+
+  const NodeConfig& config_;
+  std::string address_, own_url_;
+  size_t failures_ = 0;
+};
+
+}  // namespace
+
+void rejoin_afresh(const NodeConfig& config, const std::string& client_address) {
+  Rejoin(config, client_address).run();
+}
+
+}  // namespace dlvr

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "common/node/config.h"
+
+namespace dlvr {
+
+// Has the quorum at `client_address` forget this member, sets its disk aside, catches up as a learner and is promoted.
+// Afterwards the disk is intact, and etcd is stopped. Throws an unavailable Fault if a step fails; it is safe to begin
+// again.
+void rejoin_afresh(const NodeConfig& config, const std::string& client_address);
+
+}  // namespace dlvr

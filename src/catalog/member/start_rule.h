@@ -1,0 +1,69 @@
+// Decides when a catalog member may vote. No I/O, and no clock. See journal/catalog-members.md.
+//
+// Raft is safe while no voter forgets anything. So a member with an intact disk votes with it, and any other member
+// waits for a quorum and joins it as a learner. With no quorum, and every member answering, the best disks start,
+// just enough to make a majority. A leader then needs every vote, so it has all that any of them has.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+
+namespace dlvr {
+
+// The last entry of a Raft log. Raft's elections compare logs by it.
+struct LogEnd {
+  uint64_t term = 0, index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+};
+
+struct MemberDisk {
+  enum Kind : uint32_t {
+    empty,
+    founding,  // Empty, and the member has agreed to found a catalog.
+    intact,    // The very files that the member last ran on.
+    copy,      // Put there by someone else, so it may be old.
+    damaged,   // etcd does not run on it.
+    running,   // etcd has it open.
+  };
+
+  Kind kind = empty;
+  LogEnd log;         // Of an intact disk or a copy.
+  std::string token;  // While founding: what tells the new catalog from any other.
+};
+
+struct MemberState {
+  std::string name;
+  std::optional<MemberDisk> disk;  // Nothing if the member does not answer.
+  Duration silent{};               // How long it has not answered.
+  LogEnd intact_log;               // If it last told of an intact disk. It stays while the member runs or is silent.
+  Duration since_starting{};       // How long ago it was last seen to wait its turn, or to open its files.
+};
+
+constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
+
+enum class StartStep {
+  wait,
+  agree_to_found,  // With founding_token(), or with a new token if there is none.
+  found,
+  start,
+};
+
+// A disk that was restored as a whole image looks intact, though it is old. So an intact disk waits this long for a
+// silent member, and for the newest log to win an election. A copy waits for ever.
+constexpr Duration kHeadStart = std::chrono::seconds(10);
+// A member that is slow to open its files looks just like one that has stalled for good.
+constexpr Duration kLongestHeadStart = std::chrono::minutes(2);
+
+// While the others have no quorum.
+StartStep next_start_step(const std::string& name, const MemberDisk& disk, const std::vector<MemberState>& others,
+                          Duration waited);
+
+std::optional<std::string> founding_token(const std::vector<MemberState>& others);
+
+}  // namespace dlvr

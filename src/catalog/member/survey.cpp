@@ -1,0 +1,163 @@
+#include "catalog/member/survey.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/member/disk.h"
+#include "catalog/member/etcd.h"
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "common/net/endpoint.h"
+#include "common/protocol/quorum.pb.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPause = 50ms;
+constexpr Duration kReportEvery = 10s;
+
+std::string describe(const std::optional<MemberDisk>& disk) {
+  if (!disk) return "does not answer";
+  switch (disk->kind) {
+    case MemberDisk::empty:
+      return "is empty";
+    case MemberDisk::founding:
+      return "is ready to found a catalog";
+    case MemberDisk::intact:
+      return fmt::format("has an intact disk, with a log up to term {}, entry {}", disk->log.term, disk->log.index);
+    case MemberDisk::running:
+      return "runs";
+    case MemberDisk::copy:
+      return fmt::format("has a copied disk, with a log up to term {}, entry {}", disk->log.term, disk->log.index);
+    default:
+      return "has a damaged disk";
+  }
+}
+
+class Survey {
+ public:
+  Survey(const NodeConfig& config, Endpoint& endpoint, MemberDisk& disk)
+      : config_(config), endpoint_(endpoint), disk_(disk) {
+    endpoint.router().serve<wire::AskMemberDisk, wire::MemberDisk>(Role::catalog,
+                                                                   [this](auto /*ask*/) { return tell_disk(); });
+    endpoint.listen(own_peer_listen(config), Role::catalog);
+    for (const EtcdMember& member : configured_members(config)) {
+      if (member.name == config.name) continue;
+      others_.push_back({member.name});
+      is_unopened_.push_back(true);
+      spawn(endpoint.loop(), keep_asking(member, others_.size() - 1));
+    }
+  }
+
+  Async<std::optional<std::string>> run() {
+    for (Time reported = Clock::now(); !quorum_address_; co_await sleep_for(kPause)) {
+      let_pass(kPause);  // Not the clock's time: while this member stalls, it gives the others no chance to answer.
+      switch (next_start_step(config_.name, disk_, others_, waited_)) {
+        case StartStep::agree_to_found:
+          agree_to_found(etcd_dir(config_), founding_token(others_).value_or(fmt::format("{:x}", random_id())));
+          disk_ = inspect_disk(etcd_dir(config_));
+          continue;
+        case StartStep::start:
+          if (disk_.kind == MemberDisk::intact) co_return std::nullopt;
+          spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
+          stamp_disk(etcd_dir(config_));
+          disk_ = {MemberDisk::intact};
+          co_return std::nullopt;
+        case StartStep::found:
+          co_return std::nullopt;
+        case StartStep::wait:
+          break;
+      }
+      if (Clock::now() - reported < kReportEvery) continue;
+      reported = Clock::now();
+      report();
+      if (disk_.kind != MemberDisk::damaged) continue;
+      disk_ = inspect_disk(etcd_dir(config_));  // Whatever stopped etcd may have passed.
+      co_return std::nullopt;
+    }
+    co_return quorum_address_;
+  }
+
+ private:
+  void let_pass(Duration time) {
+    waited_ += time;
+    for (size_t i = 0; i < others_.size(); ++i) {
+      MemberState& other = others_[i];
+      const bool is_starting = other.disk && is_unopened_[i];
+      other.silent = other.disk ? Duration{} : other.silent + time;
+      other.since_starting = is_starting ? Duration{} : other.since_starting + time;
+    }
+  }
+
+  void report() const {
+    std::string others;
+    for (const MemberState& other : others_) others += fmt::format("; {} {}", other.name, describe(other.disk));
+    spdlog::warn("waiting for a quorum: this member {}{}", describe(disk_), others);
+  }
+
+  Async<Parcel<wire::MemberDisk>> tell_disk() const {
+    Parcel<wire::MemberDisk> reply;
+    reply.message.set_kind(disk_.kind);
+    reply.message.set_log_term(disk_.log.term);
+    reply.message.set_log_index(disk_.log.index);
+    reply.message.set_token(disk_.token);
+    co_return reply;
+  }
+
+  Async<std::optional<MemberDisk>> ask_disk(const EtcdMember& member) {
+    try {
+      const wire::AskMemberDisk ask;
+      const auto peer =
+          co_await endpoint_.dial_shared(member.peer_address, Role::catalog, member.name, kMemberPatience);
+      const auto reply = co_await peer->call<wire::MemberDisk>(ask, Lane::control, kMemberPatience);
+      co_return MemberDisk{static_cast<MemberDisk::Kind>(reply.message.kind()),
+                           {reply.message.log_term(), reply.message.log_index()},
+                           reply.message.token()};
+    } catch (const Fault&) {
+      co_return std::nullopt;
+    }
+  }
+
+  // Each member is asked at its own pace, so that a slow one, or a slow name, holds up no other.
+  Async<> keep_asking(EtcdMember member, size_t index) {
+    for (;; co_await sleep_for(kPause)) {
+      // The client port first: etcd may leave a question on its peer port unanswered while it opens its files.
+      const bool runs = co_await is_listening(member.client_address);
+      if (runs) {
+        others_[index].disk = {MemberDisk::running};
+        if (others_[index].intact_log > disk_.log) {
+          const bool is_open = co_await has_opened(config_, member.peer_address);
+          is_unopened_[index] = !is_open;
+        }
+        const bool serves = co_await has_quorum(config_, member.client_address);
+        if (serves) quorum_address_ = member.client_address;
+      } else {
+        const std::optional<MemberDisk> disk = co_await ask_disk(member);
+        others_[index].disk = disk;
+        is_unopened_[index] = true;
+        if (disk) others_[index].intact_log = disk->kind == MemberDisk::intact ? disk->log : LogEnd{};
+      }
+    }
+  }
+
+  const NodeConfig& config_;
+  Endpoint& endpoint_;
+  MemberDisk& disk_;
+  std::vector<MemberState> others_;
+  std::vector<bool> is_unopened_;  // For each of the others: its etcd has not been seen to open its files.
+  Duration waited_{};
+  std::optional<std::string> quorum_address_;
+};
+
+}  // namespace
+
+std::optional<std::string> wait_for_quorum_or_turn(const NodeConfig& config, MemberDisk& disk) {
+  asio::io_context loop;
+  Endpoint endpoint(loop, CredentialFiles::of_catalog(config.keys_dir).load());
+  Survey survey(config, endpoint, disk);
+  return run_until_done(loop, survey.run());
+}
+
+}  // namespace dlvr

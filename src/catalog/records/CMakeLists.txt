@@ -1,0 +1,1 @@
+dlvr_folder(records USES net score)

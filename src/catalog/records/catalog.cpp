@@ -1,0 +1,261 @@
+#include "catalog/records/catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kCrossCheckInterval = 1s;
+constexpr Duration kRetryPause = 100ms;
+constexpr Duration kWriteTimeout = 20s;
+constexpr Duration kStartPatience = 5s;
+constexpr Duration kLoadPatience = 30s;
+constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
+constexpr Duration kWatchSilence = 3s;
+constexpr int64_t kPagesPerRead = 512;
+
+Fault catalog_down() { return {FaultKind::unavailable, "catalog_down", "the catalog is not working"}; }
+
+}  // namespace
+
+Async<> back_off(int attempt, Time deadline) {
+  if (Clock::now() > deadline) throw Fault(FaultKind::unavailable, "catalog_busy", "the catalog is too busy");
+  const double longest_s = 0.005 * (1 << std::min(attempt, 6));
+  std::random_device random;
+  const Duration pause = from_seconds(std::uniform_real_distribution(0.0, longest_s)(random));
+  co_await sleep_for(pause);
+}
+
+Catalog::Catalog(asio::io_context& loop, Etcd& etcd) : etcd_(etcd) {
+  etcd.on_damaged([this](const std::string& /*address*/, MemberId /*id*/) {
+    if (!etcd_.watches_answering_member()) etcd_.restart_watch();
+  });
+  spawn(loop, follow());
+  spawn(loop, probe());
+  spawn(loop, cross_check());
+  spawn(loop, load_in_background());
+}
+
+void Catalog::announce() {
+  last_progress_ = Clock::now();
+  changed_.notify_all();
+  if (std::exchange(announced_edition_, directory().edition) == directory().edition) return;
+  for (const auto& observer : observers_) observer();
+}
+
+Async<> Catalog::read_directory() {
+  const std::vector<KeyRange> wanted = {KeyRange::under(keys::kDirectory), {keys::kBeacon}};
+  Snapshot snapshot = co_await etcd_.read(wanted);
+  std::vector<KeyValue>& records = snapshot.ranges.at(0);
+  std::ranges::move(snapshot.ranges.at(1), std::back_inserter(records));
+  if (!replica_.is_continued_by(records)) {
+    etcd_.note_restored();
+    throw catalog_down();
+  }
+  replica_.reset(records, snapshot.revision);
+  ++resets_;
+  must_read_ = false;
+  announce();
+}
+
+Async<> Catalog::follow() {
+  const KeyRange live = KeyRange::under(keys::kLive);
+  const std::function apply = [this](std::vector<KeyValue> changes) {
+    if (must_read_) return false;
+    if (!replica_.follow(changes)) {
+      spdlog::warn("the catalog has left out some changes, so it is read again");
+      return false;
+    }
+    announce();
+    return true;
+  };
+  while (true) {
+    try {
+      if (must_read_) co_await read_directory();
+      last_progress_ = Clock::now();
+      // Not from the next revision: if that is where etcd last compacted, version 3.4 silently skips its deletions.
+      co_await etcd_.watch(live, replica_.revision(), apply);
+      must_read_ = true;
+    } catch (const Fault& fault) {
+      spdlog::log(fault.reason == "bad_record" ? spdlog::level::err : spdlog::level::debug, "following the catalog: {}",
+                  fault.what());
+    }
+    co_await sleep_for(kRetryPause);
+  }
+}
+
+// Also runs when nobody asks, which is how a watch on a stalled member is found out.
+Async<> Catalog::probe() {
+  while (true) {
+    const uint64_t number = ++probes_begun_;
+    std::string reason, news = "the catalog is working again";
+    try {
+      const Time began = Clock::now();
+      const Revision written = co_await etcd_.beacon_revision();
+      co_await reach(std::max<Revision>(written, 1));
+      current_at_ = began;
+    } catch (const Fault& fault) {
+      reason = fault.reason;
+      news = fault.what();
+    }
+    if (std::exchange(trouble_, reason) != reason) spdlog::warn("{}", news);
+    up_ = reason.empty();
+    probes_ended_ = number;
+    probed_.notify_all();
+    if (probes_wanted_ <= number) co_await probe_wanted_.wait(Clock::now() + kProbeInterval);
+  }
+}
+
+// Probes and the watch each rely on one member. This has a second one vouch for its history.
+Async<> Catalog::cross_check() {
+  const std::vector<KeyRange> beacon = {{keys::kBeacon}};
+  while (true) {
+    co_await sleep_for(kCrossCheckInterval);
+    try {
+      const Snapshot snapshot = co_await etcd_.read(beacon);
+      if (snapshot.ranges.at(0).empty() || !replica_.contradicts(snapshot.ranges[0][0])) continue;
+      must_read_ = true;
+      etcd_.restart_watch();
+    } catch (const Fault& fault) {
+      spdlog::debug("comparing the catalog's members: {}", fault.what());
+    }
+  }
+}
+
+Async<> Catalog::reach(Revision revision) {
+  const Time began = Clock::now();
+  while (replica_.revision() < revision) {
+    const Time now = Clock::now();
+    if (now > began + kWriteTimeout) throw catalog_down();
+    if (now - std::max(began, last_progress_) >= (etcd_.watches_answering_member() ? kWatchSilence : kWatchLag)) {
+      etcd_.restart_watch();
+    }
+    co_await changed_.wait(now + kWatchLag);
+  }
+}
+
+uint64_t Catalog::request_probe() {
+  probes_wanted_ = probes_begun_ + 1;
+  probe_wanted_.notify_all();
+  return probes_wanted_;
+}
+
+Async<bool> Catalog::await_probe(Time deadline) {
+  const uint64_t needed = request_probe();
+  while (probes_ended_ < needed && Clock::now() < deadline) co_await probed_.wait(deadline);
+  co_return probes_ended_ >= needed&& up_;
+}
+
+Async<> Catalog::catch_up() {
+  const bool caught_up = co_await await_probe(Clock::now() + kWriteTimeout);
+  if (!caught_up) throw was_replaced() ? Etcd::restored() : catalog_down();
+}
+
+Async<> Catalog::try_catch_up(Duration patience) {
+  if (started() && !up_) co_return;
+  co_await await_probe(Clock::now() + (started() ? patience : kStartPatience));
+  if (!started()) throw catalog_down();
+}
+
+Async<> Catalog::catch_up_unless_down() {
+  if (!started()) co_return co_await try_catch_up();
+  if (!up_) co_return;
+  const uint64_t needed = request_probe();
+  while (up_ && probes_ended_ < needed) co_await probed_.wait();
+}
+
+Async<> Catalog::load_pages(std::string prefix) {
+  std::vector range = {KeyRange::under(prefix)};
+  range[0].limit = kPagesPerRead;
+  while (true) {
+    const Snapshot snapshot = co_await etcd_.read(range);
+    const std::vector<KeyValue>& pages = snapshot.ranges.at(0);
+    for (const KeyValue& page : pages) replica_.merge_page(page);
+    changed_.notify_all();
+    if (pages.size() < kPagesPerRead) co_return;
+    range[0].key = pages.back().key + '\0';
+  }
+}
+
+Async<> Catalog::load(TimestepKey timestep) {
+  const std::function read = [&]() -> Async<> {
+    const uint64_t resets = resets_;
+    co_await load_pages(keys::of(keys::kReplicas, timestep));
+    if (resets == resets_) replica_.mark_loaded(timestep);
+  };
+  while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
+}
+
+Async<> Catalog::load_in_background() {
+  while (true) {
+    while (replica_.unloaded().empty()) co_await changed_.wait();
+    const DatasetId dataset = *replica_.unloaded().begin();
+    const uint64_t resets = resets_;
+    try {
+      co_await load_pages(keys::of(keys::kReplicas, dataset));
+      if (resets == resets_) replica_.mark_loaded(dataset);
+      bad_page_.reset();
+      changed_.notify_all();
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::warn("loading the catalog: {}", fault.what());
+      if (fault.reason == "bad_record") bad_page_ = fault;
+    }
+    co_await sleep_for(kProbeInterval);
+  }
+}
+
+Async<> Catalog::load_all() {
+  const Time deadline = Clock::now() + kLoadPatience;
+  while (!started() || !replica_.unloaded().empty()) {
+    if (bad_page_) throw Fault(*bad_page_);
+    if (!up_ || Clock::now() > deadline) throw catalog_down();
+    co_await changed_.wait(Clock::now() + kProbeInterval);
+  }
+}
+
+Async<std::optional<Revision>> Catalog::commit(Txn txn) {
+  txn.puts.push_back({keys::kBeacon, fmt::format("{:016x}", random_id())});
+  const std::optional<Revision> revision = co_await etcd_.commit(std::move(txn));
+  if (revision) co_await reach(*revision);
+  co_return revision;
+}
+
+Async<> Catalog::edit(std::function<void(const Directory&, Txn&)> plan) {
+  const Time deadline = Clock::now() + kWriteTimeout;
+  for (int attempt = 0;; ++attempt) {
+    co_await catch_up();
+    while (editing_) co_await edit_ended_.wait();
+    Txn txn;
+    plan(directory(), txn);
+    if (txn.puts.empty() && txn.deletes.empty()) co_return;
+    if (!up_) throw catalog_down();
+    txn.unchanged.emplace_back(keys::kEdition, directory().edition);
+    txn.puts.push_back({keys::kEdition});
+
+    // One at a time, so that this gateway's edits do not race each other.
+    editing_ = true;
+    std::exception_ptr failure;
+    std::optional<Revision> revision;
+    try {
+      revision = co_await commit(std::move(txn));
+    } catch (const Fault&) {
+      failure = std::current_exception();
+    }
+    editing_ = false;
+    edit_ended_.notify_all();
+    if (failure) std::rethrow_exception(failure);
+    if (revision) co_return;
+    co_await back_off(attempt, deadline);
+  }
+}
+
+}  // namespace dlvr

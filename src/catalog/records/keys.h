@@ -1,0 +1,51 @@
+// Where each record lies in etcd. The "1" is the version of all of them.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/volume/keys.h"
+
+namespace dlvr::keys {
+
+inline const std::string kAll = "dlvr/";
+
+// Every gateway watches what is under kLive.
+inline const std::string kLive = "dlvr/1/live/";
+// Every write gives it a random value. Its revision tells a gateway how far its watch has to get, and its version
+// whether the watch has left a write out.
+inline const std::string kBeacon = kLive + "beacon";
+
+// The small records, which a gateway reads in one go at its start.
+inline const std::string kDirectory = kLive + "directory/";
+inline const std::string kEdition = kDirectory + "edition";  // Every change to the next eight compares and touches it.
+inline const std::string kDatasets = kDirectory + "dataset/";    // + name: record::Dataset
+inline const std::string kDeleted = kDirectory + "deleted/";     // + "DATASET/": empty. Only these are dropped whole.
+inline const std::string kHolders = kDirectory + "holder/";      // + name: record::Holder
+inline const std::string kTokens = kDirectory + "token/";        // + the token's SHA-256: record::Token
+inline const std::string kGateways = kDirectory + "gateway/";    // + name: its URL
+inline const std::string kRevocations = kDirectory + "recall/";  // + "SUBJECT/ID": record::Revocation
+inline const std::string kDamaged = kDirectory + "damaged/";     // + a member's address: its id in etcd, in decimal
+inline const std::string kRecovered = kDirectory + "recovered";  // Empty. Touching it has every holder audited.
+inline const std::string kFence = kDirectory + "fence";          // record::Fence
+inline const std::string kDirector = kDirectory + "director";    // A gateway's name, under a lease.
+inline const std::string kRepair = kDirectory + "repair";        // record::Repair
+
+// Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
+inline const std::string kReplicas = kLive + "homes/";             // record::HomesPage
+inline const std::string kSummaries = "dlvr/1/stored/summaries/";  // The bytes of each block's Summary.
+inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::Layout
+
+struct Page {
+  TimestepKey of;
+  uint32_t number = 0;
+};
+
+std::string of(const std::string& table, DatasetId dataset);
+std::string of(const std::string& table, const TimestepKey& timestep);
+std::string of(const std::string& table, const Page& page);
+
+std::optional<DatasetId> parse_dataset(const std::string& table, const std::string& key);
+std::optional<Page> parse_page(const std::string& table, const std::string& key);
+
+}  // namespace dlvr::keys

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/net/async.h"
+#include "common/net/credentials.h"
+#include "common/net/link.h"
+
+namespace dlvr {
+
+// HTTPS to one etcd member, over connections that are kept for reuse. Every failure is an unavailable Fault.
+class MemberClient {
+ public:
+  MemberClient(const std::string& address, const CredentialFiles& files, Link& link);
+  ~MemberClient();
+
+  // Without a body, it is a GET.
+  Async<std::string> post(std::string path, std::shared_ptr<const std::string> body, Time deadline);
+  Async<std::string> get(std::string path, Time deadline) { return post(std::move(path), nullptr, deadline); }
+
+  // Of the certificate that the member showed last, in seconds since 1970. 0 before the first.
+  int64_t certificate_expiry() const;
+
+  // Hands over each line of an endless answer. Ends only by throwing, which `on_line` may do too. One at a time.
+  Async<> stream(std::string path, std::string body, std::function<Async<>(std::string)> on_line);
+  void stop_stream();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,71 @@
+#include "catalog/records/member_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog/records/keys.h"
+#include "common/base/fault.h"
+
+namespace dlvr {
+
+constexpr Duration kPauseWhileUp = std::chrono::seconds(1), kPauseOtherwise = std::chrono::milliseconds(200);
+constexpr Duration kAskingPatience = std::chrono::seconds(2);
+
+MemberWatch::MemberWatch(asio::io_context& loop, Catalog& catalog, const std::vector<std::string>& addresses,
+                         const CredentialFiles& files, Link& link)
+    : catalog_(catalog) {
+  catalog.etcd().on_damaged([this](const std::string& address, MemberId id) {
+    if (std::exchange(found_damaged_[address], id) == id) return;
+    spdlog::error("catalog member {} is damaged: other members contradict it", address);
+    states_[address] = "damaged";
+  });
+  for (const std::string& address : addresses) {
+    states_[address] = "down";
+    spawn(loop, keep_asking(address, std::make_unique<MemberClient>(address, files, link)));
+  }
+}
+
+size_t MemberWatch::count_up() const {
+  return std::ranges::count_if(states_, [](const auto& member) { return member.second == "up"; });
+}
+
+bool MemberWatch::is_on_record(const std::string& address) const {
+  return catalog_.directory().damaged_members.contains(address);
+}
+
+Async<> MemberWatch::note_answer(std::string address, std::string answer) {
+  const MemberId id = etcd_json::member_of_answer(answer);
+  const auto is_reported = [&] {
+    return is_on_record(address) && catalog_.directory().damaged_members.at(address) == std::to_string(id);
+  };
+  const bool is_damaged = is_reported() || (found_damaged_.contains(address) && found_damaged_.at(address) == id);
+  states_[address] = is_damaged ? "damaged" : etcd_json::status_answer(answer) ? "up" : "joining";
+  const std::function report = [&](const Directory& /*directory*/, Txn& txn) {
+    if (is_damaged && !is_reported()) txn.puts.push_back({keys::kDamaged + address, std::to_string(id)});
+    if (is_on_record(address) && !is_reported() && !is_damaged) txn.deletes.push_back({keys::kDamaged + address});
+  };
+  if (!catalog_.is_up() || (!is_damaged && !is_on_record(address))) co_return;
+  co_await catalog_.edit(report);
+  // Its vote is as good as any other's, so it stays while the others lack a majority of their own.
+  if (!is_damaged || count_up() <= states_.size() / 2) co_return;
+  co_await catalog_.etcd().remove_member(address, id);
+  spdlog::warn("catalog member {} has been removed. It joins afresh when it is started again", address);
+}
+
+Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClient> member) {
+  const auto request = std::make_shared<const std::string>("{}");
+  while (true) {
+    try {
+      const std::string answer =
+          co_await member->post("/v3/maintenance/status", request, Clock::now() + kAskingPatience);
+      co_await note_answer(address, answer);
+    } catch (const Fault&) {
+      if (states_[address] != "damaged") states_[address] = is_on_record(address) ? "damaged" : "down";
+    }
+    const Duration pause = states_[address] == "up" ? kPauseWhileUp : kPauseOtherwise;
+    co_await sleep_for(pause);
+  }
+}
+
+}  // namespace dlvr

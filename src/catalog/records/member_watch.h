@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/records/catalog.h"
+
+namespace dlvr {
+
+// Asks each of the catalog's members how it is, for operators, and reports and removes those that Etcd finds damaged.
+class MemberWatch {
+ public:
+  MemberWatch(asio::io_context& loop, Catalog& catalog, const std::vector<std::string>& addresses,
+              const CredentialFiles& files, Link& link);
+
+  // By address: "up" for a voter that has a leader, "joining" for any other that answers, or "down". A member
+  // that others have contradicted is "damaged" until it has joined afresh.
+  const std::map<std::string, std::string>& states() const { return states_; }
+  size_t count_up() const;
+
+ private:
+  Async<> keep_asking(std::string address, std::unique_ptr<MemberClient> member);
+  bool is_on_record(const std::string& address) const;
+  Async<> note_answer(std::string address, std::string answer);
+
+  Catalog& catalog_;
+  std::map<std::string, std::string> states_;
+  std::map<std::string, MemberId> found_damaged_;  // By this gateway.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,65 @@
+#include "catalog/records/page.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace dlvr {
+namespace {
+
+bool is_fenced(const BlockChange& change, const record::Fence& fence) {
+  return std::ranges::any_of(change.replicas, [&](HolderId holder) {
+    return !is_home(change.from, holder) && holder < fence.raised_in_size() &&
+           fence.raised_in(holder) > change.fence_round;
+  });
+}
+
+}  // namespace
+
+Fault damaged_record(const std::string& what) {
+  return {FaultKind::unavailable, "bad_record", "the catalog has a record that this version cannot read: " + what};
+}
+
+void parse_record(const std::string& bytes, google::protobuf::Message& record) {
+  if (!record.ParseFromString(bytes)) throw damaged_record(record.GetTypeName());
+}
+
+ReplicasPage ReplicasPage::decode(const std::string& bytes, BlockId size) {
+  ReplicasPage page{std::vector<Fingerprint>(size), std::vector<Replicas>(size)};
+  if (bytes.empty()) return page;
+  record::ReplicasPage record;
+  parse_record(bytes, record);
+  if (std::cmp_not_equal(record.fingerprints_size(), size) ||
+      std::cmp_not_equal(record.replicas_size(), size * kCopies)) {
+    throw damaged_record("a page of homes");
+  }
+  std::ranges::copy(record.fingerprints(), page.fingerprints.begin());
+  for (int i = 0; i < record.replicas_size(); ++i) page.replicas[i / kCopies][i % kCopies] = record.replicas(i);
+  return page;
+}
+
+std::string ReplicasPage::encode() const {
+  record::ReplicasPage record;
+  record.mutable_fingerprints()->Add(fingerprints.begin(), fingerprints.end());
+  for (const Replicas& triple : replicas) record.mutable_replicas()->Add(triple.begin(), triple.end());
+  return record.SerializeAsString();
+}
+
+ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, ReplicasPage& page, std::string& summaries) {
+  const size_t slot = change.block % kPageBlocks;
+  Replicas& replicas = page.replicas[slot];
+  if (is_saved(replicas)) {
+    if (page.fingerprints[slot] != change.fingerprint) return ChangeOutcome::conflict;
+    if (change.summary || replicas == change.replicas) return ChangeOutcome::done;
+  }
+  if (replicas != change.from) return ChangeOutcome::conflict;
+  if (is_fenced(change, fence)) return ChangeOutcome::fenced;
+  replicas = change.replicas;
+  page.fingerprints[slot] = change.fingerprint;
+  if (change.summary) {
+    summaries.resize(page.replicas.size() * sizeof(Summary));
+    std::memcpy(summaries.data() + slot * sizeof(Summary), &*change.summary, sizeof(Summary));
+  }
+  return ChangeOutcome::done;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,58 @@
+// The catalog records blocks in pages of consecutive ids. This is a page's content, and the rules for changing it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/fault.h"
+#include "common/protocol/catalog.pb.h"
+#include "image/score/timestep.h"
+
+namespace dlvr {
+
+constexpr BlockId kPageBlocks = 128;
+
+constexpr uint32_t page_count(BlockId blocks) { return (blocks + kPageBlocks - 1) / kPageBlocks; }
+constexpr BlockId page_size(BlockId blocks, uint32_t page) {
+  return std::min(kPageBlocks, blocks - page * kPageBlocks);
+}
+
+constexpr bool is_saved(const Replicas& replicas) { return replicas[0] != replicas[1]; }
+constexpr bool is_home(const Replicas& replicas, HolderId holder) {
+  return is_saved(replicas) && (replicas[0] == holder || replicas[1] == holder || replicas[2] == holder);
+}
+
+struct ReplicasPage {
+  // The empty string is a page with nothing saved. Throws a Fault on a record of another size.
+  static ReplicasPage decode(const std::string& bytes, BlockId size);
+  std::string encode() const;
+
+  std::vector<Fingerprint> fingerprints;
+  std::vector<Replicas> replicas;
+};
+
+// Saves a block, or moves a saved one.
+struct BlockChange {
+  BlockId block = 0;
+  Fingerprint fingerprint = 0;
+  Replicas replicas{};
+  uint64_t fence_round = 0;        // From before the new replicas confirmed their copies.
+  std::optional<Summary> summary;  // To save it.
+  Replicas from{};                 // To move it: its replicas until now.
+};
+
+enum class ChangeOutcome {
+  done,      // Or it had been done before.
+  conflict,  // It is saved with other content, or it has moved meanwhile.
+  fenced,    // The new replicas must confirm their copies again.
+};
+
+// `summaries` is the page of the same number, and is not touched by a move.
+ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, ReplicasPage& page, std::string& summaries);
+
+// Throws damaged_record() unless it parses.
+void parse_record(const std::string& bytes, google::protobuf::Message& record);
+Fault damaged_record(const std::string& what);
+
+}  // namespace dlvr

@@ -1,0 +1,213 @@
+#include "catalog/records/replica.h"
+
+#include "catalog/records/keys.h"
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+template <class Record>
+Record parsed(const KeyValue& entry) {
+  Record record;
+  parse_record(entry.value, record);
+  return record;
+}
+
+DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
+  const auto record = parsed<record::Dataset>(entry);
+  if (record.cluster_edge() < 1) throw damaged_record("dataset " + name);
+  Dataset description{name,
+                      from_wire(record.geometry()),
+                      record.timesteps(),
+                      record.field(),
+                      record.units(),
+                      {record.times().begin(), record.times().end()},
+                      record.length_units(),
+                      record.time_units()};
+  return std::make_shared<DatasetEntry>(
+      DatasetEntry{std::move(description), record.id(), record.cluster_edge(), entry.value, record.appended()});
+}
+
+User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
+  const auto record = parsed<record::Token>(entry);
+  return {record.user(), parse_rights(record.rights())};
+}
+
+template <class Value, class Decode>
+void update(std::map<std::string, Value>& table, const std::string& prefix, const KeyValue& change, Decode decode) {
+  if (!change.key.starts_with(prefix)) return;
+  const std::string name = change.key.substr(prefix.size());
+  if (change.deleted) {
+    table.erase(name);
+  } else {
+    table.insert_or_assign(name, decode(name, change));
+  }
+}
+
+Directory directory_of(const std::vector<KeyValue>& records) {
+  Directory directory;
+  for (const KeyValue& entry : records) directory.apply(entry);
+  return directory;
+}
+
+}  // namespace
+
+std::string DatasetEntry::encode() const {
+  record::Dataset record;
+  record.set_id(id);
+  *record.mutable_geometry() = to_wire(description.geometry);
+  record.set_timesteps(description.timesteps);
+  record.set_field(description.field);
+  record.set_units(description.units);
+  record.mutable_times()->Add(description.times.begin(), description.times.end());
+  record.set_length_units(description.length_units);
+  record.set_time_units(description.time_units);
+  record.set_appended(appended);
+  record.set_cluster_edge(cluster_edge);
+  return record.SerializeAsString();
+}
+
+bool DatasetEntry::is_continued_by(const KeyValue& entry) const {
+  if (entry.value == record) return true;
+  const auto later = parsed<record::Dataset>(entry);
+  return later.id() == id && later.timesteps() >= description.timesteps;
+}
+
+void Directory::apply(const KeyValue& change) {
+  const Revision revision = change.deleted ? 0 : change.revision;
+  if (change.key == keys::kEdition) {
+    edition = revision;
+  } else if (change.key == keys::kRecovered) {
+    recovered_revision = revision;
+  } else if (change.key == keys::kFence) {
+    fence = parsed<record::Fence>(change);
+    fence_revision = revision;
+  } else if (change.key == keys::kDirector) {
+    director = change.value;
+    director_revision = revision;
+  } else if (change.key == keys::kRepair) {
+    repair = parsed<record::Repair>(change);
+    repair_revision = revision;
+  } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
+    deleted.insert(*dataset);
+  }
+  update(datasets, keys::kDatasets, change, decode_dataset);
+  update(users, keys::kTokens, change, decode_user);
+  update(holders, keys::kHolders, change, [](auto&, const KeyValue& entry) { return parsed<record::Holder>(entry); });
+  update(revocations, keys::kRevocations, change,
+         [](auto&, const KeyValue& entry) { return parsed<record::Revocation>(entry); });
+  const auto as_text = [](auto&, const KeyValue& entry) { return entry.value; };
+  update(gateway_urls, keys::kGateways, change, as_text);
+  update(damaged_members, keys::kDamaged, change, as_text);
+}
+
+DatasetPtr Directory::find(DatasetId id) const {
+  for (const auto& [name, dataset] : datasets) {
+    if (dataset->id == id) return dataset;
+  }
+  return nullptr;
+}
+
+std::vector<BlockTable> Replica::all_block_tables() const {
+  std::vector<BlockTable> all;
+  all.reserve(block_tables_.size());
+  for (const auto& [key, block_table] : block_tables_) all.push_back(block_table);
+  return all;
+}
+
+const BlockTable* Replica::find(const TimestepKey& key) const {
+  const auto found = block_tables_.find(key);
+  return found == block_tables_.end() ? nullptr : &found->second;
+}
+
+std::vector<uint32_t> Replica::ready_timesteps(DatasetId dataset) const {
+  std::vector<uint32_t> ready;
+  for (auto at = block_tables_.lower_bound({dataset, 0}); at != block_tables_.end() && at->first.dataset == dataset;
+       ++at) {
+    if (at->second.is_complete()) ready.push_back(at->first.timestep);
+  }
+  return ready;
+}
+
+BlockTable Replica::block_table(const DatasetEntry& dataset, uint32_t timestep) const {
+  const TimestepKey key{dataset.id, timestep};
+  const BlockTable* known = find(key);
+  return known != nullptr ? *known : BlockTable(key, dataset.description.geometry, dataset.cluster_edge);
+}
+
+void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
+  directory_ = directory_of(records);
+  const auto beacon = std::ranges::find(records, keys::kBeacon, &KeyValue::key);
+  beacon_ = beacon == records.end() ? KeyValue() : *beacon;
+  for (auto& [key, block_table] : block_tables_) block_table.forget_revisions();
+  revision_ = revision;
+  loaded_early_.clear();
+  forget_revoked();
+  for (const auto& [name, dataset] : directory_.datasets) unloaded_.insert(dataset->id);
+  forget_deleted();
+}
+
+bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
+  const Directory later = directory_of(records);
+  return std::ranges::all_of(directory_.holders, [&](const auto& holder) {
+    const auto found = later.holders.find(holder.first);
+    return found != later.holders.end() && found->second.id() == holder.second.id();
+  });
+}
+
+// etcd 3.4.23 can skip a slow watcher's events without notice (its issue 17529).
+bool Replica::has_gap(const std::vector<KeyValue>& changes) const {
+  int64_t version = beacon_.version;
+  for (const KeyValue& change : changes) {
+    if (change.key != keys::kBeacon) continue;
+    if (change.revision <= revision_ ? change != beacon_ : change.version != ++version) return true;
+  }
+  return false;
+}
+
+bool Replica::follow(const std::vector<KeyValue>& changes) {
+  if (has_gap(changes)) return false;
+  for (const KeyValue& change : changes) {
+    if (change.revision <= revision_) continue;
+    if (change.key == keys::kBeacon) {
+      beacon_ = change;
+    } else if (change.key.starts_with(keys::kDirectory)) {
+      directory_.apply(change);
+      forget_revoked();
+      if (change.deleted) forget_deleted();
+    } else if (!change.deleted) {
+      merge_page(change);
+    }
+  }
+  if (!changes.empty()) revision_ = std::max(revision_, changes.back().revision);
+  return true;
+}
+
+void Replica::merge_page(const KeyValue& page) {
+  const std::optional<keys::Page> place = keys::parse_page(keys::kReplicas, page.key);
+  const DatasetPtr dataset = place ? directory_.find(place->of.dataset) : nullptr;
+  if (!dataset) return;
+  block_tables_.try_emplace(place->of, place->of, dataset->description.geometry, dataset->cluster_edge)
+      .first->second.merge(place->number, page.value, page.revision);
+}
+
+void Replica::learn(const record::Revocation& revocation) {
+  revoked_.push_back(revocation);
+  forget_revoked();
+  forget_deleted();
+}
+
+void Replica::forget_revoked() {
+  for (const record::Revocation& revocation : revoked_) {
+    if (revocation.has_token_hash()) directory_.users.erase(revocation.token_hash());
+    if (!revocation.has_dataset()) continue;
+    std::erase_if(directory_.datasets, [&](const auto& entry) { return entry.second->id == revocation.dataset(); });
+  }
+}
+
+void Replica::forget_deleted() {
+  std::erase_if(block_tables_, [&](const auto& entry) { return !directory_.find(entry.first.dataset); });
+  std::erase_if(unloaded_, [&](DatasetId id) { return !directory_.find(id); });
+}
+
+}  // namespace dlvr

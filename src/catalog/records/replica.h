@@ -1,0 +1,103 @@
+// A gateway's copy of the catalog's live records, as plain data.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/records/block_table.h"
+#include "common/protocol/admin.h"
+#include "common/protocol/dataset.h"
+
+namespace dlvr {
+
+struct DatasetEntry {
+  std::string encode() const;
+  // Whether this later reading of its key is still of this dataset, which may have grown.
+  bool is_continued_by(const KeyValue& entry) const;
+
+  Dataset description;
+  DatasetId id = 0;
+  int cluster_edge = 1;
+  std::string record;     // As the catalog has it.
+  uint32_t appended = 0;  // How many of its timesteps were added after its creation.
+};
+
+using DatasetPtr = std::shared_ptr<const DatasetEntry>;
+
+// The small records, all as of one revision.
+struct Directory {
+  void apply(const KeyValue& change);
+  DatasetPtr find(DatasetId id) const;
+
+  std::map<std::string, DatasetPtr> datasets;
+  std::set<DatasetId> deleted;
+  std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
+  std::map<std::string, User> users;              // By their token's hash.
+  std::map<std::string, std::string> gateway_urls;
+  std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
+  std::map<std::string, std::string> damaged_members;     // Their ids, by address.
+  Revision edition = 0;
+
+  record::Fence fence;
+  Revision fence_revision = 0;
+  std::string director;
+  Revision director_revision = 0;
+  record::Repair repair;
+  Revision repair_revision = 0;
+  Revision recovered_revision = 0;
+};
+
+class Replica {
+ public:
+  const Directory& directory() const { return directory_; }
+  // Only timesteps that are known to have a saved block. One may lack pages until it is loaded.
+  const std::map<TimestepKey, BlockTable>& block_tables() const { return block_tables_; }
+  std::vector<BlockTable> all_block_tables() const;
+  const BlockTable* find(const TimestepKey& key) const;
+  // In order. Some may be lacking until the dataset is loaded.
+  std::vector<uint32_t> ready_timesteps(DatasetId dataset) const;
+  // An empty one if there is none.
+  BlockTable block_table(const DatasetEntry& dataset, uint32_t timestep) const;
+
+  // Every change up to here has been applied to the directory, and to the loaded block tables.
+  Revision revision() const { return revision_; }
+
+  // Starts again from a reading of the directory and the beacon. Block tables stay, but count as not loaded.
+  void reset(const std::vector<KeyValue>& records, Revision revision);
+  // Changes in order. Those up to revision() are skipped. Gives false, and applies none, if they leave out a write or
+  // come from another history.
+  bool follow(const std::vector<KeyValue>& changes);
+  // Whether this reading of the beacon comes from another history than the replica.
+  bool contradicts(const KeyValue& beacon) const { return beacon.revision == beacon_.revision && beacon != beacon_; }
+  // Whether a later reading of the directory keeps every holder's id. One that does not is of another catalog.
+  bool is_continued_by(const std::vector<KeyValue>& records) const;
+  // A page of replicas from any revision.
+  void merge_page(const KeyValue& page);
+
+  // Takes the dataset or token out of the directory ahead of the change that does so, and keeps it out.
+  void learn(const record::Revocation& revocation);
+
+  // Loaded means that all its pages have been read since the last reset().
+  bool is_loaded(DatasetId dataset) const { return !unloaded_.contains(dataset); }
+  bool is_loaded(const TimestepKey& key) const { return is_loaded(key.dataset) || loaded_early_.contains(key); }
+  const std::set<DatasetId>& unloaded() const { return unloaded_; }
+  void mark_loaded(DatasetId dataset) { unloaded_.erase(dataset); }
+  void mark_loaded(const TimestepKey& key) { loaded_early_.insert(key); }
+
+ private:
+  bool has_gap(const std::vector<KeyValue>& changes) const;
+  void forget_revoked();
+  void forget_deleted();
+
+  Directory directory_;
+  KeyValue beacon_;
+  std::map<TimestepKey, BlockTable> block_tables_;
+  std::vector<record::Revocation> revoked_;
+  std::set<DatasetId> unloaded_;
+  std::set<TimestepKey> loaded_early_;
+  Revision revision_ = 0;
+};
+
+}  // namespace dlvr

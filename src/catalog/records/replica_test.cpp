@@ -1,0 +1,116 @@
+#include "catalog/records/replica.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/records/keys.h"
+
+namespace dlvr {
+namespace {
+
+constexpr TimestepKey kKey{0xfedcba9876543210, 11};
+const Dataset kNova{"nova", {.shape = {32, 16, 16}, .block = 16}, 12, "density", "g/cm^3"};
+
+KeyValue dataset_record(Revision revision) {
+  return {keys::kDatasets + "nova", DatasetEntry{kNova, kKey.dataset, 2}.encode(), revision};
+}
+
+KeyValue page_record(const Replicas& second, Revision revision) {
+  return {keys::of(keys::kReplicas, keys::Page{kKey, 0}), ReplicasPage{{1, 2}, {{0, 1, 2}, second}}.encode(), revision};
+}
+
+TEST(Replica, FollowsADatasetFromCreationToDeletion) {
+  Replica replica;
+  replica.reset({}, 1);
+  replica.follow({dataset_record(2), page_record({}, 3)});
+  EXPECT_EQ(replica.directory().datasets.at("nova")->description, kNova);
+  EXPECT_TRUE(replica.is_loaded(kKey));
+  EXPECT_EQ(replica.find(kKey)->saved_count(), 1);
+  replica.follow({page_record({3, 4, 5}, 4)});
+  EXPECT_TRUE(replica.find(kKey)->is_complete());
+  EXPECT_EQ(replica.revision(), 4);
+
+  replica.follow({{keys::kDatasets + "nova", "", 5, true}, {keys::of(keys::kDeleted, kKey.dataset), "", 5}});
+  replica.merge_page(page_record({3, 4, 5}, 4));
+  EXPECT_EQ(replica.find(kKey), nullptr);
+  EXPECT_TRUE(replica.directory().deleted.contains(kKey.dataset));
+}
+
+TEST(Replica, KeepsARevokedDatasetOutHoweverLateItsRecordComes) {
+  Replica replica;
+  replica.reset({}, 1);
+  record::Revocation revocation;
+  revocation.set_dataset(kKey.dataset);
+  replica.learn(revocation);
+  replica.follow({dataset_record(2), page_record({}, 3)});
+  EXPECT_TRUE(replica.directory().datasets.empty());
+  replica.reset({dataset_record(2)}, 3);
+  EXPECT_TRUE(replica.directory().datasets.empty());
+  EXPECT_EQ(replica.find(kKey), nullptr);
+}
+
+TEST(Replica, KeepsTheNewestPageWhateverTheOrder) {
+  Replica replica;
+  replica.reset({dataset_record(2)}, 5);
+  replica.merge_page(page_record({6, 4, 5}, 9));
+  replica.follow({page_record({3, 4, 5}, 8)});
+  EXPECT_EQ(replica.find(kKey)->replicas()[1], (Replicas{6, 4, 5}));
+}
+
+TEST(Replica, ACopyOfABlockTableStaysAsItWas) {
+  Replica replica;
+  replica.reset({dataset_record(2)}, 5);
+  replica.follow({page_record({3, 4, 5}, 6)});
+  const BlockTable before = *replica.find(kKey);
+  replica.follow({page_record({6, 4, 5}, 7)});
+  EXPECT_EQ(before.replicas()[1], (Replicas{3, 4, 5}));
+}
+
+KeyValue beacon(const std::string& value, Revision revision, int64_t version) {
+  return {keys::kBeacon, value, revision, false, version};
+}
+
+TEST(Replica, AppliesNothingAfterAWriteThatWasLeftOut) {
+  Replica replica;
+  replica.reset({dataset_record(2), beacon("a", 2, 1)}, 2);
+  EXPECT_TRUE(replica.follow({beacon("a", 2, 1), page_record({}, 3), beacon("b", 3, 2)}));
+  EXPECT_FALSE(replica.follow({page_record({3, 4, 5}, 5), beacon("d", 5, 4)}));
+  EXPECT_EQ(replica.revision(), 3);
+  EXPECT_FALSE(replica.find(kKey)->is_complete());
+}
+
+TEST(Replica, NoticesAnotherHistory) {
+  Replica replica;
+  replica.reset({dataset_record(2), beacon("a", 2, 1)}, 2);
+  EXPECT_FALSE(replica.contradicts(beacon("a", 2, 1)));
+  EXPECT_FALSE(replica.contradicts(beacon("b", 3, 2)));
+  EXPECT_TRUE(replica.contradicts(beacon("z", 2, 1)));
+  EXPECT_FALSE(replica.follow({beacon("z", 2, 1), beacon("y", 3, 2)}));
+}
+
+TEST(Replica, IsNotContinuedByACatalogThatNumbersItsHoldersOtherwise) {
+  const auto holder = [](const std::string& name, uint32_t id) {
+    record::Holder record;
+    record.set_id(id);
+    return KeyValue{keys::kHolders + name, record.SerializeAsString(), 2};
+  };
+  Replica replica;
+  replica.reset({holder("h0", 0)}, 2);
+  EXPECT_TRUE(replica.is_continued_by({holder("h0", 0), holder("h1", 1)}));
+  EXPECT_FALSE(replica.is_continued_by({holder("h0", 1), holder("h1", 0)}));
+  EXPECT_FALSE(replica.is_continued_by({}));
+}
+
+TEST(Replica, KeepsServingAfterAResetButMustLoadAgain) {
+  Replica replica;
+  replica.reset({}, 1);
+  replica.follow({dataset_record(2), page_record({3, 4, 5}, 3)});
+  replica.reset({dataset_record(2)}, 50);
+  EXPECT_TRUE(replica.find(kKey)->is_complete());
+  EXPECT_FALSE(replica.is_loaded(kKey));
+  replica.reset({}, 60);
+  EXPECT_EQ(replica.find(kKey), nullptr);
+  EXPECT_TRUE(replica.unloaded().empty());
+}
+
+}  // namespace
+}  // namespace dlvr

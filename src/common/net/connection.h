@@ -1,0 +1,84 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/net/async.h"
+#include "common/net/attachment.h"
+#include "common/net/identity.h"
+
+namespace dlvr {
+
+using Protobuf = google::protobuf::Message;
+
+// Messages keep their order within a lane. An earlier lane overtakes a later one, even in the middle of a message.
+enum class Lane : uint8_t { control, frame, bulk };
+constexpr int kLanes = 3;
+
+// Chosen by the sender, to take messages back by. 0 is no tag.
+using SendTag = uint64_t;
+
+// A message and its attachment together.
+constexpr size_t kMaxMessageBytes = size_t{160} << 20;
+
+template <class Message>
+struct Parcel {
+  Message message;
+  Attachment attachment;
+};
+
+// A TLS connection to another node. Either end can send and call. It stays open until one end closes it, whether or
+// not anybody keeps a pointer to it. What arrives goes to the Endpoint's Router.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  virtual const Identity& peer() const = 0;
+  // The IP address that the peer's packets come from.
+  virtual const std::string& peer_host() const = 0;
+
+  // One way. Never blocks or throws, and does nothing on a closed connection. Whatever is sent in one turn of the loop
+  // leaves in one write.
+  virtual void send(const Protobuf& message, Lane lane = Lane::control, Attachment attachment = {},
+                    SendTag tag = 0) = 0;
+
+  // Await it at once: `request` is not copied. The reply comes on the same lane. Throws the Fault that the peer's
+  // handler threw, or an unavailable one with the reason "timeout" or "connection_lost".
+  template <class Reply>
+  Async<Parcel<Reply>> call(const Protobuf& request, Lane lane, Duration timeout, Attachment attachment = {}) {
+    Parcel<Reply> reply;
+    reply.attachment = co_await exchange(request, reply.message, lane, timeout, std::move(attachment));
+    co_return reply;
+  }
+
+  // Takes back the messages with this tag that have not begun to leave.
+  virtual void drop_unsent(SendTag tag) = 0;
+  virtual size_t unsent_bytes(Lane lane) const = 0;
+
+  // Lets `reader` see each one-way message first, on the thread that has read it. It gives nothing to leave the message
+  // to the Router, and otherwise what to do on the loop in its place, which may be empty.
+  using Reader = std::function<std::optional<std::function<void()>>(Protobuf&)>;
+  virtual void read_with(Reader reader) = 0;
+
+  // When any bytes last arrived.
+  virtual Time last_heard() const = 0;
+
+  virtual bool is_open() const = 0;
+  // Drops what is unsent, and fails the calls in progress.
+  virtual void close() = 0;
+  // Adds an observer. It runs once, in a later turn of the loop than the closing, even if that has happened already.
+  virtual void on_close(std::function<void()> observer) = 0;
+
+ private:
+  virtual Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
+                                     Attachment attachment) = 0;
+};
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+}  // namespace dlvr

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/net/credentials.h"
+#include "common/net/grant_clocks.h"
+#include "common/net/link.h"
+#include "common/net/router.h"
+
+namespace dlvr {
+
+class BulkGate;
+
+// Past these, a new connection is closed at once. Anonymous ones count apart, so that they cannot crowd out nodes.
+struct ConnectionLimits {
+  size_t total = 4096;
+  size_t anonymous = 1024;
+  size_t handshakes = 1024;  // Past this, the oldest unfinished one is closed instead.
+};
+
+// One party's end of the cluster's network: a node's, or a client's. Its loop must not run after it is destroyed.
+class Endpoint {
+ public:
+  Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link = {});
+  ~Endpoint();
+
+  asio::io_context& loop();
+  const Credentials& credentials() const;
+  const Identity& identity() const;
+  Router& router();
+  Link& link();
+  BulkGate& bulk_gate();
+  // How fast a holder can send, as measured on the frame lane. 0 while that is unknown.
+  double uplink_bytes_per_s() const;
+  // A gateway reads the connections that it has dialled on several threads. This is when the last of them to do so got
+  // round to its sockets.
+  Time last_listened() const;
+  size_t connection_count() const;
+  const GrantClocks& grant_clocks() const;
+
+  // Accepts peers of these roles. Gives the address that it listens on, which tells the port if 0 was asked for.
+  std::string listen(const std::string& address, Roles allowed, ConnectionLimits limits = {});
+
+  // Adds an observer of accepted connections. It runs before the connection's first message is handled.
+  void on_accept(std::function<void(const ConnectionPtr&)> observer);
+
+  // Connects to the node with this role and name (any name, if it is empty). Throws an unavailable Fault,
+  // "unreachable".
+  Async<ConnectionPtr> dial(std::string address, Role role, std::string name,
+                            Duration timeout = std::chrono::seconds(5));
+
+  // The same, but reuses an open connection that an earlier call made, and closes it after a minute unused.
+  Async<ConnectionPtr> dial_shared(std::string address, Role role, std::string name,
+                                   Duration timeout = std::chrono::seconds(5));
+
+  // Shuts out the node with this name, and closes its connections.
+  void revoke(const std::string& name);
+  bool is_revoked(const std::string& name) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,284 @@
+#include "common/net/fleet.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "common/base/fault.h"
+#include "common/net/silence.h"
+#include "common/protocol/net.pb.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kQuietAfter = 700ms;
+constexpr Duration kFailedAfter = 2s;
+// TCP backs off for minutes in a long outage, so a fresh connection finds a healed path sooner.
+constexpr Duration kRedialAfter = 20s;
+constexpr Duration kDialTimeout = 5s, kPingTimeout = 5s;
+// While other first dials are still ending, one that has not may only be waiting for its turn on this gateway.
+constexpr Duration kDialsSettleAfter = 500ms;
+// Handshakes share the processor, so thousands at once would all run out of time. An older one is waiting for its peer.
+constexpr size_t kMostYoungDials = 256;
+constexpr Duration kDialIsYoung = 1s;
+constexpr Duration kThreadStalledAfter = 120ms;
+
+Duration redial_pause(Duration down_for) { return down_for < 2min ? 100ms : 2000ms; }
+
+// The first few come quickly, since the machine may be busy starting.
+Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
+
+struct Member : FleetMember {
+  bool was_dialled = false;
+  bool is_known = false;  // The taker of news has seen its load and its round trip.
+  Time heard;             // The connection's last_heard(), at the last tick.
+  Duration silence{};     // By the ListeningClock.
+};
+using MemberPtr = std::shared_ptr<Member>;
+
+void tell(const std::vector<Fleet::Observer>& observers, const FleetMember& member) {
+  for (const auto& observer : observers) observer(member);
+}
+
+}  // namespace
+
+struct Fleet::State {
+  void set_liveness(Member& member, Liveness liveness) const {
+    if (member.liveness == liveness) return;
+    if (liveness == Liveness::failed) spdlog::info("holder {} is down", member.name);
+    if (member.liveness == Liveness::failed) spdlog::info("holder {} is back", member.name);
+    member.liveness = liveness;
+    member.since = Clock::now();
+    tell(liveness_observers, member);
+  }
+
+  Async<> dial_after(Duration pause, MemberPtr member) {
+    co_await sleep_for(pause);
+    to_dial.push_back(member);
+    start_dials();
+  }
+
+  void start_dials() {
+    young_dials.erase(young_dials.begin(), young_dials.lower_bound({Clock::now() - kDialIsYoung, 0}));
+    for (; !to_dial.empty() && young_dials.size() < kMostYoungDials; to_dial.pop_front()) {
+      const Time now = Clock::now();
+      young_dials.emplace(now, to_dial.front()->id);
+      spawn(endpoint.loop(), dial(to_dial.front(), now));
+    }
+  }
+
+  Async<> dial(MemberPtr member, Time began) {
+    member->was_dialled = true;
+    try {
+      const ConnectionPtr connection =
+          co_await endpoint.dial(member->address, Role::holder, member->name, kDialTimeout);
+      attach(member, connection);
+    } catch (const Fault& fault) {
+      spdlog::debug("{}", fault.what());
+      // A first dial that runs out of time is judged by watch().
+      if (Clock::now() < began + kDialTimeout) set_liveness(*member, Liveness::failed);
+      spawn(endpoint.loop(), dial_after(redial_pause(Clock::now() - member->since), member));
+    }
+    young_dials.erase({began, member->id});
+    start_dials();
+  }
+
+  void attach(const MemberPtr& member, const ConnectionPtr& connection) {
+    if (member->is_being_dialled()) dials_settled = {};
+    member->connection = connection;
+    member->silence = {};
+    connection->read_with(reader_for(*member));
+    by_connection[connection.get()] = member.get();
+    connection->on_close([this, member] {
+      detach(*member);
+      spawn(endpoint.loop(), dial_after(redial_pause({}), member));
+    });
+    spawn(endpoint.loop(), measure_round_trips(member, connection));
+    tell(connect_observers, *member);
+  }
+
+  void detach(Member& member) {
+    const ConnectionPtr connection = std::exchange(member.connection, nullptr);
+    set_liveness(member, Liveness::failed);
+    if (!connection) return;
+    by_connection.erase(connection.get());
+    connection->close();
+    tell(disconnect_observers, member);
+  }
+
+  // Queues only ever add to a round trip, so the estimate falls at once and rises slowly.
+  static Async<> measure_round_trips(MemberPtr member, ConnectionPtr connection) {
+    wire::Ping ping;
+    for (int pings = 0; connection->is_open(); ++pings) {
+      ping.set_grant_clock_s(grant_clock_s());
+      const Time sent = Clock::now();
+      try {
+        co_await connection->call<wire::Ping>(ping, Lane::control, kPingTimeout);
+        const Duration measured = Clock::now() - sent;
+        Duration& estimate = member->round_trip;
+        estimate = estimate == Duration() ? measured : std::min(measured, estimate + estimate / 8);
+      } catch (const Fault& fault) {
+        spdlog::debug("{}", fault.what());
+      }
+      co_await sleep_for(ping_pause(pings));
+    }
+  }
+
+  Async<> watch() {
+    ListeningClock listening(Clock::now());
+    for (;;) {
+      co_await sleep_for(ListeningClock::kTick);
+      start_dials();
+      if (Clock::now() - endpoint.last_listened() > kThreadStalledAfter) continue;
+      Time heard_anyone;
+      for (const auto& [id, member] : members) {
+        if (member->connection) heard_anyone = std::max(heard_anyone, member->connection->last_heard());
+      }
+      const Duration listened = listening.tick(Clock::now(), heard_anyone);
+      dials_settled += ListeningClock::kTick;
+      for (const auto& [id, member] : members) {
+        if (member->connection) judge(*member, listened);
+        if (member->is_being_dialled() && member->was_dialled) judge_dial(*member);
+      }
+    }
+  }
+
+  void judge_dial(Member& member) const {
+    member.silence += ListeningClock::kTick;
+    if (member.silence >= kFailedAfter && dials_settled >= kDialsSettleAfter) set_liveness(member, Liveness::failed);
+  }
+
+  void judge(Member& member, Duration listened) const {
+    const Time heard = member.connection->last_heard();
+    member.silence = std::exchange(member.heard, heard) == heard ? member.silence + listened : Duration();
+    if (member.silence >= kRedialAfter) return member.connection->close();
+    using enum Liveness;
+    set_liveness(member, member.silence >= kFailedAfter ? failed : member.silence >= kQuietAfter ? quiet : live);
+  }
+
+  // There are tens of thousands of these messages a second, so the threads that read them take them apart too.
+  Connection::Reader reader_for(Member& member) {
+    using Step = std::function<void()>;
+    return
+        [this, &member, bricks = BrickLists(), reads = ReadCosts()](Protobuf& message) mutable -> std::optional<Step> {
+          HolderNews news;
+          if (auto* load = dynamic_cast<wire::Load*>(&message)) {
+            news.load = from_wire(*load);
+            if (load->reads_size() > 0) reads = news.load.reads;
+          } else if (auto* report = dynamic_cast<wire::Report*>(&message)) {
+            news = from_wire(std::move(*report));
+          } else if (auto* change = dynamic_cast<wire::Bricks*>(&message)) {
+            bricks.apply(*change);
+            return Step();
+          } else {
+            return std::nullopt;
+          }
+          news.load.reads = reads;
+          news.bricks = bricks.bricks();
+          news.read = Clock::now();
+          return [this, &member, news = std::move(news)]() mutable { hear(member, news); };
+        };
+  }
+
+  void hear(Member& member, HolderNews& news) const {
+    member.load.set_speed(news.load.speed);
+    member.load.set_usual_speed(news.load.usual_speed);
+    member.load.set_link_bytes_per_s(news.load.link_bytes_per_s);
+    member.is_known = member.round_trip > Duration();
+    set_liveness(member, Liveness::live);
+    if (news_taker) news_taker(member, news);
+  }
+
+  Endpoint& endpoint;
+  std::map<HolderId, MemberPtr> members;
+  std::vector<Member*> by_id;
+  std::unordered_map<const Connection*, Member*> by_connection;
+  std::vector<Observer> connect_observers, disconnect_observers, liveness_observers;
+  std::function<void(const FleetMember&, HolderNews&)> news_taker;
+  std::vector<RegionsObserver> regions_observers;
+  std::deque<MemberPtr> to_dial;
+  std::set<std::pair<Time, HolderId>> young_dials;
+  Duration dials_settled{};  // For how long the gateway has run since a first dial succeeded.
+  bool has_met_all = false;
+};
+
+Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
+  // These reach the router only from a holder that is joining, and then mean nothing.
+  endpoint.router().on<wire::Load>(Role::holder, [](const Incoming<wire::Load>&) {});
+  endpoint.router().on<wire::Report>(Role::holder, [](const Incoming<wire::Report>&) {});
+  endpoint.router().on<wire::Bricks>(Role::holder, [](const Incoming<wire::Bricks>&) {});
+  endpoint.router().on<wire::Regions>(Role::holder, [this](Incoming<wire::Regions> regions) {
+    const FleetMember* member = find(*regions.from);
+    if (!member) return;
+    for (const auto& observer : state_->regions_observers) observer(*member, regions.message);
+  });
+  spawn(endpoint.loop(), state_->watch());
+}
+
+Fleet::~Fleet() = default;
+
+void Fleet::set_member(HolderId id, const std::string& name, const std::string& group, const std::string& address) {
+  MemberPtr& member = state_->members[id];
+  const bool is_new = !member;
+  if (is_new) member = std::make_shared<Member>();
+  if (member->connection && (member->address != address || member->name != name)) member->connection->close();
+  member->name = name;
+  member->group = group;
+  member->address = address;
+  if (!is_new) return;
+  member->id = id;
+  state_->by_id.resize(std::max<size_t>(state_->by_id.size(), id + 1));
+  state_->by_id[id] = member.get();
+  member->since = Clock::now();
+  spawn(state_->endpoint.loop(), state_->dial_after({}, member));
+  tell(state_->liveness_observers, *member);
+}
+
+bool Fleet::has_met_all() {
+  const auto is_met = [](const auto& entry) {
+    const Member& member = *entry.second;
+    return member.liveness == Liveness::failed || member.is_known;
+  };
+  return state_->has_met_all = state_->has_met_all || std::ranges::all_of(state_->members, is_met);
+}
+
+const FleetMember* Fleet::find(HolderId id) const { return id < state_->by_id.size() ? state_->by_id[id] : nullptr; }
+
+const FleetMember* Fleet::find(const Connection& connection) const {
+  const auto found = state_->by_connection.find(&connection);
+  return found == state_->by_connection.end() ? nullptr : found->second;
+}
+
+std::vector<const FleetMember*> Fleet::members() const {
+  std::vector<const FleetMember*> members;
+  members.reserve(state_->members.size());
+  for (const auto& [id, member] : state_->members) members.push_back(member.get());
+  return members;
+}
+
+bool Fleet::is_live(HolderId id) const {
+  const FleetMember* member = find(id);
+  return member && member->liveness == Liveness::live;
+}
+
+ConnectionPtr Fleet::connection(HolderId id) const {
+  const FleetMember* member = find(id);
+  if (member && member->connection && member->liveness != Liveness::failed) return member->connection;
+  throw Fault(FaultKind::unavailable, "holder_down",
+              fmt::format("holder {} is down", member ? member->name : std::to_string(id)));
+}
+
+void Fleet::on_connect(Observer observer) { state_->connect_observers.push_back(std::move(observer)); }
+void Fleet::on_disconnect(Observer observer) { state_->disconnect_observers.push_back(std::move(observer)); }
+void Fleet::on_liveness(Observer observer) { state_->liveness_observers.push_back(std::move(observer)); }
+void Fleet::on_news(std::function<void(const FleetMember&, HolderNews&)> taker) {
+  state_->news_taker = std::move(taker);
+}
+void Fleet::on_regions(RegionsObserver observer) { state_->regions_observers.push_back(std::move(observer)); }
+
+}  // namespace dlvr

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/net/endpoint.h"
+#include "common/protocol/report_wire.h"
+
+namespace dlvr {
+
+// Holders send wire::Load at least this often, and first thing on a new connection.
+constexpr Duration kHeartbeat = std::chrono::milliseconds(280);
+
+enum class Liveness : uint8_t {
+  live,    // Connected, and heard from lately.
+  quiet,   // Avoid it, but do not blame it yet: silent for 0.7 s, or a new member that is still being dialled.
+  failed,  // Its connection broke or was refused, or it has been silent for 2 s.
+};
+
+struct FleetMember {
+  HolderId id = 0;
+  std::string name, group, address;
+  Liveness liveness = Liveness::quiet;
+  Time since;                // When `liveness` last changed.
+  ConnectionPtr connection;  // Null while there is none. A quiet or failed member may still have one.
+  wire::Load load;           // The latest speeds and link, and no more. All zero before the first.
+  Duration round_trip{};     // Measured on the control lane, leaving out passing queues.
+
+  // It is new, and there is no knowing yet whether it is up.
+  bool is_being_dialled() const { return !connection && liveness != Liveness::failed; }
+};
+
+// A gateway's connections to all holders. Silence counts against a holder only while the gateway hears other holders,
+// and all its threads run, so a gateway that was itself paused or cut off blames nobody for it. Fleet handles
+// all that holders send unasked.
+class Fleet {
+ public:
+  explicit Fleet(Endpoint& endpoint);
+  ~Fleet();
+
+  // Adds a member, or changes its address. Repeating it is harmless.
+  void set_member(HolderId id, const std::string& name, const std::string& group, const std::string& address);
+
+  // Whether each member so far has told its load and answered a ping, or has failed. Once true it stays so, so first
+  // ask it when the catalog has been read.
+  bool has_met_all();
+
+  // Null for a stranger. A pointer holds for as long as the fleet.
+  const FleetMember* find(HolderId id) const;
+  // The member whose present connection this is.
+  const FleetMember* find(const Connection& connection) const;
+  // In order of id.
+  std::vector<const FleetMember*> members() const;
+
+  bool is_live(HolderId id) const;
+  // Throws an unavailable Fault, "holder_down", for a stranger or a failed or unconnected member.
+  ConnectionPtr connection(HolderId id) const;
+
+  // Each adds an observer.
+  using Observer = std::function<void(const FleetMember&)>;
+  // A new connection, before its first message. The holder may have restarted, with any disk.
+  void on_connect(Observer observer);
+  // The connection is gone, and with it all that was asked over it.
+  void on_disconnect(Observer observer);
+  // `liveness` has changed, or the member is new.
+  void on_liveness(Observer observer);
+  // Sets the one taker of heartbeats and reports.
+  void on_news(std::function<void(const FleetMember&, HolderNews&)> taker);
+  using RegionsObserver = std::function<void(const FleetMember&, const wire::Regions&)>;
+  void on_regions(RegionsObserver observer);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dlvr

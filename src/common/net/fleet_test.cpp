@@ -1,0 +1,133 @@
+#include "common/net/fleet.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "common/net/io_threads.h"
+#include "common/net/silence.h"
+#include "common/net/test_network.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Liveness;
+using testing::ElementsAre;
+
+Async<> send_heartbeats(ConnectionPtr gateway) {
+  wire::Load load;
+  load.set_speed(5);
+  for (; gateway->is_open(); co_await sleep_for(kHeartbeat / 4)) gateway->send(load);
+}
+
+class FleetTest : public TestNetwork {
+ protected:
+  Endpoint& join(HolderId id) {
+    const std::string name = "h" + std::to_string(id);
+    Endpoint& holder = add(Identity{name, Role::holder, "g1"});
+    holder.on_accept([this](const ConnectionPtr& gateway) {
+      gateway->send(wire::Regions());
+      spawn(loop_, send_heartbeats(gateway));
+    });
+    fleet_.set_member(id, name, "g1", holder.listen("127.0.0.1:0", Role::gateway));
+    run_until([&] { return fleet_.find(id)->load.speed() == 5 && fleet_.find(id)->round_trip > 0ms; });
+    return holder;
+  }
+
+  void record_changes() {
+    fleet_.on_liveness([this](const FleetMember& member) { changes_[member.id].push_back(member.liveness); });
+  }
+
+  Endpoint& gateway_ = add(Identity{"gw", Role::gateway, "g0"});
+  Fleet fleet_{gateway_};
+  std::map<HolderId, std::vector<Liveness>> changes_;
+};
+
+TEST_F(FleetTest, ABrokenConnectionIsDialledAgain) {
+  std::vector<std::string> events;
+  fleet_.on_connect([&](const FleetMember&) { events.emplace_back("connect"); });
+  fleet_.on_regions([&](const FleetMember&, const wire::Regions&) { events.emplace_back("regions"); });
+  fleet_.on_disconnect([&](const FleetMember&) { events.emplace_back("disconnect"); });
+  join(1);
+  record_changes();
+  fleet_.connection(1)->close();
+  run_until([&] { return changes_[1].size() == 2 && events.size() == 5; });
+  EXPECT_THAT(changes_[1], ElementsAre(failed, live));
+  EXPECT_THAT(events, ElementsAre("connect", "regions", "disconnect", "connect", "regions"));
+}
+
+TEST_F(FleetTest, ASilentHolderIsAvoidedAndThenBlamed) {
+  Endpoint& cut = join(1);
+  join(2);
+  record_changes();
+  cut.link().set_cut(true);
+  run_until([&] { return fleet_.find(1)->liveness == failed; });
+  EXPECT_EQ(reason_of([&] { fleet_.connection(1); }), "holder_down");
+  cut.link().set_cut(false);
+  run_until([&] { return fleet_.is_live(1); });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, failed, live));
+  EXPECT_THAT(changes_[2], ElementsAre());
+}
+
+TEST_F(FleetTest, AGatewayThatIsCutOffBlamesNobody) {
+  join(1);
+  join(2);
+  record_changes();
+  gateway_.link().set_cut(true);
+  run(sleep_for(2500ms));
+  gateway_.link().set_cut(false);
+  run(sleep_for(300ms));
+  EXPECT_TRUE(changes_.empty());
+}
+
+TEST_F(FleetTest, AStalledThreadOfTheGatewayIsNotBlamedOnItsHolders) {
+  for (HolderId id = 1; id <= 5; ++id) join(id);
+  record_changes();
+  std::atomic<bool> resumed = false;
+  asio::post(asio::use_service<IoThreads>(loop_).next().loop(), [&] {
+    std::this_thread::sleep_for(2500ms);
+    resumed = true;
+  });
+  run_until([&] { return resumed.load(); });
+  run(sleep_for(300ms));
+  EXPECT_TRUE(changes_.empty());
+}
+
+TEST_F(FleetTest, MoreHoldersThanAreDialledAtOnceAreAllMet) {
+  Endpoint& holder = join(0);
+  const std::string address = holder.listen("127.0.0.1:0", Role::gateway);
+  for (HolderId id = 1; id <= 300; ++id) fleet_.set_member(id, "h0", "g1", address);
+  run_until([&] { return fleet_.has_met_all(); });
+  for (const FleetMember* member : fleet_.members()) EXPECT_NE(member->liveness, failed);
+}
+
+TEST_F(FleetTest, AllAreMetOnlyOnceEachHasAnsweredOrFailed) {
+  record_changes();
+  Endpoint& stalled = add(Identity{"h2", Role::holder, "g1"});
+  stalled.link().set_cut(true);
+  fleet_.set_member(2, "h2", "g1", stalled.listen("127.0.0.1:0", Role::gateway));
+  EXPECT_TRUE(fleet_.find(2)->is_being_dialled());
+  EXPECT_FALSE(fleet_.has_met_all());
+  join(1);
+  run_until([&] { return fleet_.has_met_all(); });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, live));
+  EXPECT_THAT(changes_[2], ElementsAre(quiet, failed));
+  fleet_.set_member(3, "h3", "g1", "127.0.0.1:1");
+  EXPECT_TRUE(fleet_.has_met_all());
+}
+
+TEST(ListeningClock, APauseOfTheGatewayCountsAsOneTick) {
+  ListeningClock clock(Time{});
+  EXPECT_EQ(clock.tick(Time(30s), Time(30s)), ListeningClock::kTick);
+}
+
+TEST(ListeningClock, ALongDeafnessCountsAtLast) {
+  ListeningClock clock(Time{});
+  Duration counted{};
+  for (Time now{}; now < Time(15s); now += ListeningClock::kTick) counted += clock.tick(now, Time());
+  EXPECT_NEAR(to_seconds(counted), 5, 0.2);
+}
+
+}  // namespace
+}  // namespace dlvr

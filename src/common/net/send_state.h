@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace dlvr {
+
+// What the kernel knows of a TCP socket's sending.
+struct SendState {
+  static SendState of(int socket);
+
+  int64_t unsent_bytes = 0;
+  uint64_t held_by_peer_us = 0;  // How long, in all, the peer's receive window has been full.
+};
+
+}  // namespace dlvr

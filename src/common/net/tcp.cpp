@@ -1,0 +1,55 @@
+#include "common/net/tcp.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+
+#include "common/base/fault.h"
+#include "common/net/address.h"
+#include "common/net/resolve.h"
+
+namespace dlvr {
+namespace {
+
+using asio::ip::tcp;
+
+Async<> accept_all(tcp::acceptor acceptor, std::function<Async<>(tcp::socket)> serve) {
+  for (;;) {
+    boost::system::error_code error;
+    tcp::socket socket = co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));
+    if (error) {
+      spdlog::warn("cannot accept a connection: {}", error.message());
+      co_await sleep_for(std::chrono::milliseconds(100));
+    } else {
+      spawn(acceptor.get_executor(), serve(std::move(socket)));
+    }
+  }
+}
+
+}  // namespace
+
+std::string listen_tcp(asio::io_context& loop, const std::string& address, std::function<Async<>(tcp::socket)> serve) {
+  HostPort where = HostPort::parse(address);
+  try {
+    tcp::acceptor acceptor(
+        loop, *tcp::resolver(loop).resolve(where.host, std::to_string(where.port), tcp::resolver::passive));
+    where.port = acceptor.local_endpoint().port();
+    spawn(loop, accept_all(std::move(acceptor), std::move(serve)));
+    return where.to_string();
+  } catch (const boost::system::system_error& error) {
+    throw Fault(FaultKind::unavailable, "cannot_listen", "cannot listen on " + address + ": " + error.code().message());
+  }
+}
+
+Async<> connect_tcp(tcp::socket& socket, std::string address) {
+  const std::vector<tcp::endpoint> endpoints = co_await resolve_host(HostPort::parse(address));
+  co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
+}
+
+void prefer_bbr(tcp::socket& socket) {
+  constexpr std::string_view kName = "bbr";
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+}
+
+}  // namespace dlvr

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include <functional>
+#include <string>
+
+#include "common/net/async.h"
+
+namespace dlvr {
+
+// Spawns `serve` for each connection, for as long as the loop runs. Gives the address that it listens on, which tells
+// the port if 0 was asked for. Throws a Fault if it cannot listen there.
+std::string listen_tcp(asio::io_context& loop, const std::string& address,
+                       std::function<Async<>(asio::ip::tcp::socket)> serve);
+
+// Throws a system_error.
+Async<> connect_tcp(asio::ip::tcp::socket& socket, std::string address);
+
+// For connections that carry frames. CUBIC starts slowly again after each pause, and all but stops at 1% loss. Copies
+// between holders keep the system's choice, since BBR would fill a slow link's queue and drop frames' packets. It is
+// only a wish: without the module tcp_bbr nothing changes.
+void prefer_bbr(asio::ip::tcp::socket& socket);
+
+}  // namespace dlvr

@@ -1,0 +1,138 @@
+#include "common/node/node.h"
+
+#include <boost/asio/signal_set.hpp>
+#include <malloc.h>
+#include <openssl/crypto.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <fstream>
+#include <sstream>
+
+#include "common/base/check.h"
+#include "common/base/fault.h"
+#include "common/node/process.h"
+
+namespace dlvr {
+namespace {
+
+Credentials start(const NodeConfig& config) {
+  become_node(config);
+  Credentials credentials = CredentialFiles::of_cluster(config.keys_dir).load();
+  const Identity identity = credentials.identity();
+  if (identity != Identity{config.name, config.role, config.group}) {
+    throw Fault(FaultKind::bad_input, "bad_config",
+                fmt::format("name, role and group must match the keys, which are those of {} {} in group '{}'",
+                            to_string(identity.role), identity.name, identity.group));
+  }
+  return credentials;
+}
+
+double resident_bytes() {
+  double total_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
+  return resident_pages * sysconf(_SC_PAGESIZE);
+}
+
+void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
+  const auto count = [&fleet](auto counts) {
+    return [&fleet, counts] { return static_cast<double>(std::ranges::count_if(fleet.members(), counts)); };
+  };
+  using enum Liveness;
+  for (const auto& [state, name] : {std::pair(live, "live"), {quiet, "quiet"}, {failed, "failed"}}) {
+    metrics.gauge("dlvr_holders", "Member holders, as this gateway sees them.",
+                  count([state](const FleetMember* member) { return member->liveness == state; }),
+                  fmt::format(R"(state="{}")", name));
+  }
+  metrics.gauge("dlvr_holders_ready", "Live holders whose speed is known.",
+                count([](const FleetMember* member) { return member->liveness == live && member->load.speed() > 0; }));
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config)
+    : config_(std::move(config)),
+      endpoint_(loop_, start(config_), {.mbit_s = config_.injected.link_mbit, .rtt_ms = config_.injected.rtt_ms}) {
+  for (const std::string& name : config_.revoked) endpoint_.revoke(name);
+  if (config_.role == Role::gateway) fleet_ = std::make_unique<Fleet>(endpoint_);
+  add_own_metrics();
+  if (!config_.status_listen.empty()) {
+    serve_status(loop_, config_.status_listen, [this](const StatusRequest& request) { return answer(request); });
+  }
+}
+
+Node::~Node() = default;
+
+Fleet& Node::fleet() {
+  DLVR_CHECK(fleet_ != nullptr);
+  return *fleet_;
+}
+
+void Node::add_health_check(std::function<std::string()> problem) { health_checks_.push_back(std::move(problem)); }
+
+void Node::add_own_metrics() {
+  metrics_.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes);
+  metrics_.gauge("dlvr_heap_bytes", "Memory that is allocated, without what the allocator keeps for later.", [] {
+    const struct mallinfo2 heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  });
+  metrics_.gauge("dlvr_cpu_seconds", "CPU time used since the start.",
+                 [] { return 1.0 * std::clock() / CLOCKS_PER_SEC; });
+  metrics_.gauge("dlvr_node_connections", "Open connections to other nodes and to ingest clients.",
+                 [this] { return endpoint_.connection_count(); });
+  if (fleet_) add_fleet_metrics(metrics_, *fleet_);
+}
+
+StatusAnswer Node::answer(const StatusRequest& request) {
+  if (request.path == "/metrics") return {200, metrics_.text()};
+  if (request.path == "/fault") return inject_fault(request);
+  if (request.path != "/healthz") return {404, "try /metrics or /healthz\n"};
+  std::string problems;
+  for (const auto& check : health_checks_) {
+    if (const std::string problem = check(); !problem.empty()) problems += problem + "\n";
+  }
+  return problems.empty() ? StatusAnswer{200, "ok\n"} : StatusAnswer{503, problems};
+}
+
+StatusAnswer Node::inject_fault(const StatusRequest& request) {
+  const std::string& key = config_.injected.fault_key;
+  if (key.empty() || key.size() != request.token.size() ||
+      CRYPTO_memcmp(key.data(), request.token.data(), key.size()) != 0) {
+    return {403, "faults are off, or the key is wrong\n"};
+  }
+  std::string action;
+  double factor = 0;
+  std::istringstream(request.body) >> action >> factor;
+  if (action == "slow" && factor >= 1) {
+    fault_slowdown_ = factor;
+  } else if (action == "cut" || action == "heal") {
+    link().set_cut(action == "cut");
+  } else {
+    return {400, "say 'slow FACTOR', 'cut' or 'heal'\n"};
+  }
+  spdlog::info("injected fault: {}", request.body);
+  return {200, "ok\n"};
+}
+
+void Node::run() {
+  const bool is_holder = config_.role == Role::holder;
+  endpoint_.listen(config_.listen, is_holder ? Roles{Role::gateway, Role::holder, Role::anonymous} : Role::holder);
+  spdlog::info("{} in group {} listens on {}", to_string(config_.role), config_.group, config_.listen);
+  asio::signal_set signals(loop_, SIGTERM, SIGINT);
+  signals.async_wait([this](auto /*error*/, int /*signal*/) { loop_.stop(); });
+  try {
+    loop_.run();
+  } catch (const std::exception& error) {
+    spdlog::critical("stopping on a bug: {}", error.what());
+    spdlog::default_logger()->flush();
+    std::abort();
+  }
+  spdlog::info("stopping");
+  spdlog::default_logger()->flush();
+  std::_Exit(0);
+}
+
+}  // namespace dlvr

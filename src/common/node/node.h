@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/net/endpoint.h"
+#include "common/net/fleet.h"
+#include "common/node/config.h"
+#include "common/node/metrics.h"
+#include "common/node/status_port.h"
+
+namespace dlvr {
+
+// What every holder and gateway process has. Make one, make the services that use it, and call run():
+//
+//   Node node(NodeConfig::load(file, Role::holder));
+//   SomeService service(node);  // Adds its routes to node.router(), and spawns its coroutines on node.loop().
+//   node.run();
+//
+// It sets up spdlog's default logger, so code logs with spdlog::info and the like.
+class Node {
+ public:
+  // Loads the keys, creates `data_dir`, and opens the status port.
+  explicit Node(NodeConfig config);
+  ~Node();
+
+  const NodeConfig& config() const { return config_; }
+  asio::io_context& loop() { return loop_; }
+  Endpoint& endpoint() { return endpoint_; }
+  Router& router() { return endpoint_.router(); }
+  Link& link() { return endpoint_.link(); }
+  Metrics& metrics() { return metrics_; }
+
+  // Only a gateway has one. Whoever reads the catalog fills it.
+  Fleet& fleet();
+
+  // The factor of `dlvr fault slow`, on top of config().injected.slowdown. Safe on any thread.
+  const std::atomic<double>& fault_slowdown() const { return fault_slowdown_; }
+
+  // /healthz answers 200 while every check returns an empty string, and otherwise 503 with what they returned.
+  // `dlvr up` waits for that on every gateway.
+  void add_health_check(std::function<std::string()> problem);
+
+  // Listens on `listen`, and runs the loop on this thread. SIGTERM and SIGINT end the process on
+  // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
+  [[noreturn]] void run();
+
+ private:
+  void add_own_metrics();
+  StatusAnswer answer(const StatusRequest& request);
+  StatusAnswer inject_fault(const StatusRequest& request);
+
+  NodeConfig config_;
+  asio::io_context loop_{1};
+  Endpoint endpoint_;
+  Metrics metrics_;
+  std::unique_ptr<Fleet> fleet_;
+  std::atomic<double> fault_slowdown_ = 1;
+  std::vector<std::function<std::string()>> health_checks_;
+};
+
+}  // namespace dlvr

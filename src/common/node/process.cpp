@@ -1,0 +1,61 @@
+#include "common/node/process.h"
+
+#include <fcntl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/base/fault.h"
+#include "common/node/background_log.h"
+
+namespace dlvr {
+namespace {
+
+struct flock whole_file() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
+
+void lock_for_life(const std::filesystem::path& pid_file, const std::string& name) {
+  std::filesystem::create_directories(pid_file.parent_path());
+  const int descriptor = open(pid_file.c_str(), O_RDWR | O_CREAT, 0600);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), pid_file.string());
+  const struct flock lock = whole_file();
+  if (fcntl(descriptor, F_SETLK, &lock) != 0) throw Fault(FaultKind::conflict, "running", name + " is running already");
+}
+
+// A gateway that waits makes its frames late. Others cover for a holder that waits, and its lines must outlast a kill,
+// since they bear out the manifests' events.
+spdlog::sink_ptr log_sink(Role role) {
+  if (role == Role::gateway) return std::make_shared<BackgroundLog>(STDERR_FILENO);
+  return std::make_shared<spdlog::sinks::stderr_sink_mt>();
+}
+
+}  // namespace
+
+void become_node(const NodeConfig& config) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(config.name, log_sink(config.role)));
+  spdlog::set_pattern("%Y-%m-%dT%T.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(spdlog::level::from_str(config.log_level));
+
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  std::signal(SIGPIPE, SIG_IGN);
+
+  if (!config.pid_file.empty()) lock_for_life(config.pid_file, config.name);
+  std::filesystem::create_directories(config.data_dir);
+}
+
+std::optional<pid_t> running_pid(const std::filesystem::path& pid_file) {
+  const int descriptor = open(pid_file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  struct flock lock = whole_file();
+  // The id is 0 for a process in another namespace, and to kill() that would mean our own process group.
+  const bool held = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
+  close(descriptor);
+  return held ? std::optional(lock.l_pid) : std::nullopt;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,90 @@
+// What operators see of a cluster. Each struct converts to and from its JSON in the public API.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/protocol/region_status.h"
+
+namespace dlvr {
+
+// Each includes those before it.
+enum class Rights { read, write, admin };
+
+const char* to_string(Rights rights);
+Rights parse_rights(const std::string& text);  // Throws a Fault.
+void to_json(nlohmann::json& json, Rights rights);
+void from_json(const nlohmann::json& json, Rights& rights);
+
+// The bearer of a token.
+struct User {
+  std::string name;  // Empty for the cluster's own token, which has no per-user limits.
+  Rights rights = Rights::read;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(User, name, rights)
+
+struct BlockHolder {
+  std::string holder, group;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BlockHolder, holder, group)
+
+struct HolderStatus {
+  std::string name, group, address;
+  std::string state;  // "up", "slow" or "down".
+  bool draining = false;
+  double speed = 0, usual_speed = 0;  // In effort a second.
+  uint64_t free_bytes = 0, used_bytes = 0;
+  uint64_t copies = 0;  // On record. A draining holder with none can be switched off.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, speed, usual_speed, free_bytes,
+                                   used_bytes, copies)
+
+struct RepairStatus {
+  std::string director;            // The gateway that directs repair. Empty between two.
+  uint64_t blocks_short = 0;       // With fewer than three live copies, whether or not the grace period is over.
+  uint64_t blocks_unreadable = 0;  // With none.
+  uint64_t copies_to_make = 0;
+  double seconds_left = 0;
+  uint64_t copies_unrecorded = 0;  // On holders, of blocks that the catalog lacks. `dlvr recover` records them.
+  bool operator==(const RepairStatus&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
+                                   seconds_left, copies_unrecorded)
+
+struct CatalogRoomStatus {
+  uint64_t used_bytes = 0, limit_bytes = 0;
+  bool full = false;  // New datasets and uploads are refused.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogRoomStatus, used_bytes, limit_bytes, full)
+
+struct DatasetStatus {
+  uint32_t timesteps = 0, ready_timesteps = 0;
+  uint64_t disk_bytes = 0;                               // All copies and regions, as the holders last told.
+  uint64_t coarse_copies = 0, coarse_copies_wanted = 0;  // Of its ready timesteps' regions.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetStatus, timesteps, ready_timesteps, disk_bytes, coarse_copies,
+                                   coarse_copies_wanted)
+
+struct ClusterStatus {
+  bool catalog_up = false;
+  std::map<std::string, std::string> catalog_members;  // By address: "up", "joining", "damaged" or "down".
+  uint64_t datasets = 0, blocks = 0;
+  std::vector<std::string> gateways;  // Their URLs.
+  std::map<std::string, std::string> gateways_by_name;
+  std::vector<HolderStatus> holders;
+  RepairStatus repair;
+  RegionStatus regions;
+  CatalogRoomStatus catalog_room;
+  std::map<std::string, DatasetStatus> datasets_by_name;
+  nlohmann::json policy = nlohmann::json::object();    // The gateway's `policy` keys.
+  std::map<std::string, int64_t> certificates_expire;  // See gateway/cluster/certificates.h.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks, gateways,
+                                                gateways_by_name, holders, repair, regions, catalog_room,
+                                                datasets_by_name, policy, certificates_expire)
+
+}  // namespace dlvr

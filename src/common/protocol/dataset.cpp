@@ -1,0 +1,49 @@
+#include "common/protocol/dataset.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+
+#include "common/base/fault.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kMaxNameLength = 128;
+constexpr size_t kMaxLabelLength = 256;
+
+void require(bool holds, const std::string& message) {
+  if (!holds) throw Fault(FaultKind::bad_input, "bad_input", message);
+}
+
+bool is_alphanumeric(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0; }
+
+}  // namespace
+
+void validate_name(const std::string& name) {
+  const auto allowed = [](char c) { return is_alphanumeric(c) || c == '.' || c == '_' || c == '-'; };
+  require(
+      !name.empty() && name.size() <= kMaxNameLength && is_alphanumeric(name[0]) && std::ranges::all_of(name, allowed),
+      fmt::format("name: must be 1 to {} letters, digits, '.', '_' or '-', and start with a letter or a digit",
+                  kMaxNameLength));
+}
+
+void validate(const Dataset& dataset) {
+  validate_name(dataset.name);
+  validate(dataset.geometry);
+  require(dataset.timesteps >= 1 && dataset.timesteps <= kMaxTimesteps,
+          fmt::format("timesteps: must be 1 to {}", kMaxTimesteps));
+  const auto require_short = [](const std::string& label, const char* key) {
+    require(label.size() <= kMaxLabelLength, fmt::format("{}: longer than {} bytes", key, kMaxLabelLength));
+  };
+  require_short(dataset.field, "field");
+  require_short(dataset.units, "units");
+  require_short(dataset.length_units, "length_units");
+  require_short(dataset.time_units, "time_units");
+  require(dataset.times.empty() || dataset.times.size() == dataset.timesteps, "times: must have one for each timestep");
+  require(std::ranges::all_of(dataset.times, [](double time) { return std::isfinite(time); }), "times: must be finite");
+}
+
+}  // namespace dlvr

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/volume/geometry.h"
+
+namespace dlvr {
+
+// A dataset as its creator describes it. Only appending changes it, which adds to `timesteps` and `times`.
+struct Dataset {
+  std::string name;
+  Geometry geometry;
+  uint32_t timesteps = 1;
+  std::string field;                     // What the values measure, such as "density". May be empty.
+  std::string units;                     // May be empty.
+  std::vector<double> times;             // Each timestep's simulation time, or none.
+  std::string length_units, time_units;  // May be empty.
+  bool operator==(const Dataset&) const = default;
+};
+
+struct DatasetState {
+  Dataset description;
+  DatasetId id = 0;
+  std::vector<uint32_t> ready;  // The timesteps whose blocks are all saved, rising.
+};
+
+constexpr uint32_t kMaxTimesteps = 100'000;
+
+// Throws a Fault that names the field.
+void validate(const Dataset& dataset);
+
+// For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
+void validate_name(const std::string& name);
+
+}  // namespace dlvr

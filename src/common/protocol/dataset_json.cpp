@@ -1,0 +1,67 @@
+#include "common/protocol/dataset_json.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace dlvr {
+
+Dataset dataset_from_json(const std::string& name, const Json& json) {
+  const JsonField field(json);
+  field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
+                    "time_units", "times", "id", "ready"});
+  if (const auto stated = field.find("name"); stated && stated->text() != name) {
+    stated->refuse("must be the name in the URL");
+  }
+  Dataset dataset{.name = name};
+  const auto shape = field["shape"].items(3, 3);
+  for (int axis = 0; axis < 3; ++axis) dataset.geometry.shape[axis] = shape[axis].integer(1, INT32_MAX);
+  dataset.geometry.block = field["block"].integer(16, 256);
+  dataset.timesteps = field["timesteps"].integer(1, kMaxTimesteps);
+  if (const auto origin = field.find("origin")) dataset.geometry.origin = origin->vec3();
+  if (const auto spacing = field.find("spacing")) dataset.geometry.spacing = spacing->vec3();
+  if (const auto measured = field.find("field")) dataset.field = measured->text();
+  if (const auto units = field.find("units")) dataset.units = units->text();
+  if (const auto units = field.find("length_units")) dataset.length_units = units->text();
+  if (const auto units = field.find("time_units")) dataset.time_units = units->text();
+  if (const auto times = field.find("times")) {
+    for (const JsonField& time : times->items()) dataset.times.push_back(time.number());
+  }
+  validate(dataset);
+  return dataset;
+}
+
+Json to_json(const Dataset& dataset) {
+  const Geometry& geometry = dataset.geometry;
+  return {{"name", dataset.name},
+          {"shape", geometry.shape},
+          {"block", geometry.block},
+          {"timesteps", dataset.timesteps},
+          {"origin", to_json(geometry.origin)},
+          {"spacing", to_json(geometry.spacing)},
+          {"field", dataset.field},
+          {"units", dataset.units},
+          {"length_units", dataset.length_units},
+          {"time_units", dataset.time_units},
+          {"times", dataset.times}};
+}
+
+std::string id_text(DatasetId id) { return fmt::format("{:016x}", id); }
+
+DatasetId dataset_id_from_json(const JsonField& field) {
+  const std::string& text = field.text();
+  DatasetId id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (error != std::errc() || end != text.data() + text.size())
+    field.refuse("must be the id of a dataset's description");
+  return id;
+}
+
+Json to_json(const DatasetState& state) {
+  Json json = to_json(state.description);
+  json["id"] = id_text(state.id);
+  json["ready"] = state.ready;
+  return json;
+}
+
+}  // namespace dlvr

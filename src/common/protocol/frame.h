@@ -1,0 +1,64 @@
+// A frame as its user sees it: the request, and the manifest that comes with the picture.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/view/view.h"
+
+namespace dlvr {
+
+constexpr int kMinLimitMs = 100, kMaxLimitMs = 600'000;
+
+// How long after its limit a frame may still arrive.
+constexpr int kGraceMs = 200;
+
+// A request with every default filled in.
+struct FrameRequest {
+  std::string dataset;
+  uint32_t timestep = 0;
+  int limit_ms = 0;
+  View view;
+  bool full_detail = false;  // Aim at level 0 whatever the load, using only time that interactive frames leave.
+  // JSON: the camera and the transfer function as they were given, where that was not in full. Empty if both were.
+  std::string shorthand;
+  // Identifies the timestep's voxels, and where they lie. Empty in the frames of 0.2.0.
+  std::string data;
+};
+
+enum class EventKind { timeout, failure };
+
+// Times count from the request's arrival.
+struct Event {
+  EventKind kind = EventKind::timeout;
+  std::string holder;
+  Level level = 0;
+  std::vector<BlockId> blocks;
+  std::optional<int> sent_ms;
+  int ended_ms = 0;
+};
+
+// What kept a final frame from full detail.
+struct LimitedBy {
+  std::string cause;  // limit, load, disk, link, gateway or failed_holders.
+  int better_limit_ms = 0;
+};
+
+struct Manifest {
+  FrameRequest request;
+  std::optional<int64_t> seq;  // Only on a stream.
+  bool final = true;
+  // The visible blocks, the most important first.
+  std::vector<BlockId> ids;
+  std::vector<float> scores;
+  std::vector<Level> levels;
+  std::vector<Event> events;
+  std::optional<LimitedBy> limited_by;
+};
+
+// Defined in manifest.cpp.
+std::string to_json_text(const Manifest& manifest);
+
+}  // namespace dlvr

@@ -1,0 +1,102 @@
+#include "common/protocol/frame_json.h"
+
+namespace dlvr {
+namespace {
+
+Transfer read_transfer(const JsonField& field) {
+  field.allow_only({"scale", "unit_length", "points"});
+  return {field["scale"].one_of({"linear", "log"}) == 0 ? Scale::linear : Scale::log, field["unit_length"].number(),
+          read_points(field["points"])};
+}
+
+}  // namespace
+
+Camera read_camera(const JsonField& field) {
+  field.allow_only({"position", "target", "up", "fov_deg", "ortho_height"});
+  const auto fov = field.find("fov_deg"), height = field.find("ortho_height");
+  if (fov.has_value() == height.has_value()) field.refuse("must have either fov_deg or ortho_height, and not both");
+  return {field["position"].vec3(), field["target"].vec3(), field["up"].vec3(),
+          fov ? Lens::perspective : Lens::orthographic, (fov ? fov : height)->number()};
+}
+
+std::vector<TransferPoint> read_points(const JsonField& field) {
+  std::vector<TransferPoint> points;
+  for (const JsonField& point : field.items(1, kMaxTransferPoints)) {
+    const auto parts = point.items(5, 5);
+    points.push_back({parts[0].number(), {parts[1].number(), parts[2].number(), parts[3].number()}, parts[4].number()});
+  }
+  return points;
+}
+
+FrameRequest request_from_json(const Json& json) {
+  const JsonField field(json);
+  field.allow_only({"dataset", "timestep", "limit_ms", "width", "height", "camera", "transfer", "clip", "background",
+                    "full_detail"});
+  FrameRequest request;
+  request.dataset = field["dataset"].text();
+  request.timestep = field["timestep"].integer(0, UINT32_MAX);
+  request.limit_ms = field["limit_ms"].integer(kMinLimitMs, kMaxLimitMs);
+  if (const auto full_detail = field.find("full_detail")) request.full_detail = full_detail->boolean();
+
+  View& view = request.view;
+  view.width = field["width"].integer(1, kMaxImageSide);
+  view.height = field["height"].integer(1, kMaxImageSide);
+  view.camera = read_camera(field["camera"]);
+  view.transfer = read_transfer(field["transfer"]);
+  if (const auto clip = field.find("clip")) {
+    clip->allow_only({"min", "max"});
+    view.clip = Box{(*clip)["min"].vec3(), (*clip)["max"].vec3()};
+    for (int axis = 0; axis < 3; ++axis) {
+      if (view.clip->min[axis] > view.clip->max[axis]) (*clip)["min"].refuse("must not be above clip.max");
+    }
+  }
+  if (const auto background = field.find("background")) view.background = background->vec3();
+  validate(view);
+  return request;
+}
+
+Json to_json(const Camera& camera) {
+  return {{"position", to_json(camera.position)},
+          {"target", to_json(camera.target)},
+          {"up", to_json(camera.up)},
+          {camera.lens == Lens::perspective ? "fov_deg" : "ortho_height", camera.opening}};
+}
+
+Json to_json(const Transfer& transfer) {
+  Json points = Json::array();
+  for (const auto& [value, colour, opacity] : transfer.points) {
+    points.push_back({value, colour[0], colour[1], colour[2], opacity});
+  }
+  return {{"scale", transfer.scale == Scale::log ? "log" : "linear"},
+          {"unit_length", transfer.unit_length},
+          {"points", std::move(points)}};
+}
+
+Json to_json(const FrameRequest& request) {
+  const View& view = request.view;
+  Json json = {{"dataset", request.dataset},
+               {"timestep", request.timestep},
+               {"limit_ms", request.limit_ms},
+               {"width", view.width},
+               {"height", view.height},
+               {"camera", to_json(view.camera)},
+               {"transfer", to_json(view.transfer)},
+               {"background", view.background}};
+  if (view.clip) json["clip"] = {{"min", to_json(view.clip->min)}, {"max", to_json(view.clip->max)}};
+  if (request.full_detail) json["full_detail"] = true;
+  return json;
+}
+
+Json refusal_json(const Fault& fault) {
+  Json json = {{"status", "refused"}, {"reason", fault.reason}, {"message", fault.what()}};
+  if (const auto* no_time = dynamic_cast<const NoTime*>(&fault)) json["retry_limit_ms"] = no_time->retry_limit_ms;
+  return json;
+}
+
+NoTime::NoTime(int retry_limit_ms)
+    : Fault(FaultKind::unavailable, "no_time",
+            "at this load even the coarsest picture needs more time: try a limit of " + std::to_string(retry_limit_ms) +
+                " ms"),
+      retry_limit_ms(retry_limit_ms) {}
+
+}  // namespace dlvr

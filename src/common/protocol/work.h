@@ -1,0 +1,142 @@
+// What a gateway asks of a holder for a frame, and what comes back.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+#include "common/protocol/brick_key.h"
+#include "common/view/stripe.h"
+#include "common/view/view.h"
+
+namespace dlvr {
+
+using FrameId = uint64_t;  // Unique within one gateway process.
+using TaskId = uint32_t;   // Unique within one frame.
+
+// A holder does urgent work first and background work last, and within each kind, earlier deadlines first.
+enum class Priority : uint8_t {
+  urgent,      // Floors, and backups near a deadline.
+  pressing,    // Normal work that is due soon. It is told apart only so that its wait can be forecast.
+  normal,      // Refinement.
+  background,  // Refinement and heavy floors with a long limit, and work beyond its user's share.
+};
+constexpr int kPriorities = 4;
+
+constexpr Priority priority_when_due_in(Duration time_left, Priority priority) {
+  if (priority != Priority::pressing && priority != Priority::normal) return priority;
+  return time_left < std::chrono::milliseconds(800) ? Priority::pressing : Priority::normal;
+}
+
+// What all the tasks of a frame share.
+struct Subject {
+  TimestepKey timestep;
+  Geometry geometry;
+  View view;
+  Fingerprint content = 0;  // See RegionKey.
+};
+
+// A holder to borrow tiles from. The scheduler gives its id, and the rest is filled in on the way out.
+struct Lender {
+  HolderId id = 0;
+  std::string name, address, ticket;
+};
+
+enum class Purpose : uint8_t {
+  draw,
+  fetch_seen,   // Only borrow the tiles that drawing it would take, for later frames. It gets no answer.
+  fetch_whole,  // The same, for every tile of its blocks.
+};
+
+// Some stripes of one partial image.
+struct Task {
+  TaskId id = 0;
+  Priority priority = Priority::normal;
+  Duration time_left{};  // The holder hands back what it finds that it cannot draw within this.
+  IndexBox blocks;
+  std::shared_ptr<const std::vector<Level>> levels;  // For each block of the box.
+  Level region = 0;                       // The finest level of the region to draw from, or 0 for whole blocks.
+  std::vector<Fingerprint> fingerprints;  // With whole blocks: of each one that is drawn.
+  StripeMask stripes = 0;
+  int first_stripe = 0, end_stripe = 0;
+  float effort = 0;             // As the gateway expects it.
+  bool thrifty = false;         // Whether to spend more time on packing, for fewer bytes.
+  float bytes = 0;              // Of the result, as the gateway expects them.
+  std::vector<Lender> lenders;  // If there are any, its blocks are borrowed from them, the first one first.
+  Purpose purpose = Purpose::draw;
+};
+
+// What a holder spends on a task besides drawing it: messages, look-ups and set-up.
+constexpr double kEffortPerTask = 50'000;
+
+// How many blocks are drawn at each level.
+using LevelCounts = std::array<int, kLevels>;
+
+struct Order {
+  FrameId frame = 0;
+  std::shared_ptr<const Subject> subject;
+  std::vector<Task> tasks;
+};
+
+enum class ResultKind : uint8_t {
+  progress,    // More of this task follows.
+  drawn,       // The last of it.
+  declined,    // By the holder's measurements, the rest could not be drawn in time.
+  absent,      // A copy is absent or damaged.
+  unreadable,  // The holder's disk failed a read, which may pass.
+};
+
+struct TaskResult {
+  FrameId frame = 0;
+  TaskId task = 0;
+  ResultKind kind = ResultKind::drawn;
+  StripeMask stripes = 0;  // Those in `packed`, whatever the kind.
+  std::string packed;
+  float effort = 0;  // What they took.
+  // Known only at the gateway: the size of stripes that went to blenders. `packed` then only refers to them.
+  size_t bytes_elsewhere = 0;
+};
+
+// Those that a holder has in memory, and those that its read backlog counts.
+struct LargeBricks {
+  static constexpr size_t kMostListed = 256;
+  std::vector<BrickTag> warm, coming;
+
+  void sort() {
+    std::ranges::sort(warm);
+    std::ranges::sort(coming);
+  }
+};
+
+// What it has lately taken to get bricks of one class, for each byte that the whole brick has as floats.
+struct ReadCost {
+  float disk_s = 0, effort = 0;
+  float misses = 0;  // The share of the bricks that took the disk at all.
+};
+
+// Each level of a block, and then each of a region.
+constexpr int kReadClasses = 2 * kLevels;
+constexpr int read_class(Level region, Level level) { return (region ? kLevels : 0) + level; }
+
+// A warm brick may still lack some of the tiles that a view needs. Small bricks are never listed, so all count as cold.
+struct ReadCosts {
+  std::array<ReadCost, kReadClasses> cold{}, warm{};
+};
+
+// A holder's measurements of itself.
+struct HolderLoad {
+  double speed = 0, usual_speed = 0;  // Effort a second.
+  // For the processor, and for the disk. Each counts the earlier priorities too.
+  std::array<double, kPriorities> backlog_s{}, read_backlog_s{};
+  ReadCosts reads;
+  LargeBricks bricks;           // These travel apart from the rest: see report_wire.h.
+  double link_bytes_per_s = 0;  // What the holder can send, to all gateways together. 0 while it is unknown.
+  double unsent_bytes = 0;      // Of results that are drawn and wait for the link.
+  // Of the results that are still to be drawn. Each counts the earlier priorities too.
+  std::array<double, kPriorities> backlog_bytes{};
+};
+
+}  // namespace dlvr

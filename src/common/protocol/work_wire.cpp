@@ -1,0 +1,260 @@
+#include "common/protocol/work_wire.h"
+
+#include <algorithm>
+
+#include "common/base/hash.h"
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+using Doubles = google::protobuf::RepeatedField<double>;
+
+constexpr int kNumbersPerPoint = 5;
+constexpr uint32_t kRunUnit = 8;
+constexpr double kMostBytes = 1e12;
+
+void add(Doubles& numbers, const std::array<double, 3>& v) { numbers.Add(v.begin(), v.end()); }
+Vec3 vec_at(const Doubles& numbers, int at) { return {{numbers[at], numbers[at + 1], numbers[at + 2]}}; }
+
+// Bounds a peer's measurement, NaN included, so that no sum of them overflows a Duration.
+double bounded(double value, double most) { return value > 0 ? std::min(value, most) : 0; }
+
+wire::Transfer encode_transfer(const Transfer& transfer) {
+  wire::Transfer message;
+  message.set_log(transfer.scale == Scale::log);
+  message.set_unit_length(transfer.unit_length);
+  for (const TransferPoint& point : transfer.points) {
+    message.add_points(point.value);
+    add(*message.mutable_points(), point.colour);
+    message.add_points(point.opacity);
+  }
+  return message;
+}
+
+Transfer decode_transfer(const wire::Transfer& message) {
+  require_wire(message.points_size() % kNumbersPerPoint == 0, "transfer function");
+  Transfer transfer{message.log() ? Scale::log : Scale::linear, message.unit_length(), {}};
+  for (int at = 0; at < message.points_size(); at += kNumbersPerPoint) {
+    transfer.points.push_back({message.points(at), vec_at(message.points(), at + 1), message.points(at + 4)});
+  }
+  return transfer;
+}
+
+void encode_view(const View& view, wire::View& message) {
+  message.set_width(view.width);
+  message.set_height(view.height);
+  for (const Vec3& v : {view.camera.position, view.camera.target, view.camera.up}) add(*message.mutable_camera(), v);
+  message.set_orthographic(view.camera.lens == Lens::orthographic);
+  message.set_opening(view.camera.opening);
+  if (view.clip) {
+    add(*message.mutable_clip(), view.clip->min);
+    add(*message.mutable_clip(), view.clip->max);
+  }
+}
+
+View decode_view(const wire::View& message, const Transfer& transfer) {
+  require_wire(message.camera_size() == 9 && (message.clip_size() == 0 || message.clip_size() == 6), "view");
+  View view{.width = message.width(), .height = message.height(), .transfer = transfer};
+  view.camera = {vec_at(message.camera(), 0), vec_at(message.camera(), 3), vec_at(message.camera(), 6),
+                 message.orthographic() ? Lens::orthographic : Lens::perspective, message.opening()};
+  if (message.clip_size()) view.clip = Box{vec_at(message.clip(), 0), vec_at(message.clip(), 3)};
+  validate(view);
+  return view;
+}
+
+void encode_task(const Task& task, wire::Task& message) {
+  message.set_id(task.id);
+  message.set_priority(static_cast<uint32_t>(task.priority));
+  message.set_time_left_ms(std::max<int64_t>(task.time_left / std::chrono::milliseconds(1), 0));
+  for (const Index3& corner : {task.blocks.low, task.blocks.high}) {
+    message.mutable_blocks()->Add(corner.begin(), corner.end());
+  }
+  for (auto run = task.levels->begin(); run != task.levels->end();) {
+    const auto end = std::find_if(run, task.levels->end(), [&](Level level) { return level != *run; });
+    message.add_level_runs(kRunUnit * (end - run) + *run + 1);
+    run = end;
+  }
+  message.mutable_fingerprints()->Add(task.fingerprints.begin(), task.fingerprints.end());
+  message.set_region(task.region);
+  message.set_stripes(task.stripes);
+  message.set_first_stripe(task.first_stripe);
+  message.set_end_stripe(task.end_stripe);
+  message.set_effort(task.effort);
+  message.set_thrifty(task.thrifty);
+  message.set_bytes(task.bytes);
+  for (const Lender& lender : task.lenders) {
+    wire::Lender& added = *message.add_lenders();
+    added.set_name(lender.name);
+    added.set_address(lender.address);
+    added.set_ticket(lender.ticket);
+  }
+  message.set_purpose(static_cast<uint32_t>(task.purpose));
+}
+
+IndexBox decode_blocks(const wire::Task& message, const Geometry& geometry) {
+  require_wire(message.blocks_size() == 6 && message.region() <= kCoarsest, "task");
+  IndexBox blocks;
+  for (int axis = 0; axis < 3; ++axis) {
+    blocks.low[axis] = message.blocks(axis);
+    blocks.high[axis] = message.blocks(3 + axis);
+    require_wire(blocks.low[axis] < blocks.high[axis], "box of blocks");
+  }
+  require_wire(geometry.grid().contains(blocks), "box of blocks");
+  const Level region = message.region();
+  require_wire(!region || geometry.cell_around(blocks.low, region_edge(geometry.block, region)).contains(blocks),
+               "region");
+  return blocks;
+}
+
+std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
+  std::vector<Level> levels;
+  for (const uint32_t run : message.level_runs()) {
+    const Level level = static_cast<int>(run % kRunUnit) - 1;
+    require_wire(level == kMissing || (level >= static_cast<Level>(message.region()) && level <= kCoarsest), "level");
+    require_wire(std::ssize(levels) + run / kRunUnit <= count, "run of levels");
+    levels.insert(levels.end(), run / kRunUnit, level);
+  }
+  const int64_t drawn = count - std::ranges::count(levels, kMissing);
+  require_wire(std::ssize(levels) == count && message.fingerprints_size() == (message.region() ? 0 : drawn), "task");
+  return levels;
+}
+
+std::vector<Lender> decode_lenders(const wire::Task& message) {
+  require_wire(message.lenders().empty() ? message.purpose() == 0 : message.region() == 0, "list of lenders");
+  require_wire(message.purpose() <= static_cast<uint32_t>(Purpose::fetch_whole), "purpose");
+  std::vector<Lender> lenders;
+  for (const wire::Lender& lender : message.lenders())
+    lenders.push_back({0, lender.name(), lender.address(), lender.ticket()});
+  return lenders;
+}
+
+Task decode_task(const wire::Task& message, const Subject& subject) {
+  require_wire(message.priority() < kPriorities && message.stripes() && message.first_stripe() < message.end_stripe() &&
+                   message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.height)),
+               "task");
+  const IndexBox blocks = decode_blocks(message, subject.geometry);
+  return {.id = message.id(),
+          .priority = static_cast<Priority>(message.priority()),
+          .time_left = std::chrono::milliseconds(message.time_left_ms()),
+          .blocks = blocks,
+          .levels = std::make_shared<const std::vector<Level>>(decode_levels(message, blocks.count())),
+          .region = static_cast<Level>(message.region()),
+          .fingerprints = {message.fingerprints().begin(), message.fingerprints().end()},
+          .stripes = message.stripes(),
+          .first_stripe = static_cast<int>(message.first_stripe()),
+          .end_stripe = static_cast<int>(message.end_stripe()),
+          .effort = static_cast<float>(bounded(message.effort(), 1e14)),
+          .thrifty = message.thrifty(),
+          .bytes = static_cast<float>(bounded(message.bytes(), kMostBytes)),
+          .lenders = decode_lenders(message),
+          .purpose = static_cast<Purpose>(message.purpose())};
+}
+
+}  // namespace
+
+wire::Order OrderEncoder::encode(const Order& order) {
+  const Subject& subject = *order.subject;
+  wire::Order message;
+  message.set_frame(order.frame);
+  *message.mutable_timestep() = to_wire(subject.timestep);
+  *message.mutable_geometry() = to_wire(subject.geometry);
+  message.set_content(subject.content);
+  encode_view(subject.view, *message.mutable_view());
+
+  const Transfer& transfer = subject.view.transfer;
+  const uint64_t hash =
+      checksum(std::as_bytes(std::span(transfer.points)),
+               scramble(std::bit_cast<uint64_t>(transfer.unit_length)) + (transfer.scale == Scale::log));
+  uint32_t slot = std::ranges::find(hashes_, std::optional(hash)) - hashes_.begin();
+  if (slot == kTransferSlots) {
+    slot = next_slot_++ % kTransferSlots;
+    hashes_[slot] = hash;
+    *message.mutable_view()->mutable_transfer() = encode_transfer(transfer);
+  }
+  message.mutable_view()->set_transfer_slot(slot);
+
+  for (const Task& task : order.tasks) encode_task(task, *message.add_tasks());
+  return message;
+}
+
+Order OrderDecoder::decode(const wire::Order& message) {
+  const wire::View& view = message.view();
+  require_wire(view.transfer_slot() < kTransferSlots, "transfer slot");
+  if (view.has_transfer()) transfers_[view.transfer_slot()] = decode_transfer(view.transfer());
+  Order order{message.frame(),
+              std::make_shared<const Subject>(from_wire(message.timestep()), from_wire(message.geometry()),
+                                              decode_view(view, transfers_[view.transfer_slot()]), message.content())};
+  for (const wire::Task& task : message.tasks()) order.tasks.push_back(decode_task(task, *order.subject));
+  return order;
+}
+
+wire::Load to_wire(const HolderLoad& load) {
+  wire::Load message;
+  message.set_speed(load.speed);
+  message.set_usual_speed(load.usual_speed);
+  message.mutable_reads()->Reserve(sizeof load.reads / sizeof(float));
+  for (const auto* costs : {&load.reads.cold, &load.reads.warm}) {
+    for (const ReadCost& cost : *costs) {
+      for (const float figure : {cost.disk_s, cost.effort, cost.misses}) message.add_reads(figure);
+    }
+  }
+  message.set_urgent_backlog_s(load.backlog_s[0]);
+  message.set_pressing_backlog_s(load.backlog_s[1]);
+  message.set_backlog_s(load.backlog_s[2]);
+  message.set_total_backlog_s(load.backlog_s[3]);
+  if (load.read_backlog_s.back() > 0)
+    message.mutable_read_backlog_s()->Add(load.read_backlog_s.begin(), load.read_backlog_s.end());
+  message.set_link_bytes_per_s(load.link_bytes_per_s);
+  message.set_unsent_bytes(load.unsent_bytes);
+  if (load.backlog_bytes.back() > 0)
+    message.mutable_backlog_bytes()->Add(load.backlog_bytes.begin(), load.backlog_bytes.end());
+  return message;
+}
+
+HolderLoad from_wire(const wire::Load& message) {
+  constexpr double kMostSpeed = 1e12, kMostBacklogSeconds = 3600;
+  HolderLoad load{.speed = bounded(message.speed(), kMostSpeed),
+                  .usual_speed = bounded(message.usual_speed(), kMostSpeed),
+                  .backlog_s = {bounded(message.urgent_backlog_s(), kMostBacklogSeconds),
+                                bounded(message.pressing_backlog_s(), kMostBacklogSeconds),
+                                bounded(message.backlog_s(), kMostBacklogSeconds),
+                                bounded(message.total_backlog_s(), kMostBacklogSeconds)},
+                  .link_bytes_per_s = bounded(message.link_bytes_per_s(), kMostBytes),
+                  .unsent_bytes = bounded(message.unsent_bytes(), kMostBytes)};
+  int figures = 0;
+  const auto next = [&](double most) -> float {
+    return figures < message.reads_size() ? bounded(message.reads(figures++), most) : 0;
+  };
+  for (auto* costs : {&load.reads.cold, &load.reads.warm}) {
+    for (ReadCost& cost : *costs) cost = {next(1e-3), next(1e3), next(1)};
+  }
+  for (int n = 0; n < std::min(message.backlog_bytes_size(), kPriorities); ++n)
+    load.backlog_bytes[n] = bounded(message.backlog_bytes(n), kMostBytes);
+  for (int n = 0; n < std::min(message.read_backlog_s_size(), kPriorities); ++n)
+    load.read_backlog_s[n] = bounded(message.read_backlog_s(n), kMostBacklogSeconds);
+  return load;
+}
+
+wire::TaskResult to_wire(TaskResult result) {
+  wire::TaskResult message;
+  message.set_frame(result.frame);
+  message.set_task(result.task);
+  message.set_kind(static_cast<uint32_t>(result.kind));
+  message.set_stripes(result.stripes);
+  message.set_packed(std::move(result.packed));
+  message.set_effort(result.effort);
+  return message;
+}
+
+TaskResult from_wire(wire::TaskResult message) {
+  require_wire(message.kind() <= static_cast<uint32_t>(ResultKind::unreadable), "result");
+  return {message.frame(),
+          message.task(),
+          static_cast<ResultKind>(message.kind()),
+          message.stripes(),
+          std::move(*message.mutable_packed()),
+          static_cast<float>(bounded(message.effort(), 1e14))};
+}
+
+}  // namespace dlvr

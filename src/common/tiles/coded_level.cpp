@@ -1,0 +1,83 @@
+#include "common/tiles/coded_level.h"
+
+#include "common/base/check.h"
+#include "common/base/hash.h"
+#include "common/base/huge_pages.h"
+#include "common/tiles/tile_set.h"
+#include "common/volume/voxels.h"
+
+namespace dlvr {
+namespace {
+
+IndexBox within_reach(IndexBox part, const IndexBox& whole) {
+  for (int axis = 0; axis < 3; ++axis) {
+    part.low[axis] = std::max(part.low[axis] - kStepReach, whole.low[axis]);
+    part.high[axis] = std::min(part.high[axis] + kStepReach, whole.high[axis]);
+  }
+  return part;
+}
+
+}  // namespace
+
+uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out) {
+  DLVR_CHECK(std::ssize(values) == box.count());
+  const uint64_t raw_checksum = checksum(std::as_bytes(values));
+  const TileGrid grid(box);
+  std::vector<TileEntry> entries(grid.size());
+  std::vector<size_t> next_byte(grid.size());
+  std::vector<float> around, own;
+  std::string by_tile;
+  reserve_huge(by_tile, values.size_bytes());
+  for (size_t tile = 0; tile < grid.size(); ++tile) {
+    const IndexBox part = grid.voxels_of(grid.tiles().at(tile)), reach = within_reach(part, box);
+    around.resize(reach.count());
+    own.resize(part.count());
+    copy_overlap(box, values, reach, around);
+    copy_overlap(reach, around, part, own);
+    TileEntry& entry = entries[tile];
+    size_t start = next_byte[tile] = by_tile.size();
+    entry.range = finite_range(around);
+    entry.form = encode_tile({part.size(0), part.size(1), part.size(2)}, own,
+                             TileIndex::dither_seed(part, raw_checksum), by_tile);
+    for (int section = 0; section < entry.sections(); ++section) {
+      const size_t size = section == 0 ? entry.form.top_bytes : layer_bytes(own.size());
+      entry.checksums[section] = piece_checksum(std::as_bytes(std::span(by_tile)).subspan(start, size));
+      start += size;
+    }
+  }
+  const TileIndex index(box, raw_checksum, std::move(entries));
+  if (const size_t size = out.size() + index.coded_bytes(); size > out.capacity()) reserve_huge(out, size);
+  index.append_to(out);
+  for (const TilePiece& piece : index.pieces(index.nothing(), index.everything())) {
+    out.append(by_tile, next_byte[piece.tile], piece.size);
+    next_byte[piece.tile] += piece.size;
+  }
+  return raw_checksum;
+}
+
+void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded) {
+  TileSet::viewing(box, raw_checksum, coded);
+}
+
+void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
+                  std::span<float> values) {
+  const TileSet set = TileSet::viewing(box, raw_checksum, coded);
+  set.decode(set.depths(), box, values);
+  if (checksum(std::as_bytes(values)) != raw_checksum) throw bad_tiles();
+}
+
+void check_ranges(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
+                  std::span<const float> values) {
+  const TileIndex index(box, raw_checksum, coded);
+  const TileGrid& grid = index.grid();
+  std::vector<float> around;
+  for (size_t tile = 0; tile < grid.size(); ++tile) {
+    const IndexBox reach = within_reach(grid.voxels_of(grid.tiles().at(tile)), box);
+    around.resize(reach.count());
+    copy_overlap(box, values, reach, around);
+    const TileRange found = finite_range(around), stated = index.entries()[tile].range;
+    if (found.low != stated.low || found.high != stated.high) throw bad_tiles();
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,25 @@
+// A whole level as it is stored and sent: an index, and then its tiles' sections. See docs/tiles.md.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/volume/geometry.h"
+
+namespace dlvr {
+
+// Appends the coded level, and returns the checksum of its floats.
+uint64_t encode_level(const IndexBox& box, std::span<const float> values, std::string& out);
+
+// Throws a Fault, "bad_checksum", unless the index and every tile match their checksums.
+void check_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded);
+
+// Throws the same, and also unless the floats match theirs.
+void decode_level(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
+                  std::span<float> values);
+
+// Throws the same unless the index has the true range of each tile of these floats. Tiles are skipped by their ranges.
+void check_ranges(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> coded,
+                  std::span<const float> values);
+
+}  // namespace dlvr

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/view/vec.h"
+
+namespace dlvr {
+
+constexpr int kMaxImageSide = 4096;
+constexpr int kMaxTransferPoints = 1024;
+
+using Rgb = std::array<double, 3>;
+
+enum class Lens { perspective, orthographic };
+
+struct Camera {
+  Vec3 position, target, up;
+  Lens lens = Lens::perspective;
+  double opening = 30;  // The vertical field of view in degrees, or the orthographic height.
+  bool operator==(const Camera&) const = default;
+};
+
+enum class Scale { linear, log };
+
+struct TransferPoint {
+  double value = 0;
+  Rgb colour{};
+  double opacity = 0;  // Optical depth per unit_length.
+  bool operator==(const TransferPoint&) const = default;
+};
+
+struct Transfer {
+  Scale scale = Scale::linear;
+  double unit_length = 1;
+  std::vector<TransferPoint> points;  // At least one, with strictly rising values.
+  bool operator==(const Transfer&) const = default;
+};
+
+// All that decides a picture, besides the data and the levels.
+struct View {
+  int width = 0, height = 0;
+  Camera camera;
+  Transfer transfer;
+  std::optional<Box> clip;
+  Rgb background{};
+  bool operator==(const View&) const = default;
+};
+
+// Throws a Fault that names the field, unless the view can be drawn.
+void validate(const View& view);
+void validate(const Transfer& transfer);
+
+// The camera's axes. A pixel at (x, y), where y is 1 at the top edge and -1 at the bottom, is displaced by
+// half_height * (x * right + y * up): in its ray's direction under perspective, and otherwise in its ray's start.
+struct CameraAxes {
+  explicit CameraAxes(const Camera& camera);
+  Vec3 forward, right, up;
+  double half_height;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "common/volume/voxels.h"
+
+namespace dlvr {
+
+// make_levels() for one block out of many. `values` fills `box`, which covers the block and its margin.
+BlockLevels cut_levels(const Geometry& geometry, BlockId block, const IndexBox& box, std::span<const float> values);
+
+}  // namespace dlvr

@@ -1,1 +1,0 @@
-dlvr_folder(gateway USES composite node schedule)

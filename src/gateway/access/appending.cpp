@@ -1,0 +1,44 @@
+#include "gateway/access/appending.h"
+
+#include <fmt/core.h>
+
+#include "catalog/records/keys.h"
+
+namespace dlvr {
+
+Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, Appendix appendix,
+                                                        Permit permit) {
+  co_await context.catalog.catch_up();
+  const DatasetId id = context.known_dataset(name, 0)->id;
+  co_await context.notes.spread();
+  const uint32_t on_holders = context.notes.most_timesteps(id);
+  co_await context.catalog.catch_up();
+
+  const auto current = [id](const Directory& directory) {
+    if (DatasetPtr dataset = directory.find(id)) return dataset;
+    throw Fault(FaultKind::conflict, "dataset_replaced", "the dataset has been deleted in the meantime");
+  };
+  uint32_t first = 0;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const DatasetPtr dataset = current(directory);
+    const uint32_t before = dataset->description.timesteps;
+    // Otherwise the holders' blocks of one time could be recovered under another.
+    if (on_holders > before) {
+      throw Fault(FaultKind::conflict, "not_recovered",
+                  fmt::format("holders know of {} timesteps, and the catalog of {}: run `dlvr recover` first",
+                              on_holders, before));
+    }
+    DatasetEntry grown = *dataset;
+    first = appendix.add_to(grown.description);
+    if (grown.description.timesteps == before) return;
+    permit.require();
+    grown.appended += grown.description.timesteps - before;
+    txn.puts.push_back({keys::kDatasets + name, grown.encode()});
+    context.room.claim(txn.puts.back().value.size());
+  };
+  co_await context.catalog.edit(plan);
+  co_await context.notes.spread();
+  co_return std::pair(current(context.catalog.directory()), first);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,76 @@
+#include "gateway/access/datasets.h"
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+#include "common/protocol/appendix.h"
+
+namespace dlvr {
+namespace {
+
+std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
+
+}  // namespace
+
+Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit) {
+  validate(description);
+  const std::string subject = subject_of(description.name);
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
+      return require_same_description(found->second->description, found->second->appended, description);
+    }
+    if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
+    permit.require();
+    const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });
+    const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
+    const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
+    // A new id each time: an earlier attempt may have worked, and been deleted since.
+    txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, random_id(), edge}.encode()});
+    context.room.claim(txn.puts.back().value.size());
+  };
+  while (true) {
+    co_await revocations.settled(subject);
+    co_await context.catalog.edit(plan);
+    const auto& datasets = context.catalog.directory().datasets;
+    const auto found = datasets.find(description.name);
+    if (found == datasets.end()) continue;
+    DatasetPtr created = found->second;
+    require_same_description(created->description, created->appended, description);
+    co_await context.notes.spread();
+    co_return created;
+  }
+}
+
+Async<DatasetState> state_of(Context& context, DatasetPtr dataset) {
+  const Replica& replica = context.catalog.replica();
+  if (!replica.is_loaded(dataset->id)) co_await context.catalog.load_all();
+  co_return DatasetState{dataset->description, dataset->id, replica.ready_timesteps(dataset->id)};
+}
+
+Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit) {
+  co_await context.catalog.catch_up();
+  const auto found = context.catalog.directory().datasets.find(name);
+  const DatasetPtr dataset = found == context.catalog.directory().datasets.end() ? nullptr : found->second;
+  co_await delete_dataset(context, revocations, name, dataset, permit);
+  if (!dataset) throw no_such_dataset(name);
+}
+
+// Repair's director has the holders drop the blocks.
+Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, DatasetPtr dataset,
+                       Permit permit) {
+  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
+    if (!dataset || !directory.find(dataset->id)) return std::nullopt;
+    permit.require();
+    txn.deletes.push_back({keys::kDatasets + name});
+    for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts}) {
+      txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));
+    }
+    txn.puts.push_back({keys::of(keys::kDeleted, dataset->id)});
+    record::Revocation revocation;
+    revocation.set_dataset(dataset->id);
+    return revocation;
+  };
+  co_await revocations.withdraw(subject_of(name), plan);
+  co_await context.notes.spread();
+}
+
+}  // namespace dlvr

@@ -1,0 +1,70 @@
+#include "gateway/access/retiring.h"
+
+#include "catalog/records/keys.h"
+
+namespace dlvr {
+namespace {
+
+record::Holder record_of(const Directory& directory, const std::string& holder) {
+  const auto found = directory.holders.find(holder);
+  if (found == directory.holders.end()) throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+  return found->second;
+}
+
+}  // namespace
+
+Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    record::Holder record = record_of(directory, holder);
+    if (record.draining() == draining) return;
+    permit.require();
+    if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
+    std::set<std::string> groups_left;
+    for (const auto& [name, other] : directory.holders) {
+      if (name != holder && !other.draining()) groups_left.insert(other.group());
+    }
+    if (draining && groups_left.size() < kCopies) {
+      throw Fault(FaultKind::conflict, "too_few_groups",
+                  "that would leave fewer than three groups: add a holder first");
+    }
+    record.set_draining(draining);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+  };
+  co_await catalog.edit(plan);
+}
+
+Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {
+  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
+    record::Holder record = record_of(directory, holder);
+    if (record.revoked()) return std::nullopt;
+    permit.require();
+    record.set_revoked(true);
+    record.set_draining(true);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+    record::Revocation revocation;
+    revocation.set_holder(holder);
+    return revocation;
+  };
+  co_await revocations.withdraw("holder/" + holder, plan);
+}
+
+Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string gateway, Permit permit) {
+  co_await catalog.catch_up();
+  const bool was_listed = catalog.directory().gateway_urls.contains(gateway);
+  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
+    if (!was_listed || !directory.gateway_urls.contains(gateway)) return std::nullopt;
+    permit.require();
+    if (directory.gateway_urls.size() == 1) {
+      throw Fault(FaultKind::conflict, "last_gateway", "that would leave no gateway: add one first");
+    }
+    txn.deletes.push_back({keys::kGateways + gateway});
+    record::Revocation revocation;
+    revocation.set_gateway(gateway);
+    return revocation;
+  };
+  co_await revocations.withdraw("gateway/" + gateway, plan);
+  if (was_listed) co_return;
+  throw Fault(FaultKind::not_found, "no_such_gateway", "no gateway has that name: `dlvr status` lists them");
+}
+
+}  // namespace dlvr

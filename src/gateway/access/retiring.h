@@ -1,0 +1,13 @@
+// Draining and revoking holders, and retiring gateways. See Keeper for the calls.
+#pragma once
+
+#include "gateway/access/permit.h"
+#include "gateway/access/revocations.h"
+
+namespace dlvr {
+
+Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit);
+Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit);
+Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string gateway, Permit permit);
+
+}  // namespace dlvr

@@ -1,0 +1,98 @@
+#include "gateway/access/tokens.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <openssl/sha.h>
+
+#include <fstream>
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+
+namespace dlvr {
+namespace {
+
+// Tokens are random and long, so a plain hash is enough, and comparing hashes leaks nothing through its timing.
+std::string hash_of(const std::string& token) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::optional<std::string> hash_for(const Directory& directory, const std::string& name) {
+  for (const auto& [hash, user] : directory.users) {
+    if (user.name == name) return hash;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
+    : catalog_(context.catalog), lease_(lease), revocations_(revocations) {
+  const std::filesystem::path& file = context.node.config().gateway.admin_token_file;
+  if (file.empty()) return;
+  std::string token;
+  if (!(std::ifstream(file) >> token)) {
+    throw Fault(FaultKind::bad_input, "bad_config", "gateway.admin_token_file: no token in " + file.string());
+  }
+  admin_hash_ = hash_of(token);
+}
+
+Async<Permit> Tokens::authenticate(std::string token) {
+  const std::string hash = hash_of(token);
+  if (hash == admin_hash_) co_return Permit::of_cluster();
+  co_await lease_.require();
+  if (!catalog_.directory().users.contains(hash) && !token.empty()) {
+    co_await catalog_.catch_up_unless_down();
+    co_await lease_.require();
+  }
+  const auto found = catalog_.directory().users.find(hash);
+  if (found == catalog_.directory().users.end()) {
+    throw Fault(FaultKind::unauthenticated, "bad_token", "the token is missing, unknown or revoked");
+  }
+  co_return Permit(found->second, hash, &catalog_);
+}
+
+Async<std::string> Tokens::create(User user, Permit permit) {
+  validate_name(user.name);
+  const std::string token = fmt::format("dlvr_{:016x}{:016x}{:016x}", random_id(), random_id(), random_id());
+  record::Token record;
+  record.set_user(user.name);
+  record.set_rights(to_string(user.rights));
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const std::optional<std::string> existing = hash_for(directory, user.name);
+    if (existing == hash_of(token)) return;
+    permit.require();
+    if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
+    txn.puts.push_back({keys::kTokens + hash_of(token), record.SerializeAsString()});
+  };
+  co_await catalog_.edit(plan);
+  co_return token;
+}
+
+Async<> Tokens::revoke(std::string user, Permit permit) {
+  co_await catalog_.catch_up();
+  const std::optional<std::string> hash = hash_for(catalog_.directory(), user);
+  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
+    if (!hash || !directory.users.contains(*hash)) return std::nullopt;
+    permit.require();
+    txn.deletes.push_back({keys::kTokens + *hash});
+    record::Revocation revocation;
+    revocation.set_token_hash(*hash);
+    return revocation;
+  };
+  co_await revocations_.withdraw("user/" + user, plan);
+  if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
+}
+
+Async<std::vector<User>> Tokens::users() {
+  co_await catalog_.try_catch_up();
+  co_await lease_.require();
+  std::vector<User> users;
+  for (const auto& [hash, user] : catalog_.directory().users) users.push_back(user);
+  std::ranges::sort(users, {}, &User::name);
+  co_return users;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,42 @@
+#include "gateway/api/call.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "common/http/url.h"
+#include "gateway/api/caller.h"
+
+namespace dlvr {
+
+uint32_t Call::number(size_t index, const char* what) const {
+  const std::string& text = names[index];
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("the {} in the path must be a whole number", what));
+  }
+  return number;
+}
+
+Async<> Call::begin_transfer(size_t bytes) {
+  const Time deadline = user().name.empty() ? Time::max() : arrived + kLongestWaitForRoom;
+  transfer = co_await api.blocks.begin(sharer(), bytes, deadline);
+  // A client that has only finished sending looks the same, so this asks only after a long wait.
+  if (Clock::now() > arrived + kSlowBlockPatience && caller.has_hung_up()) {
+    throw boost::system::system_error(asio::error::connection_reset);
+  }
+}
+
+Json Call::query_json() const {
+  Json json = Json::object();
+  for (const auto part : std::views::split(query, '&')) {
+    const std::string pair = percent_decode({part.begin(), part.end()});
+    const size_t equals = pair.find('=');
+    json[pair.substr(0, equals)] = pair.substr(equals + 1);
+  }
+  return json;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,51 @@
+// One call of the HTTP API and its answer, apart from how HTTP is read and written.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/protocol/frame_json.h"
+#include "gateway/api/context.h"
+
+namespace dlvr {
+
+class Caller;
+
+struct Call {
+  // The name at `index`, as a number. Throws a Fault that calls it `what`.
+  uint32_t number(size_t index, const char* what) const;
+
+  const User& user() const { return permit.user(); }
+  std::string sharer() const { return sharer_of(permit, &caller); }
+  // For work whose cost grows with what the user sends or gets.
+  template <class Work>
+  auto off_loop(Work work) {
+    return api.threads.run(sharer(), std::move(work));
+  }
+  // Waits for room for a block of this size, and sets `transfer`.
+  Async<> begin_transfer(size_t bytes);
+  // The query's keys and values, as text.
+  Json query_json() const;
+
+  ApiContext& api;
+  Caller& caller;
+  Time arrived;
+  Permit permit;
+  std::vector<std::string> names;  // What stood in the path for each "*" of the route, decoded.
+  std::string_view query;
+  std::string body;
+  BlockPath upload;                                // Of a block's PUT, as of its header.
+  std::optional<BlockTraffic::Transfer> transfer;  // Of the block that is the body, or the answer.
+};
+
+struct Answer {
+  int status = 200;
+  std::string body;
+  std::string_view content_type = "application/json";
+};
+
+inline Answer json_answer(const Json& json) { return {200, dump(json)}; }
+inline Answer refusal_answer(const Fault& fault) { return {static_cast<int>(fault.kind), dump(refusal_json(fault))}; }
+
+}  // namespace dlvr

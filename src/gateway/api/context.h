@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/node/node.h"
+#include "gateway/api/block_traffic.h"
+#include "gateway/api/keeper.h"
+#include "gateway/api/quotas.h"
+#include "gateway/api/resolver.h"
+#include "gateway/api/send_meter.h"
+#include "gateway/schedule/frames.h"
+
+namespace dlvr {
+
+// What all of a gateway's client connections share. Like all of api/, it is used on the gateway's loop alone.
+struct ApiContext {
+  Node& node;
+  Keeper& keeper;
+  FrameSource& frames;
+  UserThreads threads;
+  Resolver resolver;
+  BlockTraffic blocks;
+  Quotas quotas;
+  SharedSendMeter sends;
+  size_t connections = 0, streams = 0;
+};
+
+// The name under which threads and memory are shared out. Each connection of the cluster's own token counts as a user.
+inline std::string sharer_of(const Permit& permit, const void* connection) {
+  if (!permit.user().name.empty()) return permit.user().name;
+  return "#" + std::to_string(reinterpret_cast<uintptr_t>(connection));
+}
+
+}  // namespace dlvr

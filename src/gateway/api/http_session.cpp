@@ -1,0 +1,279 @@
+#include "gateway/api/http_session.h"
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+#include <fmt/core.h>
+
+#include "common/base/huge_pages.h"
+#include "common/http/headers.h"
+#include "common/http/link_headers.h"
+#include "gateway/access/lease.h"
+#include "gateway/api/routes.h"
+#include "gateway/api/stream_session.h"
+
+namespace dlvr {
+namespace {
+
+namespace http = boost::beast::http;
+using http::field;
+
+constexpr size_t kReadBytes = 64 << 10;
+constexpr std::chrono::seconds kLongestLinger(60);
+
+// Malformed HTTP gets a refusal. A connection that merely ended gets nothing.
+Answer answer_to_read_error(const boost::system::system_error& failure) {
+  const auto error = failure.code();
+  const bool is_http = error.category() == make_error_code(http::error::bad_method).category();
+  if (!is_http || error == http::error::end_of_stream || error == http::error::partial_message) throw failure;
+  const bool too_large =
+      error == http::error::header_limit || error == http::error::body_limit || error == http::error::buffer_overflow;
+  return refusal_answer(too_large ? Fault(FaultKind::too_large, "too_large", error.message())
+                                  : Fault(FaultKind::bad_input, "bad_http", "malformed HTTP: " + error.message()));
+}
+
+// Closing with unread bytes would reset the connection, and many clients read nothing until they have sent all.
+Async<> linger(Caller& caller) {
+  caller.socket().shutdown(asio::socket_base::shutdown_send);
+  std::vector<char> discarded(kReadBytes);
+  for (const Time end = Clock::now() + kLongestLinger; Clock::now() < end;) {
+    caller.close_after(kStallTimeout);
+    co_await caller.stream().next_layer().async_read_some(asio::buffer(discarded), asio::use_awaitable);
+  }
+}
+
+// One call and its answer.
+class Exchange {
+ public:
+  Exchange(ApiContext& api, std::shared_ptr<Caller> caller, boost::beast::flat_buffer& buffer)
+      : api_(api), caller_(std::move(caller)), buffer_(buffer) {
+    parser_.header_limit(kMaxHeaderBytes);
+    parser_.body_limit(UINT64_MAX);
+  }
+
+  // Returns whether another call may follow.
+  Async<bool> run() {
+    std::optional<Answer> answer;
+    try {
+      co_await http::async_read_header(caller_->stream(), buffer_, parser_, asio::use_awaitable);
+      caller_->close_after(Duration::max());
+      answer = co_await respond();
+    } catch (const Fault& fault) {
+      std::string().swap(parser_.get().body());
+      if (fault.reason != kCutOff) answer = refusal_answer(fault);
+    } catch (const boost::system::system_error& failure) {
+      answer = answer_to_read_error(failure);
+    }
+    if (!answer) co_return false;
+
+    const bool keep_alive = parser_.is_done() && parser_.keep_alive() && admitted_;
+    co_await write(*answer, keep_alive);
+    if (!parser_.is_done()) co_await linger(*caller_);
+    co_return keep_alive;
+  }
+
+ private:
+  std::string_view header(field name) const { return parser_.get()[name]; }
+
+  // Returns nothing after a WebSocket has come and gone.
+  Async<std::optional<Answer>> respond() {
+    Call call{api_, *caller_, Clock::now()};
+    check_origin();
+    if (api_.connections > kMaxConnections) {
+      throw Fault(FaultKind::over_limit, "gateway_full", "this gateway has too many connections: try another");
+    }
+    if (parser_.get().method() == http::verb::options) co_return Answer{204};
+
+    const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
+    if (route.rights) permit_ = co_await authorize(*route.rights);
+    call.permit = permit_;
+    admitted_ = true;
+    const auto stated = parser_.content_length();
+    const auto stated_bytes = stated ? std::optional<uint64_t>(*stated) : std::nullopt;
+    const size_t counted_bytes = route.body == Body::block ? 0 : std::min(stated_bytes.value_or(0), kMaxBodyBytes);
+    const std::optional<Fault> past_rate = co_await count_call(call.user(), counted_bytes);
+    if (past_rate && route.answer) {  // A stream refuses its messages instead.
+      if (counted_bytes > 0 && counted_bytes <= kMaxRequestBytes)
+        co_await read_body(counted_bytes);  // To keep the line.
+      throw Fault(*past_rate);
+    }
+    caller_->state_link(parser_.get()[kLinkMbitHeader], parser_.get()[kLinkRoundTripHeader]);
+    if (!route.answer) {
+      co_await upgrade();
+      co_return std::nullopt;
+    }
+    const size_t most_bytes = co_await admit_body(route, call, stated_bytes);
+    if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
+    call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
+    if (!call.transfer) api_.quotas.count_bytes(call.user().name, call.body.size() - counted_bytes, Clock::now());
+    co_await api_.keeper.confirm(permit_);
+    Answer answer = co_await route.answer(call);
+    if (route.body != Body::block) transfer_ = std::move(call.transfer);
+    if (!transfer_ && answer.content_type != "image/png") {
+      api_.quotas.count_bytes(call.user().name, answer.body.size(), Clock::now());
+    }
+    co_return answer;
+  }
+
+  // Gives the refusal, if the user is past a rate.
+  Async<std::optional<Fault>> count_call(const User& user, size_t bytes) {
+    const Quotas::Charge charge = api_.quotas.count_call(user.name, bytes, Clock::now());
+    if (charge.read_on_at > Clock::now()) co_await sleep_for(charge.read_on_at - Clock::now());
+    co_return charge.refusal;
+  }
+
+  bool is_head() const { return parser_.get().method() == http::verb::head; }
+
+  void check_origin() {
+    if (header(field::origin).empty()) return;
+    // No foreign page can send X-Forwarded-Host: a WebSocket takes no headers, and a fetch must pass a preflight
+    // without it.
+    const std::string_view forwarded = parser_.get()["X-Forwarded-Host"];
+    const std::string_view host = forwarded.empty() ? header(field::host) : forwarded.substr(0, forwarded.find(','));
+    from_gateway_page_ = is_gateway_origin(header(field::origin), host, api_.keeper.gateways());
+    if (!from_gateway_page_) {
+      throw Fault(FaultKind::forbidden, "bad_origin",
+                  "only pages of this cluster's gateways may call it, and a proxy must pass the browser's Host on, as "
+                  "Host or X-Forwarded-Host");
+    }
+  }
+
+  std::string token() const { return token_of(header(field::authorization), header(field::sec_websocket_protocol)); }
+
+  Async<Permit> authorize(Rights needed) {
+    Permit permit = co_await api_.keeper.authenticate(token());
+    const User& user = permit.user();
+    caller_->belongs_to(user.name);
+    admitted_ = true;
+    if (user.rights < needed) {
+      co_await count_call(user, 0);
+      throw Fault(
+          FaultKind::forbidden, "no_rights",
+          fmt::format("this call needs {} rights, and the token has {}", to_string(needed), to_string(user.rights)));
+    }
+    co_return permit;
+  }
+
+  Async<> upgrade() {
+    if (!boost::beast::websocket::is_upgrade(parser_.get())) {
+      throw Fault(FaultKind::bad_input, "not_websocket", "/v1/stream must be opened as a WebSocket");
+    }
+    const Tally share = api_.quotas.open_stream(permit_.user().name);
+    co_await serve_stream(api_, caller_, parser_.get().base(), permit_,
+                          chosen_subprotocol(header(field::sec_websocket_protocol)));
+  }
+
+  Async<std::string> read_body(size_t most_bytes, BlockTraffic::Transfer* transfer = nullptr) {
+    if (transfer) reserve_huge(parser_.get().body(), most_bytes);
+    parser_.body_limit(most_bytes);
+    if (!parser_.is_done() && boost::beast::iequals(header(field::expect), "100-continue")) {
+      static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+      caller_->close_after(kStallTimeout);
+      co_await asio::async_write(caller_->stream(), asio::buffer(kContinue), asio::use_awaitable);
+    }
+    buffer_.reserve(kReadBytes);
+    while (!parser_.is_done()) {
+      permit_.require();
+      caller_->close_after(kStallTimeout);
+      const size_t bytes = co_await http::async_read_some(caller_->stream(), buffer_, parser_, asio::use_awaitable);
+      caller_->close_after(Duration::max());
+      if (transfer) co_await transfer->received(bytes);
+    }
+    caller_->close_after(Duration::max());
+    co_return std::move(parser_.get().body());
+  }
+
+  http::response<http::string_body> response_for(Answer& answer, bool keep_alive) const {
+    http::response<http::string_body> response(static_cast<http::status>(answer.status), 11, std::move(answer.body));
+    response.set(field::content_type, answer.content_type);
+    response.set(field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    if (answer.content_type.starts_with("text/html")) {
+      response.set("Content-Security-Policy", content_security_policy(api_.keeper.gateways()));
+    }
+    if (answer.status == 401) response.set(field::www_authenticate, "Bearer");
+    if (answer.status == 429) response.set(field::retry_after, "1");
+    if (from_gateway_page_) {
+      response.set(field::access_control_allow_origin, header(field::origin));
+      response.set(field::access_control_allow_methods, "GET, POST, PUT, DELETE");
+      response.set(field::access_control_allow_headers,
+                   fmt::format("Authorization, Content-Type, {}, {}", kLinkMbitHeader, kLinkRoundTripHeader));
+      response.set(field::access_control_max_age, "600");
+    }
+    response.keep_alive(keep_alive);
+    if (answer.status != 204) response.prepare_payload();
+    if (is_head()) response.body().clear();
+    return response;
+  }
+
+  Async<> write(Answer& answer, bool keep_alive) {
+    api_.node.metrics()
+        .counter("dlvr_http_answers_total", "HTTP answers.", fmt::format(R"(status="{}")", answer.status))
+        .add();
+    auto response = response_for(answer, keep_alive);
+    if (transfer_) co_return co_await write_block(response);
+    caller_->begin_send(answer.content_type == "image/png" ? response.body().size() : 0);
+    for (http::response_serializer<http::string_body> serializer(response); !serializer.is_done();) {
+      caller_->close_after(kStallTimeout);
+      co_await http::async_write_some(caller_->stream(), serializer, asio::use_awaitable);
+    }
+    caller_->end_send();
+  }
+
+  // It is paced, and so tells nothing of the client's link. A Fault ends the connection.
+  Async<> write_block(http::response<http::string_body>& response) {
+    http::response_serializer<http::string_body> serializer(response);
+    serializer.limit(kReadBytes);
+    while (!serializer.is_done()) {
+      permit_.require();
+      caller_->close_after(kStallTimeout);
+      const size_t bytes = co_await http::async_write_some(caller_->stream(), serializer, asio::use_awaitable);
+      caller_->close_after(Duration::max());
+      co_await transfer_->sent(bytes);
+    }
+  }
+
+  ApiContext& api_;
+  std::shared_ptr<Caller> caller_;
+  boost::beast::flat_buffer& buffer_;
+  http::request_parser<http::string_body> parser_;
+  Permit permit_;
+  std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
+  bool from_gateway_page_ = false;
+  bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
+};
+
+// A client that speaks plain HTTP is told so. It could not tell a bare hang-up from a gateway's death.
+Async<> shake_hands(Caller& caller) {
+  boost::system::error_code error;
+  co_await caller.stream().tls()->async_handshake(asio::ssl::stream_base::server,
+                                                  asio::redirect_error(asio::use_awaitable, error));
+  if (!error) co_return;
+  if (error.category() == asio::error::get_ssl_category() && ERR_GET_REASON(error.value()) == SSL_R_HTTP_REQUEST) {
+    const Answer answer =
+        refusal_answer({FaultKind::bad_input, "needs_tls", "this gateway's URL begins with https://"});
+    const std::string text =
+        fmt::format("HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", answer.body.size(),
+                    answer.body);
+    co_await asio::async_write(caller.stream().next_layer(), asio::buffer(text), asio::use_awaitable);
+    co_await linger(caller);
+  }
+  throw boost::system::system_error(error);
+}
+
+}  // namespace
+
+Async<> serve_http(ApiContext& api, asio::ip::tcp::socket socket, asio::ssl::context* tls) {
+  const auto caller = std::make_shared<Caller>(api, std::move(socket), tls);
+  caller->close_after(kStallTimeout);
+  if (tls) co_await shake_hands(*caller);
+  boost::beast::flat_buffer buffer(2 * kReadBytes);
+  for (bool open = true; open; caller->close_after(kIdleTimeout)) {
+    Exchange exchange(api, caller, buffer);
+    open = co_await exchange.run();
+  }
+}
+
+}  // namespace dlvr

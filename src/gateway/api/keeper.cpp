@@ -1,0 +1,272 @@
+#include "gateway/api/keeper.h"
+
+#include <fmt/format.h>
+
+#include "catalog/records/facts_cache.h"
+#include "common/protocol/convert.h"
+#include "gateway/access/appending.h"
+#include "gateway/access/datasets.h"
+#include "gateway/access/retiring.h"
+#include "gateway/access/tokens.h"
+#include "gateway/blocks/box_reading.h"
+#include "gateway/blocks/direct_ingest.h"
+#include "gateway/blocks/reading.h"
+#include "gateway/blocks/saving.h"
+#include "gateway/cluster/status.h"
+#include "gateway/recovery/recovery.h"
+#include "gateway/repair/director.h"
+#include "gateway/repair/region_director.h"
+
+namespace dlvr {
+namespace {
+
+// A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
+constexpr Duration kFramePatience = std::chrono::milliseconds(130);
+
+}  // namespace
+
+struct Keeper::Parts {
+  Parts(Node& node, asio::thread_pool& workers)
+      : context(node, workers),
+        facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
+        lease(context),
+        revocations(context),
+        layouts(context),
+        tokens(context, lease, revocations),
+        write_grants(context),
+        recovery(context, revocations),
+        director(context),
+        regions(context) {}
+
+  bool is_complete(const BlockPath& path) const {
+    const auto found = context.catalog.directory().datasets.find(path.dataset);
+    if (found == context.catalog.directory().datasets.end()) return false;
+    const BlockTable* block_table = context.catalog.replica().find({found->second->id, path.timestep});
+    return block_table != nullptr && block_table->is_complete();
+  }
+
+  // A slow catalog must not make a saved block seem unsaved.
+  Async<DatasetPtr> fresh_dataset(const BlockPath& path) {
+    if (is_complete(path)) {
+      co_await context.catalog.try_catch_up();
+    } else {
+      co_await context.catalog.catch_up_unless_down();
+    }
+    co_await lease.require();
+    co_return co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
+  }
+
+  uint32_t or_first_ready(std::optional<uint32_t> timestep, DatasetId dataset) const {
+    if (timestep) return *timestep;
+    const std::vector<uint32_t> ready = context.catalog.replica().ready_timesteps(dataset);
+    return ready.empty() ? 0 : ready.front();
+  }
+
+  Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep) {
+    co_await lease.require();
+    const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
+    if (!timestep && !context.catalog.replica().is_loaded(dataset->id)) co_await context.catalog.load_all();
+    const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
+    if (!block_table.is_complete()) {
+      throw Fault(FaultKind::conflict, "not_ready",
+                  fmt::format("timestep: only {} of its {} blocks are saved", block_table.saved_count(),
+                              block_table.geometry().block_count()));
+    }
+    ReadyTimestep ready{.replicas = block_table.shared_replicas()};
+    ready.facts = co_await facts.get(block_table);
+    co_return ready;
+  }
+
+  Context context;
+  FactsCache facts;
+  Lease lease;
+  Revocations revocations;
+  Layouts layouts;
+  Tokens tokens;
+  WriteGrants write_grants;
+  Recovery recovery;
+  Director director;
+  RegionDirector regions;
+};
+
+Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
+  node.add_health_check([this] {
+    if (!started()) return "this gateway has not joined the catalog yet, or has been retired";
+    return parts_->lease.is_valid() ? "" : Lease::kLapsedMessage;
+  });
+  add_status_metrics(parts_->context);
+  node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
+                       [this] { return parts_->facts.size(); });
+}
+
+Keeper::~Keeper() = default;
+
+bool Keeper::started() const { return parts_->lease.has_begun(); }
+
+Async<void> Keeper::require_lease() const { return parts_->lease.require(); }
+
+Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
+  try {
+    co_return co_await parts_->known_timestep(name, timestep);
+  } catch (const Fault& fault) {
+    if (fault.kind == FaultKind::unavailable) throw;
+  }
+  co_await parts_->context.catalog.try_catch_up(kFramePatience);
+  co_return co_await parts_->known_timestep(name, timestep);
+}
+
+size_t Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
+  const Catalog& catalog = parts_->context.catalog;
+  const auto dataset = catalog.directory().datasets.find(name);
+  if (dataset == catalog.directory().datasets.end()) return 0;
+  const DatasetId id = dataset->second->id;
+  const BlockTable* block_table = catalog.replica().find({id, parts_->or_first_ready(timestep, id)});
+  if (block_table == nullptr || !block_table->is_complete()) return 0;
+  const size_t bytes = parts_->facts.missing_bytes(*block_table);
+  if (bytes > 0) spawn(parts_->context.node.loop(), parts_->facts.prefetch(*block_table));
+  return bytes;
+}
+
+Async<DatasetState> Keeper::create_dataset(Dataset description, Permit permit) {
+  const DatasetPtr created = co_await dlvr::create_dataset(parts_->context, parts_->revocations, description, permit);
+  co_return co_await state_of(parts_->context, created);
+}
+
+Async<std::pair<DatasetState, uint32_t>> Keeper::append(std::string name, Appendix appendix, Permit permit) {
+  const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(appendix), permit);
+  DatasetState state = co_await state_of(parts_->context, grown.first);
+  co_return std::pair(std::move(state), grown.second);
+}
+
+Async<DatasetState> Keeper::dataset(BlockPath path) {
+  const DatasetPtr found = co_await parts_->fresh_dataset(path);
+  co_return co_await state_of(parts_->context, found);
+}
+
+Async<std::vector<DatasetState>> Keeper::datasets() {
+  co_await parts_->context.catalog.try_catch_up();
+  co_await parts_->lease.require();
+  const auto by_name = parts_->context.catalog.directory().datasets;
+  std::vector<DatasetState> states;
+  states.reserve(by_name.size());
+  for (const auto& entry : by_name) states.push_back(co_await state_of(parts_->context, entry.second));
+  co_return states;
+}
+
+Async<void> Keeper::delete_dataset(std::string name, Permit permit) {
+  return dlvr::delete_dataset(parts_->context, parts_->revocations, std::move(name), std::move(permit));
+}
+
+Async<SavedBlocks> Keeper::saved_blocks(BlockPath path, bool check_copies) {
+  const DatasetPtr found = co_await parts_->fresh_dataset(path);
+  const BlockTable block_table = co_await parts_->context.block_table(found, path.timestep);
+  SavedBlocks blocks;
+  for (BlockId block = 0; block < block_table.geometry().block_count(); ++block) {
+    if (is_saved(block_table.replicas()[block])) blocks.saved.push_back(block);
+  }
+  if (check_copies) {
+    const std::set<BlockId> lacking = co_await lacking_copies(parts_->context, block_table, blocks.saved);
+    blocks.lacking_copies.assign(lacking.begin(), lacking.end());
+  }
+  co_return blocks;
+}
+
+Async<Geometry> Keeper::geometry(BlockPath& path) {
+  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
+  path.dataset_id = dataset->id;
+  co_return dataset->description.geometry;
+}
+
+Async<size_t> Keeper::transfer_bytes(BlockPath& path) {
+  const Geometry found = co_await geometry(path);
+  co_return upload_bytes(found, path.block, path.last.value_or(path.block));
+}
+
+Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit) {
+  co_await parts_->context.catalog.catch_up();
+  const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  const UploadTarget target{dataset, path.timestep, std::move(permit)};
+  co_await save_blocks(parts_->context, parts_->layouts, target, path.block, path.last.value_or(path.block),
+                       std::move(upload));
+}
+
+Async<std::string> Keeper::read_block(BlockPath path) {
+  co_await parts_->lease.require();
+  const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  co_return co_await dlvr::read_block(parts_->context, dataset, path.timestep, path.block);
+}
+
+Async<std::string> Keeper::read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted) {
+  co_await parts_->lease.require();
+  const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
+  co_return co_await dlvr::read_box(parts_->context, dataset, path.timestep, box, std::move(still_wanted));
+}
+
+Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
+  const DatasetPtr dataset = co_await parts_->fresh_dataset(path);
+  co_return co_await live_holders(parts_->context, dataset, path.timestep, path.block);
+}
+
+Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
+  auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
+  wire::IngestPlan plan =
+      co_await dlvr::plan_ingest(parts_->context, parts_->layouts, parts_->write_grants, request, permit);
+  if (const BlockTable* block_table = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
+    const RegionProgress progress = parts_->regions.progress(*block_table);
+    plan.set_regions_built(progress.built);
+    plan.set_regions_wanted(progress.wanted);
+  }
+  co_return plan.SerializeAsString();
+}
+
+Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
+  auto commit = parse_wire<wire::IngestCommit>(body, "body");
+  const wire::IngestReceipt receipt = co_await dlvr::commit_ingest(parts_->context, std::move(commit), permit);
+  co_return receipt.SerializeAsString();
+}
+
+Async<Permit> Keeper::authenticate(std::string token) { return parts_->tokens.authenticate(std::move(token)); }
+Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
+
+Async<std::string> Keeper::create_token(User user, Permit permit) {
+  return parts_->tokens.create(std::move(user), std::move(permit));
+}
+
+Async<void> Keeper::revoke_token(std::string user, Permit permit) {
+  co_await parts_->tokens.revoke(std::move(user), std::move(permit));
+  co_await parts_->write_grants.tell_holders();
+}
+
+Async<void> Keeper::confirm(Permit permit) const {
+  if (!permit.token_hash().empty()) co_await parts_->lease.require();
+  permit.require();
+}
+
+std::vector<std::string> Keeper::gateways() const {
+  std::vector<std::string> urls = parts_->context.node.config().gateway.urls;
+  for (const auto& [name, url] : parts_->context.catalog.directory().gateway_urls) {
+    if (!url.empty() && std::ranges::find(urls, url) == urls.end()) urls.push_back(url);
+  }
+  return urls;
+}
+
+Async<ClusterStatus> Keeper::status() {
+  ClusterStatus status = co_await cluster_status(parts_->context);
+  parts_->regions.report(status);
+  co_return status;
+}
+
+void Keeper::start_recovery(Permit permit) { parts_->recovery.start(std::move(permit)); }
+const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(); }
+
+Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
+  return set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
+}
+Async<void> Keeper::revoke_holder(std::string holder, Permit permit) {
+  return dlvr::revoke_holder(parts_->revocations, std::move(holder), std::move(permit));
+}
+Async<void> Keeper::retire_gateway(std::string gateway, Permit permit) {
+  return dlvr::retire_gateway(parts_->context.catalog, parts_->revocations, std::move(gateway), std::move(permit));
+}
+
+}  // namespace dlvr

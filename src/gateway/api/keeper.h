@@ -1,0 +1,115 @@
+// A gateway's part in keeping data: datasets, blocks, members, tokens and repair.
+//
+// Everything here runs on the gateway's event loop, and throws a Fault whose kind is the HTTP status to answer with.
+// Before it answers that something is absent or not ready, it catches up with the catalog, so what one gateway has
+// acknowledged holds on all of them. While the catalog is down, whatever only reads answers from memory, for
+// as long as the holders vouch that nothing has been revoked (gateway/access/lease.h).
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/net/async.h"
+#include "common/protocol/admin.h"
+#include "common/protocol/appendix.h"
+#include "common/volume/level_box.h"
+#include "gateway/access/permit.h"
+#include "image/score/timestep.h"
+
+namespace dlvr {
+
+class Node;
+struct RecoveryReport;
+
+// Names a block, or with its first fields a dataset or a timestep.
+struct BlockPath {
+  std::string dataset;
+  uint32_t timestep = 0;
+  BlockId block = 0;
+  std::optional<BlockId> last;          // An upload may cover the box of blocks from `block` up to this one.
+  std::optional<DatasetId> dataset_id;  // If set, no other dataset of that name will do.
+};
+
+struct SavedBlocks {
+  std::vector<BlockId> saved;
+  std::vector<BlockId> lacking_copies;  // Of those, if asked for.
+};
+
+class Keeper {
+ public:
+  // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
+  // must have stopped before the Keeper goes.
+  Keeper(Node& node, boost::asio::thread_pool& workers);
+  ~Keeper();
+
+  // These two do no I/O when warm.
+  Async<Permit> authenticate(std::string token);
+  // Without a timestep, the first that is ready. A stalled catalog does not make its refusal late.
+  Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep);
+  // How many bytes of that timestep's summaries are still to come from the catalog. It sends for them.
+  size_t fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
+
+  Async<DatasetState> create_dataset(Dataset description, Permit permit);
+  // Also gives the number of the first of the timesteps.
+  Async<std::pair<DatasetState, uint32_t>> append(std::string name, Appendix appendix, Permit permit);
+  Async<DatasetState> dataset(BlockPath path);
+  Async<std::vector<DatasetState>> datasets();
+  Async<void> delete_dataset(std::string name, Permit permit);
+
+  Async<SavedBlocks> saved_blocks(BlockPath path, bool check_copies);
+
+  // How long the body of this block's upload must be. Ties the path to the dataset that has its name now.
+  Async<size_t> transfer_bytes(BlockPath& path);
+  Async<void> save_block(BlockPath path, std::string upload, Permit permit);
+  // After transfer_bytes(), which has caught up with the catalog.
+  Async<std::string> read_block(BlockPath path);
+  Async<std::vector<BlockHolder>> block_holders(BlockPath path);
+
+  // Also ties the path to the dataset that has its name now.
+  Async<Geometry> geometry(BlockPath& path);
+  // After geometry(). See gateway/blocks/box_reading.h.
+  Async<std::string> read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted);
+
+  // The bodies and answers are the messages of common/protocol/ingest.proto.
+  Async<std::string> plan_ingest(std::string body, Permit permit);
+  Async<std::string> commit_ingest(std::string body, Permit permit);
+
+  // Returns the token, which is not kept. A user has one token, so a name in use is a conflict.
+  Async<std::string> create_token(User user, Permit permit);
+  Async<void> revoke_token(std::string user, Permit permit);
+  Async<std::vector<User>> users();
+
+  // Throws if the token has been revoked, or if this gateway might not know of that. Never asks the catalog.
+  Async<void> confirm(Permit permit) const;
+
+  // The public URLs, from memory.
+  std::vector<std::string> gateways() const;
+
+  // Whether this gateway has read the catalog since it started, and has not been retired.
+  bool started() const;
+  // Returns if it may answer from memory, and otherwise throws the kCutOff Fault.
+  Async<void> require_lease() const;
+
+  Async<ClusterStatus> status();
+
+  // Starts rebuilding the catalog from the holders, unless that is under way here.
+  void start_recovery(Permit permit);
+  const RecoveryReport& recovery() const;
+
+  // Starts moving every copy off the holder, or calls that off. status() shows how many are left.
+  Async<void> drain(std::string holder, bool draining, Permit permit);
+  // Makes every gateway shut the holder out, for good. Its copies are made again from the others.
+  Async<void> revoke_holder(std::string holder, Permit permit);
+  // Stops naming the gateway to clients, and waiting for it. If it runs, it serves nobody until it is restarted.
+  Async<void> retire_gateway(std::string gateway, Permit permit);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,42 @@
+// What a gateway accepts from its clients. docs/api.md states these.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+
+#include "common/base/time.h"
+
+namespace dlvr {
+
+constexpr size_t kMaxHeaderBytes = 16 << 10;
+constexpr size_t kMaxRequestBytes = 256 << 10;  // One frame's request.
+constexpr size_t kMaxBodyBytes = 4 << 20;       // Any other body but a block.
+constexpr size_t kMaxBlockBytes = size_t{4} * 272 * 272 * 272;
+
+constexpr int kMaxConnections = 4096;
+constexpr int kMaxRefusedConnections = 1024;  // So many more get a refusal, and the rest are just closed.
+constexpr int kMaxStrangers = 1024;           // Connections from one address that have shown no token yet.
+
+// Of blocks being uploaded or read. One user gets at most as much as is left for the others, and further calls wait.
+constexpr size_t kMaxBlockBytesHeld = size_t{1} << 30;
+// The same for the blocks that holders are cutting boxes out of.
+constexpr size_t kMaxBlockBytesBeingCut = size_t{8} << 30;
+constexpr Duration kLongestWaitForRoom = std::chrono::seconds(45);
+// A block that moves more slowly than this, for so long, loses its room if another user waits.
+constexpr double kSlowestBlockBytesPerS = 64e3;
+constexpr Duration kSlowBlockPatience = std::chrono::seconds(10);
+
+// For each user, on each gateway.
+constexpr int kMaxUserConnections = 128;
+constexpr int kMaxUserStreams = 16;  // WebSockets, and POSTs that wait for a frame.
+constexpr double kUserFramesPerS = 60, kUserCallsPerS = 1000;
+constexpr double kBurstS = 2;  // How much of a rate can be saved up.
+// Of bodies, messages and answers, other than blocks and frames. A burst is parsed well within a refusal's time.
+constexpr double kUserBytesPerS = 8 << 20, kBytesBurstS = 0.25;
+// Refused calls count too. A user who is this much further past a rate is not read from until it has caught up.
+constexpr double kOverdraftS = 1;
+
+constexpr Duration kStallTimeout = std::chrono::seconds(20);  // For a first header, or progress in a body.
+constexpr Duration kIdleTimeout = std::chrono::seconds(120);
+
+}  // namespace dlvr

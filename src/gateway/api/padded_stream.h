@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_cat.hpp>
+#include <boost/beast/websocket/teardown.hpp>
+
+#include <string_view>
+#include <utility>
+
+namespace dlvr {
+
+// Lies under a WebSocket, and puts ready-made frames before its next write. Beast would take a write for each of them.
+template <typename Next>
+class PaddedStream {
+ public:
+  using executor_type = typename Next::executor_type;
+
+  explicit PaddedStream(Next& next) : next_(next) {}
+
+  executor_type get_executor() { return next_.get_executor(); }
+  Next& next_layer() { return next_; }
+
+  // Call it only between messages. `frames` must outlive the stream.
+  void pad_next_write(std::string_view frames) { padding_ = frames; }
+
+  template <typename Buffers, typename Handler>
+  void async_read_some(const Buffers& buffers, Handler&& handler) {
+    next_.async_read_some(buffers, std::forward<Handler>(handler));
+  }
+
+  // Writes all of it, so that padding never lands inside a control frame.
+  template <typename Buffers, typename Handler>
+  void async_write_some(const Buffers& buffers, Handler&& handler) {
+    const std::string_view padding = std::exchange(padding_, {});
+    boost::asio::async_write(
+        next_, boost::beast::buffers_cat(boost::asio::buffer(padding), buffers),
+        [handler = std::forward<Handler>(handler), padding](boost::system::error_code error, size_t bytes) mutable {
+          std::move(handler)(error, bytes - std::min(bytes, padding.size()));
+        });
+  }
+
+  template <typename Handler>
+  friend void async_teardown(boost::beast::role_type role, PaddedStream& stream, Handler&& handler) {
+    async_teardown(role, stream.next_, std::forward<Handler>(handler));
+  }
+
+ private:
+  Next& next_;
+  std::string_view padding_;
+};
+
+}  // namespace dlvr

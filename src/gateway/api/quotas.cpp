@@ -1,0 +1,71 @@
+#include "gateway/api/quotas.h"
+
+#include <fmt/core.h>
+
+#include "common/base/fault.h"
+
+namespace dlvr {
+namespace {
+
+Tally take_one(const std::string& user, size_t& open, size_t most, const std::string& what) {
+  if (!user.empty() && open >= most) {
+    throw Fault(FaultKind::over_limit, "too_many_" + what,
+                fmt::format("a user may have {} {} open on a gateway at once", most, what));
+  }
+  return Tally(open);
+}
+
+Fault too_many(const std::string& what, double per_s) {
+  return {FaultKind::over_limit, "too_many_" + what,
+          fmt::format("a user may ask a gateway for {} {} a second", per_s, what)};
+}
+
+}  // namespace
+
+Tally Quotas::open_connection(const std::string& user) {
+  return take_one(user, by_user_[user].connections, kMaxUserConnections, "connections");
+}
+
+Tally Quotas::open_stream(const std::string& user) {
+  return take_one(user, by_user_[user].streams, kMaxUserStreams, "streams");
+}
+
+Tally Quotas::open_stranger(const std::string& address) {
+  if (strangers_.size() > 2 * size_t{kMaxConnections}) {
+    std::erase_if(strangers_, [](const auto& entry) { return entry.second == 0; });
+  }
+  size_t& open = strangers_[address];
+  if (open >= kMaxStrangers) {
+    throw Fault(FaultKind::over_limit, "too_many_connections", address + " has too many connections without a token");
+  }
+  return Tally(open);
+}
+
+void Quotas::count_frame(const std::string& user, Time now) {
+  if (user.empty()) return;
+  Time& paid_until = by_user_[user].frames_paid_until;
+  const Time next = std::max(paid_until, now) + from_seconds(1 / kUserFramesPerS);
+  if (next > now + from_seconds(kBurstS)) throw too_many("frames", kUserFramesPerS);
+  paid_until = next;
+}
+
+Quotas::Charge Quotas::count_call(const std::string& user, size_t bytes, Time now) {
+  if (user.empty()) return {};
+  Use& use = by_user_[user];
+  use.calls_paid_until = std::max(use.calls_paid_until, now) + from_seconds(1 / kUserCallsPerS);
+  const Time calls_allowed_at = use.calls_paid_until - from_seconds(kBurstS);
+  const Time bytes_allowed_at = use.bytes_paid_until - from_seconds(kBytesBurstS);
+  count_bytes(user, bytes, now);
+  Charge charge{.read_on_at = std::max(calls_allowed_at, bytes_allowed_at) - from_seconds(kOverdraftS)};
+  if (bytes_allowed_at > now) charge.refusal = too_many("bytes", kUserBytesPerS);
+  if (calls_allowed_at > now) charge.refusal = too_many("calls", kUserCallsPerS);
+  return charge;
+}
+
+void Quotas::count_bytes(const std::string& user, size_t bytes, Time now) {
+  if (user.empty()) return;
+  Time& paid_until = by_user_[user].bytes_paid_until;
+  paid_until = std::max(paid_until, now) + from_seconds(static_cast<double>(bytes) / kUserBytesPerS);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,79 @@
+#include "gateway/api/resolver.h"
+
+#include <fmt/format.h>
+
+#include "common/base/fault.h"
+#include "common/protocol/frame_json.h"
+
+namespace dlvr {
+
+constexpr size_t kMaxKeptHistograms = 512;
+// Summaries travel as text and share the link, and half of the limit should be left for drawing.
+constexpr double kLimitPerTransfer = 6;
+
+namespace {
+
+int64_t limit_ms_of(const ParsedRequest& request) {
+  if (request.expansion) return request.expansion->request.limit_ms;
+  const auto limit = JsonField(request.unexpanded).find("limit_ms");
+  return limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs;
+}
+
+void require_time_for(size_t summary_bytes, double link_bytes_per_s, const ParsedRequest& request) {
+  if (summary_bytes == 0) return;
+  const double needed_ms = 1000 * kLimitPerTransfer * summary_bytes / link_bytes_per_s;
+  if (needed_ms > limit_ms_of(request)) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
+}
+
+// Saved frames are compared by this, so it can never change. A copy of the data under another name has the same.
+std::string identity_of(const TimestepFacts& facts) {
+  const Geometry& geometry = facts.geometry;
+  std::vector<double> place;
+  for (int axis = 0; axis < 3; ++axis) {
+    place.insert(place.end(), {1.0 * geometry.shape[axis], geometry.origin[axis], geometry.spacing[axis]});
+  }
+  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(place)), facts.content));
+}
+
+}  // namespace
+
+ParsedRequest::ParsedRequest(Json request) : dataset(JsonField(request)["dataset"].text()) {
+  if (const auto stated = JsonField(request).find("timestep")) timestep = stated->integer(0, UINT32_MAX);
+  if (timestep && !needs_geometry(request)) {
+    expansion = expand(std::move(request), {}, {});
+  } else {
+    unexpanded = std::move(request);
+  }
+}
+
+Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest request, double link_bytes_per_s) {
+  require_time_for(keeper_.fetch_summaries(request.dataset, request.timestep), link_bytes_per_s, request);
+  ReadyTimestep ready = co_await keeper_.ready_timestep(request.dataset, request.timestep);
+  if (!request.expansion) {
+    request.unexpanded["timestep"] = ready.facts->key.timestep;
+    std::shared_ptr<const ValueHistogram> values;
+    if (needs_values(request.unexpanded)) values = co_await values_of(ready.facts);
+    const auto work = [&] {
+      return expand(std::move(request.unexpanded), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
+    };
+    request.expansion = co_await threads_.run(std::move(sharer), work);
+  }
+  request.expansion->request.data = identity_of(*ready.facts);
+  co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
+}
+
+Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {
+  if (const auto kept = values_.find(facts->key); kept != values_.end()) co_return kept->second;
+  const auto count = [facts] { return std::make_shared<const ValueHistogram>(facts->geometry, facts->summaries); };
+  auto values = co_await run_on(workers_, count);
+  if (values_.size() == kMaxKeptHistograms) values_.clear();
+  co_return values_[facts->key] = std::move(values);
+}
+
+Quantile quantile_of(const ValueHistogram& values) {
+  return [&values](double share) {
+    return share == 0 ? values.min() : share == 1 ? values.max() : values.quantile(share);
+  };
+}
+
+}  // namespace dlvr

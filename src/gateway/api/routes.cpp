@@ -1,0 +1,285 @@
+#include "gateway/api/routes.h"
+
+#include <fmt/core.h>
+
+#include <random>
+#include <ranges>
+
+#include "common/http/link_headers.h"
+#include "common/http/url.h"
+#include "common/protocol/dataset_json.h"
+#include "common/protocol/recovery_report.h"
+#include "gateway/api/look_routes.h"
+#include "gateway/api/posted_frame.h"
+#include "gateway/api/voxel_routes.h"
+#include "gateway/api/web_files.h"
+
+namespace dlvr {
+namespace {
+
+constexpr std::string_view kBinary = "application/octet-stream";
+
+Answer binary_answer(std::string bytes) { return {200, std::move(bytes), kBinary}; }
+Answer done() { return json_answer({{"status", "ok"}}); }
+
+// Writes a value that may be large as JSON.
+template <class Value>
+Async<Answer> answer_with(Call& call, Value value) {
+  const auto write = [&] { return json_answer(Json(std::move(value))); };
+  co_return co_await call.off_loop(write);
+}
+
+// Also of a timestep, or a dataset.
+BlockPath block_path(const Call& call) {
+  BlockPath path{call.names[0]};
+  if (call.names.size() > 1) path.timestep = call.number(1, "timestep");
+  const Json query = call.query_json();
+  if (const auto id = JsonField(query).find("dataset_id")) path.dataset_id = dataset_id_from_json(*id);
+  if (call.names.size() > 2) path.block = call.number(2, "block id");
+  if (call.names.size() > 3) path.last = call.number(3, "last block id");
+  return path;
+}
+
+Async<Answer> get_file(Call& call) {
+  static const std::map<std::string_view, std::string_view> types = {{".html", "text/html; charset=utf-8"},
+                                                                     {".css", "text/css; charset=utf-8"},
+                                                                     {".js", "text/javascript; charset=utf-8"},
+                                                                     {".svg", "image/svg+xml"},
+                                                                     {".yaml", "application/yaml"}};
+  const std::string name = call.names[0].empty() ? "index.html" : call.names[0];
+  const auto file = web_files().find(name);
+  if (file == web_files().end()) throw Fault(FaultKind::not_found, "no_route", "there is no such file");
+  co_return Answer{200, std::string(file->second), types.at(name.substr(name.rfind('.')))};
+}
+
+Async<Answer> get_health(Call& call) {
+  co_await call.api.keeper.require_lease();
+  co_return done();
+}
+
+// Random, so that no proxy or tunnel can compress it.
+Async<Answer> get_filler(Call& call) {
+  static const std::string filler = [] {
+    std::string bytes(kMostFillerBytes, 0);
+    std::ranges::generate(bytes, std::independent_bits_engine<std::mt19937, 8, unsigned>(std::random_device()()));
+    return bytes;
+  }();
+  const size_t bytes = call.number(0, "number of bytes");
+  if (bytes > filler.size()) {
+    throw Fault(FaultKind::bad_input, "too_large", fmt::format("filler comes in up to {} bytes", filler.size()));
+  }
+  co_return binary_answer(filler.substr(0, bytes));
+}
+
+Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.keeper.gateways()); }
+Async<Answer> get_user(Call& call) { co_return json_answer(call.user()); }
+Async<Answer> get_status(Call& call) { co_return co_await answer_with(call, co_await call.api.keeper.status()); }
+
+Async<Answer> get_datasets(Call& call) {
+  const std::vector<DatasetState> datasets = co_await call.api.keeper.datasets();
+  const auto write = [&] {
+    Json list = Json::array();
+    for (const DatasetState& dataset : datasets) list.push_back(to_json(dataset));
+    return json_answer(list);
+  };
+  co_return co_await call.off_loop(write);
+}
+
+Async<Answer> describe(Call& call, DatasetState dataset) {
+  const auto write = [&] { return json_answer(to_json(dataset)); };
+  co_return co_await call.off_loop(write);
+}
+
+Async<Answer> get_dataset(Call& call) {
+  const BlockPath path = block_path(call);
+  co_return co_await describe(call, co_await call.api.keeper.dataset(path));
+}
+
+Async<Answer> put_dataset(Call& call) {
+  const auto parse = [&] { return dataset_from_json(call.names[0], parse_json(call.body, "the description")); };
+  const Dataset description = co_await call.off_loop(parse);
+  co_return co_await describe(call, co_await call.api.keeper.create_dataset(description, call.permit));
+}
+
+Async<Answer> append_timesteps(Call& call) {
+  const auto parse = [&] { return Appendix(parse_json(call.body, "the request")); };
+  Appendix appendix = co_await call.off_loop(parse);
+  const auto grown = co_await call.api.keeper.append(call.names[0], std::move(appendix), call.permit);
+  const auto write = [&] {
+    Json json = to_json(grown.first);
+    json["first_timestep"] = grown.second;
+    return json_answer(json);
+  };
+  co_return co_await call.off_loop(write);
+}
+
+Async<Answer> delete_dataset(Call& call) {
+  co_await call.api.keeper.delete_dataset(call.names[0], call.permit);
+  co_return done();
+}
+
+Async<Answer> put_block(Call& call) {
+  const FairShare::Share turn = co_await call.transfer->turn_to_write();
+  co_await call.api.keeper.save_block(call.upload, std::move(call.body), call.permit);
+  co_return done();
+}
+
+Async<Answer> get_block(Call& call) {
+  BlockPath path = block_path(call);
+  co_await call.begin_transfer(co_await call.api.keeper.transfer_bytes(path));
+  const FairShare::Share turn = co_await call.transfer->turn_to_read();
+  co_return binary_answer(co_await call.api.keeper.read_block(path));
+}
+
+Async<Answer> get_timestep(Call& call) {
+  const BlockPath path = block_path(call);
+  const bool check_copies = call.query_json().contains("check_copies");
+  const SavedBlocks blocks = co_await call.api.keeper.saved_blocks(path, check_copies);
+  const auto write = [&] {
+    Json json = {{"saved", blocks.saved}};
+    if (check_copies) json["lacking_copies"] = blocks.lacking_copies;
+    return json_answer(json);
+  };
+  co_return co_await call.off_loop(write);
+}
+
+Async<Answer> get_block_holders(Call& call) {
+  const BlockPath path = block_path(call);
+  co_return json_answer(co_await call.api.keeper.block_holders(path));
+}
+
+Async<Answer> plan_ingest(Call& call) {
+  co_return binary_answer(co_await call.api.keeper.plan_ingest(std::move(call.body), call.permit));
+}
+
+Async<Answer> commit_ingest(Call& call) {
+  co_return binary_answer(co_await call.api.keeper.commit_ingest(std::move(call.body), call.permit));
+}
+
+Async<Answer> get_tokens(Call& call) { co_return co_await answer_with(call, co_await call.api.keeper.users()); }
+
+Async<Answer> post_token(Call& call) {
+  const auto parse = [&] {
+    const Json json = parse_json(call.body, "the user");
+    const JsonField field(json);
+    field.allow_only({"name", "rights"});
+    return User{field["name"].text(), parse_rights(field["rights"].text())};
+  };
+  const User user = co_await call.off_loop(parse);
+  const std::string token = co_await call.api.keeper.create_token(user, call.permit);
+  co_return json_answer({{"token", token}});
+}
+
+Async<Answer> delete_token(Call& call) {
+  co_await call.api.keeper.revoke_token(call.names[0], call.permit);
+  co_return done();
+}
+
+template <bool kDraining>
+Async<Answer> set_draining(Call& call) {
+  co_await call.api.keeper.drain(call.names[0], kDraining, call.permit);
+  co_return done();
+}
+
+Async<Answer> revoke_holder(Call& call) {
+  co_await call.api.keeper.revoke_holder(call.names[0], call.permit);
+  co_return done();
+}
+
+Async<Answer> retire_gateway(Call& call) {
+  co_await call.api.keeper.retire_gateway(call.names[0], call.permit);
+  co_return done();
+}
+
+Async<Answer> get_recovery(Call& call) {
+  const RecoveryReport report = call.api.keeper.recovery();
+  co_return co_await answer_with(call, report);
+}
+
+Async<Answer> start_recovery(Call& call) {
+  call.api.keeper.start_recovery(call.permit);
+  return get_recovery(call);
+}
+
+constexpr Route kRoutes[] = {
+    {"GET", "/healthz", std::nullopt, Body::none, get_health},
+    {"GET", "/*", std::nullopt, Body::none, get_file},
+    {"POST", "/v1/frames", Rights::read, Body::request, post_frame},
+    {"GET", "/v1/stream", Rights::read, Body::none, nullptr},
+    {"POST", "/v1/resolve", Rights::read, Body::request, post_resolve},
+    {"GET", "/v1/colormaps", Rights::read, Body::none, get_colormaps},
+    {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
+    {"GET", "/v1/filler/*", Rights::read, Body::none, get_filler},
+    {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
+    {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, retire_gateway},
+    {"GET", "/v1/user", Rights::read, Body::none, get_user},
+    {"GET", "/v1/status", Rights::read, Body::none, get_status},
+    {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},
+    {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
+    {"PUT", "/v1/datasets/*", Rights::write, Body::other, put_dataset},
+    {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, delete_dataset},
+    {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, append_timesteps},
+    {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
+    {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*", Rights::read, Body::none, get_block},
+    {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},
+    {"GET", "/v1/datasets/*/timesteps/*/voxels", Rights::read, Body::none, get_voxels},
+    {"GET", "/v1/datasets/*/timesteps/*/value", Rights::read, Body::none, get_value},
+    {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
+    {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
+    {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
+    {"POST", "/v1/tokens", Rights::admin, Body::other, post_token},
+    {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, delete_token},
+    {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
+    {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<true>},
+    {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<false>},
+    {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
+    {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
+};
+
+std::vector<std::string_view> segments_of(std::string_view path) {
+  std::vector<std::string_view> segments;
+  for (const auto segment : std::views::split(path, '/')) segments.emplace_back(segment.begin(), segment.end());
+  return segments;
+}
+
+}  // namespace
+
+const Route& find_route(std::string_view method, std::string_view target, Call& call) {
+  const size_t mark = target.find('?');
+  if (mark != std::string_view::npos) call.query = target.substr(mark + 1);
+  const auto segments = segments_of(target.substr(0, mark));
+  for (const Route& route : kRoutes) {
+    if (route.method != method) continue;
+    const auto wanted = segments_of(route.path);
+    if (!std::ranges::equal(wanted, segments, [](auto want, auto got) { return want == "*" || want == got; })) continue;
+    for (size_t n = 0; n < wanted.size(); ++n) {
+      if (wanted[n] == "*") call.names.push_back(percent_decode(segments[n]));
+    }
+    return route;
+  }
+  throw Fault(FaultKind::not_found, "no_route", "there is no such call: /openapi.yaml lists them");
+}
+
+Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t> stated_bytes) {
+  const size_t most = route.body == Body::block   ? kMaxBlockBytes
+                      : route.body == Body::other ? kMaxBodyBytes
+                      : route.body == Body::none  ? kMaxHeaderBytes
+                                                  : kMaxRequestBytes;
+  if (stated_bytes > most) {
+    throw Fault(FaultKind::too_large, "too_large", fmt::format("this call's body may have up to {} bytes", most));
+  }
+  if (route.body != Body::block) co_return most;
+
+  call.upload = block_path(call);
+  const size_t wanted = co_await call.api.keeper.transfer_bytes(call.upload);
+  if (stated_bytes.value_or(wanted) != wanted) {
+    throw Fault(FaultKind::bad_input, "bad_block",
+                fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",
+                            wanted, *stated_bytes, call.upload.block, kUploadMargin));
+  }
+  co_return wanted;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,23 @@
+// Which call a method and a path mean, and what it takes to make it.
+#pragma once
+
+#include "gateway/api/call.h"
+
+namespace dlvr {
+
+enum class Body { none, request, other, block };
+
+struct Route {
+  std::string_view method, path;
+  std::optional<Rights> rights;  // None: it needs no token.
+  Body body;
+  Async<Answer> (*answer)(Call&);  // Null for the WebSocket.
+};
+
+// Fills in the call's names and query, which borrows `target`. Throws a not_found Fault.
+const Route& find_route(std::string_view method, std::string_view target, Call& call);
+
+// The most that the call's body may hold. Throws if the call can be refused without reading the body.
+Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t> stated_bytes);
+
+}  // namespace dlvr

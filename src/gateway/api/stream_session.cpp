@@ -1,0 +1,199 @@
+#include "gateway/api/stream_session.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/websocket.hpp>
+#include <fmt/core.h>
+
+#include <map>
+
+#include "common/protocol/frame_json.h"
+#include "gateway/access/lease.h"
+#include "gateway/api/outbox.h"
+#include "gateway/api/stream_request.h"
+#include "gateway/api/stream_writer.h"
+
+namespace dlvr {
+namespace {
+
+namespace http = boost::beast::http;
+namespace websocket = boost::beast::websocket;
+
+// With this many requests unanswered or answers unsent, reading waits.
+constexpr size_t kMaxBacklog = 256;
+constexpr std::chrono::milliseconds kBacklogCheckPeriod(10);
+constexpr std::chrono::milliseconds kRevocationCheckPeriod(100);
+
+class StreamSession final : public FrameSink, public std::enable_shared_from_this<StreamSession> {
+ public:
+  StreamSession(ApiContext& api, std::shared_ptr<Caller> caller, Permit permit)
+      : api_(api), caller_(std::move(caller)), socket_(caller_->stream()), permit_(std::move(permit)) {}
+
+  Async<> accept(const http::request<http::empty_body>& upgrade, const std::string& subprotocol) {
+    socket_.set_option(websocket::stream_base::timeout{kStallTimeout, kIdleTimeout, true});
+    socket_.set_option(websocket::stream_base::decorator([subprotocol](websocket::response_type& response) {
+      response.set(http::field::server, "dlvr");
+      if (!subprotocol.empty()) response.set(http::field::sec_websocket_protocol, subprotocol);
+    }));
+    socket_.auto_fragment(false);
+    socket_.read_message_max(kMaxBodyBytes);
+    co_await socket_.async_accept(upgrade, asio::use_awaitable);
+    flush();
+  }
+
+  Async<> read_requests() {
+    while (true) {
+      while (!closed_ && resolving_ + outbox_.size() >= kMaxBacklog) co_await sleep_for(kBacklogCheckPeriod);
+      boost::beast::flat_buffer buffer;  // A string would be zeroed to the message's end before every read.
+      co_await socket_.async_read(buffer, asio::use_awaitable);
+      const Time now = Clock::now();
+      Quotas::Charge charge = api_.quotas.count_call(permit_.user().name, buffer.size(), now);
+      if (buffer.size() > kMaxRequestBytes) {
+        charge.refusal = Fault(FaultKind::too_large, "too_large",
+                               fmt::format("a request may have up to {} bytes", kMaxRequestBytes));
+      }
+      spawn(api_.node.loop(),
+            handle(shared_from_this(), std::move(buffer), std::move(charge.refusal), caller_->last_received(), now));
+      if (charge.read_on_at > now) co_await sleep_for(charge.read_on_at - now);
+    }
+  }
+
+  // Never called from within the FrameStream, which it destroys.
+  void close() {
+    closed_ = true;
+    frames_.reset();
+    under_way_.clear();
+    caller_->close();
+  }
+
+  void frame(std::optional<int64_t> seq, bool final, std::string png) override {
+    if (permit_.is_revoked()) return;  // watch_permit() ends the request.
+    if (final) under_way_.erase(*seq);
+    api_.blocks.make_way_for_picture(png.size());
+    outbox_.add_frame(*seq, final, std::move(png));
+    flush();
+  }
+  void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
+    under_way_.erase(*seq);
+    outbox_.add_refusal(seq, refusal_json(NoTime(retry_limit_ms)));
+    writer_.doubt();
+    flush();
+  }
+  void superseded(int64_t seq) override {
+    under_way_.erase(seq);
+    outbox_.add_superseded(seq);
+    flush();
+  }
+  Duration time_to_send(size_t bytes) const override { return caller_->time_to_send(bytes); }
+  Duration least_time_to_send(size_t bytes) const override { return caller_->least_time_to_send(bytes); }
+  Duration time_to_ask() const override { return caller_->time_to_ask(); }
+  Duration time_to_drain() const override { return caller_->time_to_drain() + caller_->time_on_link(outbox_.bytes()); }
+  Duration time_to_mend() const override { return caller_->time_to_mend(); }
+  double shared_bytes_per_s() const override { return caller_->shared_bytes_per_s(); }
+
+ private:
+  // Requests are parsed in order, and then resolved side by side, so one that waits for the catalog delays no other. If
+  // a newer one starts first, the older is superseded, which keeps frames in order.
+  Async<> handle([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive, boost::beast::flat_buffer bytes,
+                 std::optional<Fault> refusal, Time received, Time read) {
+    const Tally resolving(resolving_);
+    caller_->note_request(bytes.size());
+    const std::string sharer = sharer_of(permit_, caller_.get());
+    const auto parse = [&] {
+      const boost::beast::flat_buffer owned = std::move(bytes);
+      const std::string_view text(static_cast<const char*>(owned.data().data()), owned.size());
+      return refusal ? StreamRequest::refused(text, *refusal) : StreamRequest::parse(text);
+    };
+    StreamRequest message = co_await api_.threads.run(sharer, parse);
+    try {
+      if (message.seq) co_await admit(*message.seq, !refusal, read);
+      if (message.fault) throw Fault(*message.fault);
+      const double link_bytes_per_s = api_.frames.link_bytes_per_s();
+      ResolvedRequest resolved = co_await api_.resolver.resolve(sharer, std::move(*message.request), link_bytes_per_s);
+      const Time arrived = arrival_of(resolved.request, received, read);
+      co_await writer_.await_probe(resolved.request, arrived);
+      start(std::move(resolved), *message.seq, arrived);
+    } catch (const Fault& fault) {
+      if (fault.reason == kCutOff) co_return close();
+      outbox_.add_refusal(message.seq, refusal_json(fault));
+      flush();
+    }
+  }
+
+  Async<> admit(int64_t seq, bool counts_as_frame, Time arrived) {
+    if (seq <= last_seq_) {
+      throw Fault(FaultKind::bad_input, "bad_seq", fmt::format("seq must rise above {}", *last_seq_));
+    }
+    last_seq_ = seq;
+    co_await api_.keeper.confirm(permit_);
+    if (counts_as_frame) api_.quotas.count_frame(permit_.user().name, arrived);
+  }
+
+  void start(ResolvedRequest resolved, int64_t seq, Time arrived) {
+    if (closed_) return;
+    if (seq < started_seq_) return superseded(seq);
+    started_seq_ = seq;
+    if (!frames_) frames_ = api_.frames.open(permit_.user().name, *this);
+    under_way_[seq] = api_.blocks.make_way();
+    if (!std::exchange(watching_, true)) spawn(api_.node.loop(), watch_permit(shared_from_this()));
+    frames_->request(std::move(resolved.request), std::move(resolved.timestep), seq, arrived);
+  }
+
+  // Ends the requests that are being drawn when their token is revoked.
+  Async<> watch_permit([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive) {
+    while (!closed_ && !under_way_.empty() && !permit_.is_revoked()) co_await sleep_for(kRevocationCheckPeriod);
+    watching_ = false;
+    if (under_way_.empty()) co_return;
+    frames_.reset();
+    for (const auto& [seq, way] : std::exchange(under_way_, {}))
+      outbox_.add_refusal(seq, refusal_json(Permit::revoked()));
+    flush();
+  }
+
+  void flush() {
+    if (!closed_ && !std::exchange(writing_, true)) spawn(api_.node.loop(), write_all(shared_from_this()));
+  }
+
+  Async<> write_all([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive) {
+    try {
+      while (outbox_.size() > 0 || writer_.wants_probe()) {
+        if (const std::optional<Outbox::Message> message = outbox_.take()) {
+          co_await writer_.send(message->bytes, message->kind != Outbox::Kind::notice);
+        } else {
+          co_await writer_.probe();
+        }
+      }
+      writing_ = false;
+    } catch (const boost::system::system_error&) {
+      close();
+    }
+  }
+
+  ApiContext& api_;
+  std::shared_ptr<Caller> caller_;
+  WebSocket socket_;
+  StreamWriter writer_{*caller_, socket_, [this] { flush(); }};
+  Permit permit_;
+  Outbox outbox_;
+  std::optional<int64_t> last_seq_, started_seq_;
+  size_t resolving_ = 0;
+  std::map<int64_t, Tally> under_way_;  // Started, and not ended.
+  bool writing_ = false, closed_ = false, watching_ = false;
+  std::unique_ptr<FrameStream> frames_;
+};
+
+}  // namespace
+
+Async<> serve_stream(ApiContext& api, std::shared_ptr<Caller> caller, http::request_header<> upgrade, Permit permit,
+                     std::string subprotocol) {
+  const Tally counted(api.streams);
+  const http::request<http::empty_body> request(std::move(upgrade));
+  const auto session = std::make_shared<StreamSession>(api, std::move(caller), std::move(permit));
+  try {
+    co_await session->accept(request, subprotocol);
+    co_await session->read_requests();
+  } catch (const boost::system::system_error&) {
+    session->close();
+  }
+}
+
+}  // namespace dlvr

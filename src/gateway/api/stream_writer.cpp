@@ -1,0 +1,155 @@
+#include "gateway/api/stream_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+namespace websocket = boost::beast::websocket;
+
+constexpr size_t kLeastTimedFrameBytes = 64 << 10;
+constexpr Duration kDoubtPeriod = 5s;
+
+// A request's PNG is taken to have a byte for each pixel. If that would take over a quarter of its limit, the link is
+// probed again, since a busy client makes a probe err low. If over half, the request waits for that.
+constexpr Duration kLongestProbeWait = 70ms, kProbeAgainPeriod = 500ms;
+// From further away, no new probe would end within the wait.
+constexpr Duration kLongestQuickRoundTrip = 10ms;
+constexpr size_t kQuickRoundBytes = 32 << 10;
+
+// A first pong that is so much later than the round trip is from a client that was not reading.
+constexpr Duration kNotReading = 300ms;
+constexpr size_t kMostTransfers = 8;
+constexpr uint64_t kFirstPing = 2;
+
+std::string_view pings(size_t bytes) {
+  constexpr size_t kFrameBytes = 127;
+  static const std::string all = [] {
+    std::string frames;
+    while (frames.size() < PingProbe::kMostRoundBytes) frames.append("\x89\x7D").append(kFrameBytes - 2, ' ');
+    return frames;
+  }();
+  return std::string_view(all).substr(0, bytes - bytes % kFrameBytes);
+}
+
+}  // namespace
+
+StreamWriter::StreamWriter(Caller& caller, WebSocket& socket, std::function<void()> on_probe_wanted)
+    : caller_(caller), socket_(socket), on_probe_wanted_(std::move(on_probe_wanted)) {
+  caller_.presume_narrow();
+  socket_.control_callback([this](websocket::frame_type kind, boost::beast::string_view payload) {
+    if (kind == websocket::frame_type::pong) take_pong(payload);
+  });
+}
+
+Async<> StreamWriter::ping(uint64_t number) {
+  const websocket::ping_data payload(std::to_string(number));
+  co_await socket_.async_ping(payload, asio::use_awaitable);
+}
+
+Async<> StreamWriter::begin(size_t bytes, bool is_probe) {
+  if (transfers_.size() == kMostTransfers) transfers_.pop_front();
+  pings_ += 2;
+  has_frame_after_pings_ = false;
+  transfers_.push_back({pings_, bytes, is_probe, Clock::now() + caller_.time_to_drain(), caller_.path()});
+  co_await ping(pings_);
+}
+
+Async<> StreamWriter::send(std::string_view bytes, bool binary) {
+  const bool is_timed = bytes.size() >= kLeastTimedFrameBytes;
+  if (is_timed) co_await begin(bytes.size(), false);
+  has_frame_after_pings_ |= binary && !is_timed;
+  caller_.begin_send(bytes.size());
+  socket_.binary(binary);
+  co_await socket_.async_write(asio::buffer(bytes), asio::use_awaitable);
+  if (is_timed) co_await ping(pings_ + 1);
+}
+
+Async<> StreamWriter::probe() {
+  const size_t bytes = probe_->next_bytes();
+  const Duration time = probe_->next_time();
+  co_await begin(bytes, true);
+  caller_.note_busy(time);
+  socket_.next_layer().pad_next_write(pings(bytes));
+  co_await ping(pings_ + 1);
+}
+
+void StreamWriter::doubt() {
+  const Time now = Clock::now();
+  if (now < doubted_ + kDoubtPeriod || probe_) return;
+  doubted_ = now;
+  if (caller_.forget_if_doubtful()) probe_.emplace();
+}
+
+Async<> StreamWriter::await_probe(const FrameRequest& request, Time arrived) {
+  const size_t bytes = static_cast<size_t>(request.view.width) * request.view.height;
+  const auto needs_over = [&](Duration time) {
+    return !caller_.has_timed_frame() && caller_.least_time_to_send(bytes) > caller_.round_trip() + time;
+  };
+  const Duration limit = request.limit_ms * 1ms;
+  while (needs_over(limit / 4) && Clock::now() < arrived + kLongestProbeWait) {
+    if (!probe_) {
+      if (caller_.round_trip() > kLongestQuickRoundTrip || arrived < probed_again_ + kProbeAgainPeriod) break;
+      probed_again_ = arrived;
+      probe_.emplace(kQuickRoundBytes);
+      on_probe_wanted_();
+    }
+    if (!needs_over((limit + kGraceMs * 1ms / 2) / 2)) break;
+    co_await sleep_for(2ms);
+  }
+}
+
+void StreamWriter::take_pong(std::string_view payload) {
+  uint64_t number = 0;
+  std::from_chars(payload.data(), payload.data() + payload.size(), number);
+  // A client may answer only the last of several pings.
+  while (!transfers_.empty() && transfers_.front().number + 1 < number) transfers_.pop_front();
+  if (transfers_.empty() || number < transfers_.front().number) return;
+  const Time now = Clock::now();
+  Transfer& transfer = transfers_.front();
+  if (number == transfer.number) {
+    transfer.first_pong = now;
+    return;
+  }
+  if (transfer.is_probe) {
+    finish_round(transfer, now);
+  } else {
+    finish_frame(transfer, now);
+  }
+  transfers_.pop_front();
+  if (transfers_.empty() && !has_frame_after_pings_) caller_.note_drained();
+  on_probe_wanted_();
+}
+
+void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
+  const Time first_pong = transfer.first_pong.value_or(transfer.sent);
+  const Duration round_trip = first_pong - transfer.sent, took = now - first_pong;
+  if (round_trip > caller_.round_trip() + kNotReading) return;
+  if (round_trip > 0s) caller_.note_round_trip(round_trip);
+  const size_t bytes = transfer.bytes - kBurstBytes;
+  const bool told = caller_.note_transfer(bytes, took, transfer.path);
+  spdlog::debug("a stream took {} bytes in {:.0f} ms, after a round trip of {:.0f}{}", bytes, 1000 * to_seconds(took),
+                1000 * to_seconds(round_trip), told ? "" : ", in slow start");
+  if (told) probe_.reset();
+}
+
+void StreamWriter::finish_round(const Transfer& transfer, Time now) {
+  // A client may read nothing until it has sent its first request.
+  const Time first_pong = transfer.first_pong.value_or(now);
+  const Duration round_trip = first_pong - transfer.sent;
+  if (!probe_ || (transfer.number == kFirstPing && round_trip > caller_.round_trip() + kNotReading)) return;
+  if (round_trip > 0s) caller_.note_round_trip(round_trip);
+  const auto sample = probe_->record({transfer.bytes, transfer.path, transfer.sent, first_pong, now});
+  if (sample) caller_.note_probe(sample->bytes, sample->took);
+  spdlog::debug("a stream took {} bytes of pings in {:.0f} ms{}, and would take a megabyte in {:.0f}", transfer.bytes,
+                1000 * to_seconds(now - transfer.sent), probe_->is_in_slow_start() ? " of slow start" : "",
+                1000 * to_seconds(caller_.time_to_send(1'000'000)));
+  if (!probe_->is_over()) return;
+  if (!probe_->is_in_slow_start()) caller_.note_timed();
+  probe_.reset();
+}
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(blending USES bands node schedule)

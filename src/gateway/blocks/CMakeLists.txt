@@ -1,0 +1,1 @@
+dlvr_folder(blocks USES access cluster packing)

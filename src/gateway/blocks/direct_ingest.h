@@ -1,0 +1,14 @@
+// The gateway's side of common/protocol/ingest.proto.
+#pragma once
+
+#include "common/protocol/ingest.pb.h"
+#include "gateway/access/write_grants.h"
+#include "gateway/blocks/layouts.h"
+
+namespace dlvr {
+
+Async<wire::IngestPlan> plan_ingest(Context& context, Layouts& layouts, WriteGrants& grants,
+                                    wire::IngestPlanRequest request, Permit permit);
+Async<wire::IngestReceipt> commit_ingest(Context& context, wire::IngestCommit commit, Permit permit);
+
+}  // namespace dlvr

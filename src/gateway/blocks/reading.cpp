@@ -1,0 +1,119 @@
+#include "gateway/blocks/reading.h"
+
+#include <fmt/format.h>
+
+#include "common/net/parallel.h"
+#include "common/protocol/copy.h"
+#include "gateway/blocks/bulk_threads.h"
+
+namespace dlvr {
+namespace {
+
+constexpr Duration kPatience = std::chrono::milliseconds(300);
+constexpr double kPatientBytesPerSecond = 8e6;
+
+struct SavedBlock {
+  BlockKey key;
+  Replicas replicas;
+};
+
+Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  require_block(dataset->description.geometry, block);
+  const BlockTable block_table = co_await context.block_table(dataset, timestep);
+  if (!is_saved(block_table.replicas()[block])) {
+    throw Fault(FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block));
+  }
+  co_return SavedBlock{block_table.key_of(block), block_table.replicas()[block]};
+}
+
+std::string without_border(const Geometry& geometry, BlockId block, const Voxels& level) {
+  const IndexBox own = geometry.voxels_of(IndexBox::of(geometry.block_at(block)));
+  std::string bytes(own.count() * sizeof(float), '\0');
+  copy_overlap(level.box, level.values, own, {reinterpret_cast<float*>(bytes.data()), bytes.size() / sizeof(float)});
+  return bytes;
+}
+
+Async<std::string> read_from(Context& context, HolderId holder, Geometry geometry, BlockKey key) {
+  wire::ReadBlocks request;
+  add_key(*request.mutable_blocks(), key);
+  const Duration timeout = transfer_time(block_bytes(geometry));
+  const auto reply = co_await context.roster.call<wire::BlockCopies>(holder, request, Lane::bulk, timeout);
+  const auto unpack = [&] {
+    return without_border(geometry, key.block,
+                          verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));
+  };
+  co_return co_await run_on(bulk_threads(), unpack);
+}
+
+Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock saved) {
+  std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
+  std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
+  const uint64_t bytes = block_bytes(geometry);
+  const Hedging hedging{kCopies, kPatience + from_seconds(bytes / kPatientBytesPerSecond),
+                        Clock::now() + transfer_time(bytes)};
+  return first_success<std::string>(hedging, [&context, geometry, saved](size_t attempt) {
+    return read_from(context, saved.replicas[attempt], geometry, saved.key);
+  });
+}
+
+}  // namespace
+
+Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  SavedBlock saved = co_await look_up(context, dataset, timestep, block);
+  while (true) {
+    std::string problem;
+    try {
+      co_return co_await read_from_any(context, dataset->description.geometry, saved);
+    } catch (const Fault& fault) {
+      problem = fault.what();
+    }
+    // Repair may have moved it meanwhile.
+    const Replicas tried = saved.replicas;
+    co_await context.catalog.try_catch_up();
+    saved = co_await look_up(context, dataset, timestep, block);
+    if (saved.replicas == tried) {
+      throw Fault(FaultKind::unavailable, "no_live_copy", fmt::format("block {} has no live copy: {}", block, problem));
+    }
+  }
+}
+
+Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block) {
+  const SavedBlock saved = co_await look_up(context, dataset, timestep, block);
+  wire::BlockSet blocks;
+  add_key(blocks, saved.key);
+  std::array<bool, kCopies> confirmed{};
+  const std::function ask = [&](size_t place) -> Async<> {
+    const auto lacking = co_await context.roster.lacking(saved.replicas[place], dataset->description.geometry, blocks);
+    confirmed[place] = lacking.empty();
+  };
+  co_await for_each_index(kCopies, kCopies, ask);
+  std::vector<BlockHolder> holders;
+  for (int place = 0; place < kCopies; ++place) {
+    if (!confirmed[place]) continue;
+    const FleetMember& member = *context.roster.find(saved.replicas[place])->link;
+    holders.push_back({member.name, member.group});
+  }
+  co_return holders;
+}
+
+Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks) {
+  const auto sort_by_holder = [&] {
+    std::map<HolderId, wire::BlockSet> by_holder;
+    for (const BlockId block : blocks) {
+      if (!is_saved(block_table.replicas()[block])) continue;
+      for (const HolderId holder : block_table.replicas()[block]) add_key(by_holder[holder], block_table.key_of(block));
+    }
+    return std::vector<std::pair<HolderId, wire::BlockSet>>(by_holder.begin(), by_holder.end());
+  };
+  auto questions = co_await run_on(bulk_threads(), sort_by_holder);
+  std::set<BlockId> lacking;
+  const std::function ask = [&](size_t n) -> Async<> {
+    auto& [holder, asked] = questions[n];
+    std::set<BlockId> answer = co_await context.roster.lacking(holder, block_table.geometry(), std::move(asked));
+    lacking.merge(answer);
+  };
+  co_await for_each_index(questions.size(), questions.size(), ask);
+  co_return lacking;
+}
+
+}  // namespace dlvr

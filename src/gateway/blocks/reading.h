@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// The block's own level-0 voxels, checked against its fingerprint. Throws a not_found Fault if it is not saved.
+Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block);
+
+// Those of its replicas that confirm their copy now. Throws likewise.
+Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block);
+
+// Those of `blocks` that are saved, but that some replica does not confirm now.
+Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks);
+
+}  // namespace dlvr

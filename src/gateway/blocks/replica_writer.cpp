@@ -1,0 +1,101 @@
+#include "gateway/blocks/replica_writer.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A substitute is started beside a put that has not moved for longer than these.
+constexpr Duration kQuietPatience = 300ms;
+constexpr Duration kLivePatience = 3s;
+constexpr double kPatientBytesPerSecond = 2e6;
+
+constexpr Duration kReturnPatience = 2s;
+constexpr Duration kRetryPause = 1s;
+constexpr Duration kLookAgain = 100ms;
+
+}  // namespace
+
+ReplicaWriter::ReplicaWriter(Context& context, wire::PutBlocks put, Attachment voxels, const Replicas& wished,
+                             uint64_t seed)
+    : context_(context),
+      put_(std::move(put)),
+      voxels_(std::move(voxels)),
+      wished_(wished),
+      seed_(seed),
+      deadline_(Clock::now() + transfer_time(voxels_.size())) {}
+
+Async<Replicas> ReplicaWriter::spread() {
+  for (Time hope_ends = Clock::now() + kReturnPatience;;) {
+    const Time now = Clock::now();
+    if (now >= deadline_) throw too_few_holders();
+    note_progress(now);
+    if (const std::optional<Replicas> replicas = usable_replicas(wished_, stored_, seed_)) co_return *replicas;
+    if (const std::optional<Replicas> replicas = usable_replicas(wished_, promising(now), seed_)) {
+      for (const HolderId holder : *replicas) start(holder, now);
+    } else if (now >= hope_ends && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
+      throw too_few_holders();
+    }
+    co_await changed_.wait(now + kLookAgain);
+  }
+}
+
+void ReplicaWriter::reject(HolderId holder) {
+  std::erase_if(stored_, [&](const Candidate& candidate) { return candidate.id == holder; });
+  puts_[holder] = {Put::failed, Clock::now()};
+}
+
+// Time spent behind frames on this gateway's link is not the holder's fault.
+void ReplicaWriter::note_progress(Time now) {
+  for (auto& [holder, put] : puts_) {
+    const Roster::Member& member = *context_.roster.find(holder);
+    if (!put.is_under_way() || !member.is_live() || !member.link->connection) continue;
+    const size_t unsent_bytes = member.link->connection->unsent_bytes(Lane::bulk);
+    if (unsent_bytes < std::exchange(put.unsent_bytes, unsent_bytes)) put.since = now;
+  }
+}
+
+std::vector<Candidate> ReplicaWriter::promising(Time now) const {
+  const Duration patience = kLivePatience + from_seconds(voxels_.size() / kPatientBytesPerSecond);
+  std::vector<Candidate> holders = context_.roster.candidates(voxels_.size());
+  std::erase_if(holders, [&](const Candidate& holder) {
+    const auto put = puts_.find(holder.id);
+    if (put == puts_.end()) return false;
+    if (!put->second.is_under_way()) return true;
+    return now - put->second.since > (context_.roster.find(holder.id)->is_live() ? patience : kQuietPatience);
+  });
+  holders.insert(holders.end(), stored_.begin(), stored_.end());
+  // Only when there is nobody else does a holder that failed get another try.
+  if (spans_three_groups(holders)) return holders;
+  for (const Candidate& holder : context_.roster.candidates(voxels_.size())) {
+    const auto put = puts_.find(holder.id);
+    if (put == puts_.end() || put->second.state != Put::failed) continue;
+    if (now - put->second.since > kRetryPause && retries_left_ > 0) holders.push_back(holder);
+  }
+  return holders;
+}
+
+void ReplicaWriter::start(HolderId holder, Time now) {
+  const auto [put, first] = puts_.try_emplace(holder);
+  if (!first && put->second.state != Put::failed) return;
+  if (!first) --retries_left_;
+  put->second = {Put::under_way, now};
+  spawn(context_.node.loop(), send(shared_from_this(), holder));
+}
+
+Async<> ReplicaWriter::send(std::shared_ptr<ReplicaWriter> self, HolderId holder) {
+  Roster& roster = self->context_.roster;
+  try {
+    const Duration timeout = transfer_time(self->voxels_.size());
+    const auto reply = co_await roster.call<wire::Stored>(holder, self->put_, Lane::bulk, timeout, self->voxels_);
+    roster.note_room(holder, reply.message.room_bytes());
+    self->stored_.push_back({holder, roster.find(holder)->group, roster.find(holder)->speed()});
+    self->puts_[holder].state = Put::stored;
+  } catch (const Fault& fault) {
+    if (fault.reason == "disk_full") roster.note_room(holder, 0);
+    self->reject(holder);
+  }
+  self->changed_.notify_all();
+}
+
+}  // namespace dlvr

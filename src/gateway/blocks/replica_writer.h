@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// Puts one cube's blocks on holders until three in three groups have them. Puts that it no longer needs run on.
+class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
+ public:
+  // `seed` draws the substitutes for those of `wished` that fail or dawdle.
+  ReplicaWriter(Context& context, wire::PutBlocks put, Attachment voxels, const Replicas& wished, uint64_t seed);
+
+  // Throws too_few_holders().
+  Async<Replicas> spread();
+
+  // The holder has lost its copy since.
+  void reject(HolderId holder);
+
+ private:
+  struct Put {
+    enum State { under_way, stored, failed } state = under_way;
+    Time since;  // Of a put under way: when bytes for its holder last left.
+    size_t unsent_bytes = 0;
+    bool is_under_way() const { return state == under_way; }
+  };
+
+  void note_progress(Time now);
+  std::vector<Candidate> promising(Time now) const;
+  void start(HolderId holder, Time now);
+  static Async<> send(std::shared_ptr<ReplicaWriter> self, HolderId holder);
+
+  Context& context_;
+  wire::PutBlocks put_;
+  Attachment voxels_;
+  Replicas wished_;
+  uint64_t seed_;
+  Time deadline_;
+  std::map<HolderId, Put> puts_;
+  std::vector<Candidate> stored_;
+  int retries_left_ = kCopies;
+  Signal changed_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,124 @@
+#include "gateway/blocks/saving.h"
+
+#include <fmt/format.h>
+
+#include "common/net/parallel.h"
+#include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/recording.h"
+#include "gateway/blocks/replica_writer.h"
+#include "image/packing/block_packer.h"
+
+namespace dlvr {
+namespace {
+
+// As much as the largest single block with its margin.
+constexpr int64_t kMaxUploadVoxels = int64_t{272} * 272 * 272;
+constexpr int64_t kMaxUploadBlocks = 512;
+
+// The blocks of an upload that lie in one placement cube and share their replicas.
+struct PreparedBlocks {
+  CubeId cube = 0;
+  Replicas recorded{};  // If they are saved already.
+  BlockBatch batch;
+};
+
+IndexBox blocks_between(const Geometry& geometry, BlockId first, BlockId last) {
+  require_block(geometry, first);
+  require_block(geometry, last);
+  const IndexBox blocks{geometry.block_at(first), IndexBox::of(geometry.block_at(last)).high};
+  if (std::min({blocks.size(0), blocks.size(1), blocks.size(2)}) < 1) {
+    throw Fault(FaultKind::bad_input, "bad_block", "a box runs from its lowest block to its highest, along each axis");
+  }
+  if (blocks.count() > kMaxUploadBlocks || geometry.voxels_of(blocks, 0, kUploadMargin).count() > kMaxUploadVoxels) {
+    throw Fault(
+        FaultKind::too_large, "too_large",
+        fmt::format("a box may have {} blocks, and {} voxels with its margin", kMaxUploadBlocks, kMaxUploadVoxels));
+  }
+  return blocks;
+}
+
+std::vector<PreparedBlocks> prepare(const BlockTable& block_table, const Cubes& cubes, const IndexBox& blocks,
+                                    const std::string& upload) {
+  const Geometry& geometry = block_table.geometry();
+  std::map<std::pair<CubeId, Replicas>, std::vector<BlockId>> by_place;
+  for (int64_t n = 0; n < blocks.count(); ++n) {
+    const BlockId block = geometry.block_id(blocks.at(n));
+    by_place[{cubes.of(block), block_table.replicas()[block]}].push_back(block);
+  }
+  const std::span values(reinterpret_cast<const float*>(upload.data()), upload.size() / sizeof(float));
+  std::vector<PreparedBlocks> all;
+  for (const auto& [place, members] : by_place) {
+    BlockBatch batch(block_table.key(), geometry);
+    for (const BlockId block : members) batch.add(block, geometry.voxels_of(blocks, 0, kUploadMargin), values);
+    all.push_back({place.first, place.second, std::move(batch)});
+  }
+  return all;
+}
+
+Fault other_content(BlockId block) {
+  return {FaultKind::conflict, "other_content", fmt::format("block {} is already saved with other content", block)};
+}
+
+void require_no_other_content(const BlockTable& block_table, const BlockBatch& batch) {
+  for (const PackedBlock& packed : batch.blocks) {
+    const bool saved = is_saved(block_table.replicas()[packed.block]);
+    if (saved && block_table.fingerprints()[packed.block] != packed.fingerprint) throw other_content(packed.block);
+  }
+}
+
+Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks prepared, Replicas wished) {
+  BlockBatch& batch = prepared.batch;
+  std::vector<BlockChange> changes;
+  changes.reserve(batch.blocks.size());
+  for (const PackedBlock& packed : batch.blocks) {
+    changes.push_back({.block = packed.block, .fingerprint = packed.fingerprint, .summary = packed.summary});
+  }
+  const uint64_t seed = seed_of(target.key(), prepared.cube);
+  const auto replica_writer = std::make_shared<ReplicaWriter>(context, std::move(batch.put),
+                                                              Attachment::of(std::move(batch.voxels)), wished, seed);
+  while (!changes.empty()) {
+    const Replicas replicas = co_await replica_writer->spread();
+    for (BlockChange& change : changes) change.replicas = replicas;
+    const std::vector<Recorded> results = co_await record_upload(context, target, changes);
+    std::vector<BlockChange> unrecorded;
+    for (size_t n = 0; n < changes.size(); ++n) {
+      if (results[n].conflict) throw other_content(changes[n].block);
+      if (!results[n].done()) unrecorded.push_back(changes[n]);
+      for (const HolderId holder : results[n].unconfirmed) replica_writer->reject(holder);
+    }
+    changes = std::move(unrecorded);
+  }
+}
+
+}  // namespace
+
+size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last) {
+  return geometry.voxels_of(blocks_between(geometry, first, last), 0, kUploadMargin).count() * sizeof(float);
+}
+
+Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
+                    std::string upload) {
+  target.require_standing(context.catalog.directory());
+  const Geometry& geometry = target.geometry();
+  if (const size_t expected = upload_bytes(geometry, first, last); upload.size() != expected) {
+    throw Fault(FaultKind::bad_input, "bad_input",
+                fmt::format("body: this block with its margin has {} bytes, not {}", expected, upload.size()));
+  }
+  const Cubes cubes(geometry, target.dataset->cluster_edge);
+  const IndexBox blocks = blocks_between(geometry, first, last);
+  const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
+  const auto work = [&] { return prepare(block_table, cubes, blocks, std::exchange(upload, {})); };
+  std::vector<PreparedBlocks> prepared = co_await run_on(bulk_threads(), work);
+  for (const PreparedBlocks& cube : prepared) require_no_other_content(block_table, cube.batch);
+
+  const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
+  const std::function save = [&](size_t n) -> Async<> {
+    const Replicas recorded = prepared[n].recorded;
+    const Replicas wished =
+        is_saved(recorded) ? recorded : layout->wished_replicas(block_table, cubes, prepared[n].cube);
+    co_await save_cube(context, target, std::move(prepared[n]), wished);
+  };
+  co_await for_each_index(prepared.size(), prepared.size(), save);
+}
+
+}  // namespace dlvr

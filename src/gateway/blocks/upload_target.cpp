@@ -1,0 +1,33 @@
+#include "gateway/blocks/upload_target.h"
+
+#include <fmt/core.h>
+
+namespace dlvr {
+namespace {
+
+void require_same(const Directory& directory, const std::string& name, DatasetId id) {
+  const auto found = directory.datasets.find(name);
+  if (found == directory.datasets.end()) {
+    throw Fault(FaultKind::not_found, "no_such_dataset",
+                fmt::format("the dataset \"{}\" has been deleted in the meantime", name));
+  }
+  if (found->second->id != id) {
+    throw Fault(FaultKind::conflict, "dataset_replaced",
+                fmt::format("the dataset \"{}\" has been deleted and made again in the meantime", name));
+  }
+}
+
+}  // namespace
+
+void UploadTarget::require_standing(const Directory& directory) const {
+  permit.require();
+  require_same(directory, dataset->description.name, dataset->id);
+}
+
+Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::optional<DatasetId> id,
+                                    uint32_t timestep) {
+  if (id) require_same(context.catalog.directory(), name, *id);
+  co_return co_await context.find_dataset(std::move(name), timestep);
+}
+
+}  // namespace dlvr

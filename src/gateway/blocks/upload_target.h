@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "gateway/access/permit.h"
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// What an upload is for, and by whose right. It stays with this dataset, even if another one takes the name.
+struct UploadTarget {
+  TimestepKey key() const { return {dataset->id, timestep}; }
+  const Geometry& geometry() const { return dataset->description.geometry; }
+
+  // Throws if the token has been revoked, or the dataset deleted.
+  void require_standing(const Directory& directory) const;
+
+  DatasetPtr dataset;
+  uint32_t timestep = 0;
+  Permit permit;
+};
+
+// With an id, throws unless the dataset of that name is still that one. Catch up with the catalog first.
+Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::optional<DatasetId> id, uint32_t timestep);
+
+}  // namespace dlvr

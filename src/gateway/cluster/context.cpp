@@ -1,0 +1,81 @@
+#include "gateway/cluster/context.h"
+
+#include <fmt/format.h>
+
+#include "catalog/records/scrub.h"
+#include "common/net/grant.h"
+#include "common/protocol/convert.h"
+#include "gateway/cluster/certificates.h"
+
+namespace dlvr {
+
+constexpr Duration kGrantReuse = std::chrono::minutes(1);
+
+Context::Context(Node& node, asio::thread_pool& workers)
+    : node(node),
+      workers(workers),
+      etcd(node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir), node.link(), workers),
+      catalog(node.loop(), etcd),
+      members(node.loop(), catalog, node.config().catalog.endpoints,
+              CredentialFiles::of_catalog(node.config().keys_dir), node.link()),
+      room(node.loop(), node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir),
+           node.link()),
+      certificate_expiry(own_certificate_expiry(node.config())),
+      writer(node.loop(), catalog),
+      roster(node, catalog),
+      notes(node, catalog, roster, [this] { return directs(); }) {
+  spawn(node.loop(), scrub_catalog(catalog, members, [this] { return directs(); }));
+}
+
+Async<DatasetPtr> Context::find_dataset(std::string name) { return find_dataset(std::move(name), 0); }
+
+Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
+  const auto found = catalog.directory().datasets.find(name);
+  const bool is_known = found != catalog.directory().datasets.end() && timestep < found->second->description.timesteps;
+  if (!is_known) co_await catalog.catch_up_unless_down();
+  co_return known_dataset(name, timestep);
+}
+
+DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
+  const auto found = catalog.directory().datasets.find(name);
+  if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
+  if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
+    throw Fault(FaultKind::not_found, "no_such_timestep",
+                fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1));
+  }
+  return found->second;
+}
+
+Async<BlockTable> Context::block_table(DatasetPtr dataset, uint32_t timestep) {
+  const TimestepKey key{dataset->id, timestep};
+  const BlockTable* known = catalog.replica().find(key);
+  if (known == nullptr || !known->is_complete()) co_await catalog.load(key);
+  co_return catalog.replica().block_table(*dataset, timestep);
+}
+
+std::string Context::grant(const TimestepKey& timestep, wire::StorageGrant::Right right) {
+  if (Clock::now() >= grants_expire_) {
+    grants_.clear();
+    grants_expire_ = Clock::now() + kGrantReuse;
+  }
+  std::string& grant = grants_[{timestep, right}];
+  if (!grant.empty()) return grant;
+  wire::StorageGrant payload;
+  *payload.mutable_of() = to_wire(timestep);
+  payload.set_right(right);
+  return grant = sign_grant(node.endpoint().credentials(), payload, kGrantLifetime + kGrantReuse);
+}
+
+void require_block(const Geometry& geometry, BlockId block) {
+  if (block >= geometry.block_count()) {
+    throw Fault(FaultKind::not_found, "no_such_block",
+                fmt::format("block: this dataset has 0 to {}", geometry.block_count() - 1));
+  }
+}
+
+Duration transfer_time(uint64_t bytes) {
+  constexpr double kSlowestBytesPerSecond = 250e3;
+  return std::chrono::seconds(30) + from_seconds(static_cast<double>(bytes) / kSlowestBytesPerSecond);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include "catalog/records/block_writer.h"
+#include "catalog/records/catalog.h"
+#include "catalog/records/member_watch.h"
+#include "catalog/records/room.h"
+#include "common/node/node.h"
+#include "gateway/cluster/note_sender.h"
+#include "gateway/cluster/roster.h"
+#include "gateway/placement/census.h"
+
+namespace dlvr {
+
+// What all parts of the keeper work with.
+struct Context {
+  Context(Node& node, asio::thread_pool& workers);
+
+  // Catches up with the catalog before it throws a not_found Fault.
+  Async<DatasetPtr> find_dataset(std::string name);
+  // The same, and the dataset must have this timestep.
+  Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
+  // The same, from the replica as it is.
+  DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
+  // Loads the timestep first, if need be.
+  Async<BlockTable> block_table(DatasetPtr dataset, uint32_t timestep);
+
+  // Whether this gateway directs repair, as far as it knows.
+  bool directs() const { return catalog.is_up() && catalog.directory().director == node.config().name; }
+
+  Duration repair_grace() const { return from_seconds(node.config().policy.repair_grace_s); }
+
+  // Lets its bearer do this on any holder, for at least kGrantLifetime.
+  std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right);
+  static constexpr Duration kGrantLifetime = std::chrono::hours(1);
+
+  Node& node;
+  asio::thread_pool& workers;
+  Etcd etcd;
+  Catalog catalog;
+  MemberWatch members;
+  CatalogRoom room;
+  const int64_t certificate_expiry;  // Of the files as they were at the start.
+  BlockWriter writer;
+  Roster roster;
+  NoteSender notes;
+
+ private:
+  // Signing takes a millisecond of the loop, so grants are used again for a while.
+  std::map<std::pair<TimestepKey, int>, std::string> grants_;
+  Time grants_expire_;
+};
+
+// Throws a not_found Fault.
+void require_block(const Geometry& geometry, BlockId block);
+
+// How long to allow for moving so many bytes over the slowest link that a holder may have, shared with frames.
+Duration transfer_time(uint64_t bytes);
+
+}  // namespace dlvr

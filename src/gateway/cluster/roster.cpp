@@ -1,0 +1,254 @@
+#include "gateway/cluster/roster.h"
+
+#include <cmath>
+
+#include "catalog/records/keys.h"
+#include "common/net/address.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/evidence.pb.h"
+#include "gateway/placement/region_tiers.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kAnswerTimeout = 10s;
+constexpr Duration kDialPatience = 3s;
+constexpr Duration kReturnPatience = 2s;  // A holder that is back may not have been dialled again yet.
+constexpr Duration kRoomPollInterval = 20s;
+constexpr Duration kReplacedPollInterval = 500ms;
+constexpr size_t kMaxAddressLength = 300;
+
+bool is_measured(double speed) { return std::isfinite(speed) && speed > 0; }
+
+}  // namespace
+
+Fault too_few_holders() {
+  return {FaultKind::unavailable, "too_few_holders", "there are not three healthy holders with room in three groups"};
+}
+
+double Roster::Member::speed() const {
+  if (is_measured(link->load.usual_speed())) return link->load.usual_speed();
+  return is_measured(joining_speed) ? joining_speed : 1;
+}
+
+Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
+  catalog.on_edition([this] { follow_directory(); });
+  const auto wake = [this](const FleetMember& member) {
+    changed_.notify_all();
+    for (auto [at, end] = callers_.equal_range(member.id); at != end; ++at) at->second->notify_all();
+  };
+  node.fleet().on_liveness([this](const FleetMember& link) {
+    const auto found = members_.find(link.id);
+    if (found == members_.end()) return;
+    Member& member = found->second;
+    if (std::exchange(member.had_failed, member.has_failed()) == member.has_failed()) return;
+    member.failure_changed = link.since;
+    if (!member.has_failed()) spawn(node_.loop(), ask_room(link.id));  // It may be back with another disk.
+  });
+  node.fleet().on_liveness(wake);
+  node.fleet().on_connect(wake);
+  node.fleet().on_connect([this](const FleetMember& member) { spawn(node_.loop(), ask_room(member.id)); });
+  node.router().serve<wire::Join, wire::Joined>(Role::holder,
+                                                [this](auto request) { return join(std::move(request)); });
+  spawn(node.loop(), poll_rooms());
+  spawn(node.loop(), send_holders_to_new_catalog());
+}
+
+void Roster::follow_directory() {
+  for (const auto& [name, record] : catalog_.directory().holders) {
+    if (record.revoked()) node_.endpoint().revoke(name);
+    const auto id = static_cast<HolderId>(record.id());
+    node_.fleet().set_member(id, name, record.group(), record.address());
+    Member& member = members_[id];
+    member.link = node_.fleet().find(id);
+    member.group = group_numbers_.try_emplace(record.group(), group_numbers_.size()).first->second;
+    member.draining = record.draining();
+    member.joining_speed = record.speed();
+  }
+}
+
+const Roster::Member* Roster::find(HolderId id) const {
+  const auto found = members_.find(id);
+  return found == members_.end() ? nullptr : &found->second;
+}
+
+wire::Source Roster::source(HolderId id) const {
+  wire::Source source;
+  source.set_name(members_.at(id).link->name);
+  source.set_address(members_.at(id).link->address);
+  return source;
+}
+
+PlacementWeights Roster::weights() const {
+  double holders = 0, speed = 0, told = 0, cache_bytes = 0, data_bytes = 0;
+  for (const auto& [id, member] : members_) {
+    if (member.draining) continue;
+    ++holders;
+    speed += member.speed();
+    told += member.cache_bytes.has_value();
+    cache_bytes += static_cast<double>(member.cache_bytes.value_or(0));
+  }
+  for (const auto& [name, dataset] : catalog_.directory().datasets) {
+    data_bytes += static_cast<double>(timestep_bytes(dataset->description.geometry)) * dataset->description.timesteps;
+  }
+  if (told == 0) return {1, 0, 0};
+  return {speed / holders, data_bytes, cache_bytes * holders / told};
+}
+
+std::vector<Candidate> Roster::candidates(uint64_t bytes) const {
+  const PlacementWeights weight = weights();
+  std::vector<Candidate> candidates;
+  for (const auto& [id, member] : members_) {
+    const uint64_t room_bytes = member.room_bytes.value_or(UINT64_MAX);
+    if (member.has_failed() || member.draining || room_bytes < bytes) continue;
+    candidates.push_back({id, member.group, weight.of(member.speed()), static_cast<double>(room_bytes) / bytes});
+  }
+  return candidates;
+}
+
+Async<std::vector<Candidate>> Roster::await_candidates(uint64_t bytes) {
+  const Time deadline = Clock::now() + kReturnPatience;
+  while (true) {
+    std::vector<Candidate> found = candidates(bytes);
+    if (spans_three_groups(found)) co_return found;
+    if (Clock::now() >= deadline) throw too_few_holders();
+    co_await changed_.wait(deadline);
+  }
+}
+
+Async<> Roster::while_up(HolderId id, Exchange exchange, Duration timeout) {
+  struct Call {
+    bool ended = false;
+    std::exception_ptr failure;
+    Signal changed;
+
+    static Async<> run(std::shared_ptr<Call> call, Exchange exchange, ConnectionPtr connection) {
+      try {
+        co_await exchange(connection);
+      } catch (const Fault&) {
+        call->failure = std::current_exception();
+      }
+      call->ended = true;
+      call->changed.notify_all();
+    }
+  };
+  const Member* member = find(id);
+  if (member == nullptr) throw Fault(FaultKind::unavailable, "holder_down", "that holder is not known here yet");
+  const auto call = std::make_shared<Call>();
+  const auto caller = callers_.emplace(id, &call->changed);
+  const Time dial_deadline = Clock::now() + std::min(timeout, kDialPatience);
+  while (!member->link->connection && !member->has_failed() && Clock::now() < dial_deadline) {
+    co_await call->changed.wait(dial_deadline);
+  }
+  if (member->link->connection && !member->has_failed()) {
+    spawn(node_.loop(), Call::run(call, std::move(exchange), member->link->connection));
+    while (!call->ended && !member->has_failed()) co_await call->changed.wait();
+  }
+  callers_.erase(caller);
+  if (!call->ended) throw Fault(FaultKind::unavailable, "holder_down", "holder " + member->link->name + " is down");
+  if (call->failure) std::rethrow_exception(call->failure);
+}
+
+Async<std::set<BlockId>> Roster::lacking(HolderId id, Geometry geometry, wire::BlockSet blocks) {
+  wire::ConfirmBlocks request;
+  *request.mutable_geometry() = to_wire(geometry);
+  *request.mutable_blocks() = blocks;
+  try {
+    const auto reply = co_await call<wire::Lacking>(id, std::move(request), Lane::control, kAnswerTimeout);
+    co_return std::set<BlockId>(reply.message.blocks().begin(), reply.message.blocks().end());
+  } catch (const Fault&) {
+    co_return std::set<BlockId>(blocks.blocks().begin(), blocks.blocks().end());
+  }
+}
+
+Async<wire::Inventory> Roster::take_inventory(HolderId id, wire::TakeInventory request) {
+  const Lane lane = request.list().empty() ? Lane::control : Lane::bulk;
+  auto reply = co_await call<wire::Inventory>(id, std::move(request), lane, kAnswerTimeout);
+  Member& member = members_.at(id);
+  member.room_bytes = reply.message.room_bytes();
+  member.cache_bytes = reply.message.cache_bytes();
+  member.region_bytes = reply.message.region_bytes();
+  member.dataset_bytes = {reply.message.dataset_bytes().begin(), reply.message.dataset_bytes().end()};
+  member.used_bytes = reply.message.block_bytes() + reply.message.region_bytes();
+  co_return std::move(reply.message);
+}
+
+Async<> Roster::ask_room(HolderId id) {
+  const wire::TakeInventory totals_only;
+  try {
+    co_await take_inventory(id, totals_only);
+  } catch (const Fault&) {
+    co_return;  // The next poll asks again.
+  }
+}
+
+Async<> Roster::poll_rooms() {
+  for (size_t turn = 0;; ++turn) {
+    co_await sleep_for(kRoomPollInterval / std::max<int64_t>(std::ssize(members_), kCopies));
+    if (!members_.empty()) spawn(node_.loop(), ask_room(turn % members_.size()));
+  }
+}
+
+// A holder joins again by itself only when no gateway has it connected, and this one still does.
+Async<> Roster::send_holders_to_new_catalog() {
+  while (!catalog_.was_replaced()) co_await sleep_for(kReplacedPollInterval);
+  for (const auto& [id, member] : members_) {
+    if (member.link->connection) member.link->connection->send(wire::JoinAgain());
+  }
+  node_.fleet().on_connect([this](const FleetMember& member) {
+    if (catalog_.was_replaced()) member.connection->send(wire::JoinAgain());
+  });
+}
+
+Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
+  const Identity peer = request.from->peer();
+  const std::string& address = request.message.address();
+  require_wire(address.size() <= kMaxAddressLength, "address");
+  HostPort::parse(address);
+  const auto is_recorded = [&] {
+    const auto found = catalog_.directory().holders.find(peer.name);
+    if (found == catalog_.directory().holders.end()) return false;
+    if (found->second.group() != peer.group) {
+      throw Fault(FaultKind::conflict, "other_group", "a holder cannot change its group: give it a new name");
+    }
+    return found->second.address() == address;
+  };
+  const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
+  co_await catalog_.try_catch_up();
+  if (catalog_.was_replaced()) throw Etcd::restored();
+  while (!is_recorded()) {
+    if (members_.size() + joining_.size() >= UINT16_MAX) {
+      throw Fault(FaultKind::over_limit, "too_many_holders", "the catalog has no holder ids left");
+    }
+    record::Holder& wish = joining_[peer.name];
+    wish.set_group(peer.group);
+    wish.set_address(address);
+    wish.set_speed(request.message.speed());
+    co_await catalog_.edit(plan);
+  }
+  joining_.erase(peer.name);
+  Parcel<wire::Joined> joined;
+  co_return joined;
+}
+
+void Roster::record_joins(const Directory& directory, Txn& txn) {
+  size_t next_id = directory.holders.size();
+  for (auto [name, record] : joining_) {
+    const auto known = directory.holders.find(name);
+    if (known == directory.holders.end()) {
+      record.set_id(next_id++);
+    } else if (known->second.address() != record.address() && known->second.group() == record.group()) {
+      record.set_id(known->second.id());
+      record.set_draining(known->second.draining());
+      record.set_revoked(known->second.revoked());
+    } else {
+      continue;
+    }
+    txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+    if (txn.puts.size() == kMaxTxnOperations - 2) return;
+  }
+}
+
+}  // namespace dlvr

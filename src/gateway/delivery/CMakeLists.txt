@@ -1,0 +1,1 @@
+dlvr_folder(delivery USES protocol score)

@@ -1,0 +1,330 @@
+#include "gateway/delivery/delivery.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using enum PngKind;
+using Draft = Delivery::Draft;
+
+constexpr Time kStart = Time() + 1h;
+constexpr double kWide = 1e12, kFiveMbit = 625e3;
+
+class DeliveryTest : public testing::Test {
+ protected:
+  struct Link : ClientLink {
+    Link(const Time& now, double bytes_per_s) : now(now), bytes_per_s(bytes_per_s) {}
+    Duration time_to_send(size_t bytes) const override { return from_seconds(bytes / bytes_per_s); }
+    Duration time_to_drain() const override { return std::max(drained - now, Duration()); }
+    double shared_bytes_per_s() const override { return shared; }
+
+    const Time& now;
+    double bytes_per_s, shared = HUGE_VAL;
+    Time drained;
+  };
+
+  StreamId open(double bytes_per_s, const std::string& user = "") {
+    links.emplace_back(now, bytes_per_s);
+    delivery.open(links.size() - 1, user, links.back());
+    return links.size() - 1;
+  }
+
+  FrameId ask(StreamId stream, Duration limit = 2s, int side = 1000) {
+    streams.push_back(stream);
+    const FrameRequest request{.limit_ms = static_cast<int>(limit / 1ms),
+                               .view = {.width = side, .height = side, .camera = camera}};
+    delivery.add(streams.size() - 1, stream, request, true, now, now);
+    lacking = delivery.admit(streams.size() - 1, {}, 100ms, now);
+    return streams.size() - 1;
+  }
+
+  void make(FrameId frame, PngKind kind, size_t bytes) {
+    delivery.begin_compose(frame, kind, now - 30ms);
+    delivery.put({frame, kind, std::string(bytes, 0)}, now);
+  }
+
+  std::optional<Delivery::Png> take() {
+    std::optional<Delivery::Png> png = delivery.take(now);
+    if (!png) return png;
+    Link& link = links[streams[png->frame]];
+    link.drained = std::max(link.drained, now) + link.time_to_send(png->bytes.size());
+    if (png->kind != preview) delivery.release(png->frame);
+    return png;
+  }
+
+  Delivery::Png wait_for_png() {
+    for (const Time end = now + 100s; now < end; now += 5ms) {
+      if (std::optional<Delivery::Png> png = take()) return *png;
+    }
+    throw std::runtime_error("no PNG left");
+  }
+
+  Time now = kStart;
+  double gateway_bytes_per_s = kWide;
+  Delivery delivery{[this] { return gateway_bytes_per_s; }};
+  std::deque<Link> links;
+  std::vector<StreamId> streams;  // By frame.
+  Camera camera{.position = {{0, 0, 10}}};
+  Duration lacking{};
+};
+
+class NarrowGateway : public DeliveryTest {
+ protected:
+  // A PNG of this size is expected, and takes 100 ms.
+  static constexpr size_t kBytes = 1'305'324;
+  NarrowGateway() { gateway_bytes_per_s = 10.0 * kBytes; }
+};
+
+TEST_F(NarrowGateway, FramesThatFallDueTogetherGetSlotsOneAfterAnother) {
+  const FrameId first = ask(open(kWide)), second = ask(open(kWide), 2010ms), third = ask(open(kWide), 2020ms);
+  const auto gap = [&](FrameId a, FrameId b) {
+    return to_seconds(delivery.drawing_deadline(b) - delivery.drawing_deadline(a));
+  };
+  EXPECT_NEAR(gap(first, second), 0.1, 1e-3);
+  EXPECT_NEAR(gap(second, third), 0.1, 1e-3);
+
+  const Time before = delivery.drawing_deadline(first);
+  ask(open(kWide), 9s);
+  EXPECT_EQ(delivery.drawing_deadline(first), before);
+  delivery.release(second);
+  EXPECT_NEAR(to_seconds(delivery.drawing_deadline(first) - before), 0.1, 1e-3);
+}
+
+TEST_F(NarrowGateway, PngsLeaveOneAtATimeAndTheMostPressingFirst) {
+  const FrameId sent = ask(open(kWide), 9s), patient = ask(open(kWide), 6s), pressing = ask(open(kWide), 1s);
+  make(sent, final, kBytes);
+  ASSERT_TRUE(take());
+  make(patient, final, kBytes);
+  make(pressing, final, kBytes);
+  EXPECT_EQ(wait_for_png().frame, pressing);
+  EXPECT_NEAR(to_seconds(now - kStart), 0.1, 0.02);
+  EXPECT_EQ(wait_for_png().frame, patient);
+  EXPECT_NEAR(to_seconds(now - kStart), 0.2, 0.02);
+}
+
+TEST_F(NarrowGateway, ALargePatientPngCostsOthersNothingAndGivesWayUntilItsOwnSlot) {
+  const FrameId pressing = ask(open(kWide));
+  const Time alone = delivery.drawing_deadline(pressing);
+  const FrameId patient = ask(open(kWide), 60s, 4000);
+  EXPECT_EQ(delivery.drawing_deadline(pressing), alone);
+
+  now += 1s;
+  make(patient, final, 16 * kBytes);
+  EXPECT_FALSE(take());
+  delivery.release(pressing);
+  now = kStart + 56s;
+  ask(open(kWide), 2s);
+  now += 1s;
+  EXPECT_EQ(wait_for_png().frame, patient);
+  EXPECT_NEAR(to_seconds(now - kStart), 60.2 - 1.6 - 0.1, 0.03);
+}
+
+TEST_F(NarrowGateway, APngOfTheSameSizeKeepsOutOfAnEarlierFramesSlotToo) {
+  const FrameId pressing = ask(open(kWide)), patient = ask(open(kWide), 9s);
+  const Time deadline = delivery.drawing_deadline(pressing);
+  now = deadline - 50ms;
+  for (const PngKind kind : {preview, final}) {
+    make(patient, kind, kBytes);
+    EXPECT_FALSE(take());
+  }
+  now = deadline - 110ms;
+  EXPECT_TRUE(take());
+}
+
+TEST_F(NarrowGateway, ALaterFrameIsRefusedRatherThanTakeMuchOfAnAdmittedOnesTime) {
+  for (int frame = 0; frame < 5; ++frame) {
+    ask(open(kWide));
+    EXPECT_LE(lacking, 0s) << frame;
+  }
+  ask(open(kWide));
+  EXPECT_GT(lacking, 0s);
+}
+
+TEST_F(NarrowGateway, ALateFloorGoesBeforeTheSlotsOfLaterFrames) {
+  const FrameId frame = ask(open(kWide));
+  for (int later = 0; later < 4; ++later) ask(open(kWide));
+  now = delivery.drawing_deadline(frame);
+  EXPECT_LT(now, kStart + 1600ms);
+  ASSERT_EQ(delivery.wants_draft(frame, false, now), Draft::floor);
+  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1950ms) << "before that draft has been made";
+  make(frame, draft, 500'000);
+  now += 300ms;
+  EXPECT_FALSE(take());
+  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
+  make(frame, draft, 900'000);
+  EXPECT_EQ(wait_for_png().bytes.size(), 900'000);
+}
+
+TEST_F(DeliveryTest, AFrameThatIsBlendedElsewhereFallsBackOnItsFloorInTime) {
+  const FrameId frame = ask(open(kWide));
+  const Time usual = delivery.drawing_deadline(frame);
+  delivery.note_blended(frame, 400ms);
+  EXPECT_LT(delivery.drawing_deadline(frame), usual - 350ms);
+  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
+  make(frame, draft, 300'000);
+  EXPECT_EQ(delivery.wants_draft(frame, true, now += 1s), Draft::none);
+  delivery.begin_compose(frame, final, now);
+  EXPECT_EQ(wait_for_png().kind, final);
+  EXPECT_LT(now, kStart + 2150ms);
+}
+
+TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
+  const FrameId frame = ask(open(kWide));
+  const Time before = delivery.drawing_deadline(frame);
+  links[0].shared = 2e6;
+  delivery.tick(now);
+  EXPECT_NEAR(to_seconds(before - delivery.drawing_deadline(frame)), 0.5, 0.01);
+}
+
+TEST_F(DeliveryTest, AFinalPictureTakesThePlaceOfItsPreviewWhicheverIsMadeFirst) {
+  for (const bool final_first : {false, true}) {
+    const FrameId frame = ask(open(kWide));
+    make(frame, final_first ? final : preview, 1000);
+    make(frame, final_first ? preview : final, 1000);
+    EXPECT_EQ(wait_for_png().kind, final);
+    EXPECT_FALSE(take());
+  }
+}
+
+TEST_F(DeliveryTest, ALaggingLoopEndsDrawingSoonerUntilItHasRecovered) {
+  const FrameId frame = ask(open(kWide));
+  const Time calm = delivery.drawing_deadline(frame);
+  delivery.tick(now += 1s);
+  EXPECT_FALSE(delivery.is_lagging()) << "one stall is no overload";
+  for (int tick = 0; tick < 10; ++tick) delivery.tick(now += 80ms);
+  EXPECT_TRUE(delivery.is_lagging());
+  EXPECT_LT(delivery.drawing_deadline(frame), calm - 160ms);
+  for (int tick = 0; tick < 4000; ++tick) delivery.tick(now += 1ms);
+  EXPECT_FALSE(delivery.is_lagging());
+  for (int tick = 0; tick < 16'000; ++tick) delivery.tick(now += 1ms);
+  EXPECT_GT(delivery.drawing_deadline(frame), calm - 10ms);
+}
+
+TEST_F(DeliveryTest, ALaggingLoopMustDecideOnARefusalSooner) {
+  const StreamId stream = open(kWide);
+  EXPECT_TRUE(delivery.can_refuse(ask(stream), kStart + 140ms));
+  for (int tick = 0; tick < 20; ++tick) delivery.tick(now += 100ms);
+  const FrameId frame = ask(stream);
+  EXPECT_TRUE(delivery.can_refuse(frame, now + 40ms));
+  EXPECT_FALSE(delivery.can_refuse(frame, now + 110ms));
+}
+
+TEST_F(DeliveryTest, AWideLinkKeepsTimeForNoiseAndMakesNoDraft) {
+  const FrameId frame = ask(open(125e6));
+  now = delivery.drawing_deadline(frame);
+  EXPECT_NEAR(to_seconds(now - kStart), 2.2 - 0.1 - 0.04 - 0.024, 0.002);
+  EXPECT_EQ(delivery.wants_draft(frame, true, now), Draft::none);
+}
+
+TEST_F(DeliveryTest, ASmallFloorGivesASlowClientsFrameItsTimeBack) {
+  const FrameId frame = ask(open(kFiveMbit));
+  EXPECT_LE(lacking, 0s);
+  EXPECT_LT(delivery.drawing_deadline(frame), kStart + 500ms);
+  now += 200ms;
+  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
+  make(frame, draft, 200'000);
+  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1600ms);
+}
+
+TEST_F(DeliveryTest, APictureThatIsTooLargeGivesWayToTheLastDraftThatFits) {
+  const FrameId frame = ask(open(kFiveMbit));
+  for (const size_t bytes : {300'000, 500'000, 2'000'000}) {
+    while (delivery.wants_draft(frame, true, now += 5ms) == Draft::none) ASSERT_FALSE(take());
+    make(frame, draft, bytes);
+  }
+  EXPECT_LT(delivery.drawing_deadline(frame), now);
+  make(frame, final, 2'100'000);
+  const Delivery::Png png = wait_for_png();
+  EXPECT_EQ(png.kind, final);
+  EXPECT_EQ(png.bytes.size(), 500'000);
+  EXPECT_LT(links[0].drained, kStart + 2200ms);
+}
+
+TEST_F(DeliveryTest, ADraftLeavesInTimeIfNoFinalPictureComes) {
+  const FrameId frame = ask(open(kFiveMbit));
+  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
+  make(frame, draft, 300'000);
+  EXPECT_EQ(wait_for_png().kind, final);
+  EXPECT_THAT(links[0].drained, testing::AllOf(testing::Gt(kStart + 2100ms), testing::Lt(kStart + 2150ms)));
+}
+
+TEST_F(DeliveryTest, AFloorThatIsLateIsWaitedForWhileThereIsADraftToFallBackOn) {
+  const FrameId frame = ask(open(kFiveMbit));
+  const Time deadline = delivery.drawing_deadline(frame);
+  EXPECT_EQ(delivery.wants_draft(frame, false, now = deadline - 100ms), Draft::none);
+  ASSERT_EQ(delivery.wants_draft(frame, false, now = deadline - 20ms), Draft::floor);
+  make(frame, draft, 1000);
+  EXPECT_GT(delivery.drawing_deadline(frame), deadline + 1s);
+  ASSERT_EQ(delivery.wants_draft(frame, true, now += 300ms), Draft::floor);
+  make(frame, draft, 700'000);
+  EXPECT_EQ(wait_for_png().bytes.size(), 700'000);
+  EXPECT_LT(links[0].drained, kStart + 2200ms);
+}
+
+TEST_F(DeliveryTest, DrawingGoesOnUntilALateFloorHasShownItsSize) {
+  const FrameId frame = ask(open(kFiveMbit));
+  ASSERT_EQ(delivery.wants_draft(frame, false, now = delivery.drawing_deadline(frame)), Draft::floor);
+  make(frame, draft, 1000);
+  ASSERT_EQ(delivery.wants_draft(frame, true, now += 100ms), Draft::floor);
+  EXPECT_GT(delivery.drawing_deadline(frame), now + 1s);
+  make(frame, draft, 700'000);
+  delivery.wants_draft(frame, true, now);
+  EXPECT_LT(delivery.drawing_deadline(frame), now + 200ms);
+}
+
+TEST_F(DeliveryTest, AdmissionLearnsEachLooksSizeAndTrustsItMostNearby) {
+  const StreamId stream = open(kFiveMbit);
+  const auto lacks_time = [&](Duration limit) {
+    delivery.release(ask(stream, limit));
+    return lacking > 0s;
+  };
+  EXPECT_TRUE(lacks_time(800ms));
+  const FrameId frame = ask(stream);
+  make(frame, preview, 300'000);
+  delivery.release(frame);
+  EXPECT_FALSE(lacks_time(800ms));
+  camera.position = {{10, 0, 0}};
+  EXPECT_TRUE(lacks_time(800ms));
+  EXPECT_FALSE(lacks_time(1200ms));
+}
+
+TEST_F(DeliveryTest, ASlowClientGetsAPreviewOnlyIfItsFinalPictureStillFits) {
+  for (const size_t bytes : {300'000, 600'000}) {
+    make(ask(open(kFiveMbit)), preview, bytes);
+    EXPECT_EQ(take().has_value(), bytes == 300'000);
+  }
+}
+
+TEST_F(DeliveryTest, InADragNoPictureLeavesThatTheNextViewCouldNotFollow) {
+  const StreamId stream = open(kFiveMbit);
+  const FrameId first = ask(stream);
+  make(first, final, 1'200'000);
+  EXPECT_FALSE(take()) << "a newer view may be about to come";
+  now += 100ms;
+  const FrameId second = ask(stream);
+  EXPECT_GT(lacking, 0s);
+  delivery.release(second);
+  EXPECT_EQ(wait_for_png().kind, superseded);
+}
+
+TEST_F(DeliveryTest, OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse) {
+  constexpr double kLarge = 0.4 * Delivery::kUserPartBytes;
+  std::vector<FrameId> frames(4);
+  for (FrameId& frame : frames) frame = ask(open(kWide, "ann"), 600s);
+  EXPECT_TRUE(delivery.hold(frames[0], kLarge));
+  EXPECT_TRUE(delivery.hold(frames[1], kLarge));
+  EXPECT_FALSE(delivery.hold(frames[2], kLarge));
+  EXPECT_TRUE(delivery.hold(frames[3], 1e6));
+  EXPECT_TRUE(delivery.hold(ask(open(kWide, "bob")), kLarge));
+  EXPECT_FALSE(delivery.hold(frames[1], 3 * kLarge));
+  EXPECT_TRUE(delivery.hold(frames[0], 3 * kLarge));
+  delivery.release(frames[0]);
+  EXPECT_TRUE(delivery.hold(frames[2], kLarge));
+}
+
+}  // namespace
+}  // namespace dlvr

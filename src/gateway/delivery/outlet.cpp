@@ -1,0 +1,39 @@
+#include "gateway/delivery/outlet.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace dlvr {
+
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
+  Time taken_from = Time::max();
+  for (const auto& [other, others] : std::views::reverse(slots_)) {
+    if (other <= ticket) break;
+    taken_from = std::min(taken_from, other.due) - time_for(others.bytes);
+  }
+  return std::min(std::min(taken_from, ticket.due) - time_for(slot.bytes), ticket.due - slot.client_time);
+}
+
+Duration Outlet::pushed(const Ticket& ticket) const {
+  const Slot& slot = slots_.at(ticket);
+  return ticket.due - std::max(time_for(slot.bytes), slot.client_time) - latest_start(ticket, slot);
+}
+
+Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
+  double bytes = 0;
+  for (const auto& [other, slot] : slots_) bytes += other < ticket ? slot.bytes : 0;
+  return std::max(sent_by_, now) + time_for(bytes);
+}
+
+bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const {
+  if (sent_by_ > now + kOverlap) return false;
+  if (final && now + kOverlap + margin >= latest_start(ticket, png)) return true;
+  const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
+  // A final picture frees its own slot, which leaves room for the later ones.
+  return std::ranges::none_of(slots_, [&](const auto& entry) {
+    const auto& [other, slot] = entry;
+    return (!final || other < ticket) && sent_by + margin > latest_start(other, slot) + kOverlap;
+  });
+}
+
+}  // namespace dlvr

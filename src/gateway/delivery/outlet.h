@@ -1,0 +1,54 @@
+// The gateway's outgoing link. Every frame under way has a slot on it, as late as its deadline and the later frames'
+// slots allow. PNGs leave one at a time, since sharing the link would make them all late.
+#pragma once
+
+#include <map>
+
+#include "common/base/time.h"
+#include "common/protocol/work.h"
+
+namespace dlvr {
+
+class Outlet {
+ public:
+  struct Ticket {
+    Time due;  // At the client.
+    FrameId frame = 0;
+    auto operator<=>(const Ticket&) const = default;
+  };
+
+  struct Slot {
+    size_t bytes = 0;
+    Duration client_time{};  // What the PNG needs on the client's own link.
+  };
+
+  // The next PNG leaves this long before a link is clear, so that it never stands idle.
+  static constexpr Duration kOverlap = std::chrono::milliseconds(15);
+
+  void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
+  Duration time_for(double bytes) const { return from_seconds(bytes / bytes_per_s_); }
+
+  // Replaces the ticket's last slot.
+  void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot; }
+  void release(const Ticket& ticket) { slots_.erase(ticket); }
+
+  // When a PNG of this size would have to leave.
+  Time latest_start(const Ticket& ticket, const Slot& slot) const;
+  // How much earlier the later frames' slots make this one.
+  Duration pushed(const Ticket& ticket) const;
+  // When the link would be through with all that it is sending, and with the frames that are due before this one.
+  Time earliest_start(const Ticket& ticket, Time now) const;
+
+  // A PNG waits for a gap between the other frames' slots, or else for its own. Slots begin `margin` early.
+  bool may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const;
+  void note_sent(size_t bytes, Time now) { sent_by_ = std::max(sent_by_, now) + time_for(bytes); }
+  // When the link will have carried the PNGs that have left.
+  Time sent_by() const { return sent_by_; }
+
+ private:
+  double bytes_per_s_ = 1;
+  std::map<Ticket, Slot> slots_;
+  Time sent_by_;
+};
+
+}  // namespace dlvr

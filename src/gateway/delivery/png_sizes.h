@@ -1,0 +1,39 @@
+// How large a view's PNG will be, before anything of it has been drawn. journal/delivery.md has the measurements.
+#pragma once
+
+#include <deque>
+
+#include "common/protocol/frame.h"
+
+namespace dlvr {
+
+// What the size of a PNG depends on.
+struct Shot {
+  explicit Shot(const FrameRequest& request);
+
+  // No picture of it is larger.
+  size_t most_bytes() const;
+
+  size_t look = 0;  // A hash of all but the timestep and the camera's place and direction.
+  Camera camera;
+  double pixels = 0;
+  size_t blocks = 0;  // In its manifest, once it has been ranked.
+};
+
+class PngSizes {
+ public:
+  // Of a picture that is all at level 3, erring on the large side.
+  size_t floor_bytes(const Shot& shot) const;
+  void note_floor(const Shot& shot, size_t bytes);
+
+ private:
+  struct Sample {
+    size_t look = 0;
+    Camera camera;
+    size_t bytes = 0;
+  };
+
+  std::deque<Sample> samples_;  // The newest first.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(frames USES blending composite node schedule)

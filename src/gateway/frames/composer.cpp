@@ -1,0 +1,37 @@
+#include "gateway/frames/composer.h"
+
+#include <boost/asio/post.hpp>
+#include <spdlog/spdlog.h>
+
+#include "image/composite/compose.h"
+
+namespace dlvr {
+
+void Composer::compose(FrameId frame, Picture picture, std::function<void(std::string)> done) {
+  auto& dropped = dropped_[frame];
+  if (!dropped) dropped = std::make_shared<std::atomic<bool>>();
+  const Time due = picture.due;
+  pool_.post(due, [this, dropped, picture = std::move(picture), done = std::move(done)] {
+    if (*dropped) return;
+    const Time start = Clock::now();
+    std::vector<Layer> layers;
+    layers.reserve(picture.parts.size());
+    for (const PackedPart& part : picture.parts) layers.push_back({*part.packed, part.stripes});
+    const auto in_parallel = [&](int count, const std::function<void(int)>& job) {
+      pool_.for_each(picture.due, count, [&](int index) {
+        if (!*dropped) job(index);
+      });
+    };
+    std::string png = compose_png(picture.manifest.request.view, layers, to_json_text(picture.manifest), in_parallel);
+    if (*dropped) return;
+    spdlog::debug("{}; composed {} bytes in {:.0f} ms", describe(picture), png.size(),
+                  1000 * to_seconds(Clock::now() - start));
+    asio::post(loop_, [done, png = std::move(png)]() mutable { done(std::move(png)); });
+  });
+}
+
+void Composer::drop_ended(const std::function<bool(FrameId)>& has_ended) {
+  std::erase_if(dropped_, [&](const auto& entry) { return *entry.second = has_ended(entry.first); });
+}
+
+}  // namespace dlvr

@@ -1,0 +1,210 @@
+#include "gateway/frames/frame_service.h"
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/post.hpp>
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "common/base/machine.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/frame_json.h"
+#include "image/composite/compose.h"
+#include "image/composite/png.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kIdleTick = 100ms;
+
+int thread_count(int most) { return std::clamp<int>(usable_cores(), 2, most); }
+
+}  // namespace
+
+class FrameService::Stream : public FrameStream {
+ public:
+  Stream(FrameService& service, const std::string& user, FrameSink& sink)
+      : service_(service), id_(service.scheduler_.open(user, sink, Clock::now())) {}
+  ~Stream() override { service_.scheduler_.close(id_); }
+
+  void request(FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived) override {
+    service_.scheduler_.request(id_, std::move(request), std::move(timestep), seq, arrived, Clock::now());
+    service_.tick_timer_.cancel();
+  }
+
+ private:
+  FrameService& service_;
+  const StreamId id_;
+};
+
+FrameService::FrameService(Node& node)
+    : node_(node),
+      fleet_(node.fleet()),
+      scheduler_(*this, parse_policy(node.config().policy.schedule), std::random_device()()),
+      link_probe_(node, scheduler_),
+      results_(node.metrics().counter("dlvr_results_total", "Results of tasks, and parts of them.")),
+      result_bytes_(node.metrics().counter("dlvr_result_bytes_total", "Their partial images.")),
+      tick_timer_(node.loop()),
+      workers_(thread_count(16)),
+      composer_(node.loop(), thread_count(16)),
+      blending_(node, scheduler_, workers_) {
+  watch_fleet();
+  add_metrics(node.metrics());
+  node.router().on<wire::Padding>(Role::holder, [](const Incoming<wire::Padding>&) {});
+  spawn(node.loop(), keep_ticking());
+}
+
+std::unique_ptr<FrameStream> FrameService::open(const std::string& user, FrameSink& sink) {
+  return std::make_unique<Stream>(*this, user, sink);
+}
+
+void FrameService::watch_fleet() {
+  FleetModel& model = scheduler_.fleet();
+  fleet_.on_connect([this](const FleetMember& member) {
+    note_standing(member);
+    for (const auto& message : std::exchange(lines_[member.id].waiting, {}))
+      member.connection->send(*message, Lane::frame);
+  });
+  fleet_.on_disconnect([this, &model](const FleetMember& member) {
+    model.set_holder(member.id, member.name, Standing::failed, member.round_trip);
+    model.remove_regions(member.id);
+    scheduler_.lose(member.id, Clock::now());
+    lines_[member.id] = {};
+  });
+  fleet_.on_liveness([this](const FleetMember& member) {
+    note_standing(member);
+    if (member.liveness != Liveness::failed) return;
+    scheduler_.lose(member.id, Clock::now());
+    if (!member.connection) lines_[member.id] = {};
+  });
+  fleet_.on_news([this](const FleetMember& member, HolderNews& news) { take_news(member, news); });
+  fleet_.on_regions([&model](const FleetMember& member, const wire::Regions& regions) {
+    for (const wire::RegionKey& key : regions.removed()) model.remove_region(from_wire(key), member.id);
+    for (const wire::RegionKey& key : regions.added()) model.add_region(from_wire(key), member.id);
+  });
+}
+
+void FrameService::add_metrics(Metrics& metrics) {
+  const FleetModel& model = scheduler_.fleet();
+  const WorkTotals& totals = scheduler_.totals();
+  metrics.gauge("dlvr_frames_under_way", "Requests that have not ended.", [this] { return scheduler_.frame_count(); });
+  metrics.gauge("dlvr_fleet_speed", "The effort a second of all live holders.", [&model] { return model.capacity(); });
+  metrics.gauge("dlvr_fleet_backlog_seconds", "Holders' mean wait.",
+                [&model] { return model.backlog(Priority::normal, Clock::now())[kHolders]; });
+  metrics.gauge("dlvr_fleet_log_price", "The logarithm of the price of holders' time.",
+                [&model] { return model.prices.log_price(kHolders); });
+  metrics.gauge("dlvr_link_bytes_per_second", "As measured.", [&model] { return model.link.bytes_per_s(); });
+  metrics.gauge("dlvr_effort_ordered", "Effort asked of holders.", [&totals] { return totals.ordered; });
+  metrics.gauge("dlvr_effort_hedged", "Of that, for second tries and backups.", [&totals] { return totals.hedged; });
+}
+
+void FrameService::note_standing(const FleetMember& member) {
+  if (member.id >= lines_.size()) lines_.resize(member.id + 1);
+  const Standing standing = member.liveness == Liveness::failed ? Standing::failed
+                            : member.liveness == Liveness::live ? Standing::well
+                                                                : Standing::doubtful;
+  scheduler_.fleet().set_holder(member.id, member.name, standing, member.round_trip);
+}
+
+void FrameService::take_news(const FleetMember& from, HolderNews& news) {
+  const Time now = Clock::now();
+  FleetModel& model = scheduler_.fleet();
+  model.note_load(from.id, news.load, std::move(news.bricks), now);
+  model.holders()[from.id].round_trip = from.round_trip;
+  if (news.results.empty()) return;
+  const Duration delay = lines_[from.id].transit.delay_of(news.sent, news.read);
+  for (TaskResult& result : news.results) {
+    model.link.note_answer(from.id, result.packed.size(), delay, now);
+    take_result(from, std::move(result));
+  }
+}
+
+void FrameService::take_result(const FleetMember& from, TaskResult result) {
+  results_.add();
+  result_bytes_.add(result.packed.size());
+  const View* view = scheduler_.view_of(result.frame);
+  if (view && !PartReference::from(result.packed) && !is_well_formed(result.packed, view->width, view->height)) {
+    spdlog::warn("{} sent a malformed partial image", from.name);
+    result = {result.frame, result.task, ResultKind::absent};
+  }
+  blending_.take(from.id, std::move(result));
+}
+
+void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
+  asio::post(workers_, [this, frame, view, timestep] {
+    asio::post(node_.loop(),
+               [this, frame, view, timestep, ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
+                 scheduler_.ranked(frame, ranked_view, Clock::now());
+                 spread(frame, view, *ranked_view, timestep);
+               });
+  });
+}
+
+void FrameService::spread(FrameId frame, const View& view, const RankedView& ranked_view,
+                          const ReadyTimestep& timestep) {
+  const TimestepFacts& facts = *timestep.facts;
+  for (auto& [holder, tasks] : spreader_.note_view(ranked_view, timestep, scheduler_.fleet(), frame, Clock::now())) {
+    const Order order{0, std::make_shared<const Subject>(facts.key, facts.geometry, view, facts.content),
+                      std::move(tasks)};
+    send(holder, lines_[holder].encoder.encode(loan_desk_.with_tickets(holder, order).value_or(order)));
+  }
+}
+
+void FrameService::order(HolderId holder, const Order& order) {
+  blending_.route(holder, order);
+  const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
+  send(holder, lines_[holder].encoder.encode(with_tickets ? *with_tickets : order));
+}
+
+void FrameService::cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) {
+  wire::Cancel message;
+  message.set_frame(frame);
+  message.mutable_tasks()->Add(tasks.begin(), tasks.end());
+  send(holder, message);
+}
+
+// Cancels share the lane with orders, so that none overtakes what it cancels.
+template <class Message>
+void FrameService::send(HolderId holder, const Message& message) {
+  const FleetMember* member = fleet_.find(holder);
+  if (member && member->connection) return member->connection->send(message, Lane::frame);
+  if (member && member->is_being_dialled()) return lines_[holder].waiting.push_back(std::make_unique<Message>(message));
+  lines_[holder] = {};
+}
+
+void FrameService::compose(FrameId frame, Picture picture) {
+  const auto done = [this, frame, kind = picture.kind](std::string png) {
+    scheduler_.composed(frame, kind, std::move(png), Clock::now());
+  };
+  if (Blending::is_elsewhere(picture)) return blending_.compose(frame, std::move(picture), done);
+  composer_.compose(frame, std::move(picture), done);
+}
+
+std::string FrameService::with_timeouts_ending(std::string png, int ended_ms) {
+  Json manifest = Json::parse(manifest_text_of(png));
+  for (Json& event : manifest["events"]) {
+    if (event["kind"] == "timeout") event["ended_ms"] = ended_ms;
+  }
+  return replace_manifest(std::move(png), dump(manifest));
+}
+
+Async<> FrameService::keep_ticking() {
+  Time measured = Clock::now();
+  Duration used = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  while (true) {
+    if (Clock::now() - measured >= kIdleTick) {
+      const Duration before = std::exchange(used, cpu_time(CLOCK_THREAD_CPUTIME_ID));
+      scheduler_.fleet().loop.note_busy(to_seconds(used - before));
+      measured = Clock::now();
+    }
+    tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);
+    co_await tick_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
+    scheduler_.tick(Clock::now());
+    blending_.tick();
+    composer_.drop_ended([this](FrameId frame) { return !scheduler_.view_of(frame); });
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "common/node/node.h"
+#include "common/protocol/work_wire.h"
+#include "gateway/blending/blending.h"
+#include "gateway/frames/composer.h"
+#include "gateway/frames/link_probe.h"
+#include "gateway/frames/loan_desk.h"
+#include "gateway/plan/spreader.h"
+#include "gateway/schedule/scheduler.h"
+
+namespace dlvr {
+
+// Runs the scheduler on a gateway's real connections, clock and threads.
+class FrameService : public FrameSource, private SchedulerHost {
+ public:
+  explicit FrameService(Node& node);
+
+  std::unique_ptr<FrameStream> open(const std::string& user, FrameSink& sink) override;
+  double link_bytes_per_s() const override { return scheduler_.fleet().link.bytes_per_s(); }
+
+ private:
+  class Stream;
+
+  // What lasts as long as one connection to a holder.
+  struct Line {
+    OrderEncoder encoder;
+    TransitMeter transit;
+    std::vector<std::unique_ptr<Protobuf>> waiting;  // For a new holder's first dial to end.
+  };
+
+  void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) override;
+  std::optional<BlendingOffer> offer_blending(FrameId frame, std::shared_ptr<const RankedView> ranked_view,
+                                              Duration time_left) override {
+    return blending_.offer(frame, std::move(ranked_view), time_left);
+  }
+  void order(HolderId holder, const Order& order) override;
+  void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
+  void compose(FrameId frame, Picture picture) override;
+  std::string with_timeouts_ending(std::string png, int ended_ms) override;
+
+  void spread(FrameId frame, const View& view, const RankedView& ranked_view, const ReadyTimestep& timestep);
+  void watch_fleet();
+  void add_metrics(Metrics& metrics);
+  void note_standing(const FleetMember& member);
+  void take_news(const FleetMember& from, HolderNews& news);
+  void take_result(const FleetMember& from, TaskResult result);
+  template <class Message>
+  void send(HolderId holder, const Message& message);
+  Async<> keep_ticking();
+
+  Node& node_;
+  Fleet& fleet_;
+  Scheduler scheduler_;
+  LinkProbe link_probe_;
+  Spreader spreader_;
+  LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
+  std::deque<Line> lines_;  // By HolderId.
+  Counter &results_, &result_bytes_;
+  asio::steady_timer tick_timer_;
+  asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.
+  Composer composer_;
+  Blending blending_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,61 @@
+#include "gateway/frames/loan_desk.h"
+
+#include "common/net/ticket.h"
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kMostKeyBytes = 64;
+
+// Just the blocks that the task draws.
+wire::LoanTerms terms_for(const Subject& subject, const Task& task) {
+  wire::LoanTerms terms;
+  *terms.mutable_of() = to_wire(subject.timestep);
+  *terms.mutable_geometry() = to_wire(subject.geometry);
+  for (int64_t n = 0; n < task.blocks.count(); ++n) {
+    if ((*task.levels)[n] != kMissing) terms.add_blocks(subject.geometry.block_id(task.blocks.at(n)));
+  }
+  return terms;
+}
+
+}  // namespace
+
+LoanDesk::LoanDesk(Node& node, LoanDirectory& directory) : fleet_(node.fleet()), directory_(directory) {
+  node.router().on<wire::Lending>(Role::holder,
+                                  [this](const Incoming<wire::Lending>& in) { take(*in.from, in.message); });
+  fleet_.on_disconnect([this](const FleetMember& member) {
+    keys_.erase(member.id);
+    directory_.forget(member.id);
+  });
+}
+
+void LoanDesk::take(const Connection& from, const wire::Lending& message) {
+  const FleetMember* member = fleet_.find(from);
+  if (!member) return;
+  require_wire(message.bricks_size() == message.bytes_size() && message.key().size() <= kMostKeyBytes, "list of loans");
+  if (!message.key().empty()) {
+    keys_[member->id] = message.key();
+    directory_.add_lender(member->id);
+  }
+  for (int n = 0; n < message.bricks_size(); ++n) directory_.note(member->id, message.bricks(n), message.bytes(n));
+}
+
+std::optional<Order> LoanDesk::with_tickets(HolderId borrower, const Order& order) const {
+  if (std::ranges::all_of(order.tasks, [](const Task& task) { return task.lenders.empty(); })) return std::nullopt;
+  Order filled = order;
+  const FleetMember* bearer = fleet_.find(borrower);
+  for (Task& task : filled.tasks) {
+    for (Lender& lender : task.lenders) {
+      const FleetMember* member = fleet_.find(lender.id);
+      const auto key = keys_.find(lender.id);
+      if (!bearer || !member || key == keys_.end()) continue;  // It has just gone, and the borrower passes over it.
+      lender.name = member->name;
+      lender.address = member->address;
+      lender.ticket = make_ticket(key->second, bearer->name, terms_for(*order.subject, task));
+    }
+  }
+  return filled;
+}
+
+}  // namespace dlvr

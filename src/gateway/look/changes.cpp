@@ -1,0 +1,117 @@
+#include "gateway/look/changes.h"
+
+#include <algorithm>
+
+#include "common/protocol/frame_json.h"
+#include "gateway/look/colormap.h"
+#include "gateway/look/orbit.h"
+#include "gateway/look/style.h"
+
+namespace dlvr {
+namespace {
+
+bool has_any(const JsonField& field, std::initializer_list<const char*> keys) {
+  return std::ranges::any_of(keys, [&](const char* key) { return field.find(key).has_value(); });
+}
+
+bool is_in_full(const JsonField& camera) {
+  return has_any(camera, {"position", "target", "up", "fov_deg", "ortho_height"});
+}
+
+Json merged(Json settings, const JsonField& changes) {
+  settings.merge_patch(changes.json());
+  return settings;
+}
+
+Json changed_style(const JsonField& style, const JsonField& changes) {
+  Json kept = style.json();
+  // A new count of layers takes the place of an automatic curve, as it would in a new request.
+  if (changes.find("layers") && has_automatic_curve(style)) {
+    kept.erase("curve");
+    kept.erase("unit_length");
+  }
+  const auto scale = changes.find("scale"), range = style.find("range");
+  if (scale && scale->json() == "log" && range && range->items(2, 2)[0].number() <= 0) kept.erase("range");
+  return merged(std::move(kept), changes);
+}
+
+// Points whose values are positions on an axis.
+using PlacedPoints = std::vector<TransferPoint>;
+
+PlacedPoints placed(std::vector<TransferPoint> points, const ValueAxis& axis) {
+  for (TransferPoint& point : points) point.value = axis.position_of(point.value);
+  return points;
+}
+
+TransferPoint point_at(const PlacedPoints& points, double position) {
+  const auto after = std::ranges::upper_bound(points, position, {}, &TransferPoint::value);
+  if (after == points.begin() || after == points.end()) return after == points.end() ? points.back() : *after;
+  const TransferPoint& before = after[-1];
+  const double share = (position - before.value) / (after->value - before.value);
+  return {position, mix(before.colour, after->colour, share), std::lerp(before.opacity, after->opacity, share)};
+}
+
+// The colours of some points and the opacities of others. All of the opacities' positions are kept.
+Json combined(const PlacedPoints& colours, const PlacedPoints& opacities, const ValueAxis& axis) {
+  std::vector<double> positions;
+  for (const TransferPoint& point : opacities) positions.push_back(point.value);
+  if (colours.size() + opacities.size() <= most_points(axis.spacing)) {
+    for (const TransferPoint& point : colours) positions.push_back(point.value);
+  }
+  std::ranges::sort(positions);
+  Transfer transfer;
+  for (const double position : positions) {
+    const double value = axis.value_at(position);
+    if (!transfer.points.empty() && value <= transfer.points.back().value) continue;
+    transfer.points.push_back({value, point_at(colours, position).colour, point_at(opacities, position).opacity});
+  }
+  return to_json(transfer)["points"];
+}
+
+// The points are taken as a style whose range runs from the first to the last.
+Json changed_points(const JsonField& transfer, const JsonField& changes, const Quantile& quantile, double depth) {
+  expand_points(transfer);  // Names any mistake in them.
+  const std::vector<TransferPoint> points = read_points(transfer["points"]);
+  Json settings = transfer.json();
+  settings.erase("points");
+  if (points.size() > 1) settings["range"] = {points.front().value, points.back().value};
+  const PlacedPoints old = placed(points, read_axis(JsonField(settings, "transfer"), quantile));
+
+  const bool has_new_opacities = has_any(changes, {"curve", "layers"});
+  if (has_new_opacities) settings.erase("unit_length");
+  settings = changed_style(JsonField(settings, "transfer"), changes);
+  Style style = read_style(JsonField(settings, "transfer"), quantile, depth);
+  const double opacity = std::exchange(style.opacity, 1);
+  const PlacedPoints styled = placed(to_transfer(style).points, style.axis);
+
+  Json result = to_json(style.axis);
+  result.erase("range");
+  result.update(
+      {{"unit_length", style.unit_length},
+       {"opacity", opacity},
+       {"points", combined(changes.find("colormap") ? styled : old, has_new_opacities ? styled : old, style.axis)}});
+  return result;
+}
+
+}  // namespace
+
+Json changed_camera(const JsonField& camera, const JsonField& changes, const Box& volume, double aspect) {
+  if (!is_in_full(camera)) return is_in_full(changes) ? changes.json() : merged(camera.json(), changes);
+  if (is_orbit(changes)) return to_json(moved_in_orbit(read_camera(camera), changes, volume, aspect));
+  Json kept = camera.json();
+  if (has_any(changes, {"fov_deg", "ortho_height"})) {
+    kept.erase("fov_deg");
+    kept.erase("ortho_height");
+  }
+  return merged(std::move(kept), changes);
+}
+
+Json changed_transfer(const JsonField& transfer, const JsonField& changes, const Quantile& quantile, double depth) {
+  if (changes.find("points")) return changes.json();
+  if (!transfer.find("points")) return changed_style(transfer, changes);
+  return has_any(changes, {"colormap", "scale", "range", "curve", "layers"})
+             ? changed_points(transfer, changes, quantile, depth)
+             : merged(transfer.json(), changes);
+}
+
+}  // namespace dlvr

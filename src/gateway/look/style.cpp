@@ -1,0 +1,272 @@
+#include "gateway/look/style.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/protocol/frame_json.h"
+#include "gateway/look/colormap.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kMaxCurvePoints = 128, kMaxLayers = 32;
+constexpr int kSymlogSteps = 64;
+constexpr int kLayerKnotsPerSigma = 2, kLayerSigmas = 3;  // A layer is exactly clear beyond this, so it can be culled.
+static_assert(Colormap::kMostColours + kSymlogSteps + 1 + kMaxCurvePoints +
+                  kMaxLayers * (2 * kLayerKnotsPerSigma * kLayerSigmas + 1) <=
+              kMaxTransferPoints);
+
+constexpr double kUsualLayerWidth = 0.015;
+constexpr double kMeanOpticalDepth = 1.2;  // Through the volume, under an automatic unit_length.
+constexpr double kMostOpticalDepth = 13;   // The same, if its values were spread evenly over the range.
+
+// Opacity by the distance from zero, as a share of the way to the further end of the range.
+const std::vector<Style::CurvePoint> kRisingCurve = {{0.05, 0}, {0.3, 0.05}, {0.6, 0.3}, {1, 1}};
+const std::vector<Style::CurvePoint> kSignedCurve = {{0.1, 0}, {0.5, 0.25}, {1, 1}};
+
+double number_from(const JsonField& field, double lowest, double highest) {
+  if (field.number() < lowest || field.number() > highest) {
+    field.refuse(fmt::format("must be from {} to {}", lowest, highest));
+  }
+  return field.number();
+}
+
+double read_opacity(const JsonField& owner) {
+  const auto opacity = owner.find("opacity");
+  return opacity ? number_from(*opacity, 0, 1e6) : 1;
+}
+
+std::vector<Style::CurvePoint> read_curve(const JsonField& field) {
+  std::vector<Style::CurvePoint> curve;
+  for (const JsonField& item : field.items(0, kMaxCurvePoints)) {
+    const auto parts = item.items(2, 2);
+    const Style::CurvePoint point{number_from(parts[0], 0, 1), number_from(parts[1], 0, 1e6)};
+    if (!curve.empty() && point.position <= curve.back().position) item.refuse("must lie after the point before it");
+    curve.push_back(point);
+  }
+  return curve;
+}
+
+Style::Gaussian read_layer(const JsonField& field, const ValueAxis& axis, bool has_own_range) {
+  field.allow_only({"value", "width", "opacity", "colour"});
+  const auto width = field.find("width"), colour = field.find("colour");
+  Style::Gaussian layer{field["value"].number(), width ? number_from(*width, 1e-5, 1) : kUsualLayerWidth,
+                        read_opacity(field)};
+  // A user who narrows the range may want the layers that it leaves out to stay.
+  const double furthest = has_own_range ? 1e6 : 1.5;
+  if (!(std::abs(axis.position_of(layer.value) - 0.5) <= furthest)) {
+    field["value"].refuse(
+        fmt::format("lies far outside the range {:g} to {:g}: set transfer.range", axis.low, axis.high));
+  }
+  if (colour) {
+    const auto channels = colour->items(3, 3);
+    layer.colour = Rgb{number_from(channels[0], 0, 1), number_from(channels[1], 0, 1), number_from(channels[2], 0, 1)};
+  }
+  return layer;
+}
+
+double reach_from(double zero) { return std::max(zero, 1 - zero); }
+
+// A bare count gives even layers. The extreme values usually lie inside the others, so those get more opacity. Zero
+// often fills most of a volume, so a layer that would cover it moves aside.
+std::vector<Style::Gaussian> read_layers(const JsonField& field, const ValueAxis& axis, bool has_own_range) {
+  std::vector<Style::Gaussian> layers;
+  if (field.json().is_array()) {
+    for (const JsonField& layer : field.items(0, kMaxLayers)) layers.push_back(read_layer(layer, axis, has_own_range));
+    return layers;
+  }
+  const auto count = static_cast<double>(field.integer(0, kMaxLayers));
+  const double zero = axis.position_nearest_zero();
+  for (int n = 0; n < count; ++n) {
+    const double width = std::min(kUsualLayerWidth, 0.1 / count);
+    double position = (n + 0.5) / count;
+    if (std::abs(position - zero) <= kLayerSigmas * width) position = zero + (zero > 0.501 ? -0.4 : 0.4) / count;
+    const double extremity = std::abs(position - zero) / reach_from(zero);
+    layers.push_back({axis.value_at(position), width, std::pow(10, 1.5 * (extremity - 1))});
+  }
+  return layers;
+}
+
+double curve_at(const std::vector<Style::CurvePoint>& curve, double position) {
+  if (curve.empty()) return 0;
+  const auto after = std::ranges::upper_bound(curve, position, {}, &Style::CurvePoint::position);
+  if (after == curve.begin() || after == curve.end()) return (after == curve.end() ? curve.back() : *after).opacity;
+  const auto& before = after[-1];
+  return std::lerp(before.opacity, after->opacity, (position - before.position) / (after->position - before.position));
+}
+
+// Clear around zero, or at the end of the range that is nearer to it, and more opaque with the distance from there.
+std::vector<Style::CurvePoint> automatic_curve(const ValueAxis& axis) {
+  const std::vector<Style::CurvePoint>& by_distance = axis.is_signed() ? kSignedCurve : kRisingCurve;
+  const double zero = axis.position_nearest_zero(), reach = reach_from(zero);
+  std::vector<Style::CurvePoint> curve;
+  for (const auto& [distance, _] : by_distance) {
+    for (const double end : {0.0, 1.0}) {
+      if (end == zero) continue;
+      const double to_end = std::abs(end - zero) / reach;
+      const double position = distance < to_end ? std::lerp(zero, end, distance / to_end) : end;
+      curve.push_back({std::round(position * 1e6) / 1e6, curve_at(by_distance, std::min(distance, to_end))});
+    }
+  }
+  std::ranges::sort(curve, {}, &Style::CurvePoint::position);
+  const auto repeats = std::ranges::unique(curve, {}, &Style::CurvePoint::position);
+  curve.erase(repeats.begin(), repeats.end());
+  return curve;
+}
+
+// The bright end goes where the automatic curve is most opaque.
+const char* automatic_colormap(const ValueAxis& axis) {
+  return axis.is_signed() ? "coolwarm" : axis.position_nearest_zero() > 0.5 ? "inferno_r" : "inferno";
+}
+
+double bell(double sigmas) {
+  const double rim = std::exp(-0.5 * kLayerSigmas * kLayerSigmas);
+  return std::abs(sigmas) > kLayerSigmas - 1e-6 ? 0 : (std::exp(-0.5 * sigmas * sigmas) - rim) / (1 - rim);
+}
+
+// Before the opacity knob.
+TransferPoint point_at(const Style& style, const Colormap& colormap, double position) {
+  const Rgb mapped = colormap.at(position);
+  TransferPoint point{style.axis.value_at(position), mapped, curve_at(style.curve, position)};
+  for (const Style::Gaussian& layer : style.layers) {
+    const double opacity = layer.opacity * bell((position - style.axis.position_of(layer.value)) / layer.width);
+    point.opacity += opacity;
+    if (opacity > 0) point.colour = mix(point.colour, layer.colour.value_or(mapped), opacity / point.opacity);
+  }
+  return point;
+}
+
+// Makes the volume translucent on average, whether it is filled or nearly empty.
+double choose_unit_length(const Style& style, const Quantile& quantile, double depth) {
+  constexpr int kSamples = 500;
+  const Colormap colormap = *Colormap::named(style.colormap);
+  double over_voxels = 0, over_range = 0;  // Mean opacities.
+  for (int n = 0; n < kSamples; ++n) {
+    const double share = (n + 0.5) / kSamples;
+    const double position = std::clamp(style.axis.position_of(quantile(share)), -2.0, 3.0);
+    over_voxels += point_at(style, colormap, position).opacity / kSamples;
+    over_range += point_at(style, colormap, share).opacity / kSamples;
+  }
+  return depth * std::max({over_voxels / kMeanOpticalDepth, over_range / kMostOpticalDepth, 1e-3});
+}
+
+std::vector<double> even_positions(int steps) {
+  std::vector<double> positions;
+  for (int n = 0; n <= steps; ++n) positions.push_back(static_cast<double>(n) / steps);
+  return positions;
+}
+
+// Knots that were meant to coincide differ by rounding, and would make a needlessly sharp step.
+std::vector<double> sorted_apart(std::vector<double> positions) {
+  std::ranges::sort(positions);
+  const auto repeats = std::ranges::unique(positions, [](double a, double b) { return b - a < 1e-9; });
+  positions.erase(repeats.begin(), repeats.end());
+  return positions;
+}
+
+// Four decimals are finer than a picture shows, and keep a manifest readable.
+void append_point(Transfer& transfer, TransferPoint point) {
+  for (double& channel : point.colour) channel = std::round(channel * 1e4) / 1e4;
+  if (transfer.points.empty() || point.value > transfer.points.back().value) transfer.points.push_back(point);
+}
+
+Transfer symlog_to_linear(const Transfer& given, double linear_width) {
+  const ValueAxis axis{ValueAxis::Spacing::symlog, given.points.front().value, given.points.back().value, linear_width};
+  Transfer linear{Scale::linear, given.unit_length, {given.points.front()}};
+  for (size_t n = 1; n < given.points.size(); ++n) {
+    const TransferPoint &from = given.points[n - 1], &to = given.points[n];
+    const double start = axis.position_of(from.value), span = axis.position_of(to.value) - start;
+    const int steps = span > 0 ? static_cast<int>(std::ceil(span * kSymlogSteps)) : 1;
+    for (int step = 1; step < steps; ++step) {
+      const double share = static_cast<double>(step) / steps;
+      append_point(linear, {axis.value_at(start + share * span), mix(from.colour, to.colour, share),
+                            std::lerp(from.opacity, to.opacity, share)});
+    }
+    if (to.value > linear.points.back().value) linear.points.push_back(to);
+  }
+  return linear;
+}
+
+}  // namespace
+
+Style read_style(const JsonField& transfer, const Quantile& quantile, double depth) {
+  transfer.allow_only(
+      {"colormap", "scale", "range", "linear_width", "curve", "layers", "opacity", "unit_length", "points"});
+  Style style{read_axis(transfer, quantile)};
+  const auto colormap = transfer.find("colormap"), curve = transfer.find("curve"), layers = transfer.find("layers"),
+             unit_length = transfer.find("unit_length");
+  style.colormap = colormap ? colormap->text() : automatic_colormap(style.axis);
+  if (!Colormap::named(style.colormap)) {
+    colormap->refuse(
+        fmt::format("must be one of {}, with _r for the reverse, or 2 to {} colours such as '#000000 #ff8800'",
+                    fmt::join(Colormap::names(), ", "), Colormap::kMostColours));
+  }
+  if (layers) style.layers = read_layers(*layers, style.axis, transfer.find("range").has_value());
+  if (curve) style.curve = read_curve(*curve);
+  if (!curve && style.layers.empty()) style.curve = automatic_curve(style.axis);
+  style.opacity = read_opacity(transfer);
+  style.unit_length = unit_length ? unit_length->positive() : choose_unit_length(style, quantile, depth);
+  return style;
+}
+
+Json to_json(const Style& style) {
+  Json json = to_json(style.axis);
+  json.update({{"colormap", style.colormap},
+               {"opacity", style.opacity},
+               {"unit_length", style.unit_length},
+               {"curve", Json::array()},
+               {"layers", Json::array()}});
+  for (const auto& [position, opacity] : style.curve) json["curve"].push_back({position, opacity});
+  for (const Style::Gaussian& layer : style.layers) {
+    json["layers"].push_back({{"value", layer.value}, {"width", layer.width}, {"opacity", layer.opacity}});
+    if (layer.colour) json["layers"].back()["colour"] = *layer.colour;
+  }
+  return json;
+}
+
+bool has_automatic_curve(const JsonField& style) {
+  const auto curve = style.find("curve");
+  if (!curve || !style.find("range") || !style.find("scale")) return false;
+  const ValueAxis axis = read_axis(style, [](double) { return 1; });
+  return curve->json().empty() || read_curve(*curve) == automatic_curve(axis);
+}
+
+Transfer to_transfer(const Style& style) {
+  const bool is_symlog = style.axis.spacing == ValueAxis::Spacing::symlog;
+  const Colormap colormap = *Colormap::named(style.colormap);
+  std::vector<double> positions = even_positions(colormap.steps());
+  if (is_symlog) std::ranges::copy(even_positions(kSymlogSteps), std::back_inserter(positions));
+  for (const Style::CurvePoint& point : style.curve) positions.push_back(point.position);
+  for (const Style::Gaussian& layer : style.layers) {
+    for (int knot = -kLayerSigmas * kLayerKnotsPerSigma; knot <= kLayerSigmas * kLayerKnotsPerSigma; ++knot) {
+      positions.push_back(style.axis.position_of(layer.value) + layer.width * knot / kLayerKnotsPerSigma);
+    }
+  }
+  Transfer transfer{style.axis.spacing == ValueAxis::Spacing::log ? Scale::log : Scale::linear, style.unit_length};
+  for (const double position : sorted_apart(std::move(positions))) {
+    TransferPoint point = point_at(style, colormap, position);
+    point.opacity *= style.opacity;
+    append_point(transfer, point);
+  }
+  return transfer;
+}
+
+size_t most_points(ValueAxis::Spacing spacing) {
+  return kMaxTransferPoints - (spacing == ValueAxis::Spacing::symlog ? kSymlogSteps : 0);
+}
+
+Json expand_points(const JsonField& transfer) {
+  transfer.allow_only({"points", "scale", "unit_length", "linear_width", "opacity"});
+  const auto spacing = static_cast<ValueAxis::Spacing>(transfer["scale"].one_of({"linear", "log", "symlog"}));
+  Transfer given{spacing == ValueAxis::Spacing::log ? Scale::log : Scale::linear, transfer["unit_length"].number(),
+                 read_points(transfer["points"])};
+  validate(given);
+  const double opacity = read_opacity(transfer);
+  for (TransferPoint& point : given.points) point.opacity *= opacity;
+  if (spacing != ValueAxis::Spacing::symlog) return to_json(given);
+  transfer["points"].items(1, most_points(spacing));
+  return to_json(symlog_to_linear(given, transfer["linear_width"].positive()));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(placement USES records node)

@@ -1,0 +1,65 @@
+#include "gateway/placement/census.h"
+
+#include <set>
+
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+
+std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tables) {
+  std::vector<Holding> by_id(UINT16_MAX + 1);
+  for (const BlockTable& block_table : block_tables) {
+    const uint64_t bytes = block_bytes(block_table.geometry());
+    for (const Replicas& replicas : block_table.replicas()) {
+      if (!is_saved(replicas)) continue;
+      for (const HolderId home : replicas) {
+        ++by_id[home].copies;
+        by_id[home].bytes += bytes;
+      }
+    }
+  }
+  std::map<HolderId, Holding> holdings;
+  for (size_t id = 0; id < by_id.size(); ++id) {
+    if (by_id[id].copies > 0) holdings[id] = by_id[id];
+  }
+  return holdings;
+}
+
+std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders) {
+  std::vector<uint64_t> by_id(UINT16_MAX + 1);
+  for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+    const Replicas& replicas = block_table.replicas()[block];
+    if (!is_saved(replicas)) continue;
+    for (const HolderId home : replicas) by_id[home] += digest_term(block, block_table.fingerprints()[block]);
+  }
+  std::map<HolderId, uint64_t> digests;
+  for (const HolderId holder : holders) digests[holder] = by_id[holder];
+  return digests;
+}
+
+std::vector<BlockId> blocks_lacking(const BlockTable& block_table, HolderId holder, std::span<const BlockKey> listed) {
+  const std::set<BlockKey> present(listed.begin(), listed.end());
+  std::vector<BlockId> lacking;
+  for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+    if (is_home(block_table.replicas()[block], holder) && !present.contains(block_table.key_of(block)))
+      lacking.push_back(block);
+  }
+  return lacking;
+}
+
+CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const BlockKey& key) {
+  if (block_table == nullptr || key.block >= block_table->replicas().size() ||
+      !is_saved(block_table->replicas()[key.block])) {
+    return CopyStanding::unsaved;
+  }
+  if (block_table->fingerprints()[key.block] != key.fingerprint) return CopyStanding::other_content;
+  return is_home(block_table->replicas()[key.block], holder) ? CopyStanding::recorded : CopyStanding::spare;
+}
+
+uint64_t block_bytes(const Geometry& geometry) {
+  Index3 inner = geometry.grid().high;
+  for (int32_t& at : inner) at = at > 2 ? 1 : 0;
+  return stored_bytes(geometry, IndexBox::of(inner));
+}
+
+}  // namespace dlvr

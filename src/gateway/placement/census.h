@@ -1,0 +1,33 @@
+// What the catalog's records add up to for each holder. No I/O.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "catalog/records/block_table.h"
+
+namespace dlvr {
+
+struct Holding {
+  uint64_t copies = 0;
+  uint64_t bytes = 0;  // Counting every block as large as its dataset's largest.
+};
+
+std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tables);
+
+// The digest that each of these holders would report for the timestep if its disk matched the record.
+std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders);
+
+// The blocks that are on record for the holder, but not among `listed`.
+std::vector<BlockId> blocks_lacking(const BlockTable& block_table, HolderId holder, std::span<const BlockKey> listed);
+
+// What the record makes of a copy that a holder has.
+enum class CopyStanding { recorded, spare, other_content, unsaved };
+
+// `block table` is null if nothing of the timestep is saved.
+CopyStanding standing_of(const BlockTable* block_table, HolderId holder, const BlockKey& key);
+
+// The stored size of the largest block.
+uint64_t block_bytes(const Geometry& geometry);
+
+}  // namespace dlvr

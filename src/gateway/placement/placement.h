@@ -1,0 +1,47 @@
+// Which holders get which cubes. No I/O, and the same seed gives the same answer.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/base/hash.h"
+#include "gateway/placement/cubes.h"
+#include "image/score/timestep.h"
+
+namespace dlvr {
+
+struct Candidate {
+  HolderId id = 0;
+  int group = 0;
+  double speed = 1;  // Positive.
+  double room = 1;   // In cubes. Positive.
+};
+
+bool spans_three_groups(std::span<const Candidate> candidates);
+
+// How many of `cubes` cubes each candidate should have a copy of: in proportion to its speed, as far as its room and
+// one copy for each group allow. If they do not fit at all, every room is stretched alike. Needs three groups.
+std::vector<double> fair_shares(std::span<const Candidate> candidates, double cubes);
+
+// Bounds a layout's record. The cubes past it start again at the layout's beginning.
+constexpr CubeId kMaxLayoutCubes = 1 << 15;
+
+// Replicas for each cube of `grid`. Each candidate gets its fair share to within one cube. Beyond that, as far as may
+// be: all triples have the same total speed, because only its own triple can draw a cube; and a cube shares no holder
+// with its neighbours, or with itself in `previous`, which may be empty. Needs three groups.
+std::vector<Replicas> make_layout(const IndexBox& grid, std::vector<Candidate> candidates,
+                                  std::span<const Replicas> previous, uint64_t seed);
+
+// Keeps those of `wished` that are usable, and fills the other places with substitutes, drawn by speed. Callers with
+// the same seed pick the same substitutes, even if they disagree about other holders. Nothing without three groups.
+std::optional<Replicas> usable_replicas(const Replicas& wished, std::span<const Candidate> usable, uint64_t seed);
+
+// The candidate's place in a draw weighted by speed: the highest wins.
+double lot_of(const Candidate& candidate, uint64_t seed);
+
+constexpr uint64_t seed_of(const TimestepKey& timestep, CubeId cube) {
+  return scramble(timestep.dataset + (uint64_t{timestep.timestep} << 32 | cube));
+}
+
+}  // namespace dlvr

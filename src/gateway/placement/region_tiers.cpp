@@ -1,0 +1,72 @@
+#include "gateway/placement/region_tiers.h"
+
+#include <cstdio>
+
+#include "common/base/fault.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kMaxRegionCopies = 1000;
+
+// Calls `visit` with each aligned cube of `edge` blocks.
+template <class Visit>
+void for_each_cell(const Geometry& geometry, int edge, Visit visit) {
+  const Index3 high = geometry.grid().high;
+  for (int z = 0; z < high[2]; z += edge) {
+    for (int y = 0; y < high[1]; y += edge) {
+      for (int x = 0; x < high[0]; x += edge) visit(geometry.cell_around({x, y, z}, edge));
+    }
+  }
+}
+
+}  // namespace
+
+RegionCopies parse_region_copies(const std::string& text) {
+  RegionCopies copies{};
+  char more = 0;
+  if (std::sscanf(text.c_str(), "%5d,%5d,%5d %c", &copies[1], &copies[2], &copies[3], &more) != 3 ||
+      std::ranges::min(copies) < 0 || std::ranges::max(copies) > kMaxRegionCopies) {
+    throw Fault(FaultKind::bad_input, "bad_config", "policy.region_copies must be three counts, such as 3,10,110");
+  }
+  return copies;
+}
+
+uint64_t timestep_bytes(const Geometry& geometry) {
+  uint64_t bytes = 0;
+  for (Level level = 0; level < kLevels; ++level) {
+    // Each face between two blocks adds a border on both its sides.
+    uint64_t voxels = 1;
+    const IndexBox grid = geometry.grid(), whole = geometry.voxels_of(grid, level);
+    for (int axis = 0; axis < 3; ++axis) voxels *= whole.size(axis) + 2 * kBorder * (grid.size(axis) - 1);
+    bytes += voxels * sizeof(float);
+  }
+  return bytes;
+}
+
+std::vector<RegionTier> region_tiers(const Geometry& geometry, const RegionCopies& wanted) {
+  std::vector<RegionTier> tiers;
+  IndexBox below = IndexBox::of({0, 0, 0});
+  for (Level finest = 1; finest < kLevels; ++finest) {
+    const int edge = region_edge(geometry.block, finest);
+    const IndexBox first = geometry.cell_around({0, 0, 0}, edge);
+    if (wanted[finest] == 0 || first == below) continue;
+    below = first;
+    RegionTier& tier = tiers.emplace_back(RegionTier{.finest = finest, .copies = wanted[finest]});
+    for_each_cell(geometry, edge, [&](const IndexBox& blocks) {
+      tier.corners.push_back(geometry.block_id(blocks.low));
+      tier.bytes += stored_bytes(geometry, blocks, finest);
+    });
+  }
+  std::ranges::reverse(tiers);
+  auto allowed_bytes = static_cast<uint64_t>(kRegionAllowance * kCopies * timestep_bytes(geometry));
+  for (RegionTier& tier : tiers) {
+    tier.copies = static_cast<int>(std::min<uint64_t>(tier.copies, allowed_bytes / tier.bytes));
+    allowed_bytes -= tier.copies * tier.bytes;
+  }
+  std::erase_if(tiers, [](const RegionTier& tier) { return tier.copies == 0; });
+  return tiers;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,36 @@
+// Which coarse regions a timestep has, and in how many copies. No I/O.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "common/volume/keys.h"
+
+namespace dlvr {
+
+// How many holders have each region, by its finest level. [0] is unused.
+using RegionCopies = std::array<int, kLevels>;
+
+// From "4,10,40". Throws a Fault.
+RegionCopies parse_region_copies(const std::string& text);
+
+// Regions may add this much to the bytes of a timestep's blocks, all three copies counted.
+constexpr double kRegionAllowance = 0.25;
+
+// All of a timestep's regions with one finest level.
+struct RegionTier {
+  Level finest = 1;
+  int copies = 0;
+  std::vector<BlockId> corners;
+  uint64_t bytes = 0;  // Of one copy of them all.
+};
+
+// Coarsest first. Leaves out a tier whose regions would be no larger than those of the one below, and lowers the
+// counts, finest tier first, until they fit the allowance.
+std::vector<RegionTier> region_tiers(const Geometry& geometry, const RegionCopies& wanted);
+
+// The bytes of one copy of every block.
+uint64_t timestep_bytes(const Geometry& geometry);
+
+}  // namespace dlvr

@@ -1,0 +1,184 @@
+#include "gateway/placement/repair_plan.h"
+
+#include <algorithm>
+#include <array>
+
+#include "gateway/placement/census.h"
+#include "gateway/placement/placement.h"
+
+namespace dlvr {
+namespace {
+
+// For one holder, each way. A few jobs at once hide the round trips and syncs of small ones.
+constexpr int kMaxJobs = 8;
+constexpr uint64_t kMaxBytes = 3 << 20;
+// Targets are drawn by speed, but an idle link gets the work done sooner.
+constexpr double kBusyHandicap = 20;
+// Of each urgency. The next plan sees the rest.
+constexpr size_t kMaxNeeds = 4096;
+
+struct Traffic {
+  bool is_full() const { return jobs >= kMaxJobs || bytes >= kMaxBytes; }
+  void add(const CopyJob& job) {
+    ++jobs;
+    bytes += job.bytes;
+  }
+  int jobs = 0;
+  uint64_t bytes = 0;
+};
+
+// Blocks of one cube that have the same replicas and the same trouble.
+struct Need {
+  const BlockTable* block_table = nullptr;
+  CubeId cube = 0;
+  Replicas replicas{};
+  int place = 0;
+  std::vector<HolderId> sources;  // Live, with the blocks.
+  auto operator<=>(const Need&) const = default;
+};
+
+class Planner {
+ public:
+  explicit Planner(const RepairView& view)
+      : view_(view), troubled_(UINT16_MAX + 1, true), sending_(view.holders.size()), receiving_(view.holders.size()) {
+    for (size_t id = 0; id < view.holders.size(); ++id) {
+      troubled_[id] = view.holders[id].presence != HolderView::live || view.holders[id].draining;
+      if (view.holders[id].can_take(1)) takers_[view.holders[id].group] = id;
+    }
+    for (const Copy& copy : view.findings.lost) troubled_[copy.holder] = true;
+    for (const CopyJob& job : view.running) book(job);
+  }
+
+  RepairPlan plan() && {
+    for (const BlockTable& block_table : view_.block_tables) survey(block_table);
+    for (const auto& needs : needs_) {
+      for (const auto& [need, blocks] : needs) try_to_start(need, blocks);
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  void book(const CopyJob& job) {
+    sending_[job.sources[0]].add(job);
+    receiving_[job.target].add(job);
+    busy_cubes_.emplace(job.of, job.cube);
+  }
+
+  void survey(const BlockTable& block_table) {
+    const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
+    const uint64_t bytes = block_bytes(block_table.geometry());
+    for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+      const Replicas& replicas = block_table.replicas()[block];
+      if (!is_saved(replicas) || !(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]]))
+        continue;
+      Need need{&block_table, cubes.of(block), replicas};
+      const int to_replace = examine(block, need);
+      const size_t copies = need.sources.size();
+      plan_.blocks_short += copies < kCopies;
+      plan_.blocks_unreadable += copies == 0;
+      add_spares(block, need);
+      if (to_replace == 0 || need.sources.empty()) continue;
+      plan_.copies_to_make += to_replace;
+      plan_.bytes_to_copy += to_replace * bytes;
+      auto& needs = needs_[copies];
+      if (needs.size() < kMaxNeeds || needs.contains(need)) needs[need].push_back(block);
+    }
+  }
+
+  // Fills in the sources on record, and the place to fill first. Gives the number of places to fill.
+  int examine(BlockId block, Need& need) const {
+    int to_replace = 0, worst = 0;
+    for (int place = 0; place < kCopies; ++place) {
+      const HolderId id = need.replicas[place];
+      const HolderView& holder = view_.holder(id);
+      const bool lost = view_.findings.lost.contains({need.block_table->key(), block, id});
+      if (holder.presence == HolderView::live && !lost) need.sources.push_back(id);
+      const int urgency = lost ? 3 : holder.presence == HolderView::gone ? 2 : int{holder.draining};
+      to_replace += urgency > 0;
+      if (urgency > worst && has_successor(need.replicas, place)) {
+        worst = urgency;
+        need.place = place;
+      }
+    }
+    return worst > 0 ? to_replace : 0;
+  }
+
+  bool has_successor(const Replicas& replicas, int place) const {
+    return std::ranges::any_of(takers_, [&](auto& taker) { return fits_place(view_, replicas, place, taker.second); });
+  }
+
+  void add_spares(BlockId block, Need& need) const {
+    const std::set<Copy>& spare = view_.findings.spare;
+    const auto end = spare.lower_bound({need.block_table->key(), block + 1, 0});
+    for (auto copy = spare.lower_bound({need.block_table->key(), block, 0}); copy != end; ++copy) {
+      const bool is_live = view_.holder(copy->holder).presence == HolderView::live;
+      if (is_live && !is_home(need.replicas, copy->holder)) need.sources.push_back(copy->holder);
+    }
+  }
+
+  void try_to_start(const Need& need, const std::vector<BlockId>& blocks) {
+    const BlockTable& block_table = *need.block_table;
+    if (busy_cubes_.contains({block_table.key(), need.cube})) return;
+    CopyJob job{block_table.key(), need.cube, blocks, need.replicas, need.place, 0, need.sources};
+    job.bytes = blocks.size() * block_bytes(block_table.geometry());
+    std::ranges::stable_sort(job.sources, {},
+                             [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
+    if (sending_[job.sources[0]].is_full()) return;
+    const std::optional<HolderId> target = choose_target(block_table, job);
+    if (!target || receiving_[*target].is_full()) return;
+    job.target = *target;
+    book(job);
+    plan_.jobs.push_back(std::move(job));
+  }
+
+  std::optional<HolderId> choose_target(const BlockTable& block_table, const CopyJob& job) const {
+    const auto may_take = [&](HolderId id) {
+      return view_.holder(id).can_take(job.bytes) && fits_place(view_, job.replicas, job.place, id);
+    };
+    // A holder that came back with a copy, or that has the rest of the cube.
+    if (const auto spare = std::ranges::find_if(job.sources, may_take); spare != job.sources.end()) return *spare;
+    const HolderId old_home = job.replicas[job.place];
+    const auto same_replicas = [&](BlockId block) { return block_table.replicas()[block] == job.replicas; };
+    const size_t together = std::ranges::count_if(
+        Cubes(block_table.geometry(), block_table.cluster_edge()).blocks_of(job.cube), same_replicas);
+    if (together > job.blocks.size() && may_take(old_home)) return old_home;
+
+    std::optional<HolderId> best;
+    double best_lot = 0;
+    for (size_t id = 0; id < view_.holders.size(); ++id) {
+      if (receiving_[id].is_full() || !may_take(id)) continue;
+      const Candidate candidate{static_cast<HolderId>(id), 0, view_.holders[id].speed};
+      const double lot =
+          lot_of(candidate, view_.seed + seed_of(job.of, job.cube)) / (1 + kBusyHandicap * receiving_[id].jobs);
+      if (lot > best_lot) std::tie(best, best_lot) = std::pair(candidate.id, lot);
+    }
+    return best;
+  }
+
+  const RepairView& view_;
+  std::vector<char> troubled_;      // By id. A block on three untroubled holders needs no look.
+  std::map<int, HolderId> takers_;  // One from each group that can take copies.
+  std::vector<Traffic> sending_, receiving_;
+  std::set<std::pair<TimestepKey, CubeId>> busy_cubes_;
+  std::array<std::map<Need, std::vector<BlockId>>, kCopies + 1> needs_;  // By live copies on record.
+  RepairPlan plan_;
+};
+
+}  // namespace
+
+const HolderView& RepairView::holder(HolderId id) const {
+  static const HolderView kUnknown{.group = -1};
+  return id < holders.size() ? holders[id] : kUnknown;
+}
+
+bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder) {
+  const auto differs = [&](int step) {
+    const int group = view.holder(replicas[(place + step) % kCopies]).group;
+    return group >= 0 && group != view.holder(holder).group;
+  };
+  return differs(1) && differs(2);
+}
+
+RepairPlan plan_repair(const RepairView& view) { return Planner(view).plan(); }
+
+}  // namespace dlvr

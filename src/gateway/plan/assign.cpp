@@ -1,0 +1,255 @@
+#include "gateway/plan/assign.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "common/base/hash.h"
+#include "common/protocol/frame.h"
+#include "common/volume/effort.h"
+#include "gateway/plan/borrowing.h"
+
+namespace dlvr {
+namespace {
+
+StripeMask stripes_between(int first, int end) {
+  return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
+}
+
+// One large brick, or all the small ones of a class.
+struct BrickNeed {
+  std::optional<BrickTag> tag;
+  int read_class = 0;
+  double count = 1, bytes = 0;
+};
+
+// A candidate's terms.
+struct Offer {
+  Share share;
+  double wait_s = 0;    // Until it can begin.
+  double set_up_s = 0;  // However small its part.
+  double whole_s = 0;   // To draw all of the piece.
+  double link_wait_s = 0, whole_link_s = 0;
+  double reluctance_s = 0;
+  double bias = 1;
+
+  double seconds_with(double more) const { return set_up_s + (share.part + more) * whole_s; }
+  // It sends while it draws.
+  double ends_with(double more) const {
+    return std::max(wait_s + seconds_with(more), std::max(wait_s, link_wait_s) + (share.part + more) * whole_link_s);
+  }
+
+  // The disk works beside the processor, which has a part in the reading too.
+  void add_reading(std::span<const BrickNeed> bricks, const HolderModel& holder, Priority priority, Time now) {
+    double effort = 0, misses = 0, coming_s = 0;
+    for (const auto& [tag, read_class, count, bytes] : bricks) {
+      const bool is_warm = tag && holder.is_warm(*tag), is_coming = tag && !is_warm && holder.is_coming(*tag);
+      const ReadCost& cost = (is_warm || is_coming ? holder.reads.warm : holder.reads.cold)[read_class];
+      effort += bytes * cost.effort;
+      share.disk_seconds += bytes * cost.disk_s;
+      misses += is_coming ? 1 : count * cost.misses;
+      if (is_coming) coming_s += bytes * holder.reads.cold[read_class].disk_s;
+      if (tag && !is_warm && !is_coming) {
+        share.cold.push_back(*tag);
+        share.cold_bytes += bytes;
+      }
+    }
+    share.disk_seconds = std::min(share.disk_seconds, 1e4);
+    const auto backlog_s = [&](Priority of) { return holder.disk.wait_s(of, now); };
+    // What is coming may be for less urgent work, and would then be moved up.
+    const double disk_wait_s = std::max(backlog_s(priority), std::min(coming_s, backlog_s(Priority::background)));
+    wait_s = std::max(wait_s, std::min(misses, 1.0) * disk_wait_s + share.disk_seconds);
+    set_up_s += effort / holder.speed;
+  }
+};
+
+}  // namespace
+
+PieceEstimate Assigner::estimate(const Piece& piece, const Cuts& cuts) const {
+  PieceEstimate estimate{
+      .piece = piece, .cuts = cuts, .best_rank = ~Rank{0}, .first_stripe = stripe_count(kMaxImageSide)};
+  double largest = 0;
+  for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
+    const RankedBlock& block = ranked_view_.ranking()[entry.rank];
+    const Level level = cuts.level(entry.rank);
+    ++estimate.counts[level];
+    estimate.best_rank = std::min(estimate.best_rank, entry.rank);
+    estimate.first_stripe = std::min<int>(estimate.first_stripe, block.first_stripe);
+    estimate.end_stripe = std::max<int>(estimate.end_stripe, block.end_stripe);
+    estimate.raw_effort += block.effort[level];
+    estimate.pixels += block.pixels;
+    estimate.error += block.error[level];
+    estimate.missing_error += block.missing_error;
+    largest = std::max<double>(largest, block.pixels);
+  }
+  estimate.finest = cuts.level(estimate.best_rank);
+  estimate.stripes = stripes_between(estimate.first_stripe, estimate.end_stripe);
+  estimate.pixels = pixels_of_piece(estimate.pixels, largest, piece.size());
+  estimate.raw_effort += kEffortPerPixel * estimate.pixels + 1;
+  return estimate;
+}
+
+const Replicas& Assigner::replicas(const RankedView::Entry& entry) const {
+  return (*timestep_.replicas)[ranked_view_.ranking()[entry.rank].id];
+}
+
+std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const {
+  std::vector<Drawer> found;
+  std::vector<bool> is_found(holders_.size());
+  const auto add = [&](HolderId holder, Level region) {
+    if (holder >= holders_.size() || holders_[holder].standing == Standing::failed || is_found[holder]) return;
+    is_found[holder] = true;
+    found.push_back({holder, region});
+  };
+  const Geometry& geometry = timestep_.facts->geometry;
+  for (Level region = finest; region > 0; --region) {
+    const IndexBox cell = geometry.cell_around(piece.box.low, region_edge(geometry.block, region));
+    if (!cell.contains(piece.box)) continue;
+    const RegionKey key = timestep_.facts->region(region, geometry.block_id(cell.low));
+    for (const HolderId holder : fleet_.region_holders(key)) add(holder, region);
+  }
+  const auto entries = ranked_view_.entries(piece);
+  for (const HolderId holder : replicas(entries.front())) {
+    const auto is_home = [&](const RankedView::Entry& entry) {
+      return std::ranges::count(replicas(entry), holder) > 0;
+    };
+    if (std::ranges::all_of(entries, is_home)) add(holder, 0);
+  }
+  return found;
+}
+
+std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& estimate) const {
+  std::vector<double> changes(estimate.end_stripe + 1);
+  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
+    const RankedBlock& block = ranked_view_.ranking()[entry.rank];
+    const double each =
+        block.effort[estimate.cuts.level(entry.rank)] / std::max(block.end_stripe - block.first_stripe, 1);
+    changes[block.first_stripe] += each;
+    changes[block.end_stripe] -= each;
+  }
+  std::array<double, kStripePeriod> parts{};
+  double effort = 1, total = 0;
+  for (int stripe = estimate.first_stripe; stripe < estimate.end_stripe; ++stripe) {
+    effort += changes[stripe];
+    parts[stripe % kStripePeriod] += effort;
+    total += effort;
+  }
+  for (double& part : parts) part /= total;
+  return parts;
+}
+
+// What a estimate is drawn from.
+struct Assigner::Bricks {
+  std::vector<BrickNeed> needs;
+};
+
+Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region) const {
+  const TimestepFacts& facts = *timestep_.facts;
+  Bricks bricks;
+  const auto add = [&](const Index3& block, Level level, int count) {
+    const BrickKey key = brick_around(facts.key, facts.geometry, block, region, level);
+    const double bytes = brick_bytes(facts.geometry, key);
+    const auto tag = bytes >= kLargeBrickBytes ? std::optional(tag_of(key)) : std::nullopt;
+    bricks.needs.emplace_back(tag, read_class(region, level), count, count * bytes);
+  };
+  if (!region && may_be_large(facts.geometry, region, estimate.finest)) {
+    for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece))
+      add(entry.at, estimate.cuts.level(entry.rank), 1);
+    return bricks;
+  }
+  for (Level level = 0; level < kLevels; ++level) {
+    if (estimate.counts[level]) add(estimate.piece.box.low, level, region ? 1 : estimate.counts[level]);
+  }
+  return bricks;
+}
+
+Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
+                        Priority priority, Time now) const {
+  const Tuning& tuning = fleet_.tuning;
+  const bool is_urgent = priority == Priority::urgent;
+  const double grain_s = is_urgent ? tuning.floor_grain : tuning.fine_grain;
+  std::vector<Offer> offers;
+  offers.reserve(candidates.size());
+  double wholes_per_s = 0;
+  std::array<std::optional<Bricks>, kLevels> bricks_by_region;
+  for (const Drawer& candidate : candidates) {
+    const HolderModel& holder = holders_[candidate.holder];
+    std::optional<Bricks>& bricks = bricks_by_region[candidate.region];
+    if (!bricks) bricks = bricks_of(estimate, candidate.region);
+    // Urgent work passes the queue, but should not push out work that only this holder can do.
+    const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
+    Offer& offer =
+        offers.emplace_back(Offer{.share = {candidate},
+                                  .wait_s = holder.processor.wait_s(priority, now),
+                                  .set_up_s = kEffortPerTask / holder.speed,
+                                  .whole_s = effort(estimate) / holder.speed,
+                                  .link_wait_s = holder.link.wait_s(priority, now),
+                                  .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
+                                  .reluctance_s = to_seconds(holder.round_trip) / 2 + tuning.courtesy * passed_s +
+                                                  (holder.standing == Standing::well ? 0 : kMaxLimitMs / 1e3),
+                                  .bias = 1 + tuning.jitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+    offer.add_reading(bricks->needs, holder, priority, now);
+    wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
+  }
+  const auto cost_with = [&](const Offer& offer, double part) {
+    return offer.bias * offer.ends_with(part) + offer.reluctance_s +
+           (offer.share.stripes ? 0 : grain_s + std::max(offer.set_up_s, offer.share.disk_seconds));
+  };
+  std::vector<Offer*> shortlist;
+  shortlist.reserve(offers.size());
+  for (Offer& offer : offers) shortlist.push_back(&offer);
+  const auto best_for = [&](double part) -> Offer& {
+    return **std::ranges::min_element(shortlist, {}, [&](const Offer* offer) { return cost_with(*offer, part); });
+  };
+
+  if (Offer& only = best_for(1); stripes == estimate.stripes && std::max(only.whole_s, only.whole_link_s) <= grain_s) {
+    only.share.stripes = stripes;
+    only.share.part = 1;
+  } else {
+    // About so many would draw it within a grain or two. A floor's region has a hundred candidates.
+    const size_t count = std::min<size_t>(offers.size(), 4 + 4 * std::min(only.whole_s / grain_s, 1e3));
+    std::ranges::nth_element(shortlist, shortlist.begin() + static_cast<ptrdiff_t>(count - 1), {},
+                             [&](const Offer* offer) { return cost_with(*offer, 2.0 / static_cast<double>(count)); });
+    shortlist.resize(count);
+    const std::array<double, kStripePeriod> parts = part_by_bit(estimate);
+    for (StripeMask left = stripes; left; left &= left - 1) {
+      const int bit = std::countr_zero(left);
+      Share& share = best_for(parts[bit]).share;
+      share.stripes |= stripe_bit(bit);
+      share.part += parts[bit];
+    }
+  }
+
+  Sharing sharing{.priority = priority, .finish = now, .soonest = now, .least_seconds = 1 / wholes_per_s};
+  for (Offer& offer : offers) {
+    Share& share = offer.share;
+    if (!share.stripes) continue;
+    const HolderModel& holder = holders_[share.by.holder];
+    const double ends_s = std::min(offer.ends_with(0), 1e4);
+    share.seconds = offer.seconds_with(0);
+    share.link_seconds = share.part * offer.whole_link_s;
+    share.finish = now + holder.round_trip + from_seconds(is_urgent ? ends_s : fleet_.stretch() * ends_s);
+    sharing.finish = std::max(sharing.finish, share.finish);
+    sharing.soonest = std::max(sharing.soonest, now + holder.round_trip + from_seconds(ends_s));
+    sharing.demand[kHolders] += share.seconds * holder.speed / capacity_;
+    sharing.demand[kDisks] += share.disk_seconds * holder.speed / capacity_;
+    sharing.demand[kGatewayLink] += link_share(priority) * share.part * bytes(estimate) / fleet_.link.bytes_per_s();
+    sharing.demand[kGatewayLoop] += fleet_.loop.task_s();
+    sharing.shares.push_back(std::move(share));
+  }
+  return with_borrowers(estimate, std::move(sharing), now);
+}
+
+void Assigner::book(const Sharing& sharing, Time now) {
+  for (const Share& share : sharing.shares) {
+    HolderModel& holder = holders_[share.by.holder];
+    holder.processor.book(sharing.priority, share.seconds, now);
+    holder.disk.book(sharing.priority, share.disk_seconds, now);
+    holder.link.book(sharing.priority, share.link_seconds, now);
+    holder.expect(share.cold);
+    holder.last_booked = now;
+    book_lender(share, sharing.priority, holders_, now);
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,117 @@
+// Who can draw a piece, what that costs, and how to share it among them.
+#pragma once
+
+#include "gateway/plan/cuts.h"
+#include "image/score/timestep.h"
+
+namespace dlvr {
+
+// One partial image: a piece with a level for each block, and what it is expected to cost.
+struct PieceEstimate {
+  Piece piece;
+  Cuts cuts;
+  LevelCounts counts{};
+  Level finest = kCoarsest;
+  Rank best_rank = 0;
+  int first_stripe = 0, end_stripe = 0;
+  StripeMask stripes = 0;
+  double pixels = 0;
+  double error = 0, missing_error = 0;  // What it adds to the picture's mean squared error, drawn and left out.
+  double raw_effort = 0;                // Before the model's correction.
+
+  bool is_finer_than(const PieceEstimate& other) const { return counts > other.counts; }
+};
+
+// Floors and backups always come to the gateway.
+constexpr bool is_blendable(Priority priority) {
+  return priority == Priority::pressing || priority == Priority::normal;
+}
+
+struct Drawer {
+  HolderId holder = 0;
+  Level region = 0;  // As in Task.
+};
+
+struct Share {
+  Drawer by;
+  StripeMask stripes = 0;
+  double part = 0;  // Of the estimate's effort and pixels.
+  double seconds = 0, disk_seconds = 0, link_seconds = 0, cold_bytes = 0;
+  std::vector<BrickTag> cold;     // The large bricks that it has to read.
+  Time finish;                    // When the answer should be back.
+  std::vector<HolderId> lenders;  // If it borrows.
+  double lent_bytes = 0;
+};
+
+struct Sharing {
+  Priority priority = Priority::normal;
+  std::vector<Share> shares;
+  Time finish, soonest;      // As expected, and if no more urgent work came.
+  double least_seconds = 0;  // What it would take all the candidates together, if they had nothing else to do.
+  Seconds demand{};
+};
+
+// Reads the model's regions and corrections, but books on `holders`, which may be a copy to try a plan on.
+class Assigner {
+ public:
+  Assigner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
+           std::vector<HolderModel>& holders, uint64_t seed)
+      : ranked_view_(ranked_view),
+        timestep_(timestep),
+        fleet_(fleet),
+        rates_(fleet.rates.of(ranked_view.style())),
+        holders_(holders),
+        capacity_(fleet.capacity()),
+        seed_(seed) {}
+
+  PieceEstimate estimate(const Piece& piece, const Cuts& cuts) const;
+  double effort(const PieceEstimate& estimate) const {
+    return estimate.raw_effort * (*rates_)[estimate.finest].effort.factor();
+  }
+  double bytes(const PieceEstimate& estimate) const {
+    return estimate.pixels * (*rates_)[estimate.finest].bytes_per_pixel.factor();
+  }
+
+  // The holders that have not failed and have all of the piece at this level.
+  std::vector<Drawer> candidates(const Piece& piece, Level finest) const;
+  const Replicas& replicas(const RankedView::Entry& entry) const;
+
+  // Gets these stripes done soon, without cutting the work into crumbs. `candidates` is not empty.
+  Sharing share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
+                Priority priority, Time now) const;
+  void book(const Sharing& sharing, Time now);
+  // A borrower has handed work back, and is not asked again. After several, nobody is.
+  void shun(HolderId borrower) { shunned_.push_back(borrower); }
+
+  // What a byte of this priority's results counts for on the gateway's link: less than 1 if they go to blenders.
+  double link_share(Priority priority) const { return is_blendable(priority) ? blended_share_ : 1; }
+  void set_blended_share(double share) { blended_share_ = share; }
+
+  const RankedView& ranked_view() const { return ranked_view_; }
+  double capacity() const { return capacity_; }  // The fleet's, when the frame began.
+  const Tuning& tuning() const { return fleet_.tuning; }
+  // About how long the whole view at the coarsest level would fill the gateway's link. It counts for more the dearer
+  // that is.
+  double floor_link_seconds() const {
+    return expected_bytes(ranked_view_.marks().back(), kCoarsest, *rates_) / fleet_.link.bytes_per_s() *
+           (1 + fleet_.prices.log_price(kGatewayLink));
+  }
+
+ private:
+  struct Bricks;
+  Bricks bricks_of(const PieceEstimate& estimate, Level region) const;
+  std::array<double, kStripePeriod> part_by_bit(const PieceEstimate& estimate) const;
+  Sharing with_borrowers(const PieceEstimate& estimate, Sharing at_home, Time now) const;
+
+  const RankedView& ranked_view_;
+  const ReadyTimestep& timestep_;
+  const FleetModel& fleet_;
+  const std::shared_ptr<const Rates> rates_;
+  std::vector<HolderModel>& holders_;
+  double capacity_, blended_share_ = 1;
+  uint64_t seed_;
+  std::vector<HolderId> shunned_;
+  mutable std::pair<Time, std::vector<HolderId>> idle_;  // As they were found then.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,64 @@
+#include "gateway/plan/cover.h"
+
+#include <algorithm>
+#include <queue>
+
+namespace dlvr {
+namespace {
+
+// A piece is split if its holders would need too long for it, since smaller pieces have more holders. That counts their
+// disks: the parts of a region lie on other disks too, where they can be read side by side. A piece that is late only
+// because they are busy is not split, unless a part might then be in time.
+bool is_better_split(const Assignment& assignment, const std::vector<Drawer>& candidates, const PassTerms& terms,
+                     double longest_s) {
+  if (candidates.empty()) return true;
+  const Sharing& sharing = assignment.sharing;
+  double own_s = sharing.least_seconds;
+  for (const Share& share : sharing.shares) own_s = std::max(own_s, share.disk_seconds);
+  const bool is_in_region = std::ranges::any_of(candidates, [](const Drawer& one) { return one.region != 0; });
+  if (is_in_region && own_s > longest_s) return true;
+  if (sharing.finish <= terms.target) return false;
+  return terms.priority != Priority::urgent && (is_in_region || sharing.finish - from_seconds(own_s) < terms.target);
+}
+
+}  // namespace
+
+PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms) {
+  const auto is_later = [](const PieceEstimate& a, const PieceEstimate& b) { return a.best_rank > b.best_rank; };
+  std::priority_queue waiting(is_later, pieces);
+  const Tuning& tuning = assigner.tuning();
+  const double longest_s =
+      std::max(tuning.floor_piece,
+               terms.priority == Priority::urgent ? 0 : tuning.fine_piece * to_seconds(terms.target - terms.now)) +
+      tuning.link_weight * assigner.link_share(terms.priority) * assigner.floor_link_seconds();
+  // On a swamped fleet every piece is late. Splitting them all would stop the gateway for seconds, and gain nothing.
+  int late_splits_left = 32;
+  PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
+  while (!waiting.empty()) {
+    Assignment assignment{waiting.top()};
+    waiting.pop();
+    const PieceEstimate& estimate = assignment.estimate;
+    Sharing& sharing = assignment.sharing;
+    const std::vector<Drawer> candidates = assigner.candidates(estimate.piece, estimate.finest);
+    if (!candidates.empty())
+      sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
+    assignment.risky = sharing.finish > terms.target;
+    // A floor that can wait has long pieces. Its first is short, so that admission sees some of its answers.
+    const bool is_sample = cuts.is_floor() && terms.priority == Priority::background && plan.assignments.empty();
+    if (estimate.piece.size() > 1 &&
+        is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s) &&
+        (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
+      for (const Piece& part : assigner.ranked_view().split(estimate.piece))
+        waiting.push(assigner.estimate(part, cuts));
+      continue;
+    }
+    if (sharing.soonest <= terms.finish || cuts.is_floor()) assigner.book(sharing, terms.now);
+    plan.finish = std::max(plan.finish, sharing.finish);
+    for (int resource = 0; resource < kResources; ++resource) plan.demand[resource] += sharing.demand[resource];
+    plan.bytes += assigner.bytes(estimate);
+    plan.assignments.push_back(std::move(assignment));
+  }
+  return plan;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,40 @@
+// Covers a view's blocks with partial images, and gives each to holders.
+#pragma once
+
+#include "gateway/plan/assign.h"
+
+namespace dlvr {
+
+struct Assignment {
+  PieceEstimate estimate;
+  Sharing sharing;     // It has no shares if all of a block's holders have failed.
+  bool risky = false;  // It is not expected by the pass's target, or only by passing the queues.
+};
+
+struct PassTerms {
+  Priority priority = Priority::normal;
+  Time now;
+  Time target;  // By which it should be back.
+  Time finish;  // After which it is of no use.
+  uint64_t seed = 0;
+};
+
+// One picture of the whole view.
+struct PassPlan {
+  Cuts cuts;
+  Priority priority = Priority::normal;
+  std::vector<Assignment> assignments;  // The finest and most important first.
+  std::vector<size_t> kept;             // The pieces of the pass before whose levels stay.
+  Time finish;
+  Seconds demand{};
+  double bytes = 0;
+
+  // For the log.
+  double error = 0;
+  int trials = 0;
+};
+
+// Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
+PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms);
+
+}  // namespace dlvr

@@ -1,0 +1,48 @@
+// Which level each block gets. Under the order rule that is three cut points in the ranking.
+#pragma once
+
+#include "gateway/plan/fleet_model.h"
+#include "gateway/plan/ranked_view.h"
+
+namespace dlvr {
+
+struct Cuts {
+  // The blocks before ends[L] are at level L or finer. It never falls. All zero is the floor.
+  std::array<Rank, kCoarsest> ends{};
+
+  Level level(Rank rank) const { return (rank >= ends[0]) + (rank >= ends[1]) + (rank >= ends[2]); }
+  bool is_floor() const { return ends.back() == 0; }
+  // The same, but with no block finer than `least`.
+  Cuts no_finer_than(Level least) const;
+  static Cuts all_at(Level level) { return Cuts{{~Rank{0}, ~Rank{0}, ~Rank{0}}}.no_finer_than(level); }
+  bool operator==(const Cuts&) const = default;
+};
+
+// What one more unit of each thing takes of its resource.
+struct UnitCosts {
+  double effort = 0, byte_read = 0, byte_sent = 0, piece = 0;
+};
+
+struct CutTerms {
+  Tariff tariff;
+  UnitCosts costs;
+  Cuts least;  // Those of the pass before, which can be kept for nothing.
+  Cuts most = Cuts::all_at(0);
+  // By mark: the share of a floor that has to be drawn if the blocks up to there leave level 3. Empty for all of it.
+  std::vector<double> redrawn;
+};
+
+struct CutChoice {
+  Cuts cuts;
+  Seconds demand{};
+  double error = 0;  // The mean squared error that it leaves.
+};
+
+// About what the blocks up to a mark add to the link by reaching this level.
+double expected_bytes(const RankedView::Mark& mark, Level level, const Rates& rates);
+
+// The cuts with the least harm and cost together, of those that there is room for. Without any, it gives `least`.
+CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,
+                      const CutTerms& terms);
+
+}  // namespace dlvr

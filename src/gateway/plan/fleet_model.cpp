@@ -1,0 +1,129 @@
+#include "gateway/plan/fleet_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+// One swamped holder says little about the fleet, so no wait counts as longer than this.
+constexpr double kLongestWaitSeconds = 2;
+
+// An order may be this long, beyond the round trip, in showing up in a holder's reports.
+constexpr Duration kReportLag = std::chrono::milliseconds(15);
+
+}  // namespace
+
+void Backlog::book(Priority priority, double seconds, Time now) {
+  for (Time& end : std::span(free_at).subspan(static_cast<size_t>(priority)))
+    end = std::max(end, now) + from_seconds(std::min(seconds, 1e4));
+}
+
+void HolderModel::expect(std::span<const BrickTag> coming) {
+  if (coming.empty()) return;
+  LargeBricks more = bricks ? *bricks : LargeBricks{};
+  more.coming.insert(more.coming.end(), coming.begin(), coming.end());
+  bricks = std::make_shared<const LargeBricks>(std::move(more));
+}
+
+// A spell with few tasks mostly shows the loop's other work, so each counts by its tasks.
+void LoopModel::note_busy(double seconds) {
+  constexpr double kTellingTasks = 1000;
+  if (const double tasks = std::exchange(ended_, 0); tasks > 0)
+    task_s_ = std::lerp(task_s_, seconds / tasks, std::pow(tasks / (tasks + kTellingTasks), 2));
+}
+
+void FleetModel::make_room_for(HolderId id) {
+  if (id < holders_.size()) return;
+  holders_.resize(id + 1);
+  names_.resize(id + 1);
+}
+
+void FleetModel::set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip) {
+  make_room_for(id);
+  names_[id] = name;
+  holders_[id].standing = standing;
+  holders_[id].round_trip = round_trip;
+}
+
+void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
+  LargeBricks bricks = load.bricks;
+  bricks.sort();
+  const bool has_bricks = !bricks.warm.empty() || !bricks.coming.empty();
+  note_load(id, load, has_bricks ? std::make_shared<const LargeBricks>(std::move(bricks)) : nullptr, now);
+}
+
+void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<const LargeBricks> bricks, Time now) {
+  make_room_for(id);
+  HolderModel& holder = holders_[id];
+  if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
+  holder.reads = load.reads;
+  holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
+  holder.bricks = std::move(bricks);
+  const bool orders_unseen = now < holder.last_booked + holder.round_trip + kReportLag;
+  const auto update = [&](Time& free_at, double backlog_s) {
+    const Time reported = now + from_seconds(std::min(backlog_s, 1e4)) - holder.round_trip;
+    free_at = orders_unseen ? std::max(reported, free_at) : reported;
+  };
+  for (int priority = 0; priority < kPriorities; ++priority) {
+    update(holder.processor.free_at[priority], load.backlog_s[priority]);
+    update(holder.disk.free_at[priority], load.read_backlog_s[priority]);
+    update(holder.link.free_at[priority], (load.unsent_bytes + load.backlog_bytes[priority]) * holder.link_s_per_byte);
+  }
+}
+
+void FleetModel::add_region(const RegionKey& region, HolderId id) {
+  make_room_for(id);
+  std::vector<HolderId>& holders = regions_[region];
+  if (std::ranges::find(holders, id) == holders.end()) holders.push_back(id);
+}
+
+void FleetModel::remove_region(const RegionKey& region, HolderId id) {
+  const auto found = regions_.find(region);
+  if (found != regions_.end() && std::erase(found->second, id) && found->second.empty()) regions_.erase(found);
+}
+
+void FleetModel::remove_regions(HolderId id) {
+  for (auto& [region, holders] : regions_) std::erase(holders, id);
+  std::erase_if(regions_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+const std::vector<HolderId>& FleetModel::region_holders(const RegionKey& region) const {
+  static const std::vector<HolderId> kNone;
+  const auto found = regions_.find(region);
+  return found == regions_.end() ? kNone : found->second;
+}
+
+double FleetModel::capacity() const {
+  double sum = 0;
+  for (const HolderModel& holder : holders_) sum += holder.standing == Standing::well ? holder.speed : 0;
+  return std::max(sum, 1.0);
+}
+
+Seconds FleetModel::backlog(Priority priority, Time now) const {
+  double drawing = 0, reading = 0;
+  for (const HolderModel& holder : holders_) {
+    if (holder.standing != Standing::well) continue;
+    const auto weighed = [&](const Backlog& part) {
+      return holder.speed * std::min(part.wait_s(priority, now), kLongestWaitSeconds);
+    };
+    drawing += std::max(weighed(holder.processor), weighed(holder.link));
+    reading += weighed(holder.disk);
+  }
+  const double all = capacity();
+  return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s()};
+}
+
+void FleetModel::sample(Time now) {
+  const Duration elapsed = std::min<Duration>(now - std::exchange(sampled_, now), std::chrono::milliseconds(200));
+  link.recover(elapsed);
+  double urgent = 0;
+  for (const HolderModel& holder : holders_) {
+    const bool is_busy = holder.processor.wait_s(Priority::urgent, now) + holder.disk.wait_s(Priority::urgent, now) > 0;
+    if (holder.standing == Standing::well && is_busy) urgent += holder.speed;
+  }
+  urgent_share_ = std::lerp(urgent / capacity(), urgent_share_, std::exp(-to_seconds(elapsed) / kLongestWaitSeconds));
+  prices.follow(backlog(Priority::normal, now), elapsed, tuning);
+}
+
+}  // namespace dlvr

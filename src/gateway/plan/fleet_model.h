@@ -1,0 +1,109 @@
+// What a gateway believes about the holders and itself. All of it comes from measurements.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/protocol/work.h"
+#include "gateway/plan/link_model.h"
+#include "gateway/plan/loan_directory.h"
+#include "gateway/plan/prices.h"
+#include "gateway/plan/rates.h"
+
+namespace dlvr {
+
+enum class Standing : uint8_t {
+  well,
+  doubtful,  // Silent for a moment: used only where no other holder will do.
+  failed,    // Down, stalled or cut off.
+};
+
+// When a holder's processor, disk or link will be done with the work up to each priority.
+struct Backlog {
+  std::array<Time, kPriorities> free_at{};
+
+  double wait_s(Priority priority, Time now) const {
+    return to_seconds(std::max(free_at[static_cast<int>(priority)], now) - now);
+  }
+  void book(Priority priority, double seconds, Time now);
+};
+
+struct HolderModel {
+  Standing standing = Standing::failed;
+  double speed = 1e7;  // Effort a second.
+  ReadCosts reads;
+  double link_s_per_byte = 0;
+  std::shared_ptr<const LargeBricks> bricks;  // Null for none. Reads that have been booked since count as coming.
+  Duration round_trip{};
+  Backlog processor, disk, link;
+  Time last_booked;
+
+  bool is_warm(BrickTag brick) const { return bricks && std::ranges::binary_search(bricks->warm, brick); }
+  bool is_coming(BrickTag brick) const { return bricks && std::ranges::count(bricks->coming, brick) > 0; }
+  void expect(std::span<const BrickTag> coming);
+};
+
+// What a gateway's own event loop spends on a task, from ordering it to taking its answers.
+class LoopModel {
+ public:
+  // The loop has used this much processor time since the last call.
+  void note_busy(double seconds);
+  void open() { ++open_; }
+  void end() { --open_, ++ended_; }
+
+  double task_s() const { return task_s_; }
+  double backlog_s() const { return open_ * task_s(); }
+
+ private:
+  double task_s_ = 100e-6;
+  int open_ = 0, ended_ = 0;
+};
+
+class FleetModel {
+ public:
+  void set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip);
+  void note_load(HolderId id, const HolderLoad& load, Time now);
+  // The same, with the bricks apart, and sorted.
+  void note_load(HolderId id, const HolderLoad& load, std::shared_ptr<const LargeBricks> bricks, Time now);
+
+  // Holders that are named by the catalog but not yet met count as failed.
+  void make_room_for(HolderId id);
+  std::vector<HolderModel>& holders() { return holders_; }
+  const std::vector<HolderModel>& holders() const { return holders_; }
+  const std::string& name(HolderId id) const { return names_[id]; }
+
+  void add_region(const RegionKey& region, HolderId id);
+  void remove_region(const RegionKey& region, HolderId id);
+  void remove_regions(HolderId id);
+  const std::vector<HolderId>& region_holders(const RegionKey& region) const;
+
+  // The effort a second of all holders that are well.
+  double capacity() const;
+  // What work of this priority waits for. Holders and their disks count by their speeds, as their data does.
+  Seconds backlog(Priority priority, Time now) const;
+  // By how much the urgent work that comes later will prolong other work, judged by its share of the recent past.
+  double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
+  // Whether floors and backups alone leave so little that finer passes are ordered in vain.
+  bool is_swamped() const { return prices.is_overrun() && urgent_share_ > 0.7; }
+  // Moves that and the prices. Call it several times a second.
+  void sample(Time now);
+
+  Tuning tuning;
+  Prices prices;
+  LinkModel link;
+  LoopModel loop;
+  RateBook rates;
+  LoanDirectory loans;
+
+ private:
+  std::vector<HolderModel> holders_;
+  std::vector<std::string> names_;
+  std::map<RegionKey, std::vector<HolderId>> regions_;
+  double urgent_share_ = 0;
+  Time sampled_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,61 @@
+// What a gateway believes about its own incoming link, and what it has booked on it.
+#pragma once
+
+#include <cmath>
+#include <set>
+
+#include "common/protocol/work.h"
+
+namespace dlvr {
+
+class LinkModel {
+ public:
+  // The best moment of a measurement flatters the link, and to overfill it costs far more than to leave some unused.
+  static constexpr double kTrustedShare = 0.8;
+
+  // What frames may count on: the peak, or less while the link has lately choked.
+  double bytes_per_s() const { return kept_share_ * peak(); }
+  double peak() const { return std::min(peak_, most_); }
+  void set_peak(double bytes_per_s) { peak_ = bytes_per_s; }
+  void limit_to(double bytes_per_s) { most_ = bytes_per_s; }
+
+  // `delay` is how much longer the answer took to come than that holder's quickest.
+  void note_answer(HolderId holder, size_t bytes, Duration delay, Time now);
+  // Whether it has lately been taking in nearly all that it can.
+  bool is_full(Time now) const;
+  void recover(Duration elapsed);
+
+  // Adds to the bytes that its frames expect, or takes from them.
+  void expect(Priority priority, double bytes) { expected_[static_cast<int>(priority)] += bytes; }
+  // The link knows no priorities, so less urgent bytes count too, once they fill it.
+  double backlog_s(Priority priority, Time now) const;
+
+ private:
+  // A spell of answers without a pause.
+  struct Spell {
+    Time start;
+    double bytes = 0;
+    int answers = 0, delayed = 0;
+    std::set<HolderId> delayed_holders;
+  };
+
+  double recent_bytes_per_s(Time now) const;
+  void learn_from(const Spell& spell, Time end);
+
+  double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, recent_bytes_per_s_ = 0;
+  std::array<double, kPriorities> expected_{};
+  Time answered_;
+  Spell spell_;
+};
+
+// How long one holder's answers wait on their way, from stamps of a clock that need not agree with this one.
+class TransitMeter {
+ public:
+  Duration delay_of(Duration stamp, Time now);
+
+ private:
+  Duration least_offset_ = Duration::max() / 2;
+  Time seen_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,42 @@
+// Plans a frame's passes. It books and sends nothing.
+#pragma once
+
+#include <optional>
+
+#include "gateway/plan/cover.h"
+
+namespace dlvr {
+
+class Planner {
+ public:
+  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet)
+      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet) {}
+
+  // See Assigner::link_share.
+  void set_blended_share(double share) { blended_share_ = share; }
+
+  // The whole view at one level.
+  PassPlan plan_level(Level level, const PassTerms& terms) const;
+
+  // The best cuts that the tariff allows and the holders can meet, if they are worth more than the pass before. That
+  // one is given by its pieces, and may be none.
+  std::optional<PassPlan> plan_finer(std::span<const PieceEstimate> before, const Tariff& tariff,
+                                     const PassTerms& terms) const;
+
+  // What a first pass would come to, without asking who draws it. Far quicker than a plan.
+  CutChoice quote(const Tariff& tariff) const;
+  Seconds demand_of_full_detail() const;
+
+ private:
+  CutTerms cut_terms(std::span<const PieceEstimate> before, const Tariff& tariff) const;
+  CutChoice choose(const CutTerms& terms) const;
+  PassPlan try_cuts(std::span<const PieceEstimate> before, const Cuts& cuts, const PassTerms& terms) const;
+  std::optional<Rank> first_too_late(const PassPlan& plan, const Cuts& before, const PassTerms& terms) const;
+
+  const RankedView& ranked_view_;
+  const ReadyTimestep& timestep_;
+  const FleetModel& fleet_;
+  double blended_share_ = 1;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,73 @@
+#include "gateway/plan/prices.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+constexpr double kIdleSeconds = 0.003, kMemorySeconds = 2;
+
+// Bounds on the controller, so that it recovers from an overload within seconds.
+constexpr double kMostExcess = 4, kHighestLogPrice = 25;
+
+}  // namespace
+
+double Tariff::harm(double error) const { return std::pow(std::max(error, 0.0) + 1, favour + 1) / (favour + 1); }
+
+double Tariff::cost(const Seconds& demand) const {
+  double sum = 0;
+  for (int resource = 0; resource < kResources; ++resource) {
+    const double paid_s = demand[resource] - free_s;
+    if (price[resource] > 0 && paid_s > 0)
+      sum += price[resource] * paid_s * std::exp(std::min(steepness * paid_s / 2, 50.0));
+  }
+  return sum;
+}
+
+bool Tariff::has_room_for(const Seconds& demand) const {
+  for (int resource = 0; resource < kResources; ++resource) {
+    if (demand[resource] > std::max(room[resource], 0.0)) return false;
+  }
+  return true;
+}
+
+void Prices::note_arrival(const Seconds& backlog) { contended_ = std::ranges::max(backlog) > kIdleSeconds; }
+
+void Prices::note_declined(double seconds, const Tuning& tuning) {
+  if (!contended_) return;
+  declined_s_ += seconds;
+  log_prices_[kHolders] = std::min(log_prices_[kHolders] + tuning.declined * seconds, kHighestLogPrice);
+}
+
+void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning) {
+  const double kept = std::exp(-to_seconds(elapsed) / kMemorySeconds);
+  ordered_s_ *= kept, declined_s_ *= kept;
+  for (int resource = 0; resource < kResources; ++resource) {
+    const double target = resource < kGatewayLink ? tuning.holders_target : tuning.gateway_target;
+    // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
+    const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
+    const double excess = contended_ ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
+    log_prices_[resource] =
+        std::clamp(log_prices_[resource] + gain * excess * to_seconds(elapsed), 0.0, kHighestLogPrice);
+  }
+}
+
+Tariff Prices::tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const {
+  Tariff tariff{.favour = tuning.favour};
+  if (contended_) tariff.steepness = tuning.steepness / time_s;
+  if (!contended_) tariff.free_s = tuning.free;
+  for (int resource = 0; resource < kResources; ++resource) {
+    const double wait_s = std::min(backlog[resource], time_s);
+    double surge = contended_ ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : tuning.lone;
+    // A gateway's bytes and tasks count while they are still being drawn, when they are in nobody's way.
+    if (resource >= kGatewayLink) surge = tariff.steepness * std::max(wait_s - tuning.gateway_target / 2, 0.0);
+    tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
+    // Holders draw later frames' floors first, but a gateway knows no priorities and has to leave room for them.
+    tariff.room[resource] =
+        tuning.fullest * time_s - (resource < kGatewayLink ? 1 : tuning.backlog_margin) * backlog[resource];
+  }
+  return tariff;
+}
+
+}  // namespace dlvr

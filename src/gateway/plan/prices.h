@@ -1,0 +1,54 @@
+// What frames pay for the resources that they share. Each resource has one price, which a controller moves until the
+// resource's backlog is at its target.
+#pragma once
+
+#include <array>
+
+#include "common/base/time.h"
+#include "gateway/plan/tuning.h"
+
+namespace dlvr {
+
+enum Resource { kHolders, kDisks, kGatewayLink, kGatewayLoop, kResources };
+
+// Seconds of each resource. One second of kHolders or kDisks is a second of the whole fleet's.
+using Seconds = std::array<double, kResources>;
+
+// The prices as one pass meets them.
+struct Tariff {
+  Seconds price{}, room{};
+  double free_s = 0;     // Of each resource.
+  double steepness = 0;  // Per second of demand: a pass raises the price as it buys.
+  double favour = 0;
+
+  // What a picture with this mean squared error costs its user. It grows faster than the error, so that the resources
+  // go to the frames that look worst.
+  double harm(double error) const;
+  // The harm that this demand does to other frames.
+  double cost(const Seconds& demand) const;
+  bool has_room_for(const Seconds& demand) const;
+};
+
+class Prices {
+ public:
+  // A frame that finds nothing waiting is in nobody's way. Until another finds otherwise, prices only fall.
+  void note_arrival(const Seconds& backlog);
+  // Holders keep their backlogs short by handing work back, so that counts too.
+  void note_ordered(double seconds) { ordered_s_ += seconds; }
+  void note_declined(double seconds, const Tuning& tuning);
+  void follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning);
+
+  // For a pass that has `time_s` seconds.
+  Tariff tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const;
+  // Whether much of what was ordered has lately been handed back. With no new orders that ends within a few seconds.
+  bool is_overrun() const { return declined_s_ > 0.1 * ordered_s_ + 0.005; }
+  bool is_contended() const { return contended_; }
+  double log_price(Resource resource) const { return log_prices_[resource]; }
+
+ private:
+  Seconds log_prices_{};
+  double ordered_s_ = 0, declined_s_ = 0;  // Both fade.
+  bool contended_ = false;
+};
+
+}  // namespace dlvr

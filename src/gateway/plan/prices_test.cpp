@@ -1,0 +1,49 @@
+#include "gateway/plan/prices.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+const Tuning kTuning;
+
+// Frames make a backlog that falls as the price rises. The same controller has to serve loads that differ widely.
+TEST(Prices, BringAnyLoadsBacklogToItsTarget) {
+  for (const double backlog_if_free : {0.3, 1.5, 20.0}) {
+    Prices prices;
+    Seconds backlog{backlog_if_free};
+    prices.note_arrival(backlog);
+    for (int step = 0; step < 600; ++step) {
+      prices.follow(backlog, 50ms, kTuning);
+      backlog[kHolders] = backlog_if_free * std::exp(-prices.log_price(kHolders) / 3);
+    }
+    EXPECT_NEAR(backlog[kHolders], kTuning.holders_target, 0.01);
+    EXPECT_EQ(prices.log_price(kGatewayLink), 0);
+  }
+}
+
+TEST(Prices, RiseWithWorkThatIsHandedBackThoughNoneWaits) {
+  Prices prices;
+  prices.note_arrival({0.1});
+  prices.note_declined(0.1, kTuning);
+  EXPECT_GT(prices.log_price(kHolders), 1);
+}
+
+TEST(Prices, ALoneUserPaysNothingForTheirOwnBacklogAndLittleForALargePass) {
+  Prices prices;
+  prices.note_arrival({});
+  const Seconds own{1, 1, 1, 1};
+  for (int step = 0; step < 40; ++step) prices.follow(own, 50ms, kTuning);
+  const Tariff tariff = prices.tariff(own, 2, kTuning);
+  EXPECT_EQ(tariff.cost(own), Prices().tariff({}, 2, kTuning).cost(own));
+  EXPECT_EQ(tariff.cost({0.1, 0.1, 1, 1}), 0);
+  EXPECT_GT(tariff.cost(own), tariff.harm(1) - tariff.harm(0));
+  EXPECT_LT(tariff.cost(own), tariff.harm(6) - tariff.harm(0));
+}
+
+}  // namespace
+}  // namespace dlvr

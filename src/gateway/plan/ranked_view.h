@@ -1,0 +1,83 @@
+// A view's visible blocks in two orders: by score, to choose levels, and by depth, to group and blend them.
+#pragma once
+
+#include <cmath>
+#include <span>
+#include <vector>
+
+#include "gateway/plan/rates.h"
+#include "image/score/timestep.h"
+
+namespace dlvr {
+
+// A block's place in the ranking.
+using Rank = uint32_t;
+
+// The visible blocks of one aligned cube of the grid. Every ray meets any two disjoint pieces in the order of `begin`.
+struct Piece {
+  uint32_t begin = 0, end = 0;  // In depth order.
+  int edge = 1;                 // Of the cube, in blocks.
+  IndexBox box;                 // Tight around its visible blocks.
+
+  uint32_t size() const { return end - begin; }
+};
+
+// About how many pixels a partial image has, from the sum of its blocks', which lie behind one another.
+inline double pixels_of_piece(double sum, double largest, size_t blocks) {
+  return std::max(largest, sum / std::cbrt(blocks));
+}
+
+class RankedView {
+ public:
+  struct Entry {
+    uint64_t depth_key = 0;
+    Rank rank = 0;
+    Index3 at{};
+  };
+
+  struct Layers {
+    double pieces = 0, pixels = 0;
+
+    void operator+=(const Layers& more) { pieces += more.pieces, pixels += more.pixels; }
+  };
+
+  // Sums over the ranking's first `rank` blocks, if all were drawn at each level.
+  struct Mark {
+    Rank rank = 0;
+    std::array<double, kLevels> error{}, effort{};
+    // The partial images that they add by reaching each level. A finer level lies in smaller regions, so a region's
+    // first such block splits it, and the others cost no more.
+    std::array<Layers, kLevels> added{};
+  };
+
+  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0);
+  // Ranks the view.
+  RankedView(const TimestepFacts& facts, const View& view);
+
+  Style style() const { return style_; }
+  const Ranking& ranking() const { return ranking_; }
+  std::span<const Entry> entries(const Piece& piece) const {
+    return std::span(entries_).subspan(piece.begin, piece.size());
+  }
+
+  // Where a plan may cut the ranking, from 0 to its length.
+  const std::vector<Mark>& marks() const { return marks_; }
+
+  // All the blocks. It may be empty.
+  const Piece& whole() const { return whole_; }
+
+  // Two to eight smaller pieces, the nearest first. `piece` has more than one block.
+  std::vector<Piece> split(const Piece& piece) const;
+
+ private:
+  Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
+  void add_layers(int block);
+
+  Ranking ranking_;
+  Style style_;
+  std::vector<Entry> entries_;
+  std::vector<Mark> marks_;
+  Piece whole_;
+};
+
+}  // namespace dlvr

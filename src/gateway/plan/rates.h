@@ -1,0 +1,56 @@
+// What tasks really take, against what the score predicts. It differs threefold between transfer functions, and users
+// keep theirs while they turn the view, so it is learnt for each.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "common/base/ids.h"
+
+namespace dlvr {
+
+// A ratio of what happened to what was expected.
+class Correction {
+ public:
+  Correction(double first_guess, double weight) : actual_(first_guess * weight), expected_(weight) {}
+  void observe(double actual, double expected);
+  double factor() const { return actual_ / expected_; }
+
+ private:
+  double actual_, expected_;
+};
+
+// For tasks with the same finest level.
+struct Rate {
+  explicit Rate(double effort = 1, double bytes_per_pixel = 2)
+      : effort(effort, 1e6), bytes_per_pixel(bytes_per_pixel, 1e5) {}
+
+  Correction effort, bytes_per_pixel;
+};
+
+using Rates = std::array<Rate, kLevels>;
+
+// Names a dataset under one transfer function.
+using Style = uint64_t;
+
+class RateBook {
+ public:
+  // Call it as a frame begins. A new style starts from the rates of all.
+  void meet(Style style);
+  std::shared_ptr<const Rates> of(Style style) const { return find(style); }
+
+  struct Outcome {
+    double effort = 0, effort_expected = 0, bytes = 0, pixels = 0;
+  };
+  void observe(Style style, Level finest, const Outcome& outcome);
+
+ private:
+  // Gives the rates of all for a style that is not kept.
+  const std::shared_ptr<Rates>& find(Style style) const;
+
+  std::shared_ptr<Rates> all_ = std::make_shared<Rates>(Rates{Rate(), Rate(), Rate(), Rate()});
+  std::deque<std::pair<Style, std::shared_ptr<Rates>>> recent_;  // The newest first.
+};
+
+}  // namespace dlvr

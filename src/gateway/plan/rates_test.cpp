@@ -1,0 +1,38 @@
+#include "gateway/plan/rates.h"
+
+#include <gtest/gtest.h>
+
+namespace dlvr {
+namespace {
+
+void teach(RateBook& book, Style style, double bytes_per_pixel) {
+  book.meet(style);
+  for (int task = 0; task < 500; ++task) book.observe(style, 0, {1e6, 1e6, bytes_per_pixel * 1e5, 1e5});
+}
+
+double bytes_per_pixel(const RateBook& book, Style style) { return (*book.of(style))[0].bytes_per_pixel.factor(); }
+
+TEST(RateBook, KeepsStylesApartAndStartsANewOneBetweenThem) {
+  RateBook book;
+  teach(book, 1, 0.5);
+  teach(book, 2, 3);
+  book.meet(3);
+  EXPECT_NEAR(bytes_per_pixel(book, 1), 0.5, 0.1);
+  EXPECT_NEAR(bytes_per_pixel(book, 2), 3, 0.1);
+  EXPECT_NEAR(bytes_per_pixel(book, 3), 1.8, 0.3);
+}
+
+TEST(RateBook, ForgetsTheStylesThatHaveLongestGoneUnused) {
+  RateBook book;
+  teach(book, 1, 0.5);
+  teach(book, 2, 3);
+  for (Style style = 3; style < 1000; ++style) {
+    book.meet(style);
+    book.meet(2);
+  }
+  EXPECT_GT(bytes_per_pixel(book, 1), 1.5);
+  EXPECT_NEAR(bytes_per_pixel(book, 2), 3, 0.1);
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,41 @@
+// Which of the copies that holders have should go on record. No I/O.
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "catalog/records/block_table.h"
+#include "gateway/placement/placement.h"
+
+namespace dlvr {
+
+struct FoundCopy {
+  BlockId block = 0;
+  Fingerprint fingerprint = 0;
+  HolderId holder = 0;
+  auto operator<=>(const FoundCopy&) const = default;
+};
+
+struct FoundBlock {
+  BlockId block = 0;
+  Fingerprint fingerprint = 0;
+  std::vector<HolderId> holders;  // Rising.
+  bool operator==(const FoundBlock&) const = default;
+};
+
+struct FoundBlocks {
+  std::vector<FoundBlock> clear;
+  std::vector<BlockId> disputed;  // Nothing tells which content, if any, was the saved one.
+};
+
+// Leaves out the blocks that are on record. One copy is enough, since a saved block may have lost two. `superseded` is
+// the content that is known to have lost a race.
+FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
+                          const std::set<BlockKey>& superseded);
+
+// As many of the block's holders as lie in different groups. Others of `candidates` fill the remaining places, and
+// repair will give them their copies. `candidates` includes the block's holders. Nothing without three groups.
+std::optional<Replicas> replicas_for(const FoundBlock& found, std::span<const Candidate> candidates, uint64_t seed);
+
+}  // namespace dlvr

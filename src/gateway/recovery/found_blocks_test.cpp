@@ -1,0 +1,40 @@
+#include "gateway/recovery/found_blocks.h"
+
+#include <gmock/gmock.h>
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr TimestepKey kKey{7, 0};
+
+BlockTable three_blocks() { return {kKey, {.shape = {48, 16, 16}, .block = 16}, 1}; }
+
+TEST(FoundBlocks, OneCopyIsEnoughAndTheRecordStands) {
+  BlockTable table = three_blocks();
+  table.merge(0, ReplicasPage{{0, 0, 30}, {{}, {}, {0, 1, 2}}}.encode(), 1);
+  const FoundBlocks found =
+      choose_blocks(table, {{0, 10, 4}, {1, 20, 3}, {0, 10, 2}, {2, 31, 5}, {3, 40, 1}, {0, 10, 0}}, {});
+  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{0, 10, {0, 2, 4}}, FoundBlock{1, 20, {3}}));
+  EXPECT_THAT(found.disputed, ElementsAre());
+}
+
+TEST(FoundBlocks, TheLoserOfARaceNeverComesBackAndNumbersDecideNothing) {
+  const FoundBlocks found = choose_blocks(
+      three_blocks(),
+      {{0, 10, 0}, {0, 10, 1}, {0, 10, 2}, {0, 11, 0}, {1, 20, 0}, {1, 20, 1}, {1, 20, 2}, {1, 21, 0}, {2, 30, 0}},
+      {{kKey, 0, 10}, {kKey, 2, 30}});
+  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{0, 11, {0}}));
+  EXPECT_THAT(found.disputed, ElementsAre(1, 2));
+}
+
+TEST(FoundBlocks, ReplicasLieInThreeGroups) {
+  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
+  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 4}}, holders, 1), (Replicas{0, 2, 4}));
+  EXPECT_EQ(replicas_for({.holders = {1, 4}}, holders, 1), (Replicas{1, 4, 2}));
+  EXPECT_EQ(replicas_for({.holders = {1}}, std::span(holders).first(3), 1), std::nullopt);
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "gateway/access/permit.h"
+#include "gateway/recovery/survey.h"
+
+namespace dlvr {
+
+// Records the blocks that holders have of the catalog's datasets, and that it lacks. A holder of each reads and checks
+// it, and makes its summary again. It changes no record of a saved block.
+Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, RecoveryReport& report);
+
+}  // namespace dlvr

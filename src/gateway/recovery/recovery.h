@@ -1,0 +1,31 @@
+#pragma once
+
+#include "common/protocol/recovery_report.h"
+#include "gateway/access/permit.h"
+#include "gateway/access/revocations.h"
+
+namespace dlvr {
+
+// Puts back on record whatever the holders have and the catalog lacks: see docs/storage.md. A run keeps no state
+// outside the catalog, so another, on any gateway, carries on where it ended. It is safe beside uploads and repair.
+class Recovery {
+ public:
+  Recovery(Context& context, Revocations& revocations);
+
+  // Starts a run, unless one is under way.
+  void start(Permit permit);
+  const RecoveryReport& report() const { return report_; }
+
+ private:
+  Async<> run(Permit permit);
+  Async<> await_holders();
+  Async<> recover(const Permit& permit);
+
+  Context& context_;
+  Revocations& revocations_;
+  RecoveryReport report_;
+  size_t holders_ = 0;
+  Time holders_changed_ = Clock::now();
+};
+
+}  // namespace dlvr

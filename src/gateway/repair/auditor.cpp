@@ -1,0 +1,123 @@
+#include "gateway/repair/auditor.h"
+
+#include <spdlog/spdlog.h>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTurn = 250ms;  // Holders that connect together share a fence and a pass over the record.
+constexpr Duration kRetryPause = 2s;
+constexpr Duration kKeepMovedCopies = 15s;
+constexpr double kLongestIntervalSeconds = 600;
+
+}  // namespace
+
+Auditor::Auditor(Context& context, std::function<void()> on_findings)
+    : context_(context), on_findings_(std::move(on_findings)) {
+  context.node.fleet().on_connect([this](const FleetMember& member) { due_.erase(member.id); });
+  context.node.fleet().on_liveness([this](const FleetMember&) { wake_.notify_all(); });
+  context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
+    if (const FleetMember* member = context_.node.fleet().find(*report.from)) due_.erase(member->id);
+    wake_.notify_all();
+  });
+  context.catalog.on_edition([this] {
+    const size_t deleted = context_.catalog.directory().deleted.size();
+    const Revision recovered = context_.catalog.directory().recovered_revision;
+    if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
+    if (std::exchange(recovered_, recovered) != recovered) due_.clear();
+  });
+  context.node.metrics().gauge("dlvr_lost_copies", "On the director: copies on record that their holders lack.",
+                               [this] { return findings_.lost.size(); });
+  spawn(context.node.loop(), run());
+}
+
+uint64_t Auditor::copies_unrecorded() const {
+  uint64_t copies = 0;
+  for (const auto& [holder, count] : unrecorded_) copies += count;
+  return copies;
+}
+
+void Auditor::check_by(HolderId holder, Time time) {
+  if (const auto due = due_.find(holder); due != due_.end()) due->second = std::min(due->second, time);
+}
+
+void Auditor::check_soon(HolderId holder) { check_by(holder, Clock::now() + kRetryPause); }
+
+void Auditor::note_copied(const CopyJob& job, std::span<const BlockId> blocks) {
+  const HolderId old_home = job.replicas[job.place];
+  for (const BlockId block : blocks) {
+    const bool was_lost = findings_.lost.erase({job.of, block, old_home}) > 0;
+    findings_.lost.erase({job.of, block, job.target});
+    findings_.spare.erase({job.of, block, job.target});
+    if (was_lost || old_home == job.target) continue;
+    keep_until_[old_home] = Clock::now() + kKeepMovedCopies;
+    check_by(old_home, keep_until_[old_home]);
+  }
+}
+
+Async<> Auditor::run() {
+  while (true) {
+    co_await wake_.wait(Clock::now() + kTurn);
+    if (!context_.directs()) {
+      due_.clear();
+      findings_ = {};
+      unrecorded_.clear();
+      continue;
+    }
+    const Time now = Clock::now();
+    const double interval_s = std::min(kLongestIntervalSeconds, context_.node.config().policy.orphan_age_s / 2);
+    std::vector<HolderId> holders;
+    for (const auto& [id, member] : context_.roster.members()) {
+      if (!member.is_live() || due_[id] > now || !checking_.insert(id).second) continue;
+      due_[id] = now + from_seconds(interval_s);
+      holders.push_back(id);
+    }
+    if (holders.empty()) continue;
+    // Side by side, so that a holder that is slow to answer does not hold up those that come later.
+    spawn(context_.node.loop(), check(std::move(holders)));
+    co_await sleep_for(kTurn);
+  }
+}
+
+Async<> Auditor::check(std::vector<HolderId> holders) {
+  std::map<HolderId, Audit> audits;
+  try {
+    audits = co_await audit_holders(context_, holders);
+    replace_findings(audits);
+    std::erase_if(audits, [&](const auto& entry) { return keep_until_[entry.first] > Clock::now(); });
+    co_await sweep(context_, audits);
+  } catch (const Fault& fault) {
+    spdlog::warn("checking holders' disks: {}", fault.what());
+  }
+  std::erase_if(findings_.spare, [&](const Copy& copy) { return audits.contains(copy.holder); });
+  for (const auto& [holder, audit] : audits) {
+    findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    if (audit.swept) unrecorded_[holder] = audit.of_unknown_datasets + audit.overdue;
+  }
+  for (const HolderId holder : holders) {
+    checking_.erase(holder);
+    const auto audit = audits.find(holder);
+    if (audit == audits.end() || !audit->second.swept) {
+      check_by(holder, std::max(keep_until_[holder], Clock::now() + kRetryPause));
+    } else if (!audit->second.spare.empty()) {
+      check_by(holder, Clock::now() + kKeepMovedCopies);
+    }
+  }
+}
+
+void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
+  const auto is_replaced = [&](const Copy& copy) { return audits.contains(copy.holder); };
+  std::erase_if(findings_.lost, is_replaced);
+  std::erase_if(findings_.spare, is_replaced);
+  for (const auto& [holder, audit] : audits) {
+    findings_.lost.insert(audit.lost.begin(), audit.lost.end());
+    findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    if (audit.lost.empty()) continue;
+    spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
+  }
+  on_findings_();
+}
+
+}  // namespace dlvr

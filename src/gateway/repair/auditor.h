@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/repair/audit.h"
+
+namespace dlvr {
+
+// Decides when each holder's disk is checked, and keeps the findings. Works only while this gateway directs repair.
+class Auditor {
+ public:
+  // `on_findings` is called whenever an audit has ended.
+  Auditor(Context& context, std::function<void()> on_findings);
+
+  const Findings& findings() const { return findings_; }
+  // Copies of blocks that are on no record, other than those of uploads that may still be under way.
+  uint64_t copies_unrecorded() const;
+
+  // The job's target has these blocks now, and is their home.
+  void note_copied(const CopyJob& job, std::span<const BlockId> blocks);
+  void check_soon(HolderId holder);
+
+ private:
+  Async<> run();
+  Async<> check(std::vector<HolderId> holders);
+  void replace_findings(const std::map<HolderId, Audit>& audits);
+  void check_by(HolderId holder, Time time);
+
+  Context& context_;
+  std::function<void()> on_findings_;
+  Findings findings_;
+  std::map<HolderId, Time> due_;         // A holder without an entry is due now.
+  std::map<HolderId, Time> keep_until_;  // Frames under way may still ask it for copies that have moved away.
+  std::map<HolderId, uint64_t> unrecorded_;
+  std::set<HolderId> checking_;
+  size_t deleted_datasets_ = 0;
+  Revision recovered_ = 0;
+  Signal wake_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,159 @@
+#include "gateway/repair/director.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "gateway/blocks/recording.h"
+#include "gateway/placement/rebalance.h"
+#include "gateway/repair/election.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kIdleTurn = 1s;
+constexpr Duration kBusyTurn = 20ms;
+constexpr int kRestsForEachPlan = 4;  // So that planning takes at most a fifth of a core.
+constexpr Duration kLongestRest = 3s;
+constexpr Duration kPauseAfterFailure = 2s;
+constexpr Duration kPublishInterval = 500ms;
+constexpr double kGuessedBytesPerSecond = 10e6;  // For each job, until one has ended.
+
+}  // namespace
+
+Director::Director(Context& context)
+    : context_(context),
+      auditor_(context, [this] { note_news(); }),
+      copied_bytes_(context.node.metrics().counter("dlvr_repair_bytes_total", "Bytes that repair has had copied.")) {
+  spawn(context.node.loop(), stand_for_director(context.catalog, context.node.config().name));
+  spawn(context.node.loop(), run());
+}
+
+Async<> Director::run() {
+  while (true) {
+    const Time began = Clock::now();
+    has_news_ = false;
+    if (context_.directs() && context_.catalog.replica().unloaded().empty()) co_await take_turn();
+    co_await sleep_for(kBusyTurn + std::min(kLongestRest, (Clock::now() - began) * kRestsForEachPlan));
+    if (!has_news_) co_await news_.wait(began + kIdleTurn);
+  }
+}
+
+void Director::note_news() {
+  has_news_ = true;
+  news_.notify_all();
+}
+
+RepairView Director::view() const {
+  RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
+                  .findings = auditor_.findings(),
+                  .running = {running_.begin(), running_.end()},
+                  .seed = random_id()};
+  const PlacementWeights weight = context_.roster.weights();
+  const Time grace_began = Clock::now() - context_.repair_grace();
+  for (const auto& [id, member] : context_.roster.members()) {
+    view.holders.resize(id + 1);
+    view.holders[id] = {.presence = !member.has_failed()                   ? HolderView::live
+                                    : member.has_failed_since(grace_began) ? HolderView::gone
+                                                                           : HolderView::absent,
+                        .draining = member.draining,
+                        .settled = member.has_been_up_since(grace_began),
+                        .group = member.group,
+                        .speed = weight.of(member.speed()),
+                        .room_bytes = member.room_bytes.value_or(0)};
+  }
+  return view;
+}
+
+Async<> Director::take_turn() {
+  const RepairView now = view();
+  const auto make_plan = [&] {
+    RepairPlan plan = plan_repair(now);
+    if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(now, filling_);
+    return plan;
+  };
+  RepairPlan plan = co_await run_on(context_.workers, make_plan);
+  for (CopyJob& job : plan.jobs) spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
+  spawn(context_.node.loop(), publish(report(plan)));
+}
+
+Async<> Director::run_job(std::list<CopyJob>::iterator job) {
+  std::vector<BlockId> copied;
+  try {
+    copied = co_await copy(*job);
+  } catch (const Fault& fault) {
+    if (fault.reason == "disk_full") context_.roster.note_room(job->target, 0);
+    spdlog::info("copying to {}: {}", context_.roster.find(job->target)->link->name, fault.what());
+  }
+  auditor_.note_copied(*job, copied);
+  copied_bytes_.add(static_cast<double>(job->bytes) * copied.size() / job->blocks.size());
+  if (copied.size() < job->blocks.size()) {
+    auditor_.check_soon(job->target);
+    for (const HolderId source : job->sources) auditor_.check_soon(source);
+    co_await sleep_for(kPauseAfterFailure);
+  }
+  running_.erase(job);
+  note_news();
+}
+
+// Gives the blocks that the target now has, on record.
+Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
+  const DatasetPtr dataset = context_.catalog.directory().find(job.of.dataset);
+  if (!dataset) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted");
+  wire::FetchBlocks fetch;
+  *fetch.mutable_geometry() = to_wire(dataset->description.geometry);
+  fetch.set_grant(context_.grant(job.of, wire::StorageGrant::READ));
+  wire::SourcedBlocks& wanted = *fetch.add_wanted();
+  for (const HolderId source : job.sources) *wanted.add_sources() = context_.roster.source(source);
+  std::vector<BlockChange> changes;
+  for (const BlockId block : job.blocks) {
+    const BlockKey key = context_.catalog.replica().find(job.of)->key_of(block);
+    add_key(*wanted.mutable_blocks(), key);
+    changes.push_back({.block = block, .fingerprint = key.fingerprint, .replicas = job.replicas, .from = job.replicas});
+    changes.back().replicas[job.place] = job.target;
+  }
+  const uint64_t round = context_.catalog.directory().fence.round();
+  const auto reply =
+      co_await context_.roster.call<wire::Lacking>(job.target, std::move(fetch), Lane::bulk, transfer_time(job.bytes));
+  std::erase_if(changes, [&](auto& change) { return std::ranges::count(reply.message.blocks(), change.block) > 0; });
+
+  const std::vector<Recorded> results = co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round);
+  std::vector<BlockId> copied;
+  for (size_t i = 0; i < changes.size(); ++i) {
+    if (results[i].done()) copied.push_back(changes[i].block);
+  }
+  co_return copied;
+}
+
+record::Repair Director::report(const RepairPlan& plan) {
+  const Time now = Clock::now();
+  if (plan.copies_to_make == 0) {
+    busy_since_ = now;
+    copied_bytes_before_ = copied_bytes_.value();
+  }
+  const double copied = copied_bytes_.value() - copied_bytes_before_;
+  const double bytes_per_second = copied > 0 ? copied / to_seconds(now - busy_since_)
+                                             : kGuessedBytesPerSecond * std::max<size_t>(running_.size(), 1);
+  record::Repair repair;
+  repair.set_blocks_short(plan.blocks_short);
+  repair.set_blocks_unreadable(plan.blocks_unreadable);
+  repair.set_copies_to_make(plan.copies_to_make);
+  repair.set_copies_unrecorded(auditor_.copies_unrecorded());
+  repair.set_seconds_left(std::ceil(static_cast<double>(plan.bytes_to_copy) / bytes_per_second));
+  return repair;
+}
+
+Async<> Director::publish(record::Repair repair) {
+  const Directory& directory = context_.catalog.directory();
+  const std::string bytes = repair.SerializeAsString();
+  if (Clock::now() < next_publication_ || bytes == directory.repair.SerializeAsString()) co_return;
+  next_publication_ = Clock::now() + kPublishInterval;
+  Txn txn{.unchanged = {{keys::kRepair, directory.repair_revision}}, .puts = {{keys::kRepair, bytes}}};
+  co_await context_.catalog.commit(std::move(txn));
+}
+
+}  // namespace dlvr

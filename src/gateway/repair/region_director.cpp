@@ -1,0 +1,249 @@
+#include "gateway/repair/region_director.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/hash.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 200ms;
+constexpr Duration kReviewPeriod = 2s;
+constexpr int kMostDoublings = 5;  // Of that period, for a tier that cannot be completed.
+
+constexpr int kMostMoves = 4;  // In the whole cluster.
+
+// Frames under way may still ask for a copy that has become surplus, and would take its absence for a failure.
+constexpr Duration kSurplusNotice = 15s;
+
+// Bound the work on the event loop, which frames share.
+constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
+
+TierKey key_of(const BlockTable& block_table, const RegionTier& tier) {
+  return {block_table.key(), tier.finest, block_table.content()};
+}
+
+// A holder refuses regions once it is nine tenths full, but only after it has fetched them.
+double spare_bytes(const Roster::Member& member) {
+  if (!member.room_bytes) return HUGE_VAL;
+  const double free_bytes = static_cast<double>(*member.room_bytes) - member.region_bytes;
+  return free_bytes - 0.1 * (free_bytes + member.used_bytes);
+}
+
+std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
+  std::vector<HolderId> kept;
+  std::ranges::copy_if(holders, std::back_inserter(kept),
+                       [&](HolderId id) { return std::ranges::binary_search(hosts, id, {}, &RegionHost::id); });
+  return kept;
+}
+
+}  // namespace
+
+RegionDirector::RegionDirector(Context& context)
+    : context_(context),
+      copies_(parse_region_copies(context.node.config().policy.region_copies)),
+      orders_(context, std::bind_front(&RegionDirector::note_failure, this)) {
+  Node& node = context.node;
+  node.fleet().on_connect([this](const FleetMember& member) { map_.expect_everything(member.id); });
+  node.fleet().on_regions([this](const FleetMember& member, const wire::Regions& change) {
+    map_.announce(member.id, from_wire(change.added()), from_wire(change.removed()));
+  });
+  spawn(node.loop(), run());
+}
+
+RegionProgress RegionDirector::progress(const BlockTable& block_table) {
+  const std::vector<RegionHost> present = hosts();
+  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  RegionProgress progress;
+  for (const RegionTier& tier : tiers_of(block_table)) {
+    const size_t copies = std::min<size_t>(tier.copies, takers);
+    for (const BlockId corner : tier.corners) {
+      progress.built +=
+          std::min(copies, only_hosts(map_.holders(key_of(block_table, tier).region(corner)), present).size());
+    }
+    progress.wanted += copies * tier.corners.size();
+  }
+  return progress;
+}
+
+void RegionDirector::report(ClusterStatus& cluster) {
+  const std::vector<RegionHost> present = hosts();
+  const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  double block_bytes = 0;
+  RegionStatus& status = cluster.regions;
+  std::map<DatasetId, RegionProgress> by_dataset;
+  for (const auto& [of, block_table] : context_.catalog.replica().block_tables()) {
+    if (!block_table.is_complete()) continue;
+    block_bytes += kCopies * timestep_bytes(block_table.geometry());
+    for (const RegionTier& tier : tiers_of(block_table)) {
+      const auto found = map_.tiers().find(key_of(block_table, tier));
+      const size_t copies = found == map_.tiers().end() ? 0 : found->second.copies;
+      status.copies += copies;
+      const size_t wanted = std::min<size_t>(tier.copies, takers) * tier.corners.size();
+      status.wanted += wanted;
+      by_dataset[of.dataset].built += std::min(copies, wanted);
+      by_dataset[of.dataset].wanted += wanted;
+      status.bytes += copies * (tier.bytes / tier.corners.size());
+    }
+  }
+  if (block_bytes > 0) status.share_of_block_bytes = status.bytes / block_bytes;
+  for (const auto& [name, dataset] : context_.catalog.directory().datasets) {
+    cluster.datasets_by_name[name].coarse_copies = by_dataset[dataset->id].built;
+    cluster.datasets_by_name[name].coarse_copies_wanted = by_dataset[dataset->id].wanted;
+  }
+}
+
+Async<> RegionDirector::run() {
+  while (true) {
+    co_await sleep_for(kTick);
+    if (context_.directs()) {
+      co_await review_due_tiers();
+    } else {
+      orders_.queue().cancel_waiting();
+    }
+  }
+}
+
+Async<> RegionDirector::review_due_tiers() {
+  const std::vector<TierKey> due = due_tiers(Clock::now());
+  if (due.empty()) co_return;
+  const std::vector<RegionHost> present = hosts();
+  // Just after a start, most of what seems lost is only not yet announced.
+  const size_t unheard =
+      std::ranges::count_if(present, [&](const RegionHost& host) { return !map_.has_heard(host.id); });
+  const bool informed = unheard <= present.size() / 10;
+  size_t regions = 0;
+  for (const TierKey& key : due) {
+    if (regions >= kRegionsPerTick) break;
+    if (orders_.queue().has_tier(key.of, key.finest)) continue;
+    const RegionTier* tier = wanted(key);
+    const bool queue_is_full = key.finest < kCoarsest && orders_.queue().regions() >= kMostQueuedRegions;
+    if (!tier) {
+      discard(key);
+    } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || !map_.tiers().contains(key))) {
+      regions += tier->corners.size();
+      co_await review(key, *tier, present);
+    }
+  }
+}
+
+Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts) {
+  const double region_bytes = static_cast<double>(tier.bytes) / tier.corners.size();
+  for (RegionHost& host : hosts) {
+    const auto member = context_.roster.members().find(host.id);
+    if (member != context_.roster.members().end()) host.room = spare_bytes(member->second) / region_bytes;
+  }
+  std::vector<RegionPlacement> placements;
+  placements.reserve(tier.corners.size());
+  for (const BlockId corner : tier.corners) {
+    placements.push_back({.have = only_hosts(map_.holders(key.region(corner)), hosts)});
+  }
+  const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
+  const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
+  const int moves = is_calm ? kMostMoves - static_cast<int>(orders_.queue().regions()) : 0;
+  size_t missing = 0;
+  const auto place = [&] {
+    place_regions(placements, tier.copies, hosts, salt);
+    for (const RegionPlacement& placement : placements) missing += placement.add.size();
+    const auto has_surplus = [](const RegionPlacement& placement) { return !placement.drop.empty(); };
+    if (missing == 0 && std::ranges::none_of(placements, has_surplus)) share_out_regions(placements, hosts, moves);
+  };
+  co_await run_on(context_.workers, place);
+
+  std::map<HolderId, std::vector<RegionKey>> surplus;
+  for (size_t n = 0; n < placements.size(); ++n) {
+    auto& [have, add, drop] = placements[n];
+    const RegionKey region = key.region(tier.corners[n]);
+    for (const HolderId holder : drop) surplus[holder].push_back(region);
+    std::erase_if(have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
+    orders_.queue().add(region, std::move(have), std::move(add));
+  }
+  for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions, kSurplusNotice);
+  orders_.dispatch();
+
+  Review& state = reviews_[key];
+  state.due = Clock::now() + kReviewPeriod * (1 << std::min(state.tries, kMostDoublings));
+  state.tries = missing > 0 ? state.tries + 1 : 0;
+  if (missing > 0) {
+    spdlog::info("making {} copies of level-{} regions of timestep {}", missing, int{key.finest}, key.of.timestep);
+  }
+}
+
+// Needs no word from the catalog: at worst a stale replica costs regions, which are made again.
+void RegionDirector::discard(const TierKey& key) {
+  reviews_[key].due = Clock::now() + kReviewPeriod;
+  const auto tier = map_.tiers().find(key);
+  if (tier == map_.tiers().end()) return;
+  std::map<HolderId, std::vector<RegionKey>> unwanted;
+  for (const auto& [corner, holders] : tier->second.holders) {
+    for (const HolderId holder : holders) unwanted[holder].push_back(key.region(corner));
+  }
+  for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions, {});
+}
+
+void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) {
+  spdlog::debug("could not make a region on holder {}: {}", order.target, fault.what());
+  if (fault.reason != "no_source")
+    avoided_until_[order.target] = Clock::now() + (fault.reason == "disk_full" ? 60s : 5s);
+}
+
+const std::vector<RegionTier>& RegionDirector::tiers_of(const BlockTable& block_table) {
+  const DatasetId dataset = block_table.key().dataset;
+  if (!tiers_.contains(dataset)) tiers_[dataset] = region_tiers(block_table.geometry(), copies_);
+  return tiers_[dataset];
+}
+
+// Those that should exist, and those that do. New ones come first, the coarsest before the others.
+std::vector<TierKey> RegionDirector::due_tiers(Time now) {
+  const Replica& replica = context_.catalog.replica();
+  std::erase_if(tiers_, [&](const auto& entry) { return !context_.catalog.directory().find(entry.first); });
+  std::map<TierKey, Review> reviews;
+  for (const auto& [of, block_table] : replica.block_tables()) {
+    if (!block_table.is_complete()) continue;
+    for (const RegionTier& tier : tiers_of(block_table)) {
+      reviews[key_of(block_table, tier)] = reviews_[key_of(block_table, tier)];
+    }
+  }
+  for (const auto& [key, tier] : map_.tiers()) {
+    // Those of a timestep that the catalog has forgotten stay, for `dlvr recover`.
+    const BlockTable* block_table = replica.find(key.of);
+    const bool is_whole = block_table != nullptr && block_table->is_complete() && replica.is_loaded(key.of);
+    if (is_whole || replica.directory().deleted.contains(key.of.dataset)) reviews[key] = reviews_[key];
+  }
+  reviews_ = std::move(reviews);
+
+  std::vector<TierKey> due;
+  for (const auto& [key, review] : reviews_) {
+    if (review.due <= now) due.push_back(key);
+  }
+  std::ranges::stable_sort(due, {}, [&](const TierKey& key) { return std::pair(reviews_[key].due, -key.finest); });
+  return due;
+}
+
+const RegionTier* RegionDirector::wanted(const TierKey& key) {
+  const BlockTable* block_table = context_.catalog.replica().find(key.of);
+  if (!block_table || !block_table->is_complete() || block_table->content() != key.content) return nullptr;
+  const std::vector<RegionTier>& tiers = tiers_of(*block_table);
+  const auto tier = std::ranges::find(tiers, key.finest, &RegionTier::finest);
+  return tier == tiers.end() ? nullptr : &*tier;
+}
+
+// In order of id: those whose copies count, which an absent holder's do for the grace period.
+std::vector<RegionHost> RegionDirector::hosts() const {
+  const Time now = Clock::now(), grace_began = now - context_.repair_grace();
+  const PlacementWeights weight = context_.roster.weights();
+  std::vector<RegionHost> hosts;
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (member.draining || member.has_failed_since(grace_began)) continue;
+    const auto avoided = avoided_until_.find(id);
+    const bool can_take =
+        member.is_live() && spare_bytes(member) > 0 && (avoided == avoided_until_.end() || avoided->second < now);
+    hosts.push_back({id, member.group, weight.of(member.speed()), can_take, member.has_been_up_since(grace_began)});
+  }
+  return hosts;
+}
+
+}  // namespace dlvr

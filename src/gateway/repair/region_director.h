@@ -1,0 +1,53 @@
+#pragma once
+
+#include "common/protocol/admin.h"
+#include "gateway/placement/region_map.h"
+#include "gateway/placement/region_plan.h"
+#include "gateway/placement/region_tiers.h"
+#include "gateway/repair/region_orders.h"
+
+namespace dlvr {
+
+// In copies of regions.
+struct RegionProgress {
+  uint64_t built = 0, wanted = 0;
+};
+
+// Keeps the coarse regions of every ready timestep on their number of holders. Every gateway follows what the holders
+// announce, and the one that directs repair acts on it. Nothing is recorded, so another can take over at any time.
+class RegionDirector {
+ public:
+  // Throws a Fault if policy.region_copies is malformed.
+  explicit RegionDirector(Context& context);
+
+  RegionProgress progress(const BlockTable& block_table);
+  // Fills in the regions of the cluster, and of each dataset.
+  void report(ClusterStatus& cluster);
+
+ private:
+  struct Review {
+    Time due;
+    int tries = 0;  // Reviews in a row that found copies missing.
+  };
+
+  Async<> run();
+  Async<> review_due_tiers();
+  Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts);
+  void discard(const TierKey& key);
+  void note_failure(const RegionOrder& order, const Fault& fault);
+
+  const std::vector<RegionTier>& tiers_of(const BlockTable& block_table);
+  std::vector<TierKey> due_tiers(Time now);
+  const RegionTier* wanted(const TierKey& key);
+  std::vector<RegionHost> hosts() const;
+
+  Context& context_;
+  const RegionCopies copies_;
+  RegionMap map_;
+  RegionOrders orders_;
+  std::map<DatasetId, std::vector<RegionTier>> tiers_;
+  std::map<TierKey, Review> reviews_;
+  std::map<HolderId, Time> avoided_until_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,103 @@
+#include "gateway/repair/region_orders.h"
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+namespace {
+
+// Lists those that are up, the fastest first. Those in `dialled` come before them, since each new connection costs the
+// asker a handshake; the first one is added to it.
+void add_sources(const Roster& roster, std::span<const HolderId> ids, std::set<HolderId>& dialled,
+                 google::protobuf::RepeatedPtrField<wire::Source>& sources) {
+  std::vector<const Roster::Member*> members;
+  for (const HolderId id : ids) {
+    const Roster::Member* member = roster.find(id);
+    if (member && !member->has_failed()) members.push_back(member);
+  }
+  if (members.empty()) throw Fault(FaultKind::unavailable, "no_source", "no holder of its data is up");
+  std::ranges::sort(members, std::greater(), [&](const Roster::Member* member) {
+    return std::tuple(member->is_live(), dialled.contains(member->id()), member->speed());
+  });
+  dialled.insert(members.front()->id());
+  for (const Roster::Member* member : members) *sources.Add() = roster.source(member->id());
+}
+
+}  // namespace
+
+void RegionOrders::dispatch() {
+  for (const RegionOrder& order : queue_.start()) spawn(context_.node.loop(), run(order));
+}
+
+void RegionOrders::drop(HolderId holder, const std::vector<RegionKey>& regions, Duration notice) {
+  wire::DropData request;
+  request.set_notice_s(to_seconds(notice));
+  for (const RegionKey& region : regions) *request.add_regions() = to_wire(region);
+  if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
+}
+
+Async<> RegionOrders::run(RegionOrder order) {
+  bool made = true;
+  try {
+    co_await carry_out(order);
+  } catch (const Fault& fault) {
+    made = false;
+    on_failure_(order, fault);
+  }
+  queue_.finish(order, made);
+  dispatch();
+}
+
+Async<> RegionOrders::carry_out(RegionOrder order) {
+  const BlockTable* block_table = context_.catalog.replica().find(order.region.of);
+  if (!block_table || !block_table->is_complete() || block_table->content() != order.region.content) {
+    throw Fault(FaultKind::not_found, "no_source", "its timestep is gone");
+  }
+  const Geometry& geometry = block_table->geometry();
+  // Twice, so that the target has time to give up on one source and try another.
+  const Duration timeout =
+      2 * transfer_time(stored_bytes(geometry, blocks_of(geometry, order.region), order.region.finest));
+  if (order.source) {
+    wire::CopyRegion request = copy_request(order, *block_table);
+    co_await context_.roster.call<wire::Stored>(order.target, std::move(request), Lane::bulk, timeout);
+  } else {
+    wire::BuildRegion request = build_request(order, *block_table);
+    co_await context_.roster.call<wire::Stored>(order.target, std::move(request), Lane::bulk, timeout);
+  }
+}
+
+Async<> RegionOrders::send_drop(HolderId holder, wire::DropData request) {
+  co_await context_.roster.call<wire::Stored>(holder, std::move(request), Lane::bulk, transfer_time(0));
+}
+
+wire::BuildRegion RegionOrders::build_request(const RegionOrder& order, const BlockTable& block_table) {
+  wire::BuildRegion request;
+  *request.mutable_region() = to_wire(order.region);
+  *request.mutable_geometry() = to_wire(block_table.geometry());
+  request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
+  const IndexBox blocks = blocks_of(block_table.geometry(), order.region);
+  std::set<HolderId> dialled{order.target};
+  std::map<Replicas, wire::SourcedBlocks*> parts;
+  for (int64_t n = 0; n < blocks.count(); ++n) {
+    const BlockId block = block_table.geometry().block_id(blocks.at(n));
+    const Replicas& replicas = block_table.replicas()[block];
+    wire::SourcedBlocks*& part = parts[replicas];
+    if (!part) {
+      part = request.add_parts();
+      add_sources(context_.roster, replicas, dialled, *part->mutable_sources());
+    }
+    add_key(*part->mutable_blocks(), block_table.key_of(block));
+  }
+  return request;
+}
+
+wire::CopyRegion RegionOrders::copy_request(const RegionOrder& order, const BlockTable& block_table) {
+  wire::CopyRegion request;
+  *request.mutable_region() = to_wire(order.region);
+  *request.mutable_geometry() = to_wire(block_table.geometry());
+  request.set_grant(context_.grant(order.region.of, wire::StorageGrant::READ));
+  *request.add_sources() = context_.roster.source(*order.source);
+  return request;
+}
+
+}  // namespace dlvr

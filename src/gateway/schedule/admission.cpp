@@ -1,0 +1,70 @@
+// Whether a frame is refused. A forecast can be wrong either way, so a frame that might fit begins its floor, and the
+// verdict waits for the holders' first answers, for as long as the contract lets a refusal wait.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "gateway/schedule/scheduler.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kShortestTrial = 65ms;
+
+// A floor that has not been tried can take this many times its forecast. See journal/admission.md.
+constexpr int kMostSurprise = 5;
+
+}  // namespace
+
+// While the loop lags, even to plan a frame would make the others late. With only a few frames, the lag is not their
+// doing, and a long limit can bear it.
+bool Scheduler::survives_lag(Frame& frame, Time now) {
+  const bool is_shed = delivery_.is_lagging(fleet_.prices.is_overrun()) && frames_.size() > 4 &&
+                       frame.request.limit_ms <= kLongestInteractiveMs;
+  return !is_shed || survives(frame, kLongestInteractiveMs * 1ms, {}, now);
+}
+
+bool Scheduler::admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now) {
+  const FrameWork& work = *frame.work;
+  const bool has_trial = now + kShortestTrial < verdict_time(frame);
+  const double caution = has_trial ? 1 / std::pow(fleet_.tuning.hope, 2) : fleet_.tuning.hope;
+  Duration lacking = delivery_.admit(frame.id, ranking, work.time_needed(floor, caution, now), now);
+  // Its user's other frames hold too much memory. They will have ended by the time of a longer limit.
+  if (!delivery_.hold(frame.id, floor.bytes)) lacking = std::max(lacking, frame.times.finish - now);
+  // The verdict on a second request will count the floor's own work among the holders' backlog.
+  const Duration own_backlog = from_seconds(kMostSurprise * floor.demand[kHolders]);
+  return survives(frame, lacking, work.time_needed(floor, kMostSurprise, now) + own_backlog, now);
+}
+
+bool Scheduler::survives_verdict(Frame& frame, Time now) {
+  const Time verdict = verdict_time(frame);
+  // Only a view that has been ranked can be told what limit would do, so that is waited for.
+  if (now < (frame.state == State::ranking ? verdict : std::min(verdict, frame.times.finish))) return true;
+  if (frame.state == State::ranking) {
+    // Its ranking has taken this long, and its drawing will take no less.
+    const Duration needed = now - frame.times.arrived;
+    return survives(frame, now + needed - frame.times.finish, kMostSurprise * needed, now);
+  }
+  if (frame.state != State::on_trial) return true;
+  frame.state = State::drawing;
+  const Duration needed = frame.work->time_still_needed(now);
+  return survives(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
+}
+
+// Refuses a frame that lacks time, unless the refusal itself would be late. The limit that it suggests allows for the
+// floor to take twice as long as it seems to need.
+bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time now) {
+  if (lacking <= 0s || policy_.one_level || !delivery_.can_refuse(frame.id, now)) return true;
+  spdlog::debug("refused in state {} after {} ms: the floor needs {} ms, {} ms too many", static_cast<int>(frame.state),
+                (now - frame.times.arrived) / 1ms, needed / 1ms, lacking / 1ms);
+  FrameSink& sink = *streams_.at(frame.stream).sink;
+  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed * 3 / 2) / 1ms + 50;
+  const std::optional<int64_t> seq = frame.seq;
+  end(frame);
+  sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+  return false;
+}
+
+}  // namespace dlvr

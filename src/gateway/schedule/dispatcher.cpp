@@ -1,0 +1,223 @@
+#include "gateway/schedule/dispatcher.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+
+namespace dlvr {
+namespace {
+
+// On a slower link than this, bytes are dearer than the holders' time to save them.
+constexpr double kThriftyBytesPerSecond = 40e6;
+
+int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
+
+}  // namespace
+
+Dispatcher::Dispatcher(const RankedView& ranked_view, const ReadyTimestep& timestep, const FrameTimes& times,
+                       FleetModel& fleet, WorkTotals& totals, uint64_t seed)
+    : ranked_view_(ranked_view),
+      timestep_(timestep),
+      times_(times),
+      fleet_(fleet),
+      totals_(totals),
+      assigner_(ranked_view, timestep, fleet, fleet.holders(), seed) {}
+
+DrawingId Dispatcher::add(const PieceEstimate& estimate) {
+  std::vector<Level> levels(estimate.piece.box.count(), kMissing);
+  for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
+    levels[estimate.piece.box.offset(entry.at)] = estimate.cuts.level(entry.rank);
+  }
+  drawings_.push_back({estimate, std::make_shared<const std::vector<Level>>(std::move(levels))});
+  return drawings_.size() - 1;
+}
+
+DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
+  const DrawingId id = add(assigner_.estimate(part, drawings_[whole].estimate.cuts));
+  drawings_[id].failures = drawings_[whole].failures;
+  return id;
+}
+
+Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
+  const PieceEstimate& estimate = drawing.estimate;
+  Task task{.blocks = estimate.piece.box,
+            .levels = drawing.levels,
+            .region = share.by.region,
+            .stripes = share.stripes,
+            .first_stripe = estimate.first_stripe,
+            .end_stripe = estimate.end_stripe,
+            .effort = static_cast<float>(share.part * assigner_.effort(estimate)),
+            .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
+            .bytes = static_cast<float>(share.part * assigner_.bytes(estimate))};
+  const TimestepFacts& facts = *timestep_.facts;
+  for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
+    if ((*task.levels)[n] == kMissing) continue;
+    task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
+  }
+  for (const HolderId lender : share.lenders) task.lenders.push_back({lender});
+  return task;
+}
+
+void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now) {
+  assigner_.book(sharing, now);
+  Drawing& drawing = drawings_[id];
+  const bool is_first = drawing.tasks.empty();
+  for (const Share& share : sharing.shares) {
+    Task task = task_for(drawing, share);
+    task.id = attempts_.size();
+    task.priority = sharing.priority;
+    task.thrifty &= assigner_.link_share(task.priority) == 1;  // Blenders are shorter of time than of bytes.
+    // A first try is due early, so that its holder hands it back while there is time to do something about it.
+    const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
+    const Time due = is_early ? std::max(times_.rescue(), share.finish) : times_.finish;
+    task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
+    attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
+                         task.effort, task.bytes, is_early});
+    expect_bytes(task.priority, task.bytes);
+    attempts_.back().borrows = !task.lenders.empty();
+    fleet_.loop.open();
+    ordered_[task.priority == Priority::urgent] += task.effort;
+    out_[task.priority == Priority::urgent] += task.effort;
+    if (is_early && task.priority != Priority::background)
+      fleet_.prices.note_ordered(task.effort / assigner_.capacity());
+    totals_.ordered += task.effort;
+    if (is_hedge) totals_.hedged += task.effort;
+    drawing.tasks.push_back(task.id);
+    outgoing_.tasks[share.by.holder].push_back(std::move(task));
+  }
+}
+
+void Dispatcher::expect_bytes(Priority priority, double bytes) {
+  fleet_.link.expect(priority, assigner_.link_share(priority) * bytes);
+}
+
+void Dispatcher::end(Attempt& attempt) {
+  attempt.owed = 0;
+  out_[attempt.priority == Priority::urgent] -= attempt.effort;
+  expect_bytes(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
+  fleet_.loop.end();
+}
+
+void Dispatcher::cancel(TaskId id) {
+  if (!attempts_[id].owed) return;
+  end(attempts_[id]);
+  outgoing_.cancels[attempts_[id].holder].push_back(id);
+}
+
+void Dispatcher::cancel_tasks(DrawingId id) {
+  for (const TaskId task : drawings_[id].tasks) cancel(task);
+}
+
+void Dispatcher::cancel_needless(const Drawing& drawing) {
+  for (const TaskId task : drawing.tasks) {
+    if ((attempts_[task].owed & ~drawing.done) == 0) cancel(task);
+  }
+}
+
+StripeMask Dispatcher::unclaimed(DrawingId id) const {
+  const Drawing& drawing = drawings_[id];
+  StripeMask claimed = drawing.done;
+  for (const TaskId task : drawing.tasks) claimed |= attempts_[task].owed;
+  return drawing.estimate.stripes & ~claimed;
+}
+
+std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
+  const Drawing& drawing = drawings_[id];
+  std::vector<Drawer> found = assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest);
+  std::erase_if(found, [&](const Drawer& one) { return std::ranges::count(drawing.lacking, one.holder) > 0; });
+  return found;
+}
+
+std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
+  if (result.task >= attempts_.size()) return std::nullopt;
+  Attempt& attempt = attempts_[result.task];
+  if (attempt.holder != holder || !attempt.owed) return std::nullopt;
+  Drawing& drawing = drawings_[attempt.drawing];
+
+  const size_t bytes = std::max(result.packed.size(), result.bytes_elsewhere);
+  const double part = 1.0 * std::popcount(result.stripes & attempt.owed) / std::popcount(attempt.stripes);
+  effort_surprise_.observe(result.effort, part * attempt.effort);
+  bytes_surprise_.observe(bytes, part * attempt.bytes);
+  expect_bytes(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
+  attempt.effort_seen += result.effort;
+  attempt.bytes_seen += bytes;
+  if (const StripeMask fresh = result.stripes & attempt.owed & ~drawing.done) {
+    drawing.done |= fresh;
+    if (!result.packed.empty())
+      drawing.parts.push_back({std::make_shared<const std::string>(std::move(result.packed)), fresh});
+  }
+  attempt.owed &= ~result.stripes;
+
+  if (!attempt.owed) {
+    const PieceEstimate& estimate = drawing.estimate;
+    fleet_.rates.observe(
+        ranked_view_.style(), estimate.finest,
+        {attempt.effort_seen, attempt.part * estimate.raw_effort, attempt.bytes_seen, attempt.part * estimate.pixels});
+    end(attempt);
+  } else if (result.kind == ResultKind::declined) {
+    if (attempt.borrows) assigner_.shun(holder);
+    // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
+    if (attempt.is_early && attempt.priority != Priority::background)
+      fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);
+    drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, attempt.is_early});
+    end(attempt);
+  } else if (result.kind != ResultKind::progress) {
+    // It does not say which copy it lacks, so only a single block can be named.
+    if (drawing.estimate.piece.size() == 1) drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    drawing.lacking.push_back(holder);
+    end(attempt);
+  }
+  cancel_needless(drawing);
+  return attempt.drawing;
+}
+
+std::vector<DrawingId> Dispatcher::lose(HolderId holder, Time now) {
+  std::vector<DrawingId> changed;
+  for (TaskId id = 0; id < attempts_.size(); ++id) {
+    const Attempt& attempt = attempts_[id];
+    if (attempt.holder != holder || !attempt.owed) continue;
+    drawings_[attempt.drawing].failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    changed.push_back(attempt.drawing);
+    cancel(id);
+  }
+  return changed;
+}
+
+void Dispatcher::blame_replicas(DrawingId id, Time now) {
+  Drawing& drawing = drawings_[id];
+  for (const HolderId home : assigner_.replicas(ranked_view_.entries(drawing.estimate.piece).front())) {
+    fleet_.make_room_for(home);
+    const auto is_its_failure = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
+    if (std::ranges::none_of(drawing.failures, is_its_failure)) {
+      drawing.failures.push_back({EventKind::failure, home, std::nullopt, now});
+    }
+  }
+}
+
+std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) const {
+  const Drawing& drawing = drawings_[id];
+  std::vector<TaskFailure> failures = drawing.failures;
+  for (const TaskId task : drawing.tasks) {
+    const Attempt& attempt = attempts_[task];
+    if (attempt.owed) failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, now});
+  }
+  if (!std::ranges::all_of(failures, &TaskFailure::is_early))
+    std::erase_if(failures, std::mem_fn(&TaskFailure::is_early));
+  std::array<std::vector<BlockId>, kLevels> blocks;
+  for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
+    blocks[drawing.estimate.cuts.level(entry.rank)].push_back(ranked_view_.ranking()[entry.rank].id);
+  }
+  std::vector<Event> events;
+  for (const TaskFailure& failure : failures) {
+    for (Level level = 0; level < kLevels; ++level) {
+      if (blocks[level].empty()) continue;
+      Event event{failure.kind, fleet_.name(failure.holder), level, blocks[level]};
+      if (failure.sent) event.sent_ms = milliseconds_between(arrived, *failure.sent);
+      event.ended_ms = milliseconds_between(arrived, failure.ended);
+      events.push_back(std::move(event));
+    }
+  }
+  return events;
+}
+
+}  // namespace dlvr

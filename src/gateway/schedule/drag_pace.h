@@ -1,0 +1,37 @@
+// How often one stream's views may begin, and when they are worth refining.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "gateway/plan/prices.h"
+
+namespace dlvr {
+
+class DragPace {
+ public:
+  // Returns when its refinement may begin. Views that follow each other faster than pictures come are a drag, and the
+  // next is about to come.
+  Time note_request(Time arrived, Duration time_allowed, const Tuning& tuning) {
+    const Duration gap = arrived - std::exchange(last_request_, arrived);
+    const bool is_drag = to_seconds(gap) < 1.5 * tuning.drag_step;
+    return is_drag ? arrived + std::min(gap * 3 / 2, time_allowed / 4) : arrived;
+  }
+
+  void note_floor(const Seconds& demand, const Seconds& backlog, const Tuning& tuning, Time now) {
+    step_s_ = std::max(std::ranges::max(demand), std::ranges::max(backlog)) / tuning.drag_share;
+    last_start_ = now;
+  }
+
+  // Whether it is too soon for another picture while the last is still out.
+  bool is_too_soon(Time now, const Tuning& tuning) const {
+    return to_seconds(now - last_start_) < std::max(tuning.drag_step, step_s_);
+  }
+
+ private:
+  Time last_request_, last_start_;
+  double step_s_ = 0;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,49 @@
+// How long a frame's floor will take, for admission: by its plan, and by what its holders have answered.
+#include <algorithm>
+
+#include "gateway/schedule/frame_work.h"
+
+namespace dlvr {
+
+// Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
+Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority priority, Time now) const {
+  const Seconds backlog = fleet_.backlog(priority, now);
+  return from_seconds(
+      std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
+                backlog[kGatewayLink] + more[kGatewayLink], backlog[kGatewayLoop] + more[kGatewayLoop]}));
+}
+
+Duration FrameWork::time_needed(const PassPlan& floor, double caution, Time now) const {
+  if (floor.assignments.empty()) return {};
+  Seconds demand = floor.demand;
+  for (double& seconds : demand) seconds *= caution;
+  return with_margin(caution * to_seconds(floor.finish - now), demand, floor.priority, now);
+}
+
+Duration FrameWork::time_still_needed(Time now) const {
+  if (is_first_pass_over()) return {};
+  double own_s = 0, unforeseen_bytes = 0;
+  std::map<HolderId, double> unforeseen_by_holder;
+  for (const Attempt& attempt : dispatcher_.attempts()) {
+    const PieceSlot& slot = passes_.slot(passes_.slot_of(attempt.drawing));
+    if (slot.pass > 0 || !slot.open) continue;
+    if (!attempt.owed) {
+      // What was handed back, and has gone to nobody else for lack of hope, is still to be done.
+      if (dispatcher_.unclaimed(attempt.drawing) & attempt.stripes) {
+        const double again_s = attempt.effort / fleet_.holders()[attempt.holder].speed;
+        own_s = std::max(own_s, std::max(dispatcher_.effort_surprise(), 1.0) * again_s);
+      }
+      continue;
+    }
+    unforeseen_bytes += dispatcher_.bytes_surprise() * attempt.bytes - std::max(attempt.bytes, attempt.bytes_seen);
+    double& unforeseen_s = unforeseen_by_holder[attempt.holder];
+    unforeseen_s += (dispatcher_.effort_surprise() - 1) * attempt.effort / fleet_.holders()[attempt.holder].speed;
+    // What is overdue has mostly as far to go as half of its way so far.
+    own_s = std::max({own_s, to_seconds(attempt.expected - now) + unforeseen_s,
+                      now > attempt.expected ? to_seconds(now - attempt.sent) / 2 : 0});
+  }
+  return with_margin(fleet_.tuning.hope * own_s, {0, 0, unforeseen_bytes / fleet_.link.bytes_per_s()},
+                     passes_.plan(0).priority, now);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,221 @@
+#include "gateway/schedule/frame_work.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace dlvr {
+namespace {
+
+// A floor that is urgent for this long would get interactive frames refused.
+constexpr double kHeavyFloorSeconds = 0.25;
+
+constexpr double kWeightOfHoles = 100;
+
+constexpr Duration kReviewStep = std::chrono::milliseconds(15), kShortestReplan = std::chrono::milliseconds(100);
+
+}  // namespace
+
+FrameWork::FrameWork(std::shared_ptr<const RankedView> ranked_view, ReadyTimestep timestep, const FrameTimes& times,
+                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, const Wishes& wishes,
+                     uint64_t seed)
+    : ranked_view_(std::move(ranked_view)),
+      timestep_(std::move(timestep)),
+      times_(times),
+      fleet_(fleet),
+      one_level_(policy.one_level),
+      wishes_(wishes),
+      seed_(seed),
+      planner_(*ranked_view_, timestep_, fleet),
+      dispatcher_(*ranked_view_, timestep_, times, fleet, totals, seed),
+      passes_(*ranked_view_, dispatcher_),
+      recovery_(dispatcher_, passes_, fleet, times,
+                {policy.hedging, wishes.beyond_share ? Priority::background : Priority::urgent, wishes.full_detail}) {
+  if (!one_level_) refine_at_ = wishes.refine_from;
+}
+
+PassPlan FrameWork::plan_floor(Time now) const {
+  const auto plan = [&](Priority priority) {
+    return planner_.plan_level(one_level_.value_or(kCoarsest), terms_for(priority, now));
+  };
+  if (wishes_.beyond_share) return plan(Priority::background);
+  PassPlan urgent = plan(Priority::urgent);
+  if (!wishes_.patient || std::ranges::max(urgent.demand) < kHeavyFloorSeconds) return urgent;
+  PassPlan patient = plan(Priority::background);
+  return patient.finish <= times_.safe(now) ? patient : urgent;
+}
+
+Priority FrameWork::refinement_priority() const {
+  return wishes_.patient || wishes_.beyond_share ? Priority::background : Priority::normal;
+}
+
+Tariff FrameWork::tariff(Time now) const {
+  const double time_s = to_seconds(times_.safe(now) - now);
+  const Seconds backlog = fleet_.backlog(refinement_priority(), now);
+  Tariff tariff = fleet_.prices.tariff(backlog, time_s, fleet_.tuning);
+  if (wishes_.full_detail || is_alone_with_detail(now)) tariff.price = {};
+  // On a narrow link a few floors are much of a frame's time, and one that finds no room is a hole or a refusal.
+  if (!wishes_.patient) tariff.room[kGatewayLink] -= fleet_.tuning.floors_to_come * floor_link_s_;
+  // Holders put such work last, but a gateway's link and loop know no priorities.
+  for (const Resource own : {kGatewayLink, kGatewayLoop}) {
+    if (wishes_.beyond_share) tariff.room[own] = fleet_.tuning.spare_share * time_s - backlog[own];
+  }
+  return tariff;
+}
+
+// A coarse level saves steps but not rays, so on a crowded fleet the floor takes much of what the frame can afford.
+bool FrameWork::is_floor_worth(const PassPlan& floor, Time now) const {
+  // Without a floor, what is late is drawn at level 3 at the last moment. Large bricks take too long to load for that.
+  if (may_be_large(timestep_.facts->geometry, 0, 0)) return true;
+  if (!refine_at_ || now < *refine_at_ || refinement_priority() != Priority::normal || floor.finish > times_.rescue())
+    return true;
+  // Nor can backups be counted on while the price has yet to catch up with the load.
+  if (fleet_.prices.is_overrun() || fleet_.backlog(Priority::normal, now)[kHolders] > 2 * fleet_.tuning.holders_target)
+    return true;
+  const Tariff prices = tariff(now);
+  const double error = planner_.quote(prices).error;
+  return prices.cost(floor.demand) <= prices.harm(error + fleet_.tuning.preview) - prices.harm(error);
+}
+
+void FrameWork::blend_elsewhere(double link_share) {
+  wishes_.needs_floor = true;
+  planner_.set_blended_share(link_share);
+  dispatcher_.assigner().set_blended_share(link_share);
+}
+
+void FrameWork::begin(PassPlan floor, Time now) {
+  floor_link_s_ = floor.demand[kGatewayLink];
+  has_floor_ = wishes_.needs_floor || is_floor_worth(floor, now) || !refine(now);
+  if (!has_floor_) return;
+  add_pass(std::move(floor), now);
+  tick(now);
+}
+
+void FrameWork::add_pass(PassPlan plan, Time now) {
+  if (plan.cuts.level(std::max<size_t>(ranked_view_->ranking().size(), 1) - 1) == 0 || ranked_view_->ranking().empty())
+    refine_at_.reset();
+  bytes_ += plan.bytes;
+  passes_.add_pass(std::move(plan), now);
+  review_all(now);
+}
+
+// Such a frame takes whatever is left, but behind all other work: it has a fine picture to fall back on.
+bool FrameWork::is_alone_with_detail(Time now) const {
+  return passes_.has_detail_before(passes_.pass_count()) && !fleet_.prices.is_contended() &&
+         fleet_.backlog(Priority::normal, now)[kHolders] < fleet_.tuning.free / 10;
+}
+
+std::optional<PassPlan> FrameWork::plan_finer(Time now) {
+  const Tariff prices = tariff(now);
+  last_prices_ = fleet_.prices.is_contended() ? prices.price : Seconds{};
+  const Priority priority = is_alone_with_detail(now) ? Priority::background : refinement_priority();
+  return planner_.plan_finer(passes_.last_pieces(), prices, terms_for(priority, now));
+}
+
+// Tells whether it has begun another pass.
+bool FrameWork::refine(Time now) {
+  const bool is_interactive = refinement_priority() == Priority::normal;
+  const bool is_in_vain = now >= times_.rescue() || (is_interactive && fleet_.is_swamped());
+  std::optional<PassPlan> plan = is_in_vain ? std::nullopt : plan_finer(now);
+  if (plan && wishes_.may_hold(bytes_ + plan->bytes)) {
+    add_pass(std::move(*plan), now);
+    return true;
+  }
+  // A frame that looks poor waits for the load to pass, or for its voxels to be read. Any other is better shown at
+  // once, and so is every frame on a swamped fleet, where planning them all again and again would stop the loop.
+  const size_t count = passes_.pass_count();
+  const bool has_detail =
+      count > 0 && !passes_.plan(count - 1).cuts.is_floor() && passes_.plan(count - 1).error < fleet_.tuning.preview;
+  refine_at_ = now + std::max(kShortestReplan, (times_.finish - now) / 16);
+  if (*refine_at_ >= times_.rescue() || (has_detail && !wishes_.full_detail) || is_in_vain) refine_at_.reset();
+  return false;
+}
+
+void FrameWork::stop_refining() {
+  refine_at_.reset();
+  passes_.drop_from(1);
+}
+
+void FrameWork::take(HolderId holder, TaskResult result, Time now) {
+  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(result), now))
+    recovery_.review(passes_.slot_of(*id), now);
+}
+
+void FrameWork::lose(HolderId holder, Time now) {
+  for (const DrawingId id : dispatcher_.lose(holder, now)) recovery_.review(passes_.slot_of(id), now);
+}
+
+void FrameWork::review_all(Time now) {
+  reviewed_ = now;
+  for (SlotId id = 0; id < passes_.slot_count(); ++id) recovery_.review(id, now);
+}
+
+// Backups are urgent, and each has its own rays and messages. If they would take much of what a floor does, they would
+// only make other frames late too.
+bool FrameWork::is_beyond_rescue() const {
+  if (!has_floor_ || passes_.pass_count() != 2 || wishes_.full_detail) return false;
+  return fleet_.prices.is_overrun() &&
+         passes_.effort_of_backups(1) > passes_.plan(0).demand[kHolders] * fleet_.capacity() / 2;
+}
+
+// The second pass runs beside the floor. Each later one waits for the pass before.
+void FrameWork::tick(Time now) {
+  if (now >= times_.rescue() && !std::exchange(is_rescuing_, true) && is_beyond_rescue()) stop_refining();
+  const bool has_arrears = !recovery_.has_allowance();
+  recovery_.renew_allowance();
+  if (has_arrears || now - reviewed_ >= std::min(kReviewStep, (times_.finish - times_.arrived) / 64)) review_all(now);
+  const size_t last = passes_.pass_count() - 1;
+  // A heavy floor that is not urgent needs the fleet to itself, or its second tries would queue behind the finer pass.
+  const PassPlan& plan = passes_.plan(last);
+  const bool has_room_beside =
+      plan.cuts.is_floor() && (plan.priority == Priority::urgent || std::ranges::max(plan.demand) < kHeavyFloorSeconds);
+  if (refine_at_ && now >= *refine_at_ && (has_room_beside || passes_.is_over(last))) refine(now);
+}
+
+size_t FrameWork::passes_over() const {
+  size_t count = 0;
+  for (size_t pass = 0; pass < passes_.pass_count(); ++pass) count += passes_.is_over(pass);
+  return count;
+}
+
+bool FrameWork::is_over() const {
+  const size_t last = passes_.pass_count() - 1;
+  return !refine_at_ && passes_.is_over(last) && (passes_.is_over(0) || !passes_.has_holes(last));
+}
+
+// A hole looks like physics, so it takes far more detail to make up for one than its error says. An idle fleet with no
+// fault has no excuse for any.
+Picture FrameWork::best_picture(Time now) const {
+  size_t best = 0;
+  PassTable::Error least{HUGE_VAL, HUGE_VAL};
+  for (size_t pass = 0; pass < passes_.pass_count(); ++pass) {
+    if (now < times_.finish && !passes_.is_over(pass)) continue;
+    const PassTable::Error error = passes_.error(pass);
+    const bool may_have_holes =
+        !passes_.has_detail_before(pass) && (fleet_.prices.is_contended() || passes_.are_holes_from_faults(pass));
+    const double slight = std::max(kUnseenError, (least.all - error.all) / kWeightOfHoles);
+    if (!may_have_holes && pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(best)) continue;
+    if (error.all <= least.all && error.of_holes <= least.of_holes + slight) best = pass, least = error;
+  }
+  Picture picture = passes_.picture(best, times_.arrived, now);
+  for (int resource = 0; resource < kResources; ++resource)
+    picture.log_prices[resource] = fleet_.prices.log_price(static_cast<Resource>(resource));
+  if (std::ranges::any_of(picture.manifest.levels, [](Level level) { return level != 0; }))
+    picture.manifest.limited_by = limited_by(picture.manifest);
+  return picture;
+}
+
+// The resource that full detail would have cost most of, or if all were free, the one that it would have needed
+// longest.
+LimitedBy FrameWork::limited_by(const Manifest& manifest) const {
+  const Seconds demand = planner_.demand_of_full_detail();
+  const double better_s = 2.5 * std::max(std::ranges::max(demand), to_seconds(times_.finish - times_.arrived));
+  const int better_ms = std::min<double>(100 * std::ceil(10 * better_s), kMaxLimitMs);
+  if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders", 0};
+  Seconds cost{};
+  for (int resource = 0; resource < kResources; ++resource)
+    cost[resource] = demand[resource] * (1 + last_prices_[resource]);
+  const std::array causes{last_prices_[kHolders] > 0 ? "load" : "limit", "disk", "link", "gateway"};
+  return {causes[std::ranges::max_element(cost) - cost.begin()], better_ms};
+}
+
+}  // namespace dlvr

@@ -1,0 +1,97 @@
+// The drawing of one frame, in passes. The first is mostly a floor: the whole view at level 3. Each later one draws
+// again the pieces whose blocks it takes to finer levels, for as long as that is worth its price.
+#pragma once
+
+#include <functional>
+
+#include "gateway/plan/planner.h"
+#include "gateway/schedule/slot_recovery.h"
+
+namespace dlvr {
+
+class FrameWork {
+ public:
+  struct Wishes {
+    bool full_detail = false;
+    bool patient = false;       // It can wait for interactive frames.
+    bool beyond_share = false;  // Its user has another frame under way, so all of its work waits for others'.
+    bool needs_floor = false;   // To fall back on, if a finer picture is too large for its client.
+    std::optional<Time> refine_from;
+    std::function<bool(double)> may_hold;  // So many bytes of partial images in all.
+  };
+
+  // `times` must outlive it, and may move.
+  FrameWork(std::shared_ptr<const RankedView> ranked_view, ReadyTimestep timestep, const FrameTimes& times,
+            FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, const Wishes& wishes, uint64_t seed);
+
+  const Wishes& wishes() const { return wishes_; }
+
+  // Books and sends nothing, so that the frame can still be refused.
+  PassPlan plan_floor(Time now) const;
+  // What that floor needs at this load, if the forecast of its own work is taken so many times over.
+  Duration time_needed(const PassPlan& floor, double caution, Time now) const;
+  // What the floor that was begun still needs, by what its holders have answered so far.
+  Duration time_still_needed(Time now) const;
+
+  // Before begin(): its finer passes go to blenders. See Assigner::link_share.
+  void blend_elsewhere(double link_share);
+  void begin(PassPlan floor, Time now);
+  // Keeps only the first pass.
+  void stop_refining();
+  void drop_all() { passes_.drop_from(0); }
+
+  void take(HolderId holder, TaskResult result, Time now);
+  void lose(HolderId holder, Time now);
+  void tick(Time now);
+
+  bool has_floor() const { return has_floor_; }
+  bool is_first_pass_over() const { return passes_.is_over(0); }
+  // Whether its first pass is over, and will not be its last for a while.
+  bool has_preview() const { return is_first_pass_over() && (has_floor_ || passes_.pass_count() > 1); }
+  size_t passes_over() const;
+  // Whether no better picture will come.
+  bool is_over() const;
+
+  // The one with the least expected error. Before the frame's time is up, that is of the passes that are over, and
+  // there must be one. It leaves the manifest's request, seq and `final` to the caller.
+  Picture best_picture(Time now) const;
+  Picture first_picture(Time now) const { return passes_.picture(0, times_.arrived, now); }
+
+  Outgoing take_outgoing() { return dispatcher_.take_outgoing(); }
+
+ private:
+  PassTerms terms_for(Priority priority, Time now) const {
+    return {priority, now, times_.safe(now), times_.finish, seed_};
+  }
+  Priority refinement_priority() const;
+  bool is_alone_with_detail(Time now) const;
+  Tariff tariff(Time now) const;
+  std::optional<PassPlan> plan_finer(Time now);
+  bool is_floor_worth(const PassPlan& floor, Time now) const;
+  bool refine(Time now);
+  void add_pass(PassPlan plan, Time now);
+  LimitedBy limited_by(const Manifest& manifest) const;
+  void review_all(Time now);
+  bool is_beyond_rescue() const;
+  Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;
+
+  const std::shared_ptr<const RankedView> ranked_view_;
+  const ReadyTimestep timestep_;
+  const FrameTimes& times_;
+  FleetModel& fleet_;
+  const std::optional<Level> one_level_;
+  Wishes wishes_;
+  const uint64_t seed_;
+  Planner planner_;
+  Dispatcher dispatcher_;
+  PassTable passes_;
+  SlotRecovery recovery_;
+  std::optional<Time> refine_at_;  // When to plan another pass, if ever.
+  Time reviewed_;
+  Seconds last_prices_{};
+  bool has_floor_ = false, is_rescuing_ = false;
+  double floor_link_s_ = 0;
+  double bytes_ = 0;  // Of all its passes.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,90 @@
+#include "gateway/schedule/policy.h"
+
+#include <boost/algorithm/string/split.hpp>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+
+#include <algorithm>
+#include <vector>
+
+#include "common/base/fault.h"
+
+namespace dlvr {
+namespace {
+
+constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
+    {"favour", &Tuning::favour},
+    {"base", &Tuning::base},
+    {"surge", &Tuning::surge},
+    {"steepness", &Tuning::steepness},
+    {"gain", &Tuning::gain},
+    {"free", &Tuning::free},
+    {"lone", &Tuning::lone},
+    {"holders-target", &Tuning::holders_target},
+    {"gateway-target", &Tuning::gateway_target},
+    {"declined", &Tuning::declined},
+    {"fullest", &Tuning::fullest},
+    {"floors-to-come", &Tuning::floors_to_come},
+    {"spare-share", &Tuning::spare_share},
+    {"preview", &Tuning::preview},
+    {"hope", &Tuning::hope},
+    {"late-blocks", &Tuning::late_blocks},
+    {"floor-piece", &Tuning::floor_piece},
+    {"fine-piece", &Tuning::fine_piece},
+    {"link-weight", &Tuning::link_weight},
+    {"floor-grain", &Tuning::floor_grain},
+    {"fine-grain", &Tuning::fine_grain},
+    {"courtesy", &Tuning::courtesy},
+    {"jitter", &Tuning::jitter},
+    {"borrow", &Tuning::borrow},
+    {"borrow-aim", &Tuning::borrow_aim},
+    {"borrow-gain", &Tuning::borrow_gain},
+    {"borrow-now", &Tuning::borrow_now},
+    {"spread", &Tuning::spread},
+    {"spread-whole", &Tuning::spread_whole},
+    {"rescue", &Tuning::rescue},
+    {"patience", &Tuning::patience},
+    {"overdue", &Tuning::overdue},
+    {"blenders", &Tuning::blenders},
+    {"blended-bytes", &Tuning::blended_bytes},
+    {"backlog-margin", &Tuning::backlog_margin},
+    {"drag-step", &Tuning::drag_step},
+    {"drag-share", &Tuning::drag_share},
+};
+
+bool apply(const std::string& word, SchedulePolicy& policy) {
+  const auto is = [&](const std::string& name, double most, double& number) {
+    return word.starts_with(name) && boost::conversion::try_lexical_convert(word.substr(name.size()), number) &&
+           number >= 0 && number <= most;
+  };
+  if (double level = 0; is("level:", kCoarsest, level)) {
+    policy.one_level = static_cast<Level>(level);
+    policy.hedging = HedgeRule::none;
+    return true;
+  }
+  if (word == "no-hedging" || word == "resend-all") {
+    policy.hedging = word == "no-hedging" ? HedgeRule::none : HedgeRule::all;
+    return true;
+  }
+  const auto sets = [&](const auto& number) {
+    return is(std::string(number.first) + ":", 1e15, policy.tuning.*number.second);
+  };
+  return word == "default" || std::ranges::any_of(kNumbers, sets);
+}
+
+}  // namespace
+
+SchedulePolicy parse_policy(const std::string& text) {
+  std::vector<std::string> words;
+  boost::split(words, text, [](char letter) { return letter == '+'; });
+  SchedulePolicy policy;
+  for (const std::string& word : words) {
+    if (!apply(word, policy)) {
+      throw Fault(FaultKind::bad_input, "bad_config",
+                  "policy.schedule: '" + word +
+                      "' is not default, no-hedging, resend-all, level:N, or NAME:N for a number of the scheduler");
+    }
+  }
+  return policy;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/base/ids.h"
+#include "gateway/plan/tuning.h"
+
+namespace dlvr {
+
+enum class HedgeRule {
+  priced,  // Work that is at risk, where a second try is worth its price.
+  none,    // A baseline.
+  all,     // A baseline: every task that is later than expected.
+};
+
+struct SchedulePolicy {
+  HedgeRule hedging = HedgeRule::priced;
+  std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
+  Tuning tuning;
+};
+
+// From the config key policy.schedule, such as "no-hedging+favour:2". Throws a Fault on an unknown word.
+SchedulePolicy parse_policy(const std::string& text);
+
+}  // namespace dlvr

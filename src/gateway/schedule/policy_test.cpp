@@ -1,0 +1,25 @@
+#include "gateway/schedule/policy.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/fault.h"
+
+namespace dlvr {
+namespace {
+
+TEST(ParsePolicy, CombinesWords) {
+  EXPECT_EQ(parse_policy("default").hedging, HedgeRule::priced);
+  EXPECT_EQ(parse_policy("level:2").one_level, 2);
+  const SchedulePolicy policy = parse_policy("no-hedging+steepness:40");
+  EXPECT_EQ(policy.hedging, HedgeRule::none);
+  EXPECT_EQ(policy.tuning.steepness, 40);
+}
+
+TEST(ParsePolicy, ARefusalNamesTheWord) {
+  for (const std::string word : {"fast", "level:4", "level:", "steepness:-1", "steepness:nan"}) {
+    EXPECT_THAT([&] { parse_policy("default+" + word); }, testing::ThrowsMessage<Fault>(testing::HasSubstr(word)));
+  }
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,246 @@
+#include "gateway/schedule/scheduler.h"
+
+#include <algorithm>
+
+namespace dlvr {
+
+using namespace std::chrono_literals;
+
+Scheduler::Frame* Scheduler::find(FrameId frame) {
+  const auto found = frames_.find(frame);
+  return found == frames_.end() ? nullptr : &found->second;
+}
+
+const View* Scheduler::view_of(FrameId frame) const {
+  const auto found = frames_.find(frame);
+  return found == frames_.end() ? nullptr : &found->second.request.view;
+}
+
+StreamId Scheduler::open(const std::string& user, FrameSink& sink, Time /*now*/) {
+  streams_.emplace(++last_id_, Stream{user, &sink});
+  delivery_.open(last_id_, user, sink);
+  return last_id_;
+}
+
+void Scheduler::close(StreamId id) {
+  const std::deque<FrameId>& frames = streams_.at(id).frames;
+  while (!frames.empty()) end(frames_.at(frames.front()));
+  streams_.erase(id);
+  delivery_.close(id);
+}
+
+void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq,
+                        Time arrived, Time now) {
+  Stream& stream = streams_.at(stream_id);
+  for (const FrameId older : std::deque(stream.frames)) outdate(frames_.at(older));
+
+  Frame& frame = frames_[stream.newest = ++last_id_];
+  frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq};
+  delivery_.add(frame.id, stream_id, frame.request, seq.has_value(), arrived, now);
+  frame.times = {arrived, delivery_.drawing_deadline(frame.id), fleet_.tuning.rescue};
+  frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived, fleet_.tuning);
+  stream.frames.push_back(frame.id);
+  if (survives_lag(frame, now)) start_if_due(frame, now);
+}
+
+// An outdated view that has begun and has shown nothing yet finishes its first pass, so that a dragging user sees
+// pictures.
+void Scheduler::outdate(Frame& frame) {
+  if (frame.state == State::composing) return;
+  if (frame.state == State::waiting || frame.preview == Preview::shown) return supersede(frame);
+  if (!frame.work) return;
+  frame.work->stop_refining();
+  send_orders(frame);
+}
+
+// Waiting is safe only behind a floor that will come in time to stand in for this view, and only for as long as the
+// view can still be refused afterwards.
+void Scheduler::start_if_due(Frame& frame, Time now) {
+  if (now < frame.not_before) return;
+  Stream& stream = streams_.at(frame.stream);
+  const auto stands_in = [&](FrameId id) {
+    const Frame& older = frames_.at(id);
+    return id != frame.id && older.times.finish <= frame.times.finish && (!older.work || older.work->has_floor());
+  };
+  const auto ahead = std::ranges::count_if(stream.frames, stands_in);
+  const bool can_wait = now < std::min(verdict_time(frame) - 3 * kTick,
+                                       frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
+  if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now, fleet_.tuning))) return;
+  frame.state = State::ranking;
+  host_.rank(frame.id, frame.request.view, frame.timestep);
+}
+
+FrameWork::Wishes Scheduler::wishes_of(const Frame& frame) {
+  const std::string& user = streams_.at(frame.stream).user;
+  const auto competes = [&](const auto& entry) {
+    const Frame& other = entry.second;
+    return other.stream != frame.stream && other.work && !other.work->wishes().beyond_share &&
+           streams_.at(other.stream).user == user;
+  };
+  return {.full_detail = frame.request.full_detail,
+          .patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs,
+          .beyond_share = !user.empty() && std::ranges::any_of(frames_, competes),
+          .needs_floor =
+              delivery_.needs_floor(frame.id, frame.times.finish - (frame.times.finish - frame.times.arrived) / 8),
+          .refine_from = is_outdated(frame) ? std::nullopt : std::optional(frame.refine_from),
+          .may_hold = [this, id = frame.id](double bytes) { return delivery_.hold(id, bytes); }};
+}
+
+void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
+  Frame* frame = find(id);
+  if (!frame) return;
+  const TimestepFacts& facts = *frame->timestep.facts;
+  frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view, facts.content);
+  fleet_.rates.meet(ranked_view->style());
+  const Seconds backlog = fleet_.backlog(Priority::normal, now);
+  fleet_.prices.note_arrival(backlog);
+  frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
+                                            wishes_of(*frame), seed_ + (id << 16));
+  PassPlan floor = frame->work->plan_floor(now);
+  Seconds demand = floor.demand;
+  demand[kGatewayLink] = std::max(demand[kGatewayLink], delivery_.expected_png_bytes(id) / fleet_.link.bytes_per_s());
+  // Its user's other frames hold too much memory. One that can wait does, for up to half of its time.
+  const bool may_wait = frame->work->wishes().patient && now - frame->times.arrived < frame->times.finish - now;
+  if (may_wait && !delivery_.hold(id, floor.bytes)) {
+    frame->work.reset();
+    frame->state = State::waiting;
+    frame->not_before = now + 50 * kTick;
+    return;
+  }
+  if (!admit(*frame, ranked_view->ranking(), floor, now)) return;
+  streams_.at(frame->stream).pace.note_floor(demand, backlog, fleet_.tuning, now);
+  const FrameWork::Wishes& wishes = frame->work->wishes();
+  if (wishes.refine_from && !wishes.patient && !wishes.beyond_share) {
+    if (const auto offer = host_.offer_blending(id, ranked_view, delivery_.drawing_deadline(id) - now)) {
+      frame->work->blend_elsewhere(offer->link_share);
+      delivery_.note_blended(id, offer->seal_time);
+    }
+  }
+  frame->times.finish = delivery_.drawing_deadline(id);
+  frame->work->begin(std::move(floor), now);
+  if (!frame->work->has_floor()) delivery_.note_no_floor(id);
+  frame->state = frame->work->has_floor() ? State::on_trial : State::drawing;
+  send_orders(*frame);
+}
+
+void Scheduler::take(HolderId holder, TaskResult result, Time now) {
+  Frame* frame = find(result.frame);
+  if (!frame || !frame->is_drawing()) return;
+  frame->work->take(holder, std::move(result), now);
+  advance(*frame, now);
+}
+
+void Scheduler::lose(HolderId holder, Time now) {
+  for (auto& [id, frame] : frames_) {
+    if (frame.is_drawing()) frame.work->lose(holder, now);
+  }
+}
+
+void Scheduler::tick(Time now) {
+  delivery_.tick(now);
+  deliver(now);
+  if (now >= sampled_ + 10 * kTick) fleet_.sample(sampled_ = now);
+  for (auto next = frames_.begin(); next != frames_.end();) {
+    Frame& frame = next++->second;
+    // Its picture can no longer be in time, but this notice can.
+    if (is_outdated(frame) && now + Reserve::kSafety / 2 >= delivery_.due(frame.id)) {
+      supersede(frame);
+      continue;
+    }
+    if (frame.state == State::waiting) start_if_due(frame, now);
+    if (frame.state != State::composing) frame.times.finish = delivery_.drawing_deadline(frame.id);
+    if (!survives_verdict(frame, now) || !frame.is_drawing()) continue;
+    if (now < frame.times.finish) frame.work->tick(now);
+    advance(frame, now);
+  }
+}
+
+void Scheduler::advance(Frame& frame, Time now) {
+  FrameWork& work = *frame.work;
+  send_orders(frame);
+  if (work.is_first_pass_over()) frame.state = State::drawing;
+  const Delivery::Draft draft =
+      work.has_floor() ? delivery_.wants_draft(frame.id, work.is_first_pass_over(), now) : Delivery::Draft::none;
+  const bool is_news =
+      draft == Delivery::Draft::best && std::exchange(frame.passes_drafted, work.passes_over()) < work.passes_over();
+  if (draft == Delivery::Draft::floor || is_news)
+    compose(frame, draft == Delivery::Draft::floor ? work.first_picture(now) : work.best_picture(now), PngKind::draft,
+            now);
+
+  frame.times.finish = delivery_.drawing_deadline(frame.id);
+  const bool only_owes_floor = is_outdated(frame) && work.has_floor();
+  if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
+    frame.state = State::composing;
+    compose(frame, work.best_picture(now), PngKind::final, now);
+    work.drop_all();
+    send_orders(frame);
+  } else if (work.has_preview() && frame.seq && frame.preview == Preview::none &&
+             (only_owes_floor || delivery_.has_room_for_preview(frame.id, now))) {
+    frame.preview = Preview::composing;
+    compose(frame, work.first_picture(now), PngKind::preview, now);
+  }
+}
+
+void Scheduler::compose(Frame& frame, Picture picture, PngKind kind, Time now) {
+  delivery_.begin_compose(frame.id, kind, now);
+  picture.kind = kind;
+  picture.due = delivery_.due(frame.id);
+  picture.manifest.request = frame.request;
+  picture.manifest.seq = frame.seq;
+  picture.manifest.final = kind != PngKind::preview;
+  host_.compose(frame.id, std::move(picture));
+}
+
+void Scheduler::composed(FrameId id, PngKind kind, std::string png, Time now) {
+  if (!find(id)) return;
+  delivery_.put({id, kind, std::move(png)}, now);
+  deliver(now);
+}
+
+void Scheduler::deliver(Time now) {
+  while (std::optional<Delivery::Png> png = delivery_.take(now)) {
+    Frame& frame = frames_.at(png->frame);
+    if (png->kind == PngKind::superseded) {
+      supersede(frame);
+      continue;
+    }
+    const bool final = png->kind == PngKind::final;
+    Stream& stream = streams_.at(frame.stream);
+    while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
+    frame.preview = Preview::shown;
+    // Its frame went on drawing after it was taken.
+    if (png->is_unfinished)
+      png->bytes = host_.with_timeouts_ending(std::move(png->bytes), (now - frame.times.arrived) / 1ms);
+    stream.sink->frame(frame.seq, final, std::move(png->bytes));
+    if (final) {
+      end(frame);
+    } else if (is_outdated(frame)) {
+      supersede(frame);
+    }
+  }
+}
+
+void Scheduler::send_orders(Frame& frame) {
+  Outgoing outgoing = frame.work->take_outgoing();
+  for (auto& [holder, tasks] : outgoing.tasks) host_.order(holder, {frame.id, frame.subject, std::move(tasks)});
+  for (const auto& [holder, tasks] : outgoing.cancels) host_.cancel(holder, frame.id, tasks);
+}
+
+void Scheduler::supersede(Frame& frame) {
+  FrameSink& sink = *streams_.at(frame.stream).sink;
+  const int64_t seq = *frame.seq;
+  end(frame);
+  sink.superseded(seq);
+}
+
+void Scheduler::end(Frame& frame) {
+  if (frame.work) {
+    frame.work->drop_all();
+    send_orders(frame);
+  }
+  delivery_.release(frame.id);
+  std::erase(streams_.at(frame.stream).frames, frame.id);
+  frames_.erase(FrameId{frame.id});
+}
+
+}  // namespace dlvr

@@ -1,0 +1,142 @@
+// A gateway's frames, from request to ending. It does no I/O and reads no clock: events and the time come in, and its
+// host does what it asks. docs/scheduling.md has the diagram of a frame's states.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "gateway/delivery/delivery.h"
+#include "gateway/schedule/drag_pace.h"
+#include "gateway/schedule/frame_work.h"
+#include "gateway/schedule/frames.h"
+
+namespace dlvr {
+
+struct BlendingOffer {
+  Duration seal_time{};   // From taking the picture to having its PNG.
+  double link_share = 1;  // See Assigner::link_share.
+};
+
+// None of these may call back into the scheduler before it returns.
+class SchedulerHost {
+ public:
+  virtual ~SchedulerHost() = default;
+  // Answer with Scheduler::ranked.
+  virtual void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) = 0;
+  // Whether other nodes will blend this frame's results of normal priority. Nothing else changes for the scheduler,
+  // but that a picture with such results may never be composed.
+  virtual std::optional<BlendingOffer> offer_blending(FrameId, std::shared_ptr<const RankedView>,
+                                                      Duration /*time_left*/) {
+    return std::nullopt;
+  }
+  virtual void order(HolderId holder, const Order& order) = 0;
+  virtual void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) = 0;
+  // Answer with Scheduler::composed.
+  virtual void compose(FrameId frame, Picture picture) = 0;
+  // The same PNG, but with all the timeouts in its manifest ending at this time.
+  virtual std::string with_timeouts_ending(std::string png, int /*ended_ms*/) { return png; }
+};
+
+class Scheduler {
+ public:
+  // While there are frames, tick this often. Otherwise ten times a second will do.
+  static constexpr Duration kTick = std::chrono::milliseconds(5);
+
+  Scheduler(SchedulerHost& host, const SchedulePolicy& policy, uint64_t seed)
+      : host_(host), policy_(policy), seed_(seed) {
+    fleet_.tuning = policy.tuning;
+  }
+
+  FleetModel& fleet() { return fleet_; }
+  const FleetModel& fleet() const { return fleet_; }
+  const WorkTotals& totals() const { return totals_; }
+  size_t frame_count() const { return frames_.size(); }
+  // Null once the frame has ended.
+  const View* view_of(FrameId frame) const;
+
+  // See FrameSource and FrameStream.
+  StreamId open(const std::string& user, FrameSink& sink, Time now);
+  void close(StreamId stream);
+  void request(StreamId stream, FrameRequest request, ReadyTimestep timestep, std::optional<int64_t> seq, Time arrived,
+               Time now);
+
+  void ranked(FrameId frame, std::shared_ptr<const RankedView> ranked_view, Time now);
+  // Its packed stripes must be well formed. Tell the link's model of it first.
+  void take(HolderId holder, TaskResult result, Time now);
+  // All that the holder was asked is lost. Update its standing first.
+  void lose(HolderId holder, Time now);
+  void composed(FrameId frame, PngKind kind, std::string png, Time now);
+  void tick(Time now);
+
+ private:
+  // With a longer limit, a frame can wait for interactive ones.
+  static constexpr int kLongestInteractiveMs = 5000;
+
+  enum class State : uint8_t {
+    waiting,    // Behind an older view of its stream, or for memory.
+    ranking,    //
+    on_trial,   // Its floor is being drawn, and it is refused if that goes too slowly.
+    drawing,    //
+    composing,  // Its final picture has been taken.
+  };
+  enum class Preview : uint8_t { none, composing, shown };
+
+  struct Frame {
+    FrameId id = 0;
+    StreamId stream = 0;
+    FrameRequest request;
+    ReadyTimestep timestep;
+    std::optional<int64_t> seq;
+    FrameTimes times;
+    Time not_before, refine_from;
+    State state = State::waiting;
+    Preview preview = Preview::none;
+    size_t passes_drafted = 0;
+    std::shared_ptr<const Subject> subject;
+    std::unique_ptr<FrameWork> work;
+
+    bool is_drawing() const { return state == State::on_trial || state == State::drawing; }
+  };
+
+  struct Stream {
+    std::string user;
+    FrameSink* sink = nullptr;
+    DragPace pace;
+    std::deque<FrameId> frames;  // The oldest first.
+    FrameId newest = 0;          // The others are outdated, and only owe a first picture.
+  };
+
+  Frame* find(FrameId frame);
+  bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
+  void outdate(Frame& frame);
+  void start_if_due(Frame& frame, Time now);
+  FrameWork::Wishes wishes_of(const Frame& frame);
+  void advance(Frame& frame, Time now);
+  void compose(Frame& frame, Picture picture, PngKind kind, Time now);
+  void deliver(Time now);
+  void send_orders(Frame& frame);
+  void supersede(Frame& frame);
+  void end(Frame& frame);
+
+  // When the last decision on refusing it is taken. Mostly that is 130 ms after its arrival.
+  Time verdict_time(const Frame& frame) const { return delivery_.last_refusal(frame.id) - 4 * kTick; }
+
+  // In admission.cpp. Each tells whether the frame is still there.
+  bool survives_lag(Frame& frame, Time now);
+  bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
+  bool survives_verdict(Frame& frame, Time now);
+  bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
+
+  SchedulerHost& host_;
+  const SchedulePolicy policy_;
+  const uint64_t seed_;
+  FleetModel fleet_;
+  WorkTotals totals_;
+  Delivery delivery_{[this] { return fleet_.link.bytes_per_s(); }};
+  std::map<StreamId, Stream> streams_;
+  std::map<FrameId, Frame> frames_;
+  uint64_t last_id_ = 0;
+  Time sampled_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,362 @@
+// A request's way to its one ending.
+#include "gateway/schedule/test_stage.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using Endings = ScriptedScheduler;
+
+bool is_floor(const SentTask& task) { return task.finest() == kCoarsest; }
+
+TEST_F(Endings, AStreamGetsAPreviewAndThenFullDetail) {
+  request(1);
+  run_for(100ms, only_draw(is_floor));
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview));
+  EXPECT_THAT(delivered[0].manifest.levels, Each(kCoarsest));
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
+  EXPECT_THAT(delivered[1].manifest.events, IsEmpty());
+  EXPECT_LT(delivered[1].at, kTestStart + 500ms) << "it waited for the limit with nothing left to draw";
+}
+
+TEST_F(Endings, APostGetsOnlyAFinalFrame) {
+  request(std::nullopt);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  EXPECT_EQ(delivered.size(), 1);
+}
+
+TEST_F(Endings, AnEmptyViewIsAFrameToo) {
+  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 0));
+  request(1);
+  EXPECT_THAT(run_to_end(none_answers).ids, IsEmpty());
+  EXPECT_THAT(sent, IsEmpty());
+}
+
+TEST_F(Endings, AFrameLeavesInTimeForASlowClientThoughNoHolderAnswers) {
+  send_time = 600ms;
+  request(1);
+  EXPECT_THAT(run_to_end(none_answers).levels, Each(kMissing));
+  EXPECT_LE(delivered.back().at + send_time, kTestStart + 2000ms + kGraceMs * 1ms);
+}
+
+TEST_F(Endings, ATinyPicturesManifestDoesNotCutShortTheNextLargeOne) {
+  client_bytes_per_s = 3e6;
+  png_bytes = 40'000;
+  request_on(stream, 1, 2000, 8);
+  run_to_end(all_draw);
+  const Time asked = now;
+  request_on(stream, 2, 2000, 1024);
+  run_to_end(none_answers);
+  EXPECT_NEAR(to_seconds(delivered.back().at - asked), 2.05, 0.05);
+}
+
+TEST_F(Endings, AFloorThatIsTooLargeForItsLinkGivesWayToHolesOnlyWhenItsTimeIsUp) {
+  client_bytes_per_s = 625e3;
+  request_on(stream, std::nullopt, 2000, 1024);
+  run_for(600ms, none_answers);
+  png_bytes = 3'000'000;
+  const Manifest& manifest = run_to_end(all_draw);
+  ASSERT_THAT(manifest.levels, Each(kMissing));
+  ASSERT_THAT(manifest.events, testing::Not(IsEmpty()));
+  for (const Event& event : manifest.events) {
+    EXPECT_GE(event.ended_ms, 2000);
+    EXPECT_LE(kTestStart + event.ended_ms * 1ms, delivered.back().at);
+  }
+}
+
+TEST_F(Endings, AnOutdatedViewWaitsForItsFloorRatherThanShowADraftWithHoles) {
+  client_bytes_per_s = 625e3;
+  request_on(stream, 1, 2000, 1024);
+  run_for(200ms, none_answers);
+  request_on(stream, 2, 4000, 1024);
+  run_for(600ms, none_answers);
+  EXPECT_THAT(delivered, IsEmpty());
+  run_to_end(all_draw);
+  for (const Received& received : delivered) EXPECT_THAT(received.manifest.events, IsEmpty());
+}
+
+TEST_F(Endings, AFrameLeavesTimeToMendLossButAShortOneIsNotRefusedForIt) {
+  mend_time = 240ms;
+  request(1);
+  run_to_end(none_answers);
+  EXPECT_LE(delivered.back().at + mend_time, kTestStart + 2000ms + kGraceMs * 1ms);
+  request(2, 200);
+  run_to_end(all_draw);
+}
+
+TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  request(1, 200);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_THAT(sent, IsEmpty());
+  const int retry_limit_ms = delivered[0].retry_limit_ms;
+  EXPECT_GT(retry_limit_ms, 200);
+  now += 1s;
+  request(2, retry_limit_ms);
+  run_for(retry_limit_ms * 1ms, all_draw);
+  EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
+}
+
+TEST_F(Endings, ALimitThatIsTooShortEvenForTheWayOutIsStillToldWhatTheFloorNeeds) {
+  add_test_holders(scheduler.fleet(), 1e5);
+  send_time = 250ms;
+  ranks = false;
+  request(1, 100);
+  run_for(20ms, none_answers);
+  ASSERT_THAT(delivered, IsEmpty());
+  scheduler.ranked(stream + 1, ranked_view, now);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  ranks = true;
+  request(2, delivered[0].retry_limit_ms);
+  run_for(delivered[0].retry_limit_ms * 1ms + 200ms, all_draw);
+  EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
+}
+
+TEST_F(Endings, AnOutdatedViewEndsInTimeThoughItsPngIsStillBeingMade) {
+  composes = false;
+  const Time asked = now;
+  request(1);
+  run_for(100ms, all_draw);
+  request(2);
+  run_for(2100ms, all_draw);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::superseded));
+  EXPECT_LT(delivered[0].at, asked + 2200ms);
+}
+
+TEST_F(Endings, AFloorThatTurnsOutFarCostlierThanItsEstimateIsRefusedInTime) {
+  add_test_holders(scheduler.fleet(), 1e6);
+  request(1, 600);
+  run_for(50ms, none_answers);
+  for (const SentTask& task : open_tasks()) {
+    const StripeMask first = task.task.stripes & -task.task.stripes;
+    if (is_floor(task))
+      scheduler.take(task.holder, {task.frame, task.task.id, ResultKind::progress, first, "", 3 * task.task.effort},
+                     now);
+  }
+  run_for(100ms, none_answers);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_THAT(open_tasks(), IsEmpty());
+}
+
+TEST_F(Endings, TheSuggestedLimitDoesForAFloorOfOverFourTimesItsForecast) {
+  Ranking ranking = ranked_view->ranking();
+  for (RankedBlock& block : ranking) block.effort.fill(5e5);
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  for (HolderId holder = 0; holder < kTestHolders; ++holder)
+    scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  request(1, 100);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  request(2, delivered[0].retry_limit_ms);
+  run_for(50ms, none_answers);
+  for (const SentTask& task : open_tasks()) {
+    if (!is_floor(task)) continue;
+    const StripeMask first = task.task.stripes & -task.task.stripes;
+    const float effort = 4.4F * task.task.effort / std::popcount(task.task.stripes);
+    // Its holder reports the longer backlog too.
+    scheduler.fleet().holders()[task.holder].processor.book(Priority::urgent, 3.4 * task.task.effort / 1e7, now);
+    scheduler.take(task.holder, {task.frame, task.task.id, ResultKind::progress, first, "", effort}, now);
+  }
+  run_for(100ms, none_answers);
+  EXPECT_THAT(kinds_for(2), IsEmpty());
+}
+
+TEST_F(Endings, AFloorThatItsHoldersHandBackIsRefused) {
+  add_test_holders(scheduler.fleet(), 1e6);
+  request(1, 600);
+  add_test_holders(scheduler.fleet(), 2e4);
+  run_for(150ms, [this](const SentTask& task) {
+    scheduler.fleet().holders()[task.holder].processor = {};
+    return ResultKind::declined;
+  });
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
+TEST_F(Endings, AnEmptyViewIsNotRefusedOnASwampedFleet) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::urgent, 60, now);
+  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 0));
+  request(1, 100);
+  EXPECT_THAT(run_to_end(none_answers).ids, IsEmpty());
+  // The same, when it is ranked just before its verdict.
+  ranks = false;
+  request(2, 400);
+  run_for(125ms, none_answers);
+  scheduler.ranked(stream + 2, ranked_view, now);
+  EXPECT_EQ(run_to_end(none_answers).seq, 2);
+}
+
+TEST_F(Endings, AFloorThatIsQuickerThanItsForecastIsNotRefused) {
+  add_test_holders(scheduler.fleet(), 2.2e5);
+  request(1, 400);
+  ASSERT_THAT(sent, testing::Not(IsEmpty()));
+  const StreamId other = scheduler.open("", *this, now);
+  run_for(600ms, all_draw);
+  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
+  delivered.clear();
+  add_test_holders(scheduler.fleet(), 2.2e5);
+  request_on(other, 2, 400, 320);
+  run_for(150ms, none_answers);
+  EXPECT_THAT(kinds_for(2), ElementsAre(Received::refusal)) << "the forecast alone would have admitted it";
+}
+
+TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
+  scheduler.fleet().link.set_peak(12.5e6);
+  // While it is ranked; too late for its own limit; with a slot that would displace the other; and long after it.
+  for (const auto& [is_ranked, limit_ms] : {std::pair{false, 2000}, {true, 2000}, {true, 3000}, {true, 60'000}}) {
+    ranks = true;
+    const Time asked = now;
+    request(std::nullopt);
+    const StreamId other = scheduler.open("", *this, now);
+    ranks = is_ranked;
+    request_on(other, 1, limit_ms, 4096);
+    run_for(2200ms, none_answers);
+    const auto own = std::ranges::find(delivered, Received::final, &Received::kind);
+    ASSERT_NE(own, delivered.end());
+    EXPECT_GT(own->at - asked, 1900ms) << limit_ms;
+    scheduler.close(other);
+    delivered.clear();
+    now += 60s;
+  }
+}
+
+TEST_F(Endings, AHeavyFloorThatCanWaitDoesNotGetInteractiveFramesRefused) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  request_on(scheduler.open("", *this, now), 7, 600'000, 4096);
+  ASSERT_THAT(sent, testing::Not(IsEmpty()));
+  for (const SentTask& task : sent) EXPECT_EQ(task.task.priority, Priority::background);
+  run_for(100ms, none_answers);
+  request(1, 5000);
+  EXPECT_THAT(kinds_for(1), IsEmpty());
+}
+
+TEST_F(Endings, AHeavyFloorThatCanWaitIsRefinedOnlyOnceItIsWhole) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  request(1, 600'000);
+  run_for(500ms, none_answers);
+  EXPECT_TRUE(std::ranges::all_of(sent, is_floor));
+  run_for(10s, all_draw);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
+  EXPECT_THAT(delivered[1].manifest.levels, testing::Contains(0));
+}
+
+TEST_F(Endings, AClientFarAwayIsRefusedToo) {
+  send_time = 250ms;
+  request(1, 100);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
+TEST_F(Endings, AViewThatIsNotRankedInTimeIsRefusedWhileThatIsAllowed) {
+  ranks = false;
+  request(1, 100);
+  run_for(200ms, all_draw);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
+TEST_F(Endings, TheVerdictComesSoonerForARequestThatWasLongOnItsWay) {
+  ask_time = 80ms;
+  send_time = 120ms;
+  ranks = false;
+  request(1, 100);
+  run_for(200ms, all_draw);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_LE(delivered[0].at + ask_time, kTestStart + 150ms);
+}
+
+TEST_F(Endings, ADragIsRefusedOnceTheFleetCannotKeepUp) {
+  request(1, 1000);
+  add_test_holders(scheduler.fleet(), 1e3);
+  for (int seq = 2; seq <= 8; ++seq) {
+    run_for(100ms, none_answers);
+    request(seq, 1000);
+  }
+  EXPECT_THAT(kinds_for(8), ElementsAre(Received::refusal));
+}
+
+TEST_F(Endings, AStallOfTheGatewayDoesNotRefuseLaterFrames) {
+  next_compose_time = 30s;
+  request(std::nullopt);
+  run_for(100ms, all_draw);
+  ASSERT_GT(now, kTestStart + 30s);
+  request(1);
+  EXPECT_EQ(run_to_end(all_draw).seq, 1);
+}
+
+TEST_F(Endings, ANewViewSupersedesOneThatHasBeenShownAndCancelsItsWork) {
+  request(1);
+  run_for(400ms, only_draw(is_floor));
+  const std::vector<SentTask> old_work = open_tasks();
+  ASSERT_FALSE(old_work.empty());
+  request(2);
+  for (const SentTask& task : old_work) {
+    EXPECT_TRUE(sent[task.index].cancelled);
+    answer(task);  // It crossed the cancel on its way.
+  }
+  EXPECT_EQ(run_to_end(all_draw).seq, 2);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::superseded));
+}
+
+TEST_F(Endings, AnOutdatedViewThatHasShownNothingStillGivesItsFirstPicture) {
+  request(1);
+  run_for(20ms, none_answers);
+  request(2);
+  for (const SentTask& task : open_tasks()) EXPECT_TRUE(task.frame != sent[0].frame || is_floor(task));
+  EXPECT_EQ(run_to_end(all_draw).seq, 2);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::superseded));
+}
+
+TEST_F(Endings, AnOlderViewsPictureIsNeverShownAfterANewerOnes) {
+  request(1);
+  const FrameId older = sent.at(0).frame;
+  run_for(400ms, none_answers);
+  request(2);
+  run_for(400ms, only_draw([&](const SentTask& task) { return task.frame != older && is_floor(task); }));
+  ASSERT_THAT(kinds_for(2), ElementsAre(Received::preview));
+  run_to_end(all_draw);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::superseded));
+}
+
+TEST_F(Endings, ADragSeesPicturesInOrderAndOnlyItsLastViewIsRefined) {
+  constexpr int kViews = 40;
+  const auto draw_after_a_while = [this](const SentTask&) {
+    return (now - kTestStart) % 150ms == 0ms ? std::optional(ResultKind::drawn) : std::nullopt;
+  };
+  for (int seq = 1; seq <= kViews; ++seq) {
+    request(seq);
+    run_for(50ms, draw_after_a_while);
+  }
+  const auto is_needless = [&](const SentTask& task) { return task.frame != sent[0].frame && !is_floor(task); };
+  const auto is_of_last_view = [&](const SentTask& task) { return task.frame == sent.back().frame; };
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  for (const SentTask& task : sent) EXPECT_TRUE(is_of_last_view(task) || !is_needless(task));
+
+  const Received* shown = nullptr;
+  for (const Received& delivery : delivered) {
+    if (delivery.kind == Received::superseded) continue;
+    EXPECT_LT(delivery.at - (shown ? shown->at : kTestStart), 700ms);
+    EXPECT_TRUE(!shown || shown->seq <= delivery.seq);
+    shown = &delivery;
+  }
+  for (int seq = 1; seq <= kViews; ++seq) {
+    const std::vector<Received::Kind> kinds = kinds_for(seq);
+    ASSERT_EQ(std::ranges::count(kinds, Received::preview) + 1, kinds.size()) << seq;
+    EXPECT_NE(kinds.back(), Received::preview) << seq;
+  }
+}
+
+TEST_F(Endings, ClosingAStreamCancelsItsWorkAndSilencesIt) {
+  request(1);
+  run_for(20ms, none_answers);
+  const SentTask task = open_tasks().at(0);
+  scheduler.close(stream);
+  EXPECT_THAT(open_tasks(), IsEmpty());
+  answer(task);
+  run_for(3s, all_draw);
+  EXPECT_THAT(delivered, IsEmpty());
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,1 +1,0 @@
-dlvr_folder(holder USES composite node queue render store)

@@ -1,0 +1,1 @@
+dlvr_folder(blender USES bands node)

@@ -1,0 +1,1 @@
+dlvr_folder(drawing USES blender composite lending node queue render store)

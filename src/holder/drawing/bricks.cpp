@@ -1,0 +1,265 @@
+#include "holder/drawing/bricks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "image/render/brick.h"
+
+namespace dlvr {
+namespace {
+
+// Two of the largest bricks, and a few others. They hold no voxels that are used again, so the cache's limit is not
+// theirs.
+constexpr size_t kMostSpareBytes = 160 << 20;
+constexpr size_t kChoosersKept = 32;
+
+// Fitting a decoded brick to a transfer function takes this share of the time that decoding it would.
+constexpr double kWarmShare = 0.05;
+
+struct Decoded {
+  std::shared_ptr<const TileIndex> index;
+  TileSelection depths;
+  std::shared_ptr<const Brick> brick;
+  bool is_whole = false;
+};
+
+// A large brick that is drawn once. Its memory then goes to the spares.
+struct Passing {
+  Passing(std::shared_ptr<SpareBuffers> to, const Geometry& geometry, Voxels voxels)
+      : spares(std::move(to)), brick(geometry, std::move(voxels)) {}
+  Passing(const Passing&) = delete;
+  Passing& operator=(const Passing&) = delete;
+  ~Passing() { spares->give(std::move(brick.voxels.values)); }
+
+  std::shared_ptr<SpareBuffers> spares;
+  Brick brick;
+};
+
+ItemKey item_of(const BrickKey& key) {
+  if (key.region) return RegionKey{key.of, key.region, key.corner, key.fingerprint};
+  return BlockKey{key.of, key.corner, key.fingerprint};
+}
+
+IndexBox blocks_of(const Geometry& geometry, const BrickKey& key) {
+  return geometry.cell_around(geometry.block_at(key.corner), key.region ? region_edge(geometry.block, key.region) : 1);
+}
+
+// A task's geometry may not be the one that the copy was cut from.
+bool fits(const Job& job, const BrickKey& key, const TileIndex& index) {
+  const Geometry& geometry = job.subject->geometry;
+  return index.grid().voxels() == stored_box(geometry, blocks_of(geometry, key), key.level);
+}
+
+// Of a region, only the blocks that are drawn at this level.
+IndexBox blocks_drawn(const Job& job, const BrickKey& key) {
+  if (!key.region) return blocks_of(job.subject->geometry, key);
+  const IndexBox& all = job.task.blocks;
+  IndexBox box{all.high, all.low};
+  for (int64_t n = 0; n < all.count(); ++n) {
+    if ((*job.task.levels)[n] == key.level) box = enclosing(box, IndexBox::of(all.at(n)));
+  }
+  return box;
+}
+
+// A brick grows by a voxel at each face of the volume.
+size_t room_for(const IndexBox& box) { return size_t{1} * (box.size(0) + 2) * (box.size(1) + 2) * (box.size(2) + 2); }
+
+}  // namespace
+
+// What a fetch keeps in memory until it is drawn.
+struct BrickReader::Held {
+  std::shared_ptr<const Brick> brick;  // If the cache had one that will do.
+  std::shared_ptr<const TileSet> tiles;
+  TileSelection wanted;
+  std::vector<float> memory;  // For a brick that is to be kept, as far as it has been touched.
+};
+
+BrickReader::BrickReader(Store& store, BrickCache& brick_cache)
+    : store_(store), cache_(brick_cache), spares_(std::make_shared<SpareBuffers>(kMostSpareBytes)) {
+  store.listen([&brick_cache](const StoreChange& change) {
+    for (const BlockKey& block : change.blocks_removed) brick_cache.forget(brick_of(block, 0));
+    for (const RegionKey& region : change.regions_removed) brick_cache.forget(brick_of(region, 0));
+  });
+}
+
+std::shared_ptr<const TileChooser> BrickReader::chooser_for(const std::shared_ptr<const Subject>& subject) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [known, chooser] : recent_choosers_) {
+    if (known == subject) return chooser;
+  }
+  if (recent_choosers_.size() == kChoosersKept) recent_choosers_.pop_back();
+  return recent_choosers_.emplace_front(subject, std::make_shared<TileChooser>(subject->geometry, subject->view))
+      .second;
+}
+
+bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
+  return fetch.is_large() && cache_.wants_decoded(fetch.key, fetch.brick_bytes);
+}
+
+TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
+  if (job.is_wish || job.task.purpose == Purpose::fetch_whole) return index.everything();
+  const Task& task = job.task;
+  return chooser_for(job.subject)
+      ->choose(index, fetch.key.level, blocks_drawn(job, fetch.key),
+               {task.first_stripe, task.end_stripe, task.stripes});
+}
+
+void BrickReader::hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held) {
+  if (!held.tiles || held.tiles->shared_index() != tiles.shared_index())
+    held.wanted = choose(job, fetch, tiles.index());
+  held.tiles = std::make_shared<const TileSet>(std::move(tiles));
+}
+
+void BrickReader::take_from_cache(const Job& job, const Fetch& fetch, Held& held) {
+  const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::coded);
+  const auto cached = kept ? std::static_pointer_cast<const TileSet>(kept->data) : nullptr;
+  if (!cached || cached == held.tiles || !fits(job, fetch.key, cached->index())) return;
+  if (held.tiles) {
+    TileSet both = *held.tiles;
+    both.merge(*cached);
+    return hold(job, fetch, std::move(both), held);
+  }
+  held.tiles = cached;
+  held.wanted = choose(job, fetch, cached->index());
+}
+
+FetchState BrickReader::state_of(const Job& job, const Fetch& fetch, const Held& held) const {
+  if (held.brick) return {0, kWarmShare * fetch.brick_bytes};
+  const bool is_kept = is_worth_keeping(fetch);
+  if (job.keeps_decoded && !is_kept) return {0};
+  if (!held.tiles) return {std::nullopt, 0, is_kept};
+  const TileSet& tiles = *held.tiles;
+  const bool is_through = covers(tiles.depths(), held.wanted) && !job.keeps_decoded;
+  return {is_through ? 0 : std::max<size_t>(bytes_of(tiles.lacking(held.wanted)), 1),
+          1.0 * sizeof(float) * tiles.index().crop_to(held.wanted).count(), is_kept};
+}
+
+FetchState BrickReader::look_up(const Job& job, Fetch& fetch) {
+  const auto held = std::make_shared<Held>();
+  fetch.workspace = held;
+  if (const std::optional<Loaded> kept = cache_.find(fetch.key, BrickForm::decoded)) {
+    const auto& decoded = *static_cast<const Decoded*>(kept->data.get());
+    const auto serves = [&] {
+      return covers(decoded.depths, choose(job, fetch, *decoded.index)) &&
+             chooser_for(job.subject)->usable(*decoded.index, fetch.key.level, decoded.depths) == decoded.depths;
+    };
+    if (fits(job, fetch.key, *decoded.index) && (decoded.is_whole || (!job.is_wish && serves())))
+      held->brick = decoded.brick;
+  }
+  if (!held->brick) take_from_cache(job, fetch, *held);
+  return state_of(job, fetch, *held);
+}
+
+void BrickReader::read(ReadStep& step) {
+  const Job& job = *step.job;
+  const Fetch& fetch = *step.fetch;
+  Held& held = *static_cast<Held*>(fetch.workspace.get());
+  const ItemKey item = item_of(fetch.key);
+  take_from_cache(job, fetch, held);
+  try {
+    if (!held.tiles) {
+      TileSet tiles = store_.open_tiles(item, fetch.key.level);
+      if (!fits(job, fetch.key, tiles.index()))
+        throw Fault(FaultKind::not_found, "absent", "the copy has another geometry");
+      step.bytes =
+          tiles.depths().front() ? tiles.index().coded_bytes() : TileIndex::bytes_for(tiles.index().grid().voxels());
+      hold(job, fetch, std::move(tiles), held);
+    } else if (std::vector<TilePiece> pieces = held.tiles->lacking(held.wanted); !pieces.empty()) {
+      size_t count = 0;
+      while (count < pieces.size() && step.bytes < step.most_bytes) step.bytes += pieces[count++].size;
+      TileSet tiles = *held.tiles;
+      store_.read_tiles(item, fetch.key.level, std::span(pieces).first(count), tiles);
+      hold(job, fetch, std::move(tiles), held);
+    } else if (job.keeps_decoded) {
+      keep_decoded(job, fetch, held);
+    }
+  } catch (const Fault& fault) {
+    spdlog::debug("cannot read: {}", fault.what());
+    step.failure = failure_of(fault);
+    return;
+  }
+  if (step.bytes > 0)
+    cache_.offer(fetch.key, BrickForm::coded, {held.tiles, held.tiles->memory_bytes(), fetch.is_large()});
+  step.state = state_of(job, fetch, held);
+}
+
+TileSet BrickReader::tiles_for(const BrickKey& key, const std::function<TileSelection(const TileIndex&)>& choose) {
+  cache_.note_use(key);
+  const std::optional<Loaded> kept = cache_.find(key, BrickForm::coded);
+  TileSet tiles = kept ? *static_cast<const TileSet*>(kept->data.get()) : store_.open_tiles(item_of(key), key.level);
+  const std::vector<TilePiece> pieces = tiles.lacking(choose(tiles.index()));
+  if (kept && pieces.empty()) return tiles;
+  store_.read_tiles(item_of(key), key.level, pieces, tiles);
+  const bool is_large = sizeof(float) * tiles.index().grid().voxels().count() >= kLargeBrickBytes;
+  cache_.offer(key, BrickForm::coded, {std::make_shared<const TileSet>(tiles), tiles.memory_bytes(), is_large});
+  return tiles;
+}
+
+// Fresh memory can cost thirty times as much as decoding into it. So large bricks get theirs only while no task waits,
+// a little at each step, and the spares that tasks decode into get theirs first.
+void BrickReader::keep_decoded(const Job& job, const Fetch& fetch, Held& held) {
+  const Geometry& geometry = job.subject->geometry;
+  const TileSet& tiles = *held.tiles;
+  const IndexBox box = tiles.index().grid().voxels();
+  const size_t largest = room_for(stored_box(geometry, blocks_of(geometry, fetch.key), fetch.key.region));
+  if (spares_->stock_up(largest) || !touch_more(held.memory, room_for(box))) return;
+  Voxels voxels{fetch.key.level, box, std::move(held.memory)};
+  voxels.values.resize(box.count());
+  tiles.decode(held.wanted, box, voxels.values);
+  held.brick = make_brick(geometry, std::move(voxels));
+  offer_decoded(fetch, tiles, held.wanted, held.brick);
+}
+
+void BrickReader::offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
+                                const std::shared_ptr<const Brick>& brick) {
+  const auto decoded =
+      std::make_shared<const Decoded>(tiles.shared_index(), depths, brick, depths == tiles.index().everything());
+  cache_.offer(fetch.key, BrickForm::decoded,
+               {decoded, memory_bytes(*brick) + tiles.index().memory_bytes(), fetch.is_large()});
+}
+
+std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
+                                                      const TileSelection& wanted) {
+  Voxels voxels{level, tiles.index().crop_to(wanted), {}};
+  if (voxels.box.count() == 0) return nullptr;
+  const bool is_large = sizeof(float) * voxels.box.count() >= kLargeBrickBytes;
+  if (is_large) voxels.values = spares_->take(room_for(voxels.box));
+  voxels.values.resize(voxels.box.count());
+  tiles.decode(wanted, voxels.box, voxels.values);
+  if (!is_large) return make_brick(geometry, std::move(voxels));
+  const auto passing = std::make_shared<Passing>(spares_, geometry, std::move(voxels));
+  return {passing, &passing->brick};
+}
+
+// A small one that is to be kept gets all the tiles that are at hand, so that it serves other views too.
+std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fetch, const Held& held) {
+  if (held.brick) return held.brick;
+  const Geometry& geometry = job.subject->geometry;
+  const TileSet& tiles = *held.tiles;
+  if (tiles.index().crop_to(held.wanted).count() == 0) return nullptr;
+  const IndexBox box = tiles.index().crop_to(tiles.depths());
+  if (fetch.is_large() || !cache_.wants_decoded(fetch.key, sizeof(float) * room_for(box)))
+    return decode_once(geometry, fetch.key.level, tiles, held.wanted);
+  Voxels voxels{fetch.key.level, box, std::vector<float>(box.count())};
+  const TileSelection depths = chooser_for(job.subject)->usable(tiles.index(), fetch.key.level, tiles.depths());
+  tiles.decode(depths, box, voxels.values);
+  auto brick = make_brick(geometry, std::move(voxels));
+  offer_decoded(fetch, tiles, depths, brick);
+  return brick;
+}
+
+Scene BrickReader::scene_for(Job& job) {
+  if (job.borrowed) return {job.task.blocks, job.borrowed(job)};
+  Scene scene{job.task.blocks, std::vector<std::shared_ptr<const Brick>>(job.task.levels->size())};
+  std::array<std::shared_ptr<const Brick>, kLevels> latest;
+  auto fetch = job.fetches.begin();
+  for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
+    if (is_new) {
+      const std::shared_ptr<void> held = std::move(fetch->workspace);
+      latest[key.level] = decode(job, *fetch++, *static_cast<const Held*>(held.get()));
+    }
+    scene.bricks[offset] = latest[key.level];
+  });
+  return scene;
+}
+
+}  // namespace dlvr

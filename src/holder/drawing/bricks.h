@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "common/base/fault.h"
+#include "common/tiles/tile_chooser.h"
+#include "holder/drawing/spare_buffers.h"
+#include "holder/queue/fetcher.h"
+#include "holder/store/store.h"
+#include "image/render/caster.h"
+
+namespace dlvr {
+
+// What to tell a gateway of a Fault in a read.
+inline ResultKind failure_of(const Fault& fault) {
+  return fault.kind == FaultKind::not_found ? ResultKind::absent : ResultKind::unreadable;
+}
+
+// Takes the tiles that a job needs from the cache or the store, and decodes them into bricks. It takes out of the cache
+// what the store drops. Thread-safe.
+class BrickReader {
+ public:
+  BrickReader(Store& store, BrickCache& brick_cache);
+
+  // A LookUp.
+  FetchState look_up(const Job& job, Fetch& fetch);
+  // Fills in the step's outcome, but not its timing.
+  void read(ReadStep& step);
+  // Once all the job's fetches are loaded. It uses them up, and may throw a Fault.
+  Scene scene_for(Job& job);
+
+  // Some tiles as a brick that is not kept. Null if there are none.
+  std::shared_ptr<const Brick> decode_once(const Geometry& geometry, Level level, const TileSet& tiles,
+                                           const TileSelection& wanted);
+
+  // For lending: at least the tiles that `choose` picks, through the cache. It may wait for the disk, or throw a Fault.
+  TileSet tiles_for(const BrickKey& key, const std::function<TileSelection(const TileIndex&)>& choose);
+
+ private:
+  struct Held;
+
+  std::shared_ptr<const TileChooser> chooser_for(const std::shared_ptr<const Subject>& subject);
+  bool is_worth_keeping(const Fetch& fetch) const;
+  void keep_decoded(const Job& job, const Fetch& fetch, Held& held);
+  void offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
+                     const std::shared_ptr<const Brick>& brick);
+  TileSelection choose(const Job& job, const Fetch& fetch, const TileIndex& index);
+  void take_from_cache(const Job& job, const Fetch& fetch, Held& held);
+  void hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held);
+  FetchState state_of(const Job& job, const Fetch& fetch, const Held& held) const;
+  std::shared_ptr<const Brick> decode(const Job& job, const Fetch& fetch, const Held& held);
+
+  Store& store_;
+  BrickCache& cache_;
+  const std::shared_ptr<SpareBuffers> spares_;  // Bricks may outlive the reader.
+  std::mutex mutex_;
+  std::deque<std::pair<std::shared_ptr<const Subject>, std::shared_ptr<const TileChooser>>> recent_choosers_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,174 @@
+#include "holder/drawing/bricks.h"
+
+#include <gtest/gtest.h>
+
+#include "common/protocol/convert.h"
+#include "common/tiles/coded_level.h"
+#include "holder/store/faulty_disk.h"
+#include "image/render/brick.h"
+
+namespace dlvr {
+namespace {
+
+const Geometry kGeometry{{128, 64, 64}, 64};
+const IndexBox kFirst = IndexBox::of({0, 0, 0});
+
+// Rough, and from 1 to 2 in the lowest quarter, from 2 to 3 in the next, and so on.
+float value_at(const Index3& at) {
+  return 1 + (at[2] >> 4) + 0x1p-24F * (scramble(1 + at[0] + 200 * (at[1] + 200 * at[2])) >> 40);
+}
+
+Transfer above(double foot, double opacity = 1) {
+  return {Scale::linear, 64, {{foot, {}, 0}, {foot + 1, {1, 1, 1}, opacity}}};
+}
+
+class BrickReaderTest : public testing::Test {
+ protected:
+  BrickReaderTest() {
+    std::array<std::string, kLevels> coded;
+    NewItem item{.coded = true};
+    for (Level level = 0; level < kLevels; ++level) {
+      const IndexBox box = stored_box(kGeometry, kFirst, level);
+      std::vector<float> values(box.count());
+      for (int64_t n = 0; n < box.count(); ++n) values[n] = value_at(box.at(n));
+      item.item.checksums[level] = encode_level(box, values, coded[level]);
+      item.levels[level] = std::as_bytes(std::span(coded[level]));
+    }
+    store.put({}, kGeometry, {&item, 1}, Time(), [] {});
+    block = store.blocks().at(0);
+  }
+
+  std::shared_ptr<Job> job_for(const Transfer& transfer, Level level = 0) {
+    const View view{64, 64, {{{-300, 32, 32}}, {{0, 32, 32}}, {{0, 0, 1}}}, transfer};
+    const Task task{.blocks = kFirst,
+                    .levels = std::make_shared<const std::vector<Level>>(1, level),
+                    .fingerprints = {block.fingerprint},
+                    .stripes = ~StripeMask{0},
+                    .end_stripe = 8};
+    auto job = std::make_shared<Job>(0, 0, std::make_shared<const Subject>(TimestepKey(), geometry, view), task);
+    fetcher.provide_for(*job);
+    return job;
+  }
+
+  std::optional<ResultKind> read(const std::shared_ptr<Job>& job, const std::function<void()>& between = [] {}) {
+    for (Fetch& fetch = job->fetches.at(0); !fetch.state.is_loaded(); between()) {
+      ReadStep step = fetcher.start(job, fetch, 1e9);
+      step.most_bytes = 50'000;
+      reader.read(step);
+      fetcher.finish(step, 1e9, Time());
+      if (step.failure) return step.failure;
+    }
+    return std::nullopt;
+  }
+
+  std::shared_ptr<const Brick> use(const Transfer& transfer, Level level = 0) {
+    const std::shared_ptr<Job> job = job_for(transfer, level);
+    EXPECT_EQ(read(job), std::nullopt);
+    return reader.scene_for(*job).bricks.at(0);
+  }
+
+  uint64_t bytes_for(const Transfer& transfer) {
+    const uint64_t before = store.bytes_read();
+    use(transfer);
+    return store.bytes_read() - before;
+  }
+
+  const std::shared_ptr<FaultyDisk> disk = std::make_shared<FaultyDisk>();
+  Store store{disk, 0};
+  Geometry geometry = kGeometry;
+  BlockKey block;
+  BrickCache cache{1 << 30};
+  BrickReader reader{store, cache};
+  Fetcher fetcher{cache, std::bind_front(&BrickReader::look_up, &reader)};
+};
+
+TEST_F(BrickReaderTest, ReadsOnlyTheTilesAndLayersThatAViewNeedsAndEachOnce) {
+  EXPECT_EQ(use(above(9)), nullptr);
+  EXPECT_EQ(store.bytes_read(), TileIndex::bytes_for(stored_box(kGeometry, kFirst, 0)));
+  const uint64_t whole = store.bytes_of(block, 0, 0), faint = bytes_for(above(4.1, 0.01));
+  EXPECT_LT(faint, whole / 2);
+  EXPECT_EQ(bytes_for(above(4.1, 0.01)), 0);
+  EXPECT_GT(bytes_for(above(4.1, 100)), 0);
+  EXPECT_EQ(fetcher.totals().hits, 1);
+  const std::shared_ptr<const Brick> brick = use(above(4.1, 100));
+  EXPECT_NEAR(brick->voxels.at({5, 6, 60}), value_at({5, 6, 60}), 1e-5);
+  EXPECT_LT(brick->voxels.box.size(2), 40);
+}
+
+TEST_F(BrickReaderTest, AHotSmallBrickStaysDecodedUntilAViewNeedsMoreOfIt) {
+  for (int n = 0; n < 5; ++n) use(above(2.1), 1);
+  const std::shared_ptr<const Brick> again = use(above(2.1), 1);
+  EXPECT_EQ(use(above(2.1), 1), again);
+  EXPECT_EQ(use(above(2.2), 1), again);
+  EXPECT_NEAR(use(above(0.5), 1)->voxels.at({5, 6, 7}), value_at({5, 6, 7}), 1e-2);
+}
+
+TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAWishAndThenServesEveryView) {
+  use(above(4.1));
+  EXPECT_EQ(fetcher.next_wish(), nullptr);
+  for (int n = 0; n < 10; ++n) use(above(4.1));
+  EXPECT_EQ(cache.used_bytes(BrickForm::decoded), 0);
+  const std::shared_ptr<Job> wish = fetcher.next_wish();
+  ASSERT_NE(wish, nullptr);
+  EXPECT_EQ(read(wish), std::nullopt);
+  const std::shared_ptr<const Brick> kept = use(above(4.1));
+  EXPECT_EQ(use(above(0.5, 100)), kept);
+  EXPECT_EQ(kept->voxels.at({5, 6, 7}), value_at({5, 6, 7}));
+  EXPECT_EQ(fetcher.next_wish(), nullptr);
+}
+
+TEST_F(BrickReaderTest, CoarseTilesOfOneViewNeverShowInAnotherForWhichTheyAreClear) {
+  for (int n = 0; n < 5; ++n) use(above(0, 0.001));
+  const std::shared_ptr<const Brick> brick = use(above(3, 1000));
+  for (int64_t n = 0; n < brick->voxels.box.count(); ++n) {
+    ASSERT_FALSE(brick->voxels.values[n] > 3.0001 && brick->voxels.box.at(n)[2] < 32);
+    ASSERT_TRUE(brick->voxels.box.at(n)[2] >= 16 || std::isnan(brick->voxels.values[n]));
+  }
+}
+
+TEST_F(BrickReaderTest, NorDoThoseOfASmallBrickThatIsKeptDecoded) {
+  for (int n = 0; n < 5; ++n) use(above(0, 0.001), 1);
+  ASSERT_GT(cache.used_bytes(BrickForm::decoded), 0);
+  const std::shared_ptr<const Brick> brick = use(above(2, 1000), 1);
+  for (int64_t n = 0; n < brick->voxels.box.count(); ++n)
+    ASSERT_FALSE(brick->voxels.values[n] > 2.0001 && brick->voxels.box.at(n)[2] < 16);
+}
+
+TEST_F(BrickReaderTest, StillDrawsWhatTheCacheHasLostMeanwhile) {
+  const std::shared_ptr<Job> job = job_for(above(0));
+  EXPECT_EQ(read(job, [&] { cache.clear(); }), std::nullopt);
+  EXPECT_NEAR(reader.scene_for(*job).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
+}
+
+TEST_F(BrickReaderTest, ForgetsWhatTheStoreDropsEvenBetweenSteps) {
+  use(above(0), kCoarsest);
+  EXPECT_EQ(read(job_for(above(0)), [&] { store.drop(std::vector<ItemKey>{block}); }), ResultKind::absent);
+  EXPECT_EQ(cache.used_bytes(), 0);
+  EXPECT_EQ(store.usage().damaged_copies, 0);
+}
+
+TEST_F(BrickReaderTest, NeverServesAnotherUploadOrAnotherGeometry) {
+  use(above(0));
+  geometry.shape[1] = 65;
+  EXPECT_EQ(read(job_for(above(0))), ResultKind::absent);
+  geometry = kGeometry;
+  ++block.fingerprint;
+  EXPECT_EQ(read(job_for(above(0))), ResultKind::absent);
+}
+
+TEST_F(BrickReaderTest, AFailingDiskIsNotAnAbsentCopy) {
+  disk->fail_reads(2, EMFILE);
+  EXPECT_EQ(read(job_for(above(0))), ResultKind::unreadable);
+  EXPECT_EQ(read(job_for(above(0))), std::nullopt);
+}
+
+TEST_F(BrickReaderTest, DamageInATileIsFoundAndTheCopyIsNoLongerListed) {
+  for (const std::string& name : disk->list()) {
+    if (is_pack_name(name)) disk->open(name, OpenMode::update)->write(5000, std::as_bytes(std::span("rot")));
+  }
+  EXPECT_EQ(read(job_for(above(0))), ResultKind::absent);
+  EXPECT_FALSE(store.has(block));
+}
+
+}  // namespace
+}  // namespace dlvr

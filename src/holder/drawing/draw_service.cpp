@@ -1,0 +1,266 @@
+#include "holder/drawing/draw_service.h"
+
+#include <boost/asio/post.hpp>
+#include <spdlog/spdlog.h>
+
+#include "common/base/machine.h"
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+constexpr double kMostFillerBytes = 1 << 20, kMostFillerSeconds = 0.2;
+
+// Read costs change slowly, and are most of a message. From 600 holders they would take a tenth of 100 Mbit/s.
+constexpr Duration kReadCostsLast = std::chrono::milliseconds(800);
+
+// A review takes a pass over the queue, so a long queue is reviewed seldom.
+constexpr Duration kReviewPausePerTask = std::chrono::microseconds(20),
+                   kShortestReviewPause = std::chrono::milliseconds(2);
+
+// A connection stays in `gateways_` until its work is cancelled, so its address is not used again before that.
+Requester requester_of(const ConnectionPtr& connection) { return reinterpret_cast<uintptr_t>(connection.get()); }
+
+// Unique enough to take back a task's unsent answers by.
+SendTag tag_of(FrameId frame, TaskId task) { return (frame << 24) + task + 1; }
+
+// The holder's own record, which manifests' events can be held against. A task's time is what the gateway could
+// have expected of an idle holder.
+void log_tasks(const std::string& gateway, const Order& order, const HolderLoad& load) {
+  for (const Task& task : order.tasks) {
+    std::string blocks;
+    for (int64_t n = 0; n < task.blocks.count(); ++n) {
+      const int level = (*task.levels)[n];
+      if (level != kMissing)
+        blocks += fmt::format(" {}@{}", order.subject->geometry.block_id(task.blocks.at(n)), level);
+    }
+    spdlog::debug("asked {} frame {} task {} of {:.0f} ms within {} ms timestep {}:{}", gateway, order.frame, task.id,
+                  1000 * task.effort / std::max({load.speed, load.usual_speed, 1.0}),
+                  task.time_left / std::chrono::milliseconds(1), order.subject->timestep.timestep, blocks);
+  }
+}
+
+wire::Regions to_message(std::span<const RegionKey> added, std::span<const RegionKey> removed) {
+  wire::Regions message;
+  for (const RegionKey& key : added) *message.add_added() = to_wire(key);
+  for (const RegionKey& key : removed) *message.add_removed() = to_wire(key);
+  return message;
+}
+
+}  // namespace
+
+DrawService::DrawService(Node& node, Store& store)
+    : node_(node),
+      store_(store),
+      brick_cache_(node.config().holder.cache_mb << 20),
+      throttle_(node.config().injected.slowdown, node.fault_slowdown()),
+      draw_threads_(usable_cores(), brick_cache_, bricks_, throttle_, [this] { send_answers_soon(); }),
+      uplink_(node.endpoint(), draw_threads_),
+      bands_(node, std::bind_front(&DrawThreads::run_ahead, &draw_threads_)),
+      part_router_(node, bands_) {
+  add_routes(node.router());
+  add_metrics(node.metrics());
+  node.endpoint().on_accept([this](const ConnectionPtr& connection) {
+    if (connection->peer().role == Role::gateway) welcome(connection);
+  });
+  store.listen([this](const StoreChange& change) {
+    if (change.regions_added.empty() && change.regions_removed.empty()) return;
+    asio::post(node_.loop(), [this, change] { announce(change); });
+  });
+  warm(store.regions());
+  spawn(node.loop(), beat());
+}
+
+DrawService::Told::Told(HolderLoad measured) : whole(to_wire(measured)), load(whole) {
+  load.clear_reads();
+  measured.bricks.sort();
+  bricks = std::make_shared<const LargeBricks>(std::move(measured.bricks));
+}
+
+// They leave in the same write as what follows them.
+void DrawService::tell_bricks(Gateway& gateway, const Told& told) {
+  if (const std::optional<wire::Bricks> change = gateway.bricks.change_to(told.bricks))
+    gateway.connection->send(*change);
+  gateway.last_told = Clock::now();
+}
+
+void DrawService::tell_load(Gateway& gateway, const Told& told) {
+  tell_bricks(gateway, told);
+  const bool is_due = gateway.last_told >= gateway.read_costs_due;
+  if (is_due) gateway.read_costs_due = gateway.last_told + kReadCostsLast;
+  gateway.connection->send(is_due ? told.whole : told.load);
+}
+
+HolderLoad DrawService::load() {
+  return draw_threads_.with_queue([](DrawQueue& queue) { return queue.load(); });
+}
+
+void DrawService::add_routes(Router& router) {
+  router.on<wire::Order>({Role::gateway}, [this](Incoming<wire::Order> in) { take_order(in.from, in.message); });
+  router.on<wire::Cancel>({Role::gateway}, [this](Incoming<wire::Cancel> in) { cancel(in.from, in.message); });
+  router.serve<wire::Filler, wire::Filler>(
+      {Role::gateway}, [this](Incoming<wire::Filler> in) -> Async<Parcel<wire::Filler>> {
+        const double link = node_.endpoint().uplink_bytes_per_s();
+        const double most = link > 0 ? std::min(kMostFillerSeconds * link, kMostFillerBytes) : kMostFillerBytes;
+        Parcel<wire::Filler> reply;
+        reply.attachment = Attachment::of(std::string(std::min<size_t>(in.message.bytes(), most), 0));
+        co_return reply;
+      });
+}
+
+void DrawService::add_metrics(Metrics& metrics) {
+  const auto totals = [this] { return draw_threads_.with_queue([](DrawQueue& queue) { return queue.totals(); }); };
+  metrics.gauge("dlvr_holder_speed", "Effort a second, just now.", [this] { return load().speed; });
+  metrics.gauge("dlvr_holder_cores", "The cores that its threads get, as measured.",
+                [this] { return draw_threads_.cores(); });
+  metrics.gauge("dlvr_holder_link_bytes_per_second", "What it can send, as measured.",
+                [this] { return node_.endpoint().uplink_bytes_per_s(); });
+  metrics.gauge("dlvr_holder_unsent_bytes", "Results that wait for the link.",
+                [this] { return uplink_.unsent_bytes(); });
+  metrics.gauge("dlvr_holder_backlog_seconds", "Queued drawing.", [this] { return load().backlog_s.back(); });
+  metrics.gauge("dlvr_holder_cache_bytes", "Voxels kept in memory.", [this] { return brick_cache_.used_bytes(); });
+  metrics.gauge("dlvr_holder_cache_decoded_bytes", "Those of them that are ready to be drawn.",
+                [this] { return brick_cache_.used_bytes(BrickForm::decoded); });
+  const auto fetches = [this] {
+    return draw_threads_.with_queue([](DrawQueue& queue) { return queue.fetch_totals(); });
+  };
+  metrics.gauge("dlvr_holder_cache_hits", "Bricks that tasks found in memory.", [=] { return fetches().hits; });
+  metrics.gauge("dlvr_holder_cache_misses", "Bricks that took the disk.", [=] { return fetches().misses; });
+  metrics.gauge("dlvr_holder_read_bytes", "Read from the disk since the start.",
+                [this] { return store_.bytes_read(); });
+  metrics.gauge("dlvr_holder_disk_backlog_seconds", "Queued reading.", [this] { return load().read_backlog_s.back(); });
+  metrics.gauge("dlvr_holder_effort_answered", "Effort drawn and sent.", [=] { return totals().answered; });
+  metrics.gauge("dlvr_holder_effort_cancelled", "Effort drawn in vain.", [=] { return totals().cancelled; });
+  metrics.gauge("dlvr_holder_tasks_declined", "Tasks handed back for lack of time.",
+                [=] { return totals().tasks_declined; });
+}
+
+void DrawService::welcome(const ConnectionPtr& connection) {
+  const Requester requester = requester_of(connection);
+  gateways_[requester] = {connection, {}, Clock::now()};
+  connection->on_close([this, requester] {
+    draw_threads_.with_queue([&](DrawQueue& queue) { queue.cancel_all(requester); });
+    send_answers();
+    gateways_.erase(requester);
+  });
+  connection->send(to_message(store_.regions(), {}));
+  tell_load(gateways_[requester], Told(load()));
+  uplink_.add(requester, connection);
+}
+
+void DrawService::take_order(const ConnectionPtr& from, const wire::Order& message) {
+  const auto gateway = gateways_.find(requester_of(from));
+  if (gateway == gateways_.end()) return;
+  Order order = gateway->second.decoder.decode(message);
+  if (spdlog::should_log(spdlog::level::debug)) log_tasks(from->peer().name, order, load());
+  uplink_.make_way();
+  std::vector<std::shared_ptr<Job>> borrowing;
+  const size_t queued = draw_threads_.with_queue([&](DrawQueue& queue) {
+    queue.enqueue(gateway->first, std::move(order), Clock::now());
+    borrowing = queue.take_borrowing_jobs();
+    return queue.size();
+  });
+  for (std::shared_ptr<Job>& job : borrowing) spawn(node_.loop(), borrow_for(std::move(job)));
+  if (!std::exchange(review_due_, true))
+    spawn(node_.loop(), review_orders(queued * kReviewPausePerTask, gateway->first));
+}
+
+// Hands back what new orders have made late, and tells the other gateways of the load.
+Async<> DrawService::review_orders(Duration pause, Requester first) {
+  if (pause > kShortestReviewPause) co_await sleep_for(pause);
+  review_due_ = false;
+  decline_late();
+  const HolderLoad load_now = load();
+  if (!news_.is_news(load_now, gateways_.size(), Clock::now())) co_return;
+  const Told news(load_now);
+  for (auto& [requester, other] : gateways_) {
+    if (requester != first) tell_load(other, news);
+  }
+}
+
+Async<> DrawService::borrow_for(std::shared_ptr<Job> job) {
+  if (job->task.purpose != Purpose::draw) co_return co_await borrower_.fetch_ahead(job);
+  MakeBricks borrowed = co_await borrower_.borrow(job);
+  draw_threads_.with_queue([&](DrawQueue& queue) { queue.finish_loan(job, std::move(borrowed)); });
+  decline_late();
+}
+
+void DrawService::decline_late() {
+  uplink_.update();
+  draw_threads_.with_queue([](DrawQueue& queue) { queue.decline_late(Clock::now()); });
+  send_answers();
+}
+
+void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message) {
+  const std::span<const TaskId> tasks(message.tasks().data(), message.tasks_size());
+  draw_threads_.with_queue([&](DrawQueue& queue) { queue.cancel(requester_of(from), message.frame(), tasks); });
+  if (from->unsent_bytes(Lane::frame) == 0) return;
+  for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
+}
+
+void DrawService::warm(std::span<const RegionKey> regions) {
+  draw_threads_.with_queue([&](DrawQueue& queue) {
+    for (const RegionKey& region : regions) {
+      if (const std::optional<Geometry> geometry = store_.geometry_of(region)) queue.wish_for(*geometry, region);
+    }
+  });
+}
+
+void DrawService::announce(const StoreChange& change) {
+  warm(change.regions_added);
+  const wire::Regions message = to_message(change.regions_added, change.regions_removed);
+  for (const auto& [requester, gateway] : gateways_) gateway.connection->send(message);
+}
+
+void DrawService::send_answers_soon() {
+  if (answers_posted_.exchange(true)) return;
+  asio::post(node_.loop(), [this] {
+    answers_posted_ = false;
+    send_answers();
+  });
+}
+
+void DrawService::send_answers() {
+  std::vector<QueueAnswer> answers = draw_threads_.with_queue([](DrawQueue& queue) { return queue.take_answers(); });
+  if (answers.empty()) return;
+  uplink_.update();
+  HolderLoad load_after = load();
+  for (const QueueAnswer& answer : answers) load_after.unsent_bytes += answer.result.packed.size();
+  const Told told(std::move(load_after));
+  std::map<Requester, std::vector<TaskResult>> results;
+  for (QueueAnswer& answer : answers) {
+    const auto gateway = gateways_.find(answer.requester);
+    if (gateway == gateways_.end()) continue;
+    if (answer.result.kind != ResultKind::progress && answer.result.kind != ResultKind::drawn) {
+      spdlog::debug("{} {} frame {} task {}", answer.result.kind == ResultKind::declined ? "declined" : "absent",
+                    gateway->second.connection->peer().name, answer.result.frame, answer.result.task);
+    }
+    part_router_.divert(gateway->second.connection, answer.result);
+    results[answer.requester].push_back(std::move(answer.result));
+  }
+  for (auto& [requester, own] : results) {
+    Gateway& gateway = gateways_.at(requester);
+    tell_bricks(gateway, told);
+    for (const wire::Report& report : to_reports(std::move(own), told.load, Clock::now())) {
+      const SendTag tag = report.results_size() == 1 ? tag_of(report.results(0).frame(), report.results(0).task()) : 0;
+      gateway.connection->send(report, Lane::frame, {}, tag);
+    }
+  }
+  uplink_.update();
+}
+
+Async<void> DrawService::beat() {
+  while (true) {
+    co_await sleep_for(kHeartbeat);
+    decline_late();
+    co_await asio::post(node_.loop(), asio::use_awaitable);  // Connections write in the loop's next turn.
+    const Throttle::Exemption exemption(throttle_);
+    const Told told(load());
+    for (auto& [requester, gateway] : gateways_) {
+      if (Clock::now() > std::min(gateway.last_told + kHeartbeat / 2, gateway.read_costs_due)) tell_load(gateway, told);
+    }
+    co_await asio::post(node_.loop(), asio::use_awaitable);
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "common/node/node.h"
+#include "common/protocol/report_wire.h"
+#include "holder/blender/part_router.h"
+#include "holder/drawing/uplink_watch.h"
+#include "holder/lending/borrower.h"
+#include "holder/lending/own_tiles.h"
+#include "holder/queue/load_news.h"
+
+namespace dlvr {
+
+// A holder's side of frames: takes gateways' orders and cancels, and sends them partial images, heartbeats and news of
+// its regions.
+class DrawService {
+ public:
+  DrawService(Node& node, Store& store);
+
+  // See DrawThreads::give_way.
+  void give_way() { draw_threads_.give_way(); }
+  HolderLoad load();
+
+ private:
+  struct Gateway {
+    ConnectionPtr connection;
+    OrderDecoder decoder;
+    Time last_told;
+    BrickLists bricks;
+    Time read_costs_due;
+  };
+
+  // A load as it is sent.
+  struct Told {
+    explicit Told(HolderLoad measured);
+    wire::Load whole, load;  // With its read costs, and without.
+    std::shared_ptr<const LargeBricks> bricks;
+  };
+
+  static void tell_bricks(Gateway& gateway, const Told& told);
+  static void tell_load(Gateway& gateway, const Told& told);
+  void add_routes(Router& router);
+  void add_metrics(Metrics& metrics);
+  void welcome(const ConnectionPtr& connection);
+  void take_order(const ConnectionPtr& from, const wire::Order& message);
+  Async<> review_orders(Duration pause, Requester first);
+  Async<> borrow_for(std::shared_ptr<Job> job);
+  void decline_late();
+  void cancel(const ConnectionPtr& from, const wire::Cancel& message);
+  void announce(const StoreChange& change);
+  void warm(std::span<const RegionKey> regions);
+  void send_answers_soon();
+  void send_answers();
+  Async<void> beat();
+
+  Node& node_;
+  Store& store_;
+  std::map<Requester, Gateway> gateways_;
+  LoadNews news_;
+  bool review_due_ = false;
+  std::atomic<bool> answers_posted_ = false;
+  BrickCache brick_cache_;
+  BrickReader bricks_{store_, brick_cache_};
+  Throttle throttle_;
+  DrawThreads draw_threads_;
+  UplinkWatch uplink_;
+  BandService bands_;
+  PartRouter part_router_;
+  BorrowedTiles borrowed_{brick_cache_};
+  LendingService lending_{node_, borrowed_, own_tiles(store_, std::bind_front(&BrickReader::tiles_for, &bricks_)),
+                          [this] { throttle_.pace(std::chrono::milliseconds(50)); }};
+  Borrower borrower_{node_.endpoint(), borrowed_, lending_, std::bind_front(&BrickReader::decode_once, &bricks_)};
+};
+
+}  // namespace dlvr

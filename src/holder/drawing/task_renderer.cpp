@@ -1,0 +1,115 @@
+#include "holder/drawing/task_renderer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "common/base/fault.h"
+#include "common/base/hash.h"
+#include "common/volume/effort.h"
+#include "image/composite/codec.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kOpticsKept = 24;
+
+double draw_and_pack(const Caster& caster, int index, const Job& job, std::string& packed) {
+  thread_local Stripe stripe;
+  const double effort = caster.draw(index, job.cancelled, stripe);
+  if (job.cancelled || stripe.quads.empty()) return effort;
+  const bool thrifty = job.task.thrifty;
+  pack_stripe(stripe, thrifty ? Packing::thrifty : Packing::quick, job.subject->geometry.block_id(job.task.blocks.low),
+              packed);
+  return effort + (thrifty ? kEffortPerThriftyPixel : kEffortPerPixel) * kQuadPixels * stripe.quads.size();
+}
+
+// One block of smooth waves, seen from a corner.
+struct ProbeScene {
+  static constexpr int kSide = 32, kPixels = 64;
+
+  static Subject make_subject() {
+    const Transfer transfer{Scale::linear, kSide, {{-3, {0, 0, 1}, 0.1}, {0, {0, 1, 0}, 1}, {3, {1, 0, 0}, 0.5}}};
+    const Camera camera{{{90, 60, 70}}, {{16, 16, 16}}, {{0, 0, 1}}};
+    return {{}, {{kSide, kSide, kSide}, kSide}, {kPixels, kPixels, camera, transfer}};
+  }
+
+  static Scene make_scene(const Geometry& geometry) {
+    Voxels voxels{0, geometry.voxels_of(geometry.grid()), {}};
+    std::array<float, kSide> wave{};
+    for (int n = 0; n < kSide; ++n) wave[n] = std::sin(0.7F * n);
+    for (const float z : wave) {
+      for (const float y : wave) {
+        for (const float x : wave) voxels.values.push_back(x + y + z);
+      }
+    }
+    return {geometry.grid(), {make_brick(geometry, std::move(voxels))}};
+  }
+
+  Job job{.subject = std::make_shared<const Subject>(make_subject())};
+  const Subject& subject = *job.subject;
+  Caster caster{subject.geometry, subject.view, make_optics(subject.view.transfer), make_scene(subject.geometry)};
+};
+
+}  // namespace
+
+struct TaskRenderer::Workspace {
+  std::once_flag prepared;
+  std::optional<Caster> caster;
+  std::optional<ResultKind> failure;  // Why there is no caster.
+};
+
+TaskRenderer::Workspace& TaskRenderer::workspace_of(Job& job) {
+  const std::scoped_lock lock(mutex_);
+  if (!job.workspace) job.workspace = std::make_shared<Workspace>();
+  return *static_cast<Workspace*>(job.workspace.get());
+}
+
+std::shared_ptr<const Optics> TaskRenderer::optics_for(const Transfer& transfer) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [known, optics] : recent_optics_) {
+    if (known == transfer) return optics;
+  }
+  if (recent_optics_.size() == kOpticsKept) recent_optics_.pop_back();
+  return recent_optics_.emplace_front(transfer, make_optics(transfer)).second;
+}
+
+void TaskRenderer::prepare(Slice& slice) {
+  Job& job = *slice.job;
+  if (job.cancelled) return;
+  Workspace& workspace = workspace_of(job);
+  std::call_once(workspace.prepared, [&] {
+    const Subject& subject = *job.subject;
+    try {
+      workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer),
+                               bricks_.scene_for(job));
+    } catch (const Fault& fault) {
+      spdlog::debug("cannot draw: {}", fault.what());
+      workspace.failure = failure_of(fault);
+    }
+  });
+  slice.failure = workspace.failure;
+}
+
+void TaskRenderer::draw(Slice& slice) {
+  Job& job = *slice.job;
+  if (job.cancelled || slice.failure) return;
+  const Caster& caster = *workspace_of(job).caster;
+  for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
+    if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, index, job, slice.packed);
+  }
+  // The next slice of the turn can then read into the same memory.
+  if (slice.stripes == job.task.stripes) job.workspace.reset();
+}
+
+double TaskRenderer::probe() {
+  static const ProbeScene scene;
+  std::string packed;
+  double effort = 0;
+  for (int index = 0; index < stripe_count(ProbeScene::kPixels); ++index) {
+    effort += draw_and_pack(scene.caster, index, scene.job, packed);
+  }
+  return effort;
+}
+
+}  // namespace dlvr

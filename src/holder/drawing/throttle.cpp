@@ -1,0 +1,41 @@
+#include "holder/drawing/throttle.h"
+
+#include <algorithm>
+#include <ctime>
+#include <thread>
+
+namespace dlvr {
+namespace {
+
+// It makes up for waking so much too late, and no more. A holder that had waited long for a core would otherwise run at
+// full speed afterwards, and measure that.
+constexpr Duration kLongestOversleep = std::chrono::microseconds(500);
+
+}  // namespace
+
+Time Throttle::charge(bool rested) {
+  const std::scoped_lock lock(mutex_);
+  const Duration used = std::max(process_cpu_time() - charged_cpu_, Duration::zero());
+  charged_cpu_ += used;
+  const Time now = Clock::now();
+  if (slowdown_ == 0 && further_ == 1) return paid_until_ = now;
+  paid_until_ += from_seconds(to_seconds(used) * std::max(slowdown_, 1.0) * further_);
+  paid_until_ = std::max(paid_until_, rested ? now : now - kLongestOversleep);
+  return paid_until_;
+}
+
+Throttle::Exemption::Exemption(Throttle& throttle) : throttle_(throttle), start_(cpu_time(CLOCK_THREAD_CPUTIME_ID)) {}
+
+Throttle::Exemption::~Exemption() {
+  const Duration used = cpu_time(CLOCK_THREAD_CPUTIME_ID) - start_;
+  const std::scoped_lock lock(throttle_.mutex_);
+  // What another thread has already paid for is not given back, or its next work would be free.
+  const Duration unpaid = std::max(throttle_.process_cpu_time() - throttle_.charged_cpu_, Duration::zero());
+  throttle_.exempt_cpu_ = throttle_.exempt_cpu_.load() + std::min(used, unpaid);
+}
+
+void Throttle::resume() { charge(true); }
+
+void Throttle::pace(Duration leeway) { std::this_thread::sleep_until(charge(false) - leeway); }
+
+}  // namespace dlvr

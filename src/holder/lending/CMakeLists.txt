@@ -1,0 +1,1 @@
+dlvr_folder(lending USES node queue render store tiles)

@@ -1,0 +1,46 @@
+#include "holder/queue/disk_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+// How much reading each of the measurements remembers.
+constexpr double kRecentSeconds = 0.4, kUsualSeconds = 10;
+
+// A read that waits longer has met a stall, which says little of what is usual.
+constexpr double kLongestUsualWaitSeconds = 0.25;
+constexpr Duration kRest = std::chrono::seconds(3);
+
+// Up to this size, a read that seeks tells of the seek. Any other tells of the bytes.
+constexpr size_t kShortReadBytes = 200 << 10;
+
+}  // namespace
+
+void DiskMeter::Cost::add(double count, double wait_s, double seconds) {
+  const auto fade = [&](Sums& sums, double wait, double keep) {
+    sums = {keep * sums.count + count, keep * sums.seconds + wait};
+  };
+  fade(recent, wait_s, std::exp(-seconds / kRecentSeconds));
+  fade(usual, std::min(wait_s, kLongestUsualWaitSeconds),
+       std::exp(-std::min(seconds, kLongestUsualWaitSeconds) / kUsualSeconds));
+}
+
+void DiskMeter::read(size_t bytes, bool seeks, double wait_s, double seconds, Time now) {
+  if (bytes == 0) return;
+  last_read_ = now;
+  if (seeks && bytes <= kShortReadBytes) {
+    seeks_.add(1, std::max(wait_s - seconds_for(bytes, 0), 0.0), seconds);
+  } else {
+    bytes_.add(bytes, std::max(wait_s - seconds_for(0, seeks), 0.0), seconds);
+  }
+}
+
+void DiskMeter::note_time(Time now) {
+  if (now <= last_read_ + kRest) return;
+  bytes_.recent = {kByteGuess.count, kByteGuess.count * bytes_.usual.mean()};
+  seeks_.recent = {kSeekGuess.count, kSeekGuess.count * seeks_.usual.mean()};
+}
+
+}  // namespace dlvr

@@ -1,0 +1,408 @@
+#include "holder/queue/draw_queue.h"
+
+#include <algorithm>
+#include <bit>
+#include <unordered_set>
+
+namespace dlvr {
+namespace {
+
+// Waking up and answering cost as much as a small task, so a turn is as long as urgent work can bear to wait.
+// Several threads take shorter turns, so that a small order still reaches them all.
+constexpr double kTurnSeconds = 0.05, kSharedTurnSeconds = 0.002;
+
+// A long task sends its stripes as it goes, so that its link works while it draws.
+constexpr size_t kProgressBytes = 48 << 10;
+
+// Drawing runs only so far ahead of the link, so that an urgent result never waits long, and memory is bounded.
+constexpr double kMostUnsentSeconds = 0.1, kLeastUnsentLimit = 64 << 10, kGreatestUnsentLimit = 8 << 20;
+
+// Finding a task's bricks takes as long as decoding this much. Tiny ones would otherwise make decoding seem slow.
+constexpr double kDecodedBytesPerTask = 64 << 10;
+
+// The gateway's estimate weighs as much as this many bits of the stripe mask that were really drawn.
+constexpr double kEstimateWeight = 1.5;
+
+StripeMask lowest_bits(StripeMask mask, int count) {
+  StripeMask rest = mask;
+  for (; count > 0 && rest; --count) rest &= rest - 1;
+  return mask ^ rest;
+}
+
+bool begins_its_task(const Slice& slice) { return slice.stripes & lowest_bits(slice.job->task.stripes, 1); }
+
+}  // namespace
+
+double Turn::effort() const {
+  double sum = 0;
+  for (const Slice& slice : slices) sum += slice.effort + (begins_its_task(slice) ? kEffortPerTask : 0);
+  return sum;
+}
+
+double DrawQueue::Entry::per_bit(double expected, double done) const {
+  const int bits = std::popcount(job->task.stripes), bits_done = bits - std::popcount(waiting | running);
+  // The first and last stripes of a box are its thinnest, so early ones are little evidence of a low figure.
+  const double weight = kEstimateWeight + (done * bits < expected * bits_done ? bits / 4.0 : 0);
+  return (weight * expected / bits + done) / (weight + bits_done);
+}
+
+double DrawQueue::Entry::bytes_left() const {
+  return std::popcount(waiting | running) * bytes_per_bit() + unsent.packed.size();
+}
+
+bool DrawQueue::Entry::is_loaded() const {
+  if (!job->task.lenders.empty()) return job->borrowed != nullptr;
+  return unloaded.empty();
+}
+
+// When the disk, the processor and the link will be through with a run of entries, in seconds from now. They work side
+// by side, but reading takes some of the processor too.
+class DrawQueue::Forecast {
+ public:
+  struct Ends {
+    double disk_s = 0, processor_s = 0;
+    double bytes = 0;   // Of the results that have not been handed to the link.
+    double cold_s = 0;  // The drawing of the last entry that had to wait for the disk.
+    double last_s = 0;  // The drawing of the last entry.
+  };
+
+  explicit Forecast(const DrawQueue& queue) : queue_(queue) {}
+
+  Ends with(const Entry& entry) const {
+    const Fetcher& fetcher = queue_.fetcher_;
+    const double speed = queue_.speed(), drawing_s = queue_.seconds_left(entry);
+    Ends ends = ends_;
+    ends.processor_s += drawing_s;
+    for (const Fetch* fetch : entry.unloaded) {
+      if (fetch->is_large() && counted_.contains(tag_of(fetch->key))) continue;
+      const double processor_s = speed > 0 ? fetcher.reading_effort(*fetch) / speed : 0;
+      ends.disk_s += fetcher.disk_seconds(*fetch) + processor_s;
+      ends.processor_s += processor_s / queue_.threads_;
+    }
+    ends.last_s = ends.processor_s;
+    ends.bytes += entry.bytes_left();
+    if (entry.is_loaded()) return ends;
+    ends.cold_s = std::max(ends.cold_s, ends.disk_s) + drawing_s;
+    ends.last_s = std::max(ends.last_s, ends.cold_s);
+    return ends;
+  }
+
+  // When its last bytes will have left.
+  double delivery_s(const Entry& entry, const Ends& ends) const {
+    const Uplink& uplink = queue_.uplink_;
+    if (uplink.bytes_per_s == 0) return ends.last_s;
+    const double last_bytes = std::min<double>(entry.bytes_left(), kProgressBytes);
+    return std::max(ends.last_s + last_bytes / uplink.bytes_per_s,
+                    (uplink.unsent_bytes + ends.bytes) / uplink.bytes_per_s);
+  }
+
+  void accept(const Entry& entry, const Ends& ends) {
+    ends_ = ends;
+    for (const Fetch* fetch : entry.unloaded) {
+      if (fetch->is_large()) counted_.insert(tag_of(fetch->key));
+    }
+  }
+
+  // The large bricks that the accepted entries wait for.
+  const std::unordered_set<BrickTag>& coming() const { return counted_; }
+
+ private:
+  const DrawQueue& queue_;
+  Ends ends_;
+  std::unordered_set<BrickTag> counted_;
+};
+
+void DrawQueue::add(Requester requester, Order order, Time now) {
+  enqueue(requester, std::move(order), now);
+  decline_late(now);
+}
+
+void DrawQueue::enqueue(Requester requester, Order order, Time now) {
+  for (Task& task : order.tasks) insert(requester, order, std::move(task), now);
+}
+
+void DrawQueue::insert(Requester requester, const Order& order, Task task, Time now) {
+  if (task.priority == Priority::pressing) task.priority = Priority::normal;
+  Entry entry{.job = std::make_shared<Job>(requester, order.frame, order.subject, std::move(task))};
+  entry.deadline = now + entry.job->task.time_left;
+  entry.waiting = entry.job->task.stripes;
+  if (entry.job->task.lenders.empty()) {
+    fetcher_.provide_for(*entry.job);
+  } else {
+    borrowing_.push_back(entry.job);
+    if (entry.job->task.purpose != Purpose::draw) return;
+  }
+  for (Fetch& fetch : entry.job->fetches) {
+    if (!fetch.state.is_loaded()) entry.unloaded.push_back(&fetch);
+    if (fetch.state.is_loaded()) entry.decoded_bytes += fetch.state.decoded_bytes;
+  }
+  if (entry.job->task.purpose != Purpose::draw) {
+    if (entry.unloaded.empty()) return;
+    entry.waiting = 0;
+  }
+  // A backup that must first read a fine brick would keep other frames' floors from the disk.
+  const auto is_fine = [](const Fetch* fetch) { return fetch->is_large() && fetch->key.level < kCoarsest; };
+  entry.yields_to_floors = entry.job->task.priority == Priority::urgent && std::ranges::any_of(entry.unloaded, is_fine);
+  const auto rank = [](const Entry& e) { return std::tuple(e.job->task.priority, e.yields_to_floors, e.deadline); };
+  auto place = entries_.end();
+  while (place != entries_.begin() && rank(entry) < rank(*std::prev(place))) --place;
+  entries_.insert(place, std::move(entry));
+}
+
+void DrawQueue::finish_loan(const std::shared_ptr<Job>& job, MakeBricks borrowed) {
+  const auto entry = std::ranges::find(entries_, job, &Entry::job);
+  if (entry == entries_.end()) return;
+  job->borrowed = std::move(borrowed);
+  if (job->borrowed) return;
+  answer(*entry, ResultKind::declined);
+  drop(entry);
+}
+
+double DrawQueue::set_up_effort(const Entry& entry) const {
+  if (entry.waiting != entry.job->task.stripes) return 0;
+  double bytes = kDecodedBytesPerTask + entry.decoded_bytes;
+  for (const Fetch* fetch : entry.unloaded) bytes += fetch->state.decoded_bytes;
+  return kEffortPerTask + (entry.job->fetches.empty() ? 0 : fetcher_.decoding_effort(bytes));
+}
+
+double DrawQueue::seconds_left(const Entry& entry) const {
+  if (speed() == 0) return 0;
+  const double bits = std::popcount(entry.waiting) + 0.5 * std::popcount(entry.running);
+  return (bits * entry.effort_per_bit() + set_up_effort(entry)) / speed() / threads_;
+}
+
+// Work that has been accepted gives way only to urgent work. Otherwise one late task's second try would make the next
+// task late, and so on for as long as the holder is busy.
+void DrawQueue::decline_late(Time now) {
+  reviewed_ = now;
+  fetcher_.note_time(now);
+  while (!decline_late_once(now)) {
+  }
+  for (Entry& entry : entries_) entry.is_accepted = true;
+}
+
+// Gives false if it has handed back a new task that made an accepted one late, and must begin again.
+bool DrawQueue::decline_late_once(Time now) {
+  const auto decline = [this](Entries::iterator entry) {
+    ++totals_.tasks_declined;
+    answer(*entry, ResultKind::declined);
+    return drop(entry);
+  };
+  Forecast with_all(*this), without_new(*this);
+  std::optional<Entries::iterator> last_new;
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    if (entry->job->task.purpose != Purpose::draw) {
+      entry = now < entry->deadline ? std::next(entry) : drop(entry);
+      continue;
+    }
+    const auto is_in_time = [&](const Forecast& forecast) {
+      return forecast.delivery_s(*entry, forecast.with(*entry)) <= to_seconds(entry->deadline - now);
+    };
+    const bool is_normal = entry->job->task.priority == Priority::normal;
+    if (entry->waiting && !is_in_time(with_all)) {
+      if (last_new && is_normal && entry->is_accepted && is_in_time(without_new)) {
+        decline(*last_new);
+        return false;
+      }
+      entry = decline(entry);
+      continue;
+    }
+    with_all.accept(*entry, with_all.with(*entry));
+    if (is_normal && !entry->is_accepted && entry->waiting) {
+      last_new = entry;
+    } else {
+      without_new.accept(*entry, without_new.with(*entry));
+    }
+    ++entry;
+  }
+  return true;
+}
+
+void DrawQueue::cancel(Requester requester, FrameId frame, std::span<const TaskId> tasks) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    const Job& job = *entry->job;
+    const bool named =
+        job.requester == requester && job.frame == frame && std::ranges::find(tasks, job.task.id) != tasks.end();
+    entry = named ? drop(entry) : std::next(entry);
+  }
+}
+
+void DrawQueue::cancel_all(Requester requester) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    entry = entry->job->requester == requester ? drop(entry) : std::next(entry);
+  }
+}
+
+DrawQueue::Entries::iterator DrawQueue::drop(Entries::iterator entry) {
+  entry->job->cancelled = true;
+  totals_.cancelled += entry->unsent.effort;
+  return entries_.erase(entry);
+}
+
+double DrawQueue::most_unsent_bytes() const {
+  if (uplink_.bytes_per_s == 0) return kGreatestUnsentLimit;
+  return std::clamp(kMostUnsentSeconds * uplink_.bytes_per_s, kLeastUnsentLimit, kGreatestUnsentLimit);
+}
+
+bool DrawQueue::has_room(const Entry& entry) const {
+  const auto unsent = uplink_.unsent_for.find(entry.job->requester);
+  const double most = most_unsent_bytes() * (entry.job->task.priority == Priority::urgent ? 2 : 1);
+  return unsent == uplink_.unsent_for.end() || unsent->second < most;
+}
+
+bool DrawQueue::waits_for_uplink() const {
+  return !entries_.empty() &&
+         std::ranges::any_of(uplink_.unsent_for, [this](const auto& one) { return one.second >= most_unsent_bytes(); });
+}
+
+bool DrawQueue::has_work() const {
+  return std::ranges::any_of(entries_, [this](const Entry& entry) { return can_draw(entry); });
+}
+
+Turn DrawQueue::start_turn() {
+  Turn turn;
+  double room = speed() * (threads_ > 1 ? kSharedTurnSeconds : kTurnSeconds);
+  double room_bytes = most_unsent_bytes() / 2;
+  for (Entry& entry : entries_) {
+    if (!can_draw(entry)) continue;
+    // Urgent results do not wait for the end of other work.
+    const bool is_full = room <= 0 || room_bytes <= 0;
+    if (!turn.slices.empty() && (is_full || entry.job->task.priority != turn.slices[0].job->task.priority)) break;
+    const double per_bit = std::max(entry.effort_per_bit(), 1.0), bytes_per_bit = std::max(entry.bytes_per_bit(), 1.0);
+    // A long task begins with a sample, since its estimate may be far off.
+    const bool is_sample = entry.waiting == entry.job->task.stripes && entry.job->task.effort > room;
+    const double bits = std::min((is_sample ? room / 4 : room) / per_bit, room_bytes / bytes_per_bit);
+    const StripeMask stripes = lowest_bits(entry.waiting, std::clamp<double>(bits + 0.5, 1, kStripePeriod));
+    room_bytes -= bytes_per_bit * std::popcount(stripes);
+    room -= per_bit * std::popcount(stripes) + std::max(set_up_effort(entry), kEffortPerTask);
+    entry.waiting ^= stripes;
+    entry.running |= stripes;
+    turn.slices.push_back({entry.job, stripes});
+    if (entry.waiting) break;
+  }
+  return turn;
+}
+
+void DrawQueue::finish_turn(Turn turn, Time now) {
+  reviewed_ = now;
+  const double speed_before = speed();
+  const double effort = turn.effort();
+  double decoded_bytes = 0;
+  for (Slice& slice : turn.slices) {
+    const auto entry = std::ranges::find(entries_, slice.job, &Entry::job);
+    if (entry == entries_.end()) {
+      totals_.cancelled += slice.effort;
+      continue;
+    }
+    if (begins_its_task(slice)) decoded_bytes += kDecodedBytesPerTask + entry->decoded_bytes;
+    record(entry, slice);
+  }
+  meter_.drew(effort, turn.draw_seconds / threads_);
+  fetcher_.decoded(decoded_bytes, turn.decode_seconds * speed());
+  if (speed() < 0.7 * speed_before) decline_late(now);
+}
+
+// Jobs keep their bricks in memory, so reading goes only so far ahead of the drawing.
+std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
+  double bytes_ahead = 0;
+  for (const Entry& entry : entries_) {
+    if (bytes_ahead > fetcher_.cache().limit_bytes() / 2.0) return {};
+    for (Fetch* fetch : entry.unloaded) {
+      if (fetcher_.can_start(*fetch)) return {entry.job, fetch};
+    }
+    bytes_ahead += entry.bytes_read;
+  }
+  if (!entries_.empty()) return {};
+  const std::shared_ptr<Job> wish = fetcher_.next_wish();
+  if (!wish || !fetcher_.can_start(wish->fetches.front())) return {};
+  return {wish, &wish->fetches.front()};
+}
+
+ReadStep DrawQueue::start_read() {
+  auto [job, fetch] = next_fetch();
+  return fetcher_.start(std::move(job), *fetch, speed());
+}
+
+void DrawQueue::finish_read(const ReadStep& step, Time now) {
+  const double pace_before = fetcher_.seconds_per_byte(speed());
+  // A holder that only waits for its disk would not otherwise notice that it has been slowed.
+  if (2 * step.effort < speed() * step.processor_seconds) probed(step.effort, step.processor_seconds);
+  fetcher_.finish(step, speed(), now);
+  const auto needs_it = [&](const Fetch* fetch) { return fetch->key == step.fetch->key; };
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    if (entry->job == step.job && step.fetch->state.is_loaded()) {
+      std::erase(entry->unloaded, step.fetch);
+      entry->decoded_bytes += step.fetch->state.decoded_bytes;
+      entry->bytes_read += step.fetch->bytes_read;
+    }
+    const bool draws = entry->job->task.purpose == Purpose::draw;
+    const bool fails = step.failure && std::ranges::any_of(entry->unloaded, needs_it);
+    if (fails && draws) answer(*entry, *step.failure);
+    entry = fails || (!draws && entry->unloaded.empty()) ? drop(entry) : std::next(entry);
+  }
+  if (0.7 * fetcher_.seconds_per_byte(speed()) > pace_before) decline_late(now);
+}
+
+void DrawQueue::record(Entries::iterator entry, Slice& slice) {
+  if (slice.failure) {
+    answer(*entry, *slice.failure);
+    drop(entry);
+    return;
+  }
+  entry->running ^= slice.stripes;
+  // A first slice that took twice its share is news: the gateway may still be able to refuse the frame.
+  const Task& task = entry->job->task;
+  const bool is_surprise = entry->effort_done == 0 &&
+                           slice.effort * std::popcount(task.stripes) > 2 * task.effort * std::popcount(slice.stripes);
+  entry->effort_done += slice.effort;
+  entry->bytes_done += slice.packed.size();
+  TaskResult& unsent = entry->unsent;
+  unsent.stripes |= slice.stripes;
+  unsent.effort += slice.effort;
+  unsent.packed = unsent.packed.empty() ? std::move(slice.packed) : std::move(unsent.packed) + slice.packed;
+  if (!entry->waiting && !entry->running) {
+    answer(*entry, ResultKind::drawn);
+    entries_.erase(entry);
+  } else if (unsent.packed.size() >= kProgressBytes || is_surprise) {
+    answer(*entry, ResultKind::progress);
+  }
+}
+
+void DrawQueue::answer(Entry& entry, ResultKind kind) {
+  TaskResult result = std::exchange(entry.unsent, {});
+  result.frame = entry.job->frame;
+  result.task = entry.job->task.id;
+  result.kind = kind;
+  totals_.answered += result.effort;
+  if (uplink_.bytes_per_s > 0) uplink_.unsent_for[entry.job->requester] += result.packed.size();
+  answers_.push_back({entry.job->requester, std::move(result)});
+}
+
+HolderLoad DrawQueue::load() const {
+  HolderLoad load{meter_.speed(), meter_.usual_speed()};
+  load.reads = fetcher_.costs();
+  load.link_bytes_per_s = uplink_.bytes_per_s;
+  load.unsent_bytes = uplink_.unsent_bytes;
+  Forecast forecast(*this);
+  for (const Entry& entry : entries_) {
+    if (entry.job->task.purpose != Purpose::draw) continue;
+    const Forecast::Ends ends = forecast.with(entry);
+    forecast.accept(entry, ends);
+    // The urgent backlog is what a floor would wait for.
+    const Priority priority = entry.yields_to_floors
+                                  ? Priority::pressing
+                                  : priority_when_due_in(entry.deadline - reviewed_, entry.job->task.priority);
+    for (int later = static_cast<int>(priority); later < kPriorities; ++later) {
+      load.backlog_s[later] = ends.processor_s;
+      load.read_backlog_s[later] = ends.disk_s;
+      load.backlog_bytes[later] = ends.bytes;
+    }
+  }
+  load.bricks = {fetcher_.cache().large_bricks(LargeBricks::kMostListed),
+                 {forecast.coming().begin(), forecast.coming().end()}};
+  std::erase_if(load.bricks.warm, [&](BrickTag tag) { return forecast.coming().contains(tag); });
+  load.bricks.coming.resize(std::min(load.bricks.coming.size(), LargeBricks::kMostListed));
+  return load;
+}
+
+}  // namespace dlvr

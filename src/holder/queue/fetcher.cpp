@@ -1,0 +1,158 @@
+#include "holder/queue/fetcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace dlvr {
+namespace {
+
+constexpr double kStepSeconds = 0.025, kLeastStepBytes = 512 << 10, kMostStepBytes = 16 << 20;
+
+// How much each of the measurements remembers.
+constexpr double kUsualBytes = 3e8, kKeptPerFetch = 0.97;
+
+// Of a brick's floats, until it has been measured.
+constexpr double kGuessedShareRead = 0.3;
+
+// A call to the system takes as much of the processor as this many bytes. Tiny reads would otherwise seem slow.
+constexpr double kBytesPerCall = 64 << 10;
+
+constexpr size_t kMostUsedWishes = 32;
+
+int class_of(const Fetch& fetch) { return read_class(fetch.key.region, fetch.key.level); }
+
+}  // namespace
+
+void Fetcher::EffortSums::add(double more_bytes, double more_effort) {
+  const double keep = std::exp(-more_bytes / kUsualBytes);
+  *this = {keep * bytes + more_bytes, keep * effort + more_effort};
+}
+
+void Fetcher::Tally::add(const Fetch& fetch) {
+  const auto fade = [](double& sum, double more) { sum = kKeptPerFetch * sum + more; };
+  fade(fetches, 1);
+  fade(misses, fetch.bytes_read > 0);
+  fade(brick_bytes, fetch.brick_bytes);
+  fade(bytes_read, fetch.bytes_read);
+  fade(decoded_bytes, fetch.state.decoded_bytes);
+}
+
+void Fetcher::provide_for(Job& job) {
+  for_each_brick(*job.subject, job.task, [&](size_t, const BrickKey& key, bool is_new) {
+    if (!is_new) return;
+    Fetch& fetch = job.fetches.emplace_back(key, brick_bytes(job.subject->geometry, key));
+    if (!job.is_wish) cache_.note_use(key);
+    fetch.state = look_up_ ? look_up_(job, fetch) : cache_.find(key, BrickForm::coded) ? FetchState{0} : FetchState{};
+    fetch.was_cached = fetch.state.bytes_left.has_value();
+    if (!fetch.was_cached) {
+      const Tally& unknown = tallies_[class_of(fetch)].unknown;
+      fetch.state.decoded_bytes =
+          fetch.brick_bytes * (unknown.fetches > 0 ? unknown.decoded_bytes / unknown.brick_bytes : 1);
+    }
+    if (fetch.state.is_loaded() && !job.is_wish) tally(fetch);
+    if (fetch.state.is_worth_keeping && !job.is_wish) wish_to_keep(job.subject->geometry, key);
+  });
+}
+
+void Fetcher::tally(const Fetch& fetch) {
+  Tallies& tallies = tallies_[class_of(fetch)];
+  // One that another task has just read was known to be coming.
+  const bool was_warm = fetch.is_large() && (fetch.was_cached || fetch.bytes_read == 0);
+  (was_warm ? tallies.warm : tallies.cold).add(fetch);
+  if (!fetch.was_cached && fetch.bytes_read > 0) tallies.unknown.add(fetch);
+  ++(fetch.bytes_read > 0 ? totals_.misses : totals_.hits);
+}
+
+void Fetcher::wish_for(const Geometry& geometry, const RegionKey& region) {
+  wishes_.push_back({geometry, brick_of(region, kCoarsest)});
+}
+
+void Fetcher::wish_to_keep(const Geometry& geometry, const BrickKey& key) {
+  std::erase_if(used_, [&](const Wish& wish) { return wish.key == key; });
+  used_.push_front({geometry, key, true});
+  if (used_.size() > kMostUsedWishes) used_.pop_back();
+}
+
+void Fetcher::begin(const Wish& wish) {
+  const auto& [geometry, key, decodes] = wish;
+  wished_ = std::make_shared<Job>();
+  wished_->is_wish = true;
+  wished_->keeps_decoded = decodes;
+  wished_->subject = std::make_shared<const Subject>(key.of, geometry, View(), key.fingerprint);
+  wished_->task = {.blocks = IndexBox::of(geometry.block_at(key.corner)),
+                   .levels = std::make_shared<const std::vector<Level>>(1, key.level),
+                   .region = key.region,
+                   .fingerprints = {key.fingerprint}};
+  provide_for(*wished_);
+  if (wished_->fetches.front().state.is_loaded()) wished_.reset();
+}
+
+std::shared_ptr<Job> Fetcher::next_wish() {
+  for (; !wished_ && !used_.empty(); used_.pop_front()) begin(used_.front());
+  for (; !wished_ && !wishes_.empty(); wishes_.pop_front()) {
+    if (cache_.used_bytes() >= cache_.limit_bytes() / 2) continue;
+    const Wish wish = wishes_.front();
+    begin(wish);
+    if (!wish.decodes) wishes_.push_back({wish.geometry, wish.key, true});
+  }
+  return wished_;
+}
+
+double Fetcher::bytes_left(const Fetch& fetch) const {
+  if (fetch.state.bytes_left) return *fetch.state.bytes_left;
+  const Tally& unknown = tallies_[class_of(fetch)].unknown;
+  return fetch.brick_bytes * (unknown.fetches > 0 ? unknown.bytes_read / unknown.brick_bytes : kGuessedShareRead);
+}
+
+double Fetcher::disk_seconds(const Fetch& fetch) const {
+  return disk_.seconds_for(bytes_left(fetch), fetch.bytes_read == 0);
+}
+
+double Fetcher::seconds_per_byte(double speed) const {
+  return disk_.seconds_for(1, 0) + (speed > 0 ? reading_.per_byte() / speed : 0);
+}
+
+ReadStep Fetcher::start(std::shared_ptr<Job> job, Fetch& fetch, double speed) {
+  running_.insert(fetch.key);
+  const size_t most = std::clamp(kStepSeconds / seconds_per_byte(speed), kLeastStepBytes, kMostStepBytes);
+  return {std::move(job), &fetch, most};
+}
+
+void Fetcher::finish(const ReadStep& step, double speed, Time now) {
+  Fetch& fetch = *step.fetch;
+  running_.erase(fetch.key);
+  if (!step.failure) {
+    disk_.read(step.bytes, fetch.key != last_read_, step.wait_seconds, step.wait_seconds + step.processor_seconds, now);
+    if (step.bytes > 0) {
+      last_read_ = fetch.key;
+      reading_.add(step.bytes + kBytesPerCall, step.effort);
+    }
+    fetch.state = step.state;
+    fetch.bytes_read += step.bytes;
+    if (fetch.state.is_loaded() && !step.job->is_wish) tally(fetch);
+    if (speed > 0) cache_.set_decoding_cost(decoding_.per_byte() / speed / seconds_per_byte(speed));
+  }
+  if ((step.failure || fetch.state.is_loaded()) && step.job == wished_) wished_.reset();
+}
+
+void Fetcher::decoded(double bytes, double effort) {
+  if (bytes > 0) decoding_.add(bytes, effort);
+}
+
+ReadCosts Fetcher::costs() const {
+  ReadCosts costs;
+  for (int n = 0; n < kReadClasses; ++n) {
+    const auto terms = [&](const Tally& tally) -> ReadCost {
+      const double effort = tally.bytes_read * reading_.per_byte() + decoding_effort(tally.decoded_bytes);
+      return {static_cast<float>(disk_.seconds_for(tally.bytes_read, tally.misses) / tally.brick_bytes),
+              static_cast<float>(effort / tally.brick_bytes), static_cast<float>(tally.misses / tally.fetches)};
+    };
+    const auto& [cold, warm, unknown] = tallies_[n];
+    constexpr double kBytes = 4e6;
+    costs.cold[n] = terms(cold.fetches > 0 ? cold : Tally{1, 1, kBytes, kGuessedShareRead * kBytes, kBytes});
+    costs.warm[n] = terms(warm.fetches > 0 ? warm : Tally{1, 0, kBytes, 0, kBytes});
+  }
+  return costs;
+}
+
+}  // namespace dlvr

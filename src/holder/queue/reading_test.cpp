@@ -1,0 +1,223 @@
+// How the queue orders, shares and foresees the reading of bricks.
+#include <gmock/gmock.h>
+
+#include "holder/queue/draw_queue.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr double kSpeed = 1e8, kFloatBytes = 258.0 * 258 * 257 * 4;
+constexpr size_t kBrickBytes = 0.3 * kFloatBytes;
+const Geometry kGeometry{{8192, 1024, 1024}, 256};
+
+class ReadingTest : public testing::Test {
+ protected:
+  ReadingTest() { queue.probed(kSpeed, 1); }
+
+  static Index3 place(int brick) { return {brick, 1, 0}; }
+  static BrickTag tag(int brick) { return tag_of(brick_around({}, kGeometry, place(brick), 0, 0)); }
+
+  // A task that is quick to draw. Bricks count from 1.
+  void add(TaskId id, int brick, Duration time_left = 60s, Priority priority = Priority::normal, Level region = 0) {
+    const Task task{.id = id,
+                    .priority = priority,
+                    .time_left = time_left,
+                    .blocks = IndexBox::of(place(brick)),
+                    .levels = std::make_shared<const std::vector<Level>>(1, region),
+                    .region = region,
+                    .fingerprints = {0},
+                    .stripes = 1,
+                    .end_stripe = 1,
+                    .effort = 1000,
+                    .purpose = purpose};
+    queue.add(1, {1, subject, {task}}, now);
+  }
+
+  void read_step() {
+    ReadStep step = queue.start_read();
+    const Fetch& fetch = *step.fetch;
+    size_t& done = held[fetch.key];
+    step.bytes = std::min(step.most_bytes, kBrickBytes - done);
+    step.state = {kBrickBytes - (done += step.bytes)};
+    step.wait_seconds = brick_seconds * step.bytes / kBrickBytes;
+    bytes_read += step.bytes;
+    now += from_seconds(step.wait_seconds);
+    if (step.state.is_loaded()) brick_cache.offer(fetch.key, BrickForm::coded, {nullptr, kBrickBytes, true});
+    queue.finish_read(step, now);
+  }
+
+  void read_all() {
+    while (queue.has_reading()) read_step();
+  }
+
+  void work_until_idle() {
+    while (queue.has_work() || queue.has_reading()) {
+      queue.has_work() ? queue.finish_turn(queue.start_turn(), now) : read_step();
+    }
+  }
+
+  std::vector<TaskId> ended(ResultKind kind) {
+    std::vector<TaskId> tasks;
+    for (const QueueAnswer& answer : queue.take_answers()) {
+      if (answer.result.kind == kind) tasks.push_back(answer.result.task);
+    }
+    return tasks;
+  }
+
+  // Leaves brick 20 in memory, and the disk measured.
+  void warm_up() {
+    add(99, 20);
+    work_until_idle();
+    queue.take_answers();
+    bytes_read = 0;
+  }
+
+  const std::shared_ptr<const Subject> subject = std::make_shared<const Subject>(TimestepKey{}, kGeometry);
+  BrickCache brick_cache{7 * kBrickBytes};
+  DrawQueue queue{1, brick_cache};
+  std::map<BrickKey, size_t> held;
+  Purpose purpose = Purpose::draw;
+  Time now{1h};
+  double bytes_read = 0, brick_seconds = 0.5;
+};
+
+TEST_F(ReadingTest, WarmWorkIsDrawnWhileAnEarlierTaskWaitsForTheDisk) {
+  warm_up();
+  add(1, 1, 1s, Priority::urgent);
+  EXPECT_FALSE(queue.has_work());
+  add(2, 20);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
+}
+
+TEST_F(ReadingTest, AnUrgentReadPassesOneThatHasBegunAndNeitherIsRepeated) {
+  warm_up();
+  add(1, 1);
+  read_step();
+  EXPECT_LT(bytes_read, kBrickBytes / 10.0);
+  add(2, 2, 60s, Priority::urgent);
+  add(3, 1);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1, 3));
+  EXPECT_EQ(bytes_read, 2 * kBrickBytes);
+}
+
+TEST_F(ReadingTest, AFloorIsReadBeforeAFineBackupThatIsDueSooner) {
+  add(1, 1, 10s, Priority::urgent);
+  EXPECT_EQ(queue.load().read_backlog_s[0], 0);
+  add(2, 1, 20s, Priority::urgent, kCoarsest);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1));
+}
+
+TEST_F(ReadingTest, AStallingDiskHandsWorkBackEarlyAndIsTriedAgainAfterARest) {
+  warm_up();
+  add(1, 1, 3s);
+  const Time begun = now;
+  brick_seconds = 20;
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(1));
+  EXPECT_LT(now - begun, 2s);
+  brick_seconds = 0.5;
+  now += 5s;
+  add(2, 2, 3s);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2));
+}
+
+TEST_F(ReadingTest, ReadingAloneRevealsASlowedProcessor) {
+  add(1, 1);
+  ReadStep step = queue.start_read();
+  step.effort = kSpeed / 100;
+  step.processor_seconds = 0.1;
+  queue.finish_read(step, now);
+  EXPECT_LT(queue.load().speed, kSpeed / 5);
+}
+
+TEST_F(ReadingTest, AReadStopsWithTheLastTaskThatNeedsIt) {
+  add(1, 1);
+  add(2, 1);
+  read_step();
+  queue.cancel(1, 1, std::vector<TaskId>{1});
+  EXPECT_TRUE(queue.has_reading());
+  queue.cancel(1, 1, std::vector<TaskId>{2});
+  EXPECT_FALSE(queue.has_reading());
+  EXPECT_THAT(queue.load().bricks.coming, IsEmpty());
+}
+
+TEST_F(ReadingTest, DeclinesWhatTheDiskCannotDeliverButNotTheWarmWorkBehindIt) {
+  warm_up();
+  for (const auto& [id, brick] : {std::pair(1, 1), {2, 2}, {3, 3}, {4, 2}, {5, 20}}) add(id, brick, 1200ms);
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
+  const HolderLoad load = queue.load();
+  EXPECT_THAT(load.read_backlog_s, testing::Pointwise(testing::DoubleNear(0.05), {0, 0, 1, 1}));
+  EXPECT_LT(load.backlog_s.back(), 0.05);
+  EXPECT_THAT(load.bricks, testing::FieldsAre(ElementsAre(tag(20)), testing::UnorderedElementsAre(tag(1), tag(2))));
+}
+
+TEST_F(ReadingTest, ReadsOnlySoFarAheadOfTheDrawing) {
+  for (int n = 1; n <= 15; ++n) add(n, n);
+  read_all();
+  EXPECT_GT(bytes_read, kBrickBytes);
+  EXPECT_LT(bytes_read, brick_cache.limit_bytes());
+  work_until_idle();
+  EXPECT_EQ(ended(ResultKind::drawn).size(), 15);
+}
+
+TEST_F(ReadingTest, AnAbsentBrickEndsAllItsTasksAndIsTriedAfreshLater) {
+  add(1, 1);
+  add(2, 2);
+  add(3, 1);
+  ReadStep step = queue.start_read();
+  step.failure = ResultKind::absent;
+  queue.finish_read(step, now);
+  EXPECT_THAT(ended(ResultKind::absent), ElementsAre(1, 3));
+  add(4, 1);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 4));
+}
+
+TEST_F(ReadingTest, ReadingAheadTakesOnlyAnIdleDiskAndIsNeitherAnsweredNorCounted) {
+  warm_up();
+  purpose = Purpose::fetch_seen;
+  add(1, 1, 60s, Priority::background);
+  add(2, 2, 100ms, Priority::background);
+  EXPECT_EQ(queue.load().read_backlog_s.back(), 0);
+  purpose = Purpose::draw;
+  add(3, 3);
+  while (!queue.has_work()) read_step();
+  EXPECT_EQ(bytes_read, kBrickBytes);
+  queue.decline_late(now);
+  work_until_idle();
+  EXPECT_EQ(queue.take_answers().size(), 1);
+  EXPECT_TRUE(queue.is_idle());
+  EXPECT_THAT(queue.load().bricks.warm, testing::UnorderedElementsAre(tag(1), tag(3), tag(20)));
+}
+
+TEST_F(ReadingTest, ReportsWhatBricksHaveReallyCost) {
+  warm_up();
+  add(1, 20);
+  const ReadCosts costs = queue.load().reads;
+  EXPECT_NEAR(costs.cold[0].disk_s * kFloatBytes, brick_seconds, 0.03);
+  EXPECT_EQ(costs.cold[0].misses, 1);
+  EXPECT_THAT(costs.warm[0], testing::FieldsAre(0, testing::_, 0));
+}
+
+TEST_F(ReadingTest, WishesComeAfterTasksAndFillAtMostAboutHalfOfTheBrickCache) {
+  const auto region = [](BlockId n) { return RegionKey{{0, n}, kCoarsest, 0}; };
+  for (BlockId n = 0; n < 20; ++n) queue.wish_for(kGeometry, region(n));
+  read_step();
+  add(1, 1);
+  while (!queue.has_work()) read_step();
+  EXPECT_FALSE(brick_cache.find(brick_of(region(0), kCoarsest), BrickForm::coded));
+  work_until_idle();
+  EXPECT_TRUE(brick_cache.find(brick_of(region(0), kCoarsest), BrickForm::coded));
+  EXPECT_NEAR(brick_cache.used_bytes(), brick_cache.limit_bytes() / 2.0, kBrickBytes);
+}
+
+}  // namespace
+}  // namespace dlvr

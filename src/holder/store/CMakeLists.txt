@@ -1,0 +1,1 @@
+dlvr_folder(store USES node tiles score)

@@ -1,0 +1,141 @@
+#include "holder/store/answers.h"
+
+#include "common/base/fault.h"
+#include "common/base/huge_pages.h"
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kMaxAnswerBytes = 128 << 20;
+static_assert(kMaxAnswerBytes < kMaxMessageBytes);
+
+// Paces once a megabyte, since pacing reads the thread's CPU clock.
+class BytePace {
+ public:
+  explicit BytePace(const Pace& pace) : pace_(pace) {}
+  void reached(size_t bytes) {
+    if (bytes < next_bytes_) return;
+    next_bytes_ = bytes + kStepBytes;
+    pace_();
+  }
+
+ private:
+  static constexpr size_t kStepBytes = 1 << 20;
+  const Pace& pace_;
+  size_t next_bytes_ = kStepBytes;
+};
+
+template <class Copy>
+void describe(const PackItem& item, Copy& copy) {
+  copy.mutable_checksums()->Add(item.checksums.begin(), item.checksums.end());
+  copy.mutable_coded_bytes()->Add(item.coded_bytes.begin(), item.coded_bytes.end());
+}
+
+Time spare_from(const Store& store, const wire::DropData& request) {
+  if (!request.has_unless_since()) return Time::max();
+  if (request.unless_since().boot_id() != store.boot_id()) return Time::min();
+  return Time(Duration(request.unless_since().tick()));
+}
+
+}  // namespace
+
+wire::Lacking confirm_blocks(Store& store, const wire::ConfirmBlocks& request) {
+  const Geometry geometry = from_wire(request.geometry());
+  const Time now = Clock::now();
+  wire::Lacking lacking;
+  for (const BlockKey& key : from_wire(request.blocks())) {
+    if (!store.confirm(key, geometry, now)) lacking.add_blocks(key.block);
+  }
+  return lacking;
+}
+
+void put_blocks(Store& store, const wire::PutBlocks& request, std::span<const std::byte> voxels, const Pace& pace) {
+  const Geometry geometry = from_wire(request.geometry());
+  const size_t total_bytes = voxels.size();
+  BytePace progress(pace);
+  std::vector<NewItem> items;
+  Voxels decoded;
+  for (const wire::BlockCopy& copy : request.copies()) {
+    require_wire(copy.block() < geometry.block_count(), "block");
+    const CodedCopy coded(geometry, IndexBox::of(geometry.block_at(copy.block())), copy, 0, kCoarsest, voxels);
+    for (Level level = 0; level < kLevels; ++level) coded.decode(level, decoded);
+    items.push_back({{copy.block(), 0, coded.checksums()}, coded.levels(), true});
+    progress.reached(total_bytes - voxels.size());
+  }
+  require_wire(voxels.empty(), "attachment");
+  store.put(from_wire(request.of()), geometry, items, Clock::now(), pace);
+}
+
+Parcel<wire::BlockCopies> read_blocks(Store& store, const wire::ReadBlocks& request, const Pace& pace) {
+  require_wire(0 <= request.finest() && request.finest() <= request.coarsest() && request.coarsest() <= kCoarsest,
+               "range of levels");
+  const std::vector<BlockKey> keys = from_wire(request.blocks());
+  size_t bytes = 0;
+  for (const BlockKey& key : keys) bytes += store.bytes_of(key, request.finest(), request.coarsest());
+  if (bytes > kMaxAnswerBytes) throw Fault(FaultKind::too_large, "too_large", "too many blocks for one read");
+
+  wire::BlockCopies answer;
+  std::string voxels;
+  reserve_huge(voxels, bytes);
+  BytePace progress(pace);
+  for (const BlockKey& key : keys) {
+    const auto item = store.append_coded(key, request.finest(), request.coarsest(), voxels);
+    if (!item) continue;
+    wire::BlockCopy& copy = *answer.add_copies();
+    copy.set_block(key.block);
+    describe(*item, copy);
+    progress.reached(voxels.size());
+  }
+  return {std::move(answer), Attachment::of(std::move(voxels))};
+}
+
+Parcel<wire::RegionCopy> read_region(Store& store, const wire::ReadRegion& request) {
+  const RegionKey region = from_wire(request.region());
+  std::string voxels;
+  reserve_huge(voxels, store.bytes_of(region, region.finest, kCoarsest));
+  const auto item = store.append_coded(region, region.finest, kCoarsest, voxels);
+  if (!item) throw Fault(FaultKind::not_found, "absent", "the holder has no such region");
+  wire::RegionCopy answer;
+  describe(*item, answer);
+  return {std::move(answer), Attachment::of(std::move(voxels))};
+}
+
+wire::Inventory take_inventory(const Store& store, const wire::TakeInventory& request) {
+  wire::Inventory inventory;
+  inventory.mutable_stamp()->set_boot_id(store.boot_id());
+  inventory.mutable_stamp()->set_tick(Clock::now().time_since_epoch().count());
+  inventory.set_room_bytes(store.room_bytes());
+  const StoreUsage usage = store.usage();
+  inventory.set_block_bytes(usage.block_bytes);
+  inventory.set_region_bytes(usage.region_bytes);
+  inventory.mutable_dataset_bytes()->insert(usage.dataset_bytes.begin(), usage.dataset_bytes.end());
+
+  std::map<TimestepKey, wire::BlockSet*> lists;
+  for (const wire::TimestepKey& of : request.list()) {
+    wire::BlockSet* list = lists[from_wire(of)] = inventory.add_listed();
+    *list->mutable_of() = of;
+  }
+  wire::TimestepDigest* digest = nullptr;
+  for (const BlockKey& key : store.blocks()) {
+    if (!digest || from_wire(digest->of()) != key.of) {
+      digest = inventory.add_digests();
+      *digest->mutable_of() = to_wire(key.of);
+    }
+    digest->set_count(digest->count() + 1);
+    digest->set_digest(digest->digest() + digest_term(key.block, key.fingerprint));
+    if (const auto list = lists.find(key.of); list != lists.end()) add_key(*list->second, key);
+  }
+  return inventory;
+}
+
+void drop_data(Store& store, const wire::DropData& request) {
+  std::vector<ItemKey> blocks, regions;
+  std::ranges::copy(from_wire(request.blocks()), std::back_inserter(blocks));
+  std::ranges::copy(from_wire(request.regions()), std::back_inserter(regions));
+  store.drop(blocks, spare_from(store, request));
+  store.drop(regions);
+  for (const DatasetId dataset : request.datasets()) store.drop_dataset(dataset);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,213 @@
+#include "holder/store/copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "common/base/fault.h"
+#include "common/net/parallel.h"
+#include "common/protocol/convert.h"
+#include "common/tiles/coded_level.h"
+#include "holder/store/assembly.h"
+
+namespace dlvr {
+namespace {
+
+constexpr uint64_t kBytesInFlight = 64 << 20;
+constexpr uint64_t kMostCallsInFlight = 256;  // Small reads mostly wait, on sources that are busy.
+
+// A source puts frames first, on its processor and its link, so only a very slow one is given up.
+Duration patience_for(uint64_t bytes) { return from_seconds(15 + bytes / 500e3); }
+
+// An upper bound, for any block of the dataset.
+uint64_t block_bytes(const Geometry& geometry, Level finest) {
+  const int edge = geometry.block;
+  return stored_bytes({.shape = {3 * edge, 3 * edge, 3 * edge}, .block = edge}, IndexBox::of({1, 1, 1}), finest);
+}
+
+size_t blocks_per_batch(const Geometry& geometry, Level finest) {
+  return std::clamp<size_t>(kBatchBytes / block_bytes(geometry, finest), 1, kMaxPackItems);
+}
+
+size_t calls_in_flight(const Geometry& geometry, Level finest,
+                       const google::protobuf::RepeatedPtrField<wire::SourcedBlocks>& sets) {
+  size_t largest = 1;
+  for (const auto& set : sets) largest = std::max<size_t>(largest, set.blocks().blocks_size());
+  const uint64_t bytes = std::min(largest, blocks_per_batch(geometry, finest)) * block_bytes(geometry, finest);
+  return std::clamp<uint64_t>(kBytesInFlight / bytes, 2, kMostCallsInFlight);
+}
+
+std::vector<BlockKey> keys_within(const wire::BlockSet& set, const TimestepKey& of, const Geometry& geometry) {
+  std::vector<BlockKey> keys = from_wire(set);
+  for (const BlockKey& key : keys) require_wire(key.of == of && key.block < geometry.block_count(), "block");
+  return keys;
+}
+
+void require_each_block_once(const wire::BuildRegion& order, const Geometry& geometry, const RegionKey& region) {
+  const IndexBox blocks = blocks_of(geometry, region);
+  std::set<BlockId> seen;
+  for (const auto& part : order.parts()) {
+    for (const BlockKey& key : keys_within(part.blocks(), region.of, geometry)) {
+      require_wire(blocks.contains(IndexBox::of(geometry.block_at(key.block))) && seen.insert(key.block).second,
+                   "part of a region");
+    }
+  }
+  require_wire(std::ssize(seen) == blocks.count(), "list of parts");
+}
+
+Fault no_source() { return {FaultKind::unavailable, "no_source", "no source could give what the region needs"}; }
+
+}  // namespace
+
+Async<wire::Lacking> Copier::fetch(const wire::FetchBlocks& order) {
+  wire::Lacking lacking;
+  if (order.wanted().empty()) co_return lacking;
+  const TimestepKey of = from_wire(order.wanted(0).blocks().of());
+  const Geometry geometry = from_wire(order.geometry());
+  Store& store = workers_.store;
+  // The fingerprint does not cover the index, and this copy will outlast its source.
+  const auto check_index = [](const CodedCopy& coded, BlockId, const Voxels& level) {
+    check_ranges(level.box, coded.checksums()[level.level], coded.levels()[level.level], level.values);
+  };
+  const auto save = [&](std::span<const NewItem> items) {
+    store.put(of, geometry, items, Clock::now(), workers_.pace);
+  };
+  const Gathering gathering{geometry, 0, order.grant(), check_index, save};
+  const auto fetch_set = [&](size_t n) -> Async<> {
+    const wire::SourcedBlocks& set = order.wanted(n);
+    std::vector<BlockKey> keys = keys_within(set.blocks(), of, geometry);
+    const auto leave_out_held = [&] {
+      std::erase_if(keys, [&](const BlockKey& key) {
+        return store.confirm(key, geometry, Clock::now()) && store.verify(key, workers_.pace);
+      });
+    };
+    co_await workers_.read(leave_out_held);
+    keys = co_await gather(gathering, std::move(keys), set.sources());
+    for (const BlockKey& key : keys) lacking.add_blocks(key.block);
+  };
+  co_await for_each_index(order.wanted_size(), calls_in_flight(geometry, 0, order.wanted()), fetch_set);
+  co_return lacking;
+}
+
+Async<> Copier::build(const wire::BuildRegion& order) {
+  const RegionKey region = from_wire(order.region());
+  const Geometry geometry = from_wire(order.geometry());
+  validate(geometry, region);
+  if (workers_.store.has(region)) co_return;
+
+  std::optional<RegionAssembly> assembly;
+  const auto begin = [&] {
+    require_each_block_once(order, geometry, region);
+    assembly.emplace(geometry, region);
+  };
+  co_await workers_.write(begin);
+
+  const auto add = [&](const CodedCopy&, BlockId block, const Voxels& level) { assembly->add(block, level); };
+  const Gathering gathering{geometry, region.finest, order.grant(), add, [](std::span<const NewItem>) {}};
+  const auto gather_part = [&](size_t n) -> Async<> {
+    const wire::SourcedBlocks& part = order.parts(n);
+    const auto lacking = co_await gather(gathering, from_wire(part.blocks()), part.sources());
+    if (!lacking.empty()) throw no_source();
+  };
+  co_await for_each_index(order.parts_size(), calls_in_flight(geometry, region.finest, order.parts()), gather_part);
+
+  const auto save = [&] {
+    workers_.store.put(region.of, geometry, std::array{assembly->finish()}, Clock::now(), workers_.pace);
+  };
+  co_await workers_.write(save);
+}
+
+Async<> Copier::copy(const wire::CopyRegion& order) {
+  const RegionKey region = from_wire(order.region());
+  const Geometry geometry = from_wire(order.geometry());
+  validate(geometry, region);
+  const IndexBox blocks = blocks_of(geometry, region);
+  wire::ReadRegion request;
+  *request.mutable_region() = order.region();
+  request.set_grant(order.grant());
+
+  for (const wire::Source& source : order.sources()) {
+    if (workers_.store.has(region)) break;
+    const auto answer = co_await ask<wire::RegionCopy>(source, request, stored_bytes(geometry, blocks, region.finest));
+    if (!answer) continue;
+    const auto save = [&] {
+      auto voxels = answer->attachment.bytes();
+      const CodedCopy coded(geometry, blocks, answer->message, region.finest, kCoarsest, voxels);
+      for (Level level = region.finest; level < kLevels; ++level) coded.check_tiles(level);
+      const NewItem item{PackItem::of_region(region, coded.checksums()), coded.levels(), true};
+      workers_.store.put(region.of, geometry, {&item, 1}, Clock::now(), workers_.pace);
+    };
+    co_await workers_.write(save);
+  }
+  if (!workers_.store.has(region)) throw no_source();
+}
+
+void Copier::take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer,
+                         std::vector<BlockKey>& keys) {
+  const Geometry& geometry = gathering.geometry;
+  std::vector<NewItem> items;
+  auto voxels = answer.attachment.bytes();
+  Voxels decoded;
+  try {
+    for (const wire::BlockCopy& copy : answer.message.copies()) {
+      const auto key = std::ranges::find(keys, copy.block(), &BlockKey::block);
+      require_wire(key != keys.end(), "block");
+      const CodedCopy coded(geometry, IndexBox::of(geometry.block_at(key->block)), copy, gathering.finest, kCoarsest,
+                            voxels);
+      require_wire(key->fingerprint == fingerprint_of(coded.checksums()), "fingerprint");
+      for (Level level = gathering.finest; level < kLevels; ++level) {
+        coded.decode(level, decoded);
+        gathering.take_level(coded, key->block, decoded);
+      }
+      items.push_back({{key->block, 0, coded.checksums()}, coded.levels(), true});
+      keys.erase(key);
+    }
+  } catch (const Fault& fault) {
+    spdlog::warn("another holder sent a bad copy: {}", fault.what());
+  }
+  gathering.take_batch(items);
+}
+
+Async<std::vector<BlockKey>> Copier::gather(const Gathering& gathering, std::vector<BlockKey> keys,
+                                            const Sources& sources) {
+  const size_t batch_size = blocks_per_batch(gathering.geometry, gathering.finest);
+  std::vector<BlockKey> lacking;
+  int first_source = 0;  // The last one that gave all it was asked for, so that a dead one is waited for only once.
+  for (size_t first = 0; first < keys.size(); first += batch_size) {
+    std::vector<BlockKey> batch(keys.begin() + first, keys.begin() + std::min(first + batch_size, keys.size()));
+    for (int tries = 0; tries < sources.size() && !batch.empty(); ++tries) {
+      const int source = (first_source + tries) % sources.size();
+      batch = co_await gather_batch(gathering, std::move(batch), sources[source]);
+      if (batch.empty()) first_source = source;
+    }
+    lacking.insert(lacking.end(), batch.begin(), batch.end());
+  }
+  co_return lacking;
+}
+
+Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, std::vector<BlockKey> keys,
+                                                  const wire::Source& source) {
+  wire::ReadBlocks request;
+  for (const BlockKey& key : keys) add_key(*request.mutable_blocks(), key);
+  request.set_finest(gathering.finest);
+  request.set_coarsest(kCoarsest);
+  request.set_grant(gathering.grant);
+  const uint64_t bytes = keys.size() * block_bytes(gathering.geometry, gathering.finest);
+  const auto answer = co_await ask<wire::BlockCopies>(source, request, bytes);
+  const auto take = [&] { take_wanted(gathering, *answer, keys); };
+  if (answer) co_await workers_.write(take);
+  co_return keys;
+}
+
+template <class Reply>
+Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes) {
+  try {
+    const ConnectionPtr connection = co_await endpoint_.dial_shared(source.address(), Role::holder, source.name());
+    co_return co_await connection->call<Reply>(request, Lane::bulk, patience_for(bytes));
+  } catch (const Fault& fault) {
+    spdlog::info("could not copy from {}: {}", source.name(), fault.what());
+    co_return std::nullopt;
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "holder/store/workers.h"
+
+namespace dlvr {
+
+// Brings blocks and regions from other holders to this one. common/protocol/storage.proto describes each call.
+class Copier {
+ public:
+  Copier(Endpoint& endpoint, StorageWorkers& workers) : endpoint_(endpoint), workers_(workers) {}
+
+  Async<wire::Lacking> fetch(const wire::FetchBlocks& order);
+  Async<> build(const wire::BuildRegion& order);
+  Async<> copy(const wire::CopyRegion& order);
+
+ private:
+  // Levels `finest` to 3 of blocks. Both functions run on a worker thread, and get only what matches its fingerprint.
+  struct Gathering {
+    Geometry geometry;
+    Level finest;
+    std::string grant;
+    std::function<void(const CodedCopy&, BlockId, const Voxels&)> take_level;  // A Fault from it rejects the copy.
+    std::function<void(std::span<const NewItem>)> take_batch;
+  };
+  using Sources = google::protobuf::RepeatedPtrField<wire::Source>;
+
+  // Moves the blocks that the answer truly holds out of `keys`. What follows a bad one is ignored.
+  static void take_wanted(const Gathering& gathering, const Parcel<wire::BlockCopies>& answer,
+                          std::vector<BlockKey>& keys);
+
+  // Both give the blocks that they could not get.
+  Async<std::vector<BlockKey>> gather(const Gathering& gathering, std::vector<BlockKey> keys, const Sources& sources);
+  Async<std::vector<BlockKey>> gather_batch(const Gathering& gathering, std::vector<BlockKey> keys,
+                                            const wire::Source& source);
+
+  // Nothing, if the source fails in any way.
+  template <class Reply>
+  Async<std::optional<Parcel<Reply>>> ask(const wire::Source& source, const Protobuf& request, uint64_t bytes);
+
+  Endpoint& endpoint_;
+  StorageWorkers& workers_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,46 @@
+#include "holder/store/cut_service.h"
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/protocol/voxels.pb.h"
+#include "common/volume/level_box.h"
+
+namespace dlvr {
+namespace {
+
+Parcel<wire::BoxCut> cut_box(Store& store, const wire::CutBox& request, const Pace& pace) {
+  const Geometry geometry = from_wire(request.geometry());
+  require_wire(request.low_size() == 3 && request.high_size() == 3, "box");
+  require_wire(request.level() >= 0 && request.level() <= kCoarsest, "level");
+  LevelBox box{.level = static_cast<Level>(request.level())};
+  std::ranges::copy(request.low(), box.voxels.low.begin());
+  std::ranges::copy(request.high(), box.voxels.high.begin());
+  require_wire(box.lies_in(geometry), "box");
+
+  std::vector<float> values;
+  for (const BlockKey& key : from_wire(request.blocks())) {
+    require_wire(key.block < geometry.block_count(), "block");
+    const IndexBox part = box.part_in(geometry, key.block).voxels;
+    const size_t start = values.size();
+    require_wire((start + part.count()) * sizeof(float) <= kMaxBoxBytes, "box");
+    const Voxels stored = store.read(key, box.level, part);
+    require_wire(stored.box.contains(part), "geometry");
+    values.resize(start + part.count());
+    copy_overlap(stored.box, stored.values, part, std::span(values).subspan(start));
+    pace();
+  }
+  return {{}, Attachment::of(std::move(values))};
+}
+
+}  // namespace
+
+CutService::CutService(Node& node, Store& store, Pace pace) {
+  const auto answer = [this, &store,
+                       pace = std::move(pace)](Incoming<wire::CutBox> call) -> Async<Parcel<wire::BoxCut>> {
+    const auto work = [&] { return cut_box(store, call.message, pace); };
+    co_return co_await run_on(threads_, work);
+  };
+  node.router().serve<wire::CutBox, wire::BoxCut>(Role::gateway, answer);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,65 @@
+// The store's whole use of the file system: one flat folder. Tests put a faulty one in its place.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <system_error>
+#include <vector>
+
+namespace dlvr {
+
+// Every call here and on Disk throws std::system_error when the system refuses.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // False if the file ends first.
+  [[nodiscard]] virtual bool read(uint64_t offset, std::span<std::byte> bytes) = 0;
+  virtual void write(uint64_t offset, std::span<const std::byte> bytes) = 0;
+
+  // Gives the space back. The range then reads as zeros.
+  virtual void punch_hole(uint64_t offset, uint64_t size) = 0;
+
+  // After a failure the unsynced writes may be gone, though a second call succeeds.
+  virtual void sync() = 0;
+};
+
+enum class OpenMode { read, update, create };
+
+// Thread-safe. A change of names survives a power cut only after sync_names().
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual std::unique_ptr<File> open(const std::string& name, OpenMode mode) = 0;
+  virtual std::vector<std::string> list() = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
+  virtual void remove(const std::string& name) = 0;  // No error if it is not there.
+  virtual void sync_names() = 0;
+  virtual uint64_t free_bytes() = 0;
+};
+
+// Whether the error may be that of a bad sector. Others, such as a lack of descriptors, say nothing of any file.
+inline bool is_media_error(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == EIO || code == EBADMSG || code == EUCLEAN;
+}
+
+// Runs a read, and runs it again if it throws or gives false: a cable or a controller can fail once.
+template <class Read>
+auto with_second_try(Read read) {
+  try {
+    if (auto result = read()) return result;
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the second try reports it.
+  }
+  return read();
+}
+
+// Creates the folder if need be, and locks it against other processes.
+std::shared_ptr<Disk> open_disk(const std::filesystem::path& dir);
+
+}  // namespace dlvr

@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "holder/store/dataset_notes.h"
+#include "holder/store/faulty_disk.h"
+#include "holder/store/sample_blocks.h"
+#include "holder/store/set_aside.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+wire::KeepDatasetNotes note_of(DatasetId id, uint32_t version, const std::string& record, bool deleted = false) {
+  wire::KeepDatasetNotes request;
+  wire::DatasetNote& note = *request.add_notes();
+  note.set_id(id);
+  note.set_version(version);
+  note.set_record(record);
+  note.set_deleted(deleted);
+  return request;
+}
+
+TEST(DatasetNotes, OnlyAHigherVersionOrADeletionReplacesANote) {
+  FaultyDisk disk;
+  DatasetNotes notes(disk);
+  notes.keep(note_of(7, 2, "first"));
+  notes.keep(note_of(7, 2, "rival"));
+  notes.keep(note_of(7, 1, "older"));
+  EXPECT_EQ(notes.read(7).record(), "first");
+  notes.keep(note_of(7, 3, "grown"));
+  disk.restart_after_power_cut();
+  EXPECT_EQ(DatasetNotes(disk).read(7).record(), "grown");
+  notes.keep(note_of(7, 0, "", true));
+  const wire::NotedDatasets noted = DatasetNotes(disk).keep(note_of(7, 4, "late"));
+  EXPECT_THAT(noted.deleted(), ElementsAre(7));
+  EXPECT_TRUE(noted.described().empty());
+}
+
+TEST(DatasetNotes, NoFlippedBitIsBelieved) {
+  FaultyDisk disk;
+  DatasetNotes(disk).keep(note_of(7, 2, "record"));
+  for (std::byte& byte : disk.names.begin()->second->seen) {
+    byte ^= std::byte{1};
+    EXPECT_EQ(DatasetNotes(disk).keep({}).ByteSizeLong(), 0);
+    byte ^= std::byte{1};
+  }
+}
+
+class SetAsideTest : public testing::Test {
+ protected:
+  SetAsideTest() {
+    batch.put_in(store);
+    *unsaved.add_unsaved() = *superseded.add_superseded() = *take_back.add_take_back() = batch.set();
+    unsaved.set_drop_expired(true);
+    superseded.set_drop_expired(true);
+  }
+
+  SetAsideMarks restarted() { return {store, 1h, 24h}; }
+
+  const SetAsideMarks::Date start{1000h};
+  const SampleBatch batch{{5}};
+  Store store{std::make_shared<FaultyDisk>(), 0};
+  wire::SetAside unsaved, superseded, take_back;
+};
+
+TEST_F(SetAsideTest, AnUnsavedCopyIsNeverDropped) {
+  SetAsideMarks marks = restarted();
+  EXPECT_EQ(marks.apply(unsaved, start).overdue(), 0);
+  EXPECT_EQ(marks.bytes(start), 0);
+  EXPECT_EQ(marks.apply(unsaved, start + 10000h).overdue(), 1);
+  EXPECT_EQ(marks.bytes(start + 1h), store.usage().block_bytes);
+  EXPECT_TRUE(store.has(batch.keys[0]));
+  EXPECT_THAT(marks.apply(take_back, start + 10000h).unsaved(), IsEmpty());
+}
+
+TEST_F(SetAsideTest, ASupersededCopyGoesOnlyWhenItIsNamedAgainAfterItsTime) {
+  restarted().apply(superseded, start);
+  restarted().apply(superseded, start + 23h);
+  EXPECT_EQ(restarted().apply(unsaved, start + 25h).superseded_size(), 1);
+  EXPECT_TRUE(store.has(batch.keys[0]));
+  EXPECT_THAT(restarted().apply(superseded, start + 25h).superseded(), IsEmpty());
+  EXPECT_FALSE(store.has(batch.keys[0]));
+}
+
+TEST_F(SetAsideTest, TakingACopyBackStartsItsTimeAgain) {
+  restarted().apply(superseded, start);
+  restarted().apply(take_back, start + 1h);
+  restarted().apply(superseded, start + 25h);
+  EXPECT_TRUE(store.has(batch.keys[0]));
+}
+
+}  // namespace
+}  // namespace dlvr

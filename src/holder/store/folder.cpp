@@ -1,0 +1,250 @@
+#include "holder/store/folder.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+#include <system_error>
+
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "holder/store/listing.h"
+
+namespace dlvr {
+namespace {
+
+// A folder of version 1 is raised when it is opened, since a program that reads only 1 deletes packs that it does not
+// know.
+constexpr uint32_t kOldestStoreVersion = 1, kStoreVersion = 2;
+constexpr size_t kWriteStepBytes = 1 << 20;
+constexpr const char* kIdentityName = "identity";
+constexpr const char* kListingName = "listing";
+constexpr const char* kUnfinishedSuffix = ".unfinished";
+
+struct Identity {
+  std::array<char, 4> magic{'D', 'L', 'V', 'S'};
+  uint32_t version = kStoreVersion;
+  uint64_t store_id = 0;
+  uint64_t sum = 0;
+
+  uint64_t right_sum() const { return checksum(std::as_bytes(std::span(this, 1)).first(offsetof(Identity, sum))); }
+};
+
+// An empty file of this name says that the item was found damaged.
+constexpr std::string_view kDamagedSuffix = ".damaged";
+std::string mark_name(const Pack& pack, size_t slot) { return fmt::format("{}.{}{}", pack.name, slot, kDamagedSuffix); }
+
+// Runs a read, and gives false if the file is gone. Any other error may pass, and says nothing of the data.
+template <class Read>
+bool readable(Read read) {
+  try {
+    return read();
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOENT) return false;
+    throw;
+  }
+}
+
+}  // namespace
+
+Pack::Pack(std::string name, PackTable from)
+    : name(std::move(name)), table(std::move(from)), offsets{table.voxels_offset()}, flags(table.items.size()) {
+  for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
+}
+
+Folder::Folder(std::shared_ptr<Disk> disk)
+    : disk_(std::move(disk)), boot_id_(random_id()), store_id_(load_identity()) {}
+
+uint64_t Folder::load_identity() {
+  Identity found;
+  const auto read = [&] {
+    const auto bytes = std::as_writable_bytes(std::span(&found, 1));
+    return readable([&] { return disk_->open(kIdentityName, OpenMode::read)->read(0, bytes); }) &&
+           found.sum == found.right_sum();
+  };
+  const bool whole = with_second_try(read);
+  if (whole && found.version == kStoreVersion) return found.store_id;
+  if (whole && found.version != kOldestStoreVersion) {
+    throw Fault(FaultKind::conflict, "store_version",
+                fmt::format("the data folder has format {}, and this program reads {}", found.version, kStoreVersion));
+  }
+  Identity identity{.store_id = whole ? found.store_id : random_id()};
+  identity.sum = identity.right_sum();
+  write_file(kIdentityName, std::array{std::span<const std::byte>(std::as_bytes(std::span(&identity, 1)))}, [] {});
+  return identity.store_id;
+}
+
+std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
+  const std::vector<std::string> names = disk_->list();
+  std::set<std::string> marks;
+  for (const std::string& name : names) {
+    if (name.ends_with(kUnfinishedSuffix)) disk_->remove(name);
+    if (name.ends_with(kDamagedSuffix)) marks.insert(name);
+  }
+  std::unordered_map<std::string, std::shared_ptr<Pack>> listed;
+  try {
+    listed = read_listing(*disk_->open(kListingName, OpenMode::read));
+  } catch (const std::system_error& error) {
+    spdlog::debug("every pack is opened, as there is no listing: {}", error.what());
+  }
+  packs_in_listing_ = listed.size();
+  std::vector<std::shared_ptr<Pack>> packs;
+  for (const std::string& name : names) {
+    if (!is_pack_name(name)) continue;
+    std::optional<PackTable> table = table_in_name(name);
+    std::shared_ptr<Pack> pack = table ? std::make_shared<Pack>(name, std::move(*table)) : listed[name];
+    if (!pack) {
+      pack = try_to_load_pack(name);
+      ++packs_not_in_listing_;
+    }
+    if (!pack) {
+      spdlog::warn("{} is damaged, unreadable or of an unknown version, and is left as it is", name);
+      ++damaged;
+      continue;
+    }
+    for (size_t slot = 0; !marks.empty() && slot < pack->flags.size(); ++slot) {
+      if (pack->flags[slot] == Pack::kListed && marks.contains(mark_name(*pack, slot)))
+        pack->flags[slot] = Pack::kDamaged;
+    }
+    packs.push_back(std::move(pack));
+  }
+  // A process that was killed may have left names that are visible, but not yet synced.
+  disk_->sync_names();
+  return packs;
+}
+
+// One bad sector must not keep the holder from starting.
+std::shared_ptr<Pack> Folder::try_to_load_pack(const std::string& name) const {
+  try {
+    return with_second_try([&] { return load_pack(name); });
+  } catch (const std::system_error& error) {
+    if (is_media_error(error)) return nullptr;
+    throw;
+  }
+}
+
+std::shared_ptr<Pack> Folder::load_pack(const std::string& name) const {
+  std::shared_ptr<Pack> pack;
+  const bool whole = readable([&] {
+    const auto file = disk_->open(name, OpenMode::read);
+    std::vector<std::byte> bytes(kPackHeadBytes);
+    const auto size = file->read(0, bytes) ? table_size(bytes) : std::nullopt;
+    if (!size) return false;
+    bytes.resize(*size);
+    auto table = file->read(0, bytes) ? decode_table(bytes) : std::nullopt;
+    if (!table) return false;
+    pack = std::make_shared<Pack>(name, std::move(*table));
+    return file->read(pack->table.flags_offset(), std::as_writable_bytes(std::span(pack->flags)));
+  });
+  return whole ? pack : nullptr;
+}
+
+std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace) {
+  std::string name = pack_name(fmt::format("{:016x}-{}", boot_id_, packs_written_++), table);
+  auto pack = std::make_shared<Pack>(std::move(name), std::move(table));
+  std::vector<std::byte> start = encode(pack->table);
+  start.resize(pack->table.voxels_offset());
+  std::vector<std::span<const std::byte>> pieces{start};
+  for (const LevelBytes& levels : voxels) pieces.insert(pieces.end(), levels.begin(), levels.end());
+  try {
+    write_file(pack->name, pieces, pace);
+  } catch (const std::system_error&) {
+    disk_->remove(pack->name);
+    throw;
+  }
+  packs_not_in_listing_ += pack->table.items.size() > 1;
+  return pack;
+}
+
+void Folder::write_listing(const std::function<std::vector<std::shared_ptr<Pack>>()>& packs) {
+  const std::lock_guard lock(release_mutex_);
+  const uint64_t missing = packs_not_in_listing_;
+  const std::vector<std::shared_ptr<Pack>> all = packs();
+  const std::string listing = encode_listing(all);
+  write_file(kListingName, std::array{std::as_bytes(std::span(listing))}, [] {});
+  packs_in_listing_ = all.size();
+  packs_not_in_listing_ -= missing;
+}
+
+void Folder::write_file(const std::string& name, std::span<const std::span<const std::byte>> pieces, const Pace& pace) {
+  const std::string unfinished = name + kUnfinishedSuffix;
+  try {
+    const auto file = disk_->open(unfinished, OpenMode::create);
+    uint64_t offset = 0, paced = 0;
+    for (auto piece : pieces) {
+      while (!piece.empty()) {
+        const auto step = piece.first(std::min(piece.size(), kWriteStepBytes));
+        file->write(offset, step);
+        offset += step.size();
+        piece = piece.subspan(step.size());
+        if (offset - paced < kWriteStepBytes) continue;
+        paced = offset;
+        pace();
+      }
+    }
+    file->sync();
+    disk_->rename(unfinished, name);
+    disk_->sync_names();
+  } catch (const std::system_error&) {
+    // A failed sync cannot be tried again, so the file is given up.
+    disk_->remove(unfinished);
+    throw;
+  }
+}
+
+std::unique_ptr<File> Folder::open(const Pack& pack) const {
+  std::unique_ptr<File> file;
+  readable([&] { return (file = disk_->open(pack.name, OpenMode::read)) != nullptr; });
+  return file;
+}
+
+bool Folder::is_listed_on_disk(const Pack& pack, size_t slot) const {
+  const auto loaded = load_pack(pack.name);
+  return loaded && encode(loaded->table) == encode(pack.table) && loaded->flags[slot] == Pack::kListed;
+}
+
+void Folder::mark_damaged(Pack& pack, size_t slot) {
+  const std::lock_guard lock(release_mutex_);
+  if (pack.flags[slot] != Pack::kListed || !open(pack)) return;
+  pack.flags[slot] = Pack::kDamaged;
+  disk_->open(mark_name(pack, slot), OpenMode::create);
+  disk_->sync_names();
+}
+
+void Folder::release(Pack& pack, std::span<const size_t> slots) {
+  const std::lock_guard lock(release_mutex_);
+  std::vector<std::string> marks;
+  bool changed = false;
+  for (const size_t slot : slots) {
+    changed = changed || pack.flags[slot] != Pack::kDropped;
+    if (std::exchange(pack.flags[slot], Pack::kDropped) == Pack::kDamaged) marks.push_back(mark_name(pack, slot));
+  }
+  if (std::ranges::count(pack.flags, Pack::kDropped) == std::ssize(pack.flags)) {
+    disk_->remove(pack.name);
+  } else {
+    listing_is_stale_ = listing_is_stale_ || changed;
+    if (listing_is_stale_) {
+      disk_->remove(kListingName);
+      disk_->sync_names();
+      listing_is_stale_ = false;
+      packs_not_in_listing_ += std::exchange(packs_in_listing_, 0);
+    }
+    punch_out_dropped(pack);
+  }
+  for (const std::string& mark : marks) disk_->remove(mark);
+}
+
+void Folder::punch_out_dropped(const Pack& pack) {
+  // The flags are synced first, or a crash could leave a hole that is listed as a copy.
+  const auto file = disk_->open(pack.name, OpenMode::update);
+  file->write(pack.table.flags_offset(), std::as_bytes(std::span(pack.flags)));
+  file->sync();
+  const auto begin = pack.flags.begin(), end = pack.flags.end();
+  for (auto first = begin; (first = std::find(first, end, Pack::kDropped)) != end;) {
+    const auto last = std::find_if(first, end, [](uint8_t flag) { return flag != Pack::kDropped; });
+    file->punch_hole(pack.offsets[first - begin], pack.offsets[last - begin] - pack.offsets[first - begin]);
+    first = last;
+  }
+}
+
+}  // namespace dlvr

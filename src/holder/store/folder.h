@@ -1,0 +1,84 @@
+// The files of a store, and the order of writes and syncs that makes each change safe against a power cut.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "holder/store/disk.h"
+#include "holder/store/pack.h"
+
+namespace dlvr {
+
+// Called between small pieces of work. It may sleep, to let more urgent work go first.
+using Pace = std::function<void()>;
+
+struct Pack {
+  // Only kDropped gives space back. Any flag but these counts as damage, so that one flipped bit destroys nothing.
+  static constexpr uint8_t kListed = 0, kDamaged = 1, kDropped = 0xFF;
+
+  Pack(std::string name, PackTable table);
+
+  uint64_t offset_of(size_t slot, Level level) const {
+    return offsets[slot + 1] - table.bytes(table.items[slot], level);
+  }
+
+  const std::string name;
+  const PackTable table;
+  std::vector<uint64_t> offsets;  // Of each item's voxels, and of the file's end.
+  std::vector<uint8_t> flags;     // Only Folder changes them.
+};
+
+// Thread-safe. Calls throw std::system_error when the disk refuses.
+class Folder {
+ public:
+  // Throws a Fault if the folder has another version of the format.
+  explicit Folder(std::shared_ptr<Disk> disk);
+
+  uint64_t store_id() const { return store_id_; }
+  uint64_t boot_id() const { return boot_id_; }
+  Disk& disk() const { return *disk_; }
+  uint64_t free_bytes() const { return disk_->free_bytes(); }
+
+  // Call once, first. Clears away what a crash left. Packs whose table it cannot read are counted, and left alone.
+  std::vector<std::shared_ptr<Pack>> load(uint64_t& damaged);
+
+  // The packs that a start would have to open, or a few more.
+  uint64_t packs_not_in_listing() const { return packs_not_in_listing_; }
+  // `packs` gives those of several items.
+  void write_listing(const std::function<std::vector<std::shared_ptr<Pack>>()>& packs);
+
+  // After a crash the pack is either whole or not there. `voxels` runs parallel to the table's items.
+  std::shared_ptr<Pack> write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace);
+
+  // Null if the file is gone.
+  std::unique_ptr<File> open(const Pack& pack) const;
+
+  // Whether the file's table and flag would bring the item back at a start.
+  [[nodiscard]] bool is_listed_on_disk(const Pack& pack, size_t slot) const;
+
+  // Keeps the item's bytes, but no start will list it.
+  void mark_damaged(Pack& pack, size_t slot);
+
+  // Gives the items' space back, and needs none itself. Follow it with sync_names().
+  void release(Pack& pack, std::span<const size_t> slots);
+  void sync_names() { disk_->sync_names(); }
+
+ private:
+  uint64_t load_identity();
+  std::shared_ptr<Pack> load_pack(const std::string& name) const;
+  std::shared_ptr<Pack> try_to_load_pack(const std::string& name) const;
+  void punch_out_dropped(const Pack& pack);
+  void write_file(const std::string& name, std::span<const std::span<const std::byte>> pieces, const Pace& pace);
+
+  const std::shared_ptr<Disk> disk_;
+  const uint64_t boot_id_, store_id_;
+  std::atomic<uint64_t> packs_written_ = 0, packs_not_in_listing_ = 0;
+  uint64_t packs_in_listing_ = 0;
+  bool listing_is_stale_ = false;  // It has old flags, so no hole may be punched until it is gone.
+  std::mutex release_mutex_;
+};
+
+}  // namespace dlvr

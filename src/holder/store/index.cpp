@@ -1,0 +1,196 @@
+#include "holder/store/index.h"
+
+#include <unordered_set>
+
+namespace dlvr {
+
+ItemKey::ItemKey(const TimestepKey& of, const PackItem& item)
+    : ItemKey(item.finest == 0 ? ItemKey(BlockKey{of, item.id, fingerprint_of(item.checksums)})
+                               : ItemKey(item.region(of))) {}
+
+std::optional<StoreIndex::Place> StoreIndex::find(const ItemKey& key) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.find(key);
+  return found == index_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<BlockKey> StoreIndex::blocks() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<BlockKey> keys;
+  for (const auto& [key, place] : index_) {
+    if (key.finest == 0) keys.push_back(key.as_block());
+  }
+  return keys;
+}
+
+std::vector<RegionKey> StoreIndex::regions() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<RegionKey> keys;
+  for (const auto& [key, place] : index_) {
+    if (key.finest > 0 && !place.withdrawn) keys.push_back(key.as_region());
+  }
+  return keys;
+}
+
+StoreUsage StoreIndex::usage() const {
+  const std::lock_guard lock(mutex_);
+  StoreUsage usage = usage_;
+  usage.items = index_.size();
+  return usage;
+}
+
+bool StoreIndex::confirm(const BlockKey& key, const Geometry& geometry, Time now) {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.find(key);
+  if (found == index_.end() || !found->second.pack->table.is_cut_from(geometry)) return false;
+  found->second.recent = std::max(found->second.recent, now);
+  return true;
+}
+
+void StoreIndex::listen(std::function<void(const StoreChange&)> listener) {
+  const std::lock_guard lock(mutex_);
+  listeners_.push_back(std::move(listener));
+}
+
+void StoreIndex::withdraw(std::span<const RegionKey> regions) {
+  const std::lock_guard lock(mutex_);
+  for (const RegionKey& region : regions) {
+    if (const auto found = index_.find(region); found != index_.end()) found->second.withdrawn = true;
+  }
+  announce({.regions_removed = {regions.begin(), regions.end()}});
+}
+
+void StoreIndex::announce(const StoreChange& change) const {
+  for (const auto& listener : listeners_) listener(change);
+}
+
+std::vector<ItemKey> StoreIndex::items_of(DatasetId dataset) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<ItemKey> keys;
+  for (const auto& [key, place] : index_) {
+    if (key.of.dataset == dataset) keys.push_back(key);
+  }
+  for (const auto& [key, place] : withheld_) {
+    if (key.of.dataset == dataset) keys.push_back(key);
+  }
+  return keys;
+}
+
+void StoreIndex::count_damaged(uint64_t copies) {
+  const std::lock_guard lock(mutex_);
+  usage_.damaged_copies += copies;
+}
+
+std::vector<StoreIndex::Place> StoreIndex::admit(const std::shared_ptr<Pack>& pack, Time now) {
+  const std::lock_guard lock(mutex_);
+  // Twins, left by two writers of one item, and dropped items, since a crash may have come before their holes.
+  std::vector<Place> unwanted;
+  StoreChange change;
+  for (size_t slot = 0; slot < pack->flags.size(); ++slot) {
+    const Place place{pack, slot, now};
+    const ItemKey key(pack->table.of, place.item());
+    if (pack->flags[slot] == Pack::kDropped) {
+      unwanted.push_back(place);
+    } else if (pack->flags[slot] != Pack::kListed) {
+      withheld_.emplace(key, place);
+    } else if (const auto [old, added] = index_.emplace(key, place); added) {
+      count_bytes(key, place.bytes());
+      take_withheld(key, unwanted);
+      if (key.finest > 0) change.regions_added.push_back(key.as_region());
+    } else {
+      old->second.recent = std::max(old->second.recent, now);
+      unwanted.push_back(choose_twin(key, old->second, place));
+    }
+  }
+  if (!change.regions_added.empty()) announce(change);
+  return unwanted;
+}
+
+std::vector<StoreIndex::Place> StoreIndex::admit_converted(const std::shared_ptr<Pack>& pack) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Place> unwanted;
+  for (size_t slot = 0; slot < pack->flags.size(); ++slot) {
+    const Place place{pack, slot};
+    const auto old = index_.find(ItemKey(pack->table.of, place.item()));
+    unwanted.push_back(old == index_.end() ? place : choose_twin(old->first, old->second, place));
+  }
+  return unwanted;
+}
+
+StoreIndex::Place StoreIndex::choose_twin(const ItemKey& key, Place& listed, Place other) {
+  if (listed.pack->table.tiled || !other.pack->table.tiled) return other;
+  count_bytes(key, static_cast<int64_t>(other.bytes()) - static_cast<int64_t>(listed.bytes()));
+  std::swap(listed.pack, other.pack);
+  std::swap(listed.slot, other.slot);
+  return other;
+}
+
+std::vector<std::shared_ptr<Pack>> StoreIndex::packs_of_several_items() const {
+  const std::lock_guard lock(mutex_);
+  std::unordered_set<const Pack*> seen;
+  std::vector<std::shared_ptr<Pack>> packs;
+  for (const auto& [key, place] : index_) {
+    if (place.pack->table.items.size() > 1 && seen.insert(place.pack.get()).second) packs.push_back(place.pack);
+  }
+  return packs;
+}
+
+std::vector<std::vector<ItemKey>> StoreIndex::raw_items() const {
+  const std::lock_guard lock(mutex_);
+  std::map<const Pack*, size_t> numbers;
+  std::vector<std::vector<ItemKey>> packs;
+  for (const auto& [key, place] : index_) {
+    if (place.pack->table.tiled) continue;
+    if (numbers.try_emplace(place.pack.get(), packs.size()).second) packs.emplace_back();
+    packs[numbers[place.pack.get()]].push_back(key);
+  }
+  return packs;
+}
+
+std::vector<StoreIndex::Place> StoreIndex::remove_if(std::span<const ItemKey> keys,
+                                                     const std::function<bool(const Place&)>& wanted) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Place> removed;
+  StoreChange change;
+  for (const ItemKey& key : keys) {
+    const auto found = index_.find(key);
+    take_withheld(key, removed);
+    if (found == index_.end() || !wanted(found->second)) continue;
+    removed.push_back(found->second);
+    unlist(found, change);
+  }
+  if (!removed.empty()) announce(change);
+  return removed;
+}
+
+bool StoreIndex::withhold(const ItemKey& key, const Place& place) {
+  const std::lock_guard lock(mutex_);
+  const auto found = index_.find(key);
+  if (found == index_.end() || found->second.pack != place.pack) return false;
+  StoreChange change{.damage = true};
+  withheld_.emplace(key, place);
+  unlist(found, change);
+  ++usage_.damaged_copies;
+  announce(change);
+  return true;
+}
+
+void StoreIndex::count_bytes(const ItemKey& key, int64_t change) {
+  (key.finest == 0 ? usage_.block_bytes : usage_.region_bytes) += change;
+  usage_.dataset_bytes[key.of.dataset] += change;
+  if (usage_.dataset_bytes[key.of.dataset] == 0) usage_.dataset_bytes.erase(key.of.dataset);
+}
+
+void StoreIndex::unlist(std::map<ItemKey, Place>::iterator found, StoreChange& change) {
+  const auto& [key, place] = *found;
+  count_bytes(key, -static_cast<int64_t>(place.bytes()));
+  if (key.finest == 0) change.blocks_removed.push_back(key.as_block());
+  if (key.finest > 0) change.regions_removed.push_back(key.as_region());
+  index_.erase(found);
+}
+
+void StoreIndex::take_withheld(const ItemKey& key, std::vector<Place>& places) {
+  while (auto node = withheld_.extract(key)) places.push_back(std::move(node.mapped()));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/base/time.h"
+#include "holder/store/folder.h"
+
+namespace dlvr {
+
+// What one operation changed.
+struct StoreChange {
+  std::vector<RegionKey> regions_added, regions_removed;
+  std::vector<BlockKey> blocks_removed;
+  bool damage = false;  // The removed ones were found damaged or gone, and not dropped on purpose.
+};
+
+struct StoreUsage {
+  uint64_t items = 0;
+  uint64_t block_bytes = 0, region_bytes = 0;
+  uint64_t damaged_copies = 0;                  // Found since the start.
+  std::map<DatasetId, uint64_t> dataset_bytes;  // Blocks and regions together.
+};
+
+// A block or a region. Keys sort by timestep, with its blocks first.
+struct ItemKey {
+  ItemKey() = default;
+  ItemKey(const BlockKey& key) : of(key.of), id(key.block), fingerprint(key.fingerprint) {}
+  ItemKey(const RegionKey& key) : of(key.of), finest(key.finest), id(key.corner), fingerprint(key.content) {}
+  ItemKey(const TimestepKey& of, const PackItem& item);
+  BlockKey as_block() const { return {of, id, fingerprint}; }
+  RegionKey as_region() const { return {of, finest, id, fingerprint}; }
+  auto operator<=>(const ItemKey&) const = default;
+
+  TimestepKey of;
+  Level finest = 0;
+  BlockId id = 0;
+  Fingerprint fingerprint = 0;
+};
+
+// Which items a store has, and in which packs. Thread-safe, and touches no disk. Store describes the calls that it
+// passes on.
+class StoreIndex {
+ public:
+  struct Place {
+    std::shared_ptr<Pack> pack;
+    size_t slot = 0;
+    Time recent;
+    bool withdrawn = false;
+
+    const PackItem& item() const { return pack->table.items[slot]; }
+    IndexBox box(Level level) const { return stored_box(pack->table.geometry, pack->table.blocks(item()), level); }
+    uint64_t bytes(Level level) const { return pack->offset_of(slot, level + 1) - pack->offset_of(slot, level); }
+    uint64_t bytes() const { return pack->offsets[slot + 1] - pack->offsets[slot]; }
+  };
+
+  std::optional<Place> find(const ItemKey& key) const;
+  std::vector<BlockKey> blocks() const;
+  std::vector<RegionKey> regions() const;
+  std::vector<ItemKey> items_of(DatasetId dataset) const;
+  std::vector<std::shared_ptr<Pack>> packs_of_several_items() const;
+  // The listed items that are not tiled, pack by pack.
+  std::vector<std::vector<ItemKey>> raw_items() const;
+  StoreUsage usage() const;
+
+  void listen(std::function<void(const StoreChange&)> listener);
+  bool confirm(const BlockKey& key, const Geometry& geometry, Time now);
+  void withdraw(std::span<const RegionKey> regions);
+  void count_damaged(uint64_t copies);
+
+  // No longer lists the copy in `place`, and announces it as lost. Its bytes stay until a good copy is admitted or
+  // the item is dropped. False if that copy was not listed.
+  bool withhold(const ItemKey& key, const Place& place);
+
+  // These give the places whose space should be given back.
+  [[nodiscard]] std::vector<Place> admit(const std::shared_ptr<Pack>& pack, Time now);
+  // Lists the pack's items in place of their raw twins, and leaves out those that have none.
+  [[nodiscard]] std::vector<Place> admit_converted(const std::shared_ptr<Pack>& pack);
+  [[nodiscard]] std::vector<Place> remove_if(std::span<const ItemKey> keys,
+                                             const std::function<bool(const Place&)>& wanted);
+
+ private:
+  // With the mutex held.
+  void count_bytes(const ItemKey& key, int64_t change);
+  // Keeps the tiled one of two copies, or else the listed one. Gives the other.
+  Place choose_twin(const ItemKey& key, Place& listed, Place other);
+  void unlist(std::map<ItemKey, Place>::iterator found, StoreChange& change);
+  void take_withheld(const ItemKey& key, std::vector<Place>& places);
+  void announce(const StoreChange& change) const;
+
+  mutable std::mutex mutex_;
+  std::map<ItemKey, Place> index_;
+  std::multimap<ItemKey, Place> withheld_;
+  StoreUsage usage_;
+  std::vector<std::function<void(const StoreChange&)>> listeners_;
+};
+
+}  // namespace dlvr

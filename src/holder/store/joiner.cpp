@@ -1,0 +1,69 @@
+#include "holder/store/joiner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "common/protocol/evidence.pb.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstPause = 50ms, kLongestPause = 1s;
+constexpr Duration kJoinTimeout = 10s;
+constexpr Duration kDialPatience = 10s, kRedialPatience = 2s;
+constexpr Duration kTurn = 500ms;
+
+}  // namespace
+
+Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(std::move(speed)) {
+  node.endpoint().on_accept([this](const ConnectionPtr& connection) {
+    if (connection->peer().role != Role::gateway) return;
+    ++gateways_connected_;
+    connection->on_close([this] {
+      --gateways_connected_;
+      forgotten_at_ = Clock::now() + kRedialPatience;
+    });
+  });
+  node.router().on<wire::JoinAgain>(Role::gateway, [this](const auto& /*notice*/) { must_join_ = true; });
+  if (!node.config().holder.gateways.empty()) spawn(node.loop(), run());
+}
+
+Async<> Joiner::run() {
+  const auto& gateways = node_.config().holder.gateways;
+  while (speed_() <= 0) co_await sleep_for(kFirstPause);
+  // Each holder starts at another gateway.
+  for (size_t turn = random_id() % gateways.size();;) {
+    must_join_ = false;
+    for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+      const bool joined = co_await try_join(gateways[turn++ % gateways.size()]);
+      if (joined) break;
+      co_await sleep_for(pause);
+    }
+    forgotten_at_ = Clock::now() + kDialPatience;
+    while (!must_join_ && (gateways_connected_ > 0 || Clock::now() < forgotten_at_)) co_await sleep_for(kTurn);
+  }
+}
+
+Async<bool> Joiner::try_join(std::string gateway) {
+  ConnectionPtr connection;
+  bool joined = false;
+  try {
+    wire::Join join;
+    join.set_address(node_.config().advertise);
+    join.set_speed(speed_());
+    connection = co_await node_.endpoint().dial(gateway, Role::gateway, std::string());
+    co_await connection->call<wire::Joined>(join, Lane::control, kJoinTimeout);
+    spdlog::info("joined through {}", gateway);
+    joined = true;
+  } catch (const Fault& fault) {
+    spdlog::log(connection ? spdlog::level::info : spdlog::level::debug, "could not join through {}: {}", gateway,
+                fault.what());
+  }
+  if (connection) connection->close();
+  co_return joined;
+}
+
+}  // namespace dlvr

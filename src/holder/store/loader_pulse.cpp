@@ -1,0 +1,28 @@
+#include "holder/store/loader_pulse.h"
+
+#include <algorithm>
+
+#include "common/protocol/ingest.pb.h"
+
+namespace dlvr {
+
+LoaderPulse::LoaderPulse(Endpoint& endpoint, Duration period) {
+  endpoint.on_accept([this](const ConnectionPtr& connection) {
+    if (connection->peer().role != Role::anonymous) return;
+    const auto entry = loaders_.insert(connection).first;
+    connection->on_close([this, entry] { loaders_.erase(entry); });
+  });
+  spawn(endpoint.loop(), run(period));
+}
+
+Async<> LoaderPulse::run(Duration period) {
+  while (true) {
+    const Time since = Clock::now();
+    co_await sleep_for(period);
+    const auto has_sent = [&](const ConnectionPtr& loader) { return loader->last_heard() > since; };
+    if (stored_at_ < since && std::ranges::none_of(loaders_, has_sent)) continue;
+    for (const ConnectionPtr& loader : loaders_) loader->send(wire::TakingBlocks());
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,135 @@
+#include "holder/store/pack.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cstring>
+#include <numeric>
+
+#include "common/base/fault.h"
+
+namespace dlvr {
+namespace {
+
+constexpr std::array<char, 4> kMagic{'D', 'L', 'V', 'P'};
+constexpr std::string_view kBlocksSuffix = ".blocks", kRegionSuffix = ".region";
+
+// Version 2 adds a region's content, and version 3 has tiles.
+constexpr uint32_t kRawBlocksVersion = 1, kRawRegionVersion = 2, kTiledVersion = 3;
+
+struct Head {
+  uint64_t checksum = 0;  // Of the rest of the table.
+  std::array<char, 4> magic = kMagic;
+  uint32_t version = 0;
+  DatasetId dataset = 0;
+  uint32_t timestep = 0;
+  uint32_t count = 0;
+  Index3 shape{};
+  int32_t block = 0;
+};
+static_assert(sizeof(Head) == kPackHeadBytes && sizeof(PackItem) == 56);
+
+constexpr size_t item_bytes(bool tiled) { return tiled ? sizeof(PackItem) : offsetof(PackItem, coded_bytes); }
+constexpr size_t size_for(size_t count, bool tiled) { return sizeof(Head) + count * item_bytes(tiled); }
+constexpr size_t size_for(const Head& head) { return size_for(head.count, head.version == kTiledVersion); }
+
+uint64_t checksum_of(std::span<const std::byte> table) { return checksum(table.subspan(sizeof(Head::checksum))); }
+
+std::optional<Head> decode_head(std::span<const std::byte> bytes) {
+  Head head;
+  if (bytes.size() < sizeof head) return {};
+  std::memcpy(&head, bytes.data(), sizeof head);
+  if (head.version < kRawBlocksVersion || head.version > kTiledVersion) return {};
+  if (head.magic != kMagic || head.count == 0 || head.count > kMaxPackItems) return {};
+  return head;
+}
+
+bool makes_sense(const PackTable& table) {
+  try {
+    validate(table.geometry);
+  } catch (const Fault&) {
+    return false;
+  }
+  return std::ranges::all_of(table.items, [&](const PackItem& item) {
+    constexpr uint32_t kMostCodedBytes = 128 << 20;
+    return item.id < table.geometry.block_count() && item.finest >= 0 && item.finest < kLevels &&
+           std::ranges::max(item.coded_bytes) <= kMostCodedBytes;
+  });
+}
+
+}  // namespace
+
+PackItem PackItem::of_region(const RegionKey& region, LevelChecksums checksums) {
+  checksums[0] = region.content;
+  return {region.corner, region.finest, checksums};
+}
+
+IndexBox PackTable::blocks(const PackItem& item) const {
+  if (item.finest == 0) return IndexBox::of(geometry.block_at(item.id));
+  return blocks_of(geometry, item.region(of));
+}
+
+uint64_t PackTable::bytes(const PackItem& item, Level finest) const {
+  finest = std::max<Level>(finest, item.finest);
+  if (!tiled) return stored_bytes(geometry, blocks(item), finest);
+  return std::accumulate(item.coded_bytes.begin() + finest, item.coded_bytes.end(), uint64_t{0});
+}
+
+uint64_t PackTable::flags_offset() const { return size_for(items.size(), tiled); }
+
+std::vector<std::byte> encode(const PackTable& table) {
+  const uint32_t raw_version = table.items.front().finest == 0 ? kRawBlocksVersion : kRawRegionVersion;
+  const Head head{.version = table.tiled ? kTiledVersion : raw_version,
+                  .dataset = table.of.dataset,
+                  .timestep = table.of.timestep,
+                  .count = static_cast<uint32_t>(table.items.size()),
+                  .shape = table.geometry.shape,
+                  .block = table.geometry.block};
+  std::vector<std::byte> bytes(size_for(head));
+  std::memcpy(bytes.data(), &head, sizeof head);
+  for (size_t n = 0; n < head.count; ++n)
+    std::memcpy(&bytes[size_for(n, table.tiled)], &table.items[n], item_bytes(table.tiled));
+  const uint64_t sum = checksum_of(bytes);
+  std::memcpy(bytes.data(), &sum, sizeof sum);
+  return bytes;
+}
+
+std::optional<size_t> table_size(std::span<const std::byte> head) {
+  const auto decoded = decode_head(head);
+  if (!decoded) return {};
+  return size_for(*decoded);
+}
+
+std::optional<PackTable> decode_table(std::span<const std::byte> bytes) {
+  const auto head = decode_head(bytes);
+  if (!head || bytes.size() != size_for(*head) || head->checksum != checksum_of(bytes)) return {};
+  PackTable table{{head->dataset, head->timestep},
+                  {.shape = head->shape, .block = head->block},
+                  {},
+                  head->version == kTiledVersion};
+  table.items.resize(head->count);
+  for (size_t n = 0; n < head->count; ++n)
+    std::memcpy(static_cast<void*>(&table.items[n]), &bytes[size_for(n, table.tiled)], item_bytes(table.tiled));
+  if (!makes_sense(table)) return {};
+  return table;
+}
+
+std::string pack_name(const std::string& stem, const PackTable& table) {
+  const std::string_view suffix = table.items.front().finest == 0 ? kBlocksSuffix : kRegionSuffix;
+  if (table.items.size() > 1) return fmt::format("{}{}", stem, suffix);
+  return fmt::format("{}.{:02x}{}", stem, fmt::join(encode(table), ""), suffix);
+}
+
+bool is_pack_name(std::string_view name) { return name.ends_with(kBlocksSuffix) || name.ends_with(kRegionSuffix); }
+
+std::optional<PackTable> table_in_name(std::string_view name) {
+  name.remove_prefix(name.find('.') + 1);
+  const size_t digits = name.find('.');
+  if (digits != 2 * size_for(1, false) && digits != 2 * size_for(1, true)) return {};
+  std::vector<uint8_t> bytes(digits / 2);
+  // A bad digit leaves a zero, for the checksum to find.
+  for (size_t n = 0; n < bytes.size(); ++n) std::from_chars(&name[2 * n], &name[2 * n + 2], bytes[n], 16);
+  return decode_table(std::as_bytes(std::span(bytes)));
+}
+
+}  // namespace dlvr

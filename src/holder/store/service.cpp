@@ -1,0 +1,198 @@
+#include "holder/store/service.h"
+
+#include <boost/asio/post.hpp>
+
+#include <set>
+
+#include "common/base/fault.h"
+#include "common/net/grant.h"
+#include "common/protocol/convert.h"
+#include "holder/store/answers.h"
+#include "holder/store/copier.h"
+#include "holder/store/evidence_service.h"
+#include "holder/store/loader_pulse.h"
+#include "holder/store/revocation_board.h"
+#include "holder/store/scrub.h"
+#include "holder/store/writer_lists.h"
+
+namespace dlvr {
+namespace {
+
+// Puts that wait for the disk. Past this, another is refused at once.
+constexpr size_t kMaxQueuedPutBytes = size_t{1} << 30;
+
+constexpr double kLongestNoticeSeconds = 600;
+
+wire::CopiesLost lost_notice(std::span<const BlockKey> keys) {
+  wire::CopiesLost notice;
+  for (const BlockKey& key : keys) add_key(*notice.add_blocks(), key);
+  return notice;
+}
+
+}  // namespace
+
+class StorageService::Parts {
+ public:
+  Parts(Node& node, Store& store, Pace pace)
+      : node_(node),
+        store_(store),
+        grants_(node.endpoint()),
+        writers_(node.router()),
+        pulse_(node.endpoint()),
+        workers_(store, std::move(pace)),
+        copier_(node.endpoint(), workers_),
+        evidence_(node, workers_) {
+    serve({Role::gateway, Role::anonymous}, &Parts::put);
+    serve({Role::gateway, Role::holder}, &Parts::read);
+    serve({Role::gateway, Role::holder}, &Parts::read_region);
+    serve(Role::gateway, &Parts::confirm);
+    serve(Role::gateway, &Parts::inventory);
+    serve(Role::gateway, &Parts::drop);
+    serve(Role::gateway, &Parts::fetch);
+    serve(Role::gateway, &Parts::build_region);
+    serve(Role::gateway, &Parts::copy_region);
+    serve(Role::gateway, &Parts::trade_revocations);
+    report_losses();
+    add_metrics();
+    spawn(node.loop(), workers_.trim_heaps_forever());
+    spawn(node.loop(), update_listing_forever(workers_));
+    spawn(node.loop(), convert_raw_packs(workers_));
+    spawn(node.loop(), scrub_forever(workers_, from_seconds(node.config().policy.scrub_period_s)));
+  }
+
+ private:
+  template <class Request, class Reply>
+  void serve(Roles allowed, Async<Parcel<Reply>> (Parts::*handler)(Incoming<Request>)) {
+    node_.router().serve<Request, Reply>(allowed, std::bind_front(handler, this));
+  }
+
+  template <class Request>
+  Async<> require_right(const Incoming<Request>& call, const wire::TimestepKey& of, wire::StorageGrant::Right right) {
+    if (call.from->peer().role == Role::gateway) co_return;
+    const auto grant = grants_.open<wire::StorageGrant>(call.message.grant());
+    if (grant.right() != right || from_wire(grant.of()) != from_wire(of)) {
+      throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
+    }
+    co_await writers_.require_writer(grant);
+  }
+
+  Parcel<wire::Stored> stored() const {
+    Parcel<wire::Stored> reply;
+    reply.message.set_room_bytes(store_.room_bytes());
+    return reply;
+  }
+
+  Async<Parcel<wire::Stored>> put(Incoming<wire::PutBlocks> call) {
+    co_await require_right(call, call.message.of(), wire::StorageGrant::PUT);
+    if (queued_put_bytes_ > kMaxQueuedPutBytes)
+      throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
+    queued_put_bytes_ += call.attachment.size();
+    const std::shared_ptr<void> dequeue(nullptr, [&](void*) { queued_put_bytes_ -= call.attachment.size(); });
+    const auto work = [&] { put_blocks(store_, call.message, call.attachment.bytes(), workers_.pace); };
+    co_await workers_.write(work);
+    pulse_.note_stored();
+    co_return stored();
+  }
+
+  Async<Parcel<wire::BlockCopies>> read(Incoming<wire::ReadBlocks> call) {
+    co_await require_right(call, call.message.blocks().of(), wire::StorageGrant::READ);
+    const auto work = [&] { return read_blocks(store_, call.message, workers_.pace); };
+    co_return co_await workers_.read(work);
+  }
+
+  Async<Parcel<wire::RegionCopy>> read_region(Incoming<wire::ReadRegion> call) {
+    co_await require_right(call, call.message.region().of(), wire::StorageGrant::READ);
+    const auto work = [&] { return dlvr::read_region(store_, call.message); };
+    co_return co_await workers_.read(work);
+  }
+
+  Async<Parcel<wire::Lacking>> confirm(Incoming<wire::ConfirmBlocks> call) {
+    co_return Parcel<wire::Lacking>{confirm_blocks(store_, call.message)};
+  }
+
+  Async<Parcel<wire::Inventory>> inventory(Incoming<wire::TakeInventory> call) {
+    Parcel<wire::Inventory> reply{take_inventory(store_, call.message)};
+    reply.message.set_cache_bytes(node_.config().holder.cache_mb << 20);
+    co_return reply;
+  }
+
+  Async<Parcel<wire::Stored>> drop(Incoming<wire::DropData> call) {
+    if (const double notice_s = call.message.notice_s(); notice_s > 0) {
+      store_.withdraw(from_wire(call.message.regions()));
+      co_await sleep_for(from_seconds(std::min(notice_s, kLongestNoticeSeconds)));
+    }
+    const auto work = [&] { drop_data(store_, call.message); };
+    co_await workers_.write(work);
+    co_return stored();
+  }
+
+  Async<Parcel<wire::Lacking>> fetch(Incoming<wire::FetchBlocks> call) {
+    Parcel<wire::Lacking> reply;
+    reply.message = co_await copier_.fetch(call.message);
+    co_return reply;
+  }
+
+  Async<Parcel<wire::Stored>> build_region(Incoming<wire::BuildRegion> call) {
+    co_await copier_.build(call.message);
+    co_return stored();
+  }
+
+  Async<Parcel<wire::Stored>> copy_region(Incoming<wire::CopyRegion> call) {
+    co_await copier_.copy(call.message);
+    co_return stored();
+  }
+
+  Async<Parcel<wire::RecentRevocations>> trade_revocations(Incoming<wire::TradeRevocations> call) {
+    co_return Parcel<wire::RecentRevocations>{revocations_.trade(call.message, Clock::now())};
+  }
+
+  // A gateway that connects later learns of the loss from the inventory.
+  void report_losses() {
+    node_.endpoint().on_accept([this](const ConnectionPtr& connection) {
+      if (connection->peer().role != Role::gateway) return;
+      const auto entry = gateways_.insert(connection).first;
+      connection->on_close([this, entry] { gateways_.erase(entry); });
+    });
+    store_.listen([this](const StoreChange& change) {
+      if (!change.damage || change.blocks_removed.empty()) return;
+      asio::post(node_.loop(), [this, notice = lost_notice(change.blocks_removed)] {
+        for (const ConnectionPtr& gateway : gateways_) gateway->send(notice);
+      });
+    });
+  }
+
+  void add_metrics() {
+    Metrics& metrics = node_.metrics();
+    const char* stored_help = "Voxels on this holder's disk.";
+    const auto wanted_bytes = [this] {
+      return static_cast<double>(store_.usage().block_bytes) - static_cast<double>(evidence_.set_aside_bytes());
+    };
+    metrics.gauge("dlvr_stored_bytes", stored_help, wanted_bytes, R"(kind="blocks")");
+    metrics.gauge(
+        "dlvr_stored_bytes", stored_help, [this] { return evidence_.set_aside_bytes(); }, R"(kind="set_aside")");
+    metrics.gauge(
+        "dlvr_stored_bytes", stored_help, [this] { return store_.usage().region_bytes; }, R"(kind="regions")");
+    metrics.gauge("dlvr_room_bytes", "What the holder can still take.", [this] { return store_.room_bytes(); });
+    metrics.gauge("dlvr_damaged_copies", "Copies found damaged or gone since the start.",
+                  [this] { return store_.usage().damaged_copies; });
+  }
+
+  Node& node_;
+  Store& store_;
+  GrantChecker grants_;
+  WriterLists writers_;
+  LoaderPulse pulse_;
+  StorageWorkers workers_;
+  Copier copier_;
+  EvidenceService evidence_;
+  RevocationBoard revocations_{Clock::now()};
+  std::set<ConnectionPtr> gateways_;
+  size_t queued_put_bytes_ = 0;
+};
+
+StorageService::StorageService(Node& node, Store& store, Pace pace)
+    : parts_(std::make_unique<Parts>(node, store, std::move(pace))) {}
+
+StorageService::~StorageService() = default;
+
+}  // namespace dlvr

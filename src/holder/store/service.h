@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "common/node/node.h"
+#include "holder/store/store.h"
+
+namespace dlvr {
+
+// Serves the calls of common/protocol/storage.proto, tells gateways of lost copies, and scrubs the disk.
+class StorageService {
+ public:
+  // Its worker threads call `pace` between small pieces of work. The loop must have stopped before this goes.
+  StorageService(Node& node, Store& store, Pace pace);
+  ~StorageService();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,85 @@
+#include "holder/store/set_aside.h"
+
+#include "common/protocol/convert.h"
+#include "holder/store/note_file.h"
+
+namespace dlvr {
+namespace {
+
+constexpr const char* kFileName = "set-aside";
+
+}  // namespace
+
+SetAsideMarks::SetAsideMarks(Store& store, Duration orphan_age, Duration keep)
+    : store_(store), orphan_age_(orphan_age), keep_(keep) {
+  wire::SupersededCopies file;
+  if (!read_note(store.disk(), kFileName, file)) return;
+  on_disk_ = file.SerializeAsString();
+  for (const wire::SupersededCopies::Mark& mark : file.marks()) {
+    marks_[{from_wire(mark.of()), mark.block(), mark.fingerprint()}] = {Date(std::chrono::seconds(mark.since_unix_s())),
+                                                                        true};
+  }
+}
+
+wire::CopiesSetAside SetAsideMarks::apply(const wire::SetAside& request, Date now) {
+  const std::lock_guard lock(applying_);
+  store_.drop(change(request, now));
+  {
+    const std::lock_guard marks_lock(mutex_);
+    std::erase_if(marks_, [&](const auto& entry) { return !store_.has(entry.first); });
+  }
+  if (const wire::SupersededCopies file = superseded(); file.SerializeAsString() != on_disk_) {
+    write_note(store_.disk(), kFileName, file);
+    on_disk_ = file.SerializeAsString();
+  }
+  return list(now);
+}
+
+// Gives the copies to drop.
+std::vector<ItemKey> SetAsideMarks::change(const wire::SetAside& request, Date now) {
+  const std::lock_guard lock(mutex_);
+  for (const BlockKey& key : from_wire(request.take_back())) marks_.erase(key);
+  for (const BlockKey& key : from_wire(request.unsaved())) marks_.try_emplace(key, Mark{now});
+  std::vector<ItemKey> expired;
+  for (const BlockKey& key : from_wire(request.superseded())) {
+    Mark& mark = marks_[key];
+    if (!mark.superseded) mark = {now, true};
+    if (request.drop_expired() && now - mark.since >= keep_) expired.emplace_back(key);
+  }
+  return expired;
+}
+
+wire::SupersededCopies SetAsideMarks::superseded() const {
+  const std::lock_guard lock(mutex_);
+  wire::SupersededCopies file;
+  for (const auto& [key, mark] : marks_) {
+    if (!mark.superseded) continue;
+    wire::SupersededCopies::Mark& entry = *file.add_marks();
+    *entry.mutable_of() = to_wire(key.of);
+    entry.set_block(key.block);
+    entry.set_fingerprint(key.fingerprint);
+    entry.set_since_unix_s(std::chrono::ceil<std::chrono::seconds>(mark.since.time_since_epoch()).count());
+  }
+  return file;
+}
+
+wire::CopiesSetAside SetAsideMarks::list(Date now) const {
+  const std::lock_guard lock(mutex_);
+  wire::CopiesSetAside answer;
+  for (const auto& [key, mark] : marks_) {
+    add_key(mark.superseded ? *answer.mutable_superseded() : *answer.mutable_unsaved(), key);
+    answer.set_overdue(answer.overdue() + is_overdue(mark, now));
+  }
+  return answer;
+}
+
+uint64_t SetAsideMarks::bytes(Date now) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (const auto& [key, mark] : marks_) {
+    if (mark.superseded || is_overdue(mark, now)) bytes += store_.bytes_of(key, 0, kCoarsest);
+  }
+  return bytes;
+}
+
+}  // namespace dlvr

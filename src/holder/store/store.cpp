@@ -1,0 +1,194 @@
+#include "holder/store/store.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+#include <deque>
+#include <system_error>
+
+#include "common/base/check.h"
+#include "common/base/huge_pages.h"
+#include "common/tiles/coded_level.h"
+#include "holder/store/disk_faults.h"
+
+namespace dlvr {
+namespace {
+
+// Left free for the file system's own records and for logs.
+constexpr uint64_t kSpareBytes = 64 << 20;
+
+// Regions are a luxury, and may not take the last of the room from uploads and repair.
+constexpr double kShareKeptForBlocks = 0.1;
+
+uint64_t minus_or_zero(uint64_t from, uint64_t amount) { return from - std::min(from, amount); }
+
+// Once the result has been decoded and found to match the checksum, so that no fault of the coder can lose voxels.
+std::span<const std::byte> encode_checked(const IndexBox& box, uint64_t raw_checksum, std::span<const std::byte> floats,
+                                          std::string& coded) {
+  std::vector<float> values;
+  reserve_huge(values, box.count());
+  values.resize(box.count());
+  DLVR_CHECK(floats.size() == sizeof(float) * values.size());
+  std::memcpy(values.data(), floats.data(), floats.size());
+  encode_level(box, values, coded);
+  std::ranges::fill(values, 0);
+  decode_level(box, raw_checksum, std::as_bytes(std::span(coded)), values);
+  return std::as_bytes(std::span(coded));
+}
+
+// What goes into one pack.
+struct PackContents {
+  void add(NewItem next, const Pace& pace) {
+    for (Level level = next.item.finest; level < kLevels; ++level) {
+      auto& bytes = next.levels[level];
+      if (!next.coded) {
+        const IndexBox box = stored_box(table.geometry, table.blocks(next.item), level);
+        bytes = encode_checked(box, next.item.checksums[level], bytes, coded.emplace_back());
+      }
+      next.item.coded_bytes[level] = bytes.size();
+    }
+    if (!next.coded) pace();
+    table.items.push_back(next.item);
+    voxels.push_back(next.levels);
+    bytes += table.bytes(next.item);
+  }
+
+  PackTable table;
+  std::vector<LevelBytes> voxels;
+  std::deque<std::string> coded;
+  uint64_t bytes = 0;
+};
+
+}  // namespace
+
+Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
+    : folder_(std::move(disk)), limit_bytes_(limit_bytes ? limit_bytes : UINT64_MAX) {
+  const Time now = Clock::now();
+  uint64_t damaged_packs = 0;
+  for (const auto& pack : folder_.load(damaged_packs)) release(index_.admit(pack, now));
+  index_.count_damaged(damaged_packs);
+}
+
+std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
+  const std::optional<Place> place = index_.find(key);
+  return place ? std::optional(place->pack->table.geometry) : std::nullopt;
+}
+
+uint64_t Store::room_bytes() const {
+  const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
+  const StoreUsage used = usage();
+  return minus_or_zero(room_given(free_bytes, used), reserved_bytes_) + used.region_bytes;
+}
+
+void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
+                const Pace& pace) {
+  if (items.size() > kMaxPackItems) throw Fault(FaultKind::too_large, "too_large", "a batch has too many blocks");
+  PackContents pack{{of, geometry}};
+  for (const NewItem& item : items) {
+    const ItemKey key(of, item.item);
+    if (const auto old = index_.find(key); old && !old->pack->table.is_cut_from(geometry)) {
+      throw Fault(FaultKind::conflict, "other_geometry", "the holder has this copy under another geometry");
+    }
+    // A copy that is there already is read back, since it is about to be promised again.
+    if ((key.finest > 0 || confirm(key.as_block(), geometry, now)) && verify(key, pace)) continue;
+    pack.add(item, pace);
+  }
+  if (pack.table.items.empty()) return;
+  const bool for_region = pack.table.items.front().finest > 0;
+  if (!for_region) evict_regions_for(pack.bytes);
+  reserve(pack.bytes, for_region);
+  const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= pack.bytes; });
+  release(index_.admit(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); }), now));
+}
+
+// It does not count against the store's limit, since it frees more than it takes.
+void Store::convert(std::span<const ItemKey> keys, const Pace& pace) {
+  PackContents pack;
+  for (const ItemKey& key : keys) {
+    const std::optional<Place> place = index_.find(key);
+    std::string floats;
+    if (!place || place->pack->table.tiled) continue;
+    reserve_huge(floats, place->bytes());
+    if (!append(key, key.finest, kCoarsest, floats)) continue;
+    pace();
+    pack.table.of = key.of;
+    pack.table.geometry = place->pack->table.geometry;
+    auto rest = std::as_bytes(std::span(floats));
+    NewItem item{place->item()};
+    for (Level level = key.finest; level < kLevels; ++level) {
+      item.levels[level] = rest.first(place->box(level).count() * sizeof(float));
+      rest = rest.subspan(item.levels[level].size());
+    }
+    pack.add(item, pace);
+  }
+  if (pack.table.items.empty()) return;
+  if (pack.bytes > on_disk([&] { return folder_.free_bytes(); })) throw disk_full();
+  release(index_.admit_converted(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); })));
+}
+
+void Store::update_listing(uint64_t least_packs) {
+  if (folder_.packs_not_in_listing() < least_packs) return;
+  on_disk([&] { folder_.write_listing([&] { return index_.packs_of_several_items(); }); });
+}
+
+void Store::drop(std::span<const ItemKey> keys, Time spare_from) {
+  release(index_.remove_if(keys, [&](const Place& place) { return place.recent < spare_from; }));
+}
+
+void Store::drop_dataset(DatasetId dataset) { drop(index_.items_of(dataset)); }
+
+// A drop that overtook the read is no damage, and a newer copy must stay.
+void Store::discard(const ItemKey& key, const Place& place) {
+  if (!index_.withhold(key, place)) return;
+  spdlog::warn("a copy in {} is damaged or gone, and is no longer listed", place.pack->name);
+  // A region can be made again, so its bytes are not worth keeping.
+  if (key.finest > 0) return release(index_.remove_if({&key, 1}, [](const Place&) { return false; }));
+  try {
+    folder_.mark_damaged(*place.pack, place.slot);
+  } catch (const std::system_error& error) {
+    spdlog::warn("could not mark it: {}", error.what());
+  }
+}
+
+// The finest go first, since each serves the fewest blocks.
+void Store::evict_regions_for(uint64_t bytes) {
+  const auto fits = [&] { return bytes + usage().region_bytes <= room_bytes(); };
+  if (fits() || bytes > room_bytes()) return;
+  std::vector<RegionKey> victims = regions();
+  std::ranges::stable_sort(victims, {}, &RegionKey::finest);
+  for (auto victim = victims.begin(); victim != victims.end() && !fits(); ++victim) drop(std::array{ItemKey(*victim)});
+}
+
+void Store::reserve(uint64_t bytes, bool for_region) {
+  const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
+  const std::lock_guard lock(reserving_);
+  // In this order, since a write that ends is first counted as used, and then no longer as reserved.
+  const uint64_t reserved = reserved_bytes_;
+  const StoreUsage used = usage();
+  const uint64_t room = minus_or_zero(room_given(free_bytes, used), reserved),
+                 capacity = room + used.block_bytes + used.region_bytes;
+  if (bytes + (for_region ? kShareKeptForBlocks * capacity : 0) > room) throw disk_full();
+  reserved_bytes_ += bytes;
+}
+
+// A failure only costs space: the items come back at the next start, and are dropped again.
+void Store::release(std::span<const Place> places) {
+  std::map<Pack*, std::vector<size_t>> slots;
+  for (const Place& place : places) slots[place.pack.get()].push_back(place.slot);
+  for (auto next = slots.begin(); next != slots.end();) {
+    const auto& [pack, its_slots] = *next++;
+    try {
+      folder_.release(*pack, its_slots);
+      if (next == slots.end()) folder_.sync_names();
+    } catch (const std::system_error& error) {
+      spdlog::warn("could not give back space in {}: {}", pack->name, error.what());
+    }
+  }
+}
+
+uint64_t Store::room_given(uint64_t free_bytes, const StoreUsage& usage) const {
+  const uint64_t under_limit = minus_or_zero(limit_bytes_, usage.block_bytes + usage.region_bytes);
+  return std::min(under_limit, minus_or_zero(free_bytes, kSpareBytes));
+}
+
+}  // namespace dlvr

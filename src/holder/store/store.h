@@ -1,0 +1,125 @@
+// A holder's disk: whole blocks and coarse regions. docs/formats.md describes the files.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/tiles/tile_set.h"
+#include "holder/store/index.h"
+
+namespace dlvr {
+
+struct StoreOptions {
+  std::filesystem::path dir;
+  uint64_t limit_bytes = 0;  // 0: as much as the disk has.
+};
+
+// The caller has checked the bytes against the checksums and the geometry.
+struct NewItem {
+  PackItem item;
+  LevelBytes levels;   // Empty where finer than the item.
+  bool coded = false;  // Whether they are encode_level's bytes, and not floats.
+};
+
+// Thread-safe. What it lists is synced. A copy that fails its checksum is never returned, and is no longer
+// listed, but a block's bytes stay: they may be the last. Any read may throw "disk_failed", which may pass.
+class Store {
+ public:
+  // Creates the folder if need be. Throws a Fault if it holds another version of the format.
+  explicit Store(const StoreOptions& options) : Store(open_disk(options.dir), options.limit_bytes) {}
+  Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes);
+
+  // These touch no disk, so the event loop may call them.
+  bool has(const ItemKey& key) const { return index_.find(key).has_value(); }
+  std::vector<BlockKey> blocks() const { return index_.blocks(); }
+  std::vector<RegionKey> regions() const { return index_.regions(); }
+  std::optional<Geometry> geometry_of(const ItemKey& key) const;  // Its shape and block edge alone.
+  StoreUsage usage() const { return index_.usage(); }
+  uint64_t store_id() const { return folder_.store_id(); }
+  uint64_t boot_id() const { return folder_.boot_id(); }
+  // For small files beside the packs.
+  Disk& disk() const { return folder_.disk(); }
+
+  // Whether it has the block, cut from this geometry. If so, the block counts as recent.
+  bool confirm(const BlockKey& key, const Geometry& geometry, Time now) { return index_.confirm(key, geometry, now); }
+
+  // `listener` hears of every later change, in order, on the thread that made it. It must not call the store.
+  void listen(std::function<void(const StoreChange&)> listener) { index_.listen(std::move(listener)); }
+
+  // For blocks, which push regions out if they must.
+  uint64_t room_bytes() const;
+
+  // One level with its border, checked. These four throw a not_found Fault, with the reason "absent" or "damaged".
+  Voxels read(const ItemKey& key, Level level);
+  // The part of the level that lies in `box`, from only the tiles that it meets. The whole level if it lacks some.
+  Voxels read(const ItemKey& key, Level level, const IndexBox& box);
+  // The level's index. A small level, or one that is not yet tiled, comes with all its tiles.
+  TileSet open_tiles(const ItemKey& key, Level level);
+  // Adds at least these of the pieces that `tiles` lacks. Its index may then be another.
+  void read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
+
+  // Appends these levels to `bytes`, and gives the item's checksums. Does neither if it is absent or damaged.
+  std::optional<LevelChecksums> append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes);
+  // The same in their coded form. The item has the sizes of those that were appended.
+  std::optional<PackItem> append_coded(const ItemKey& key, Level finest, Level coarsest, std::string& bytes);
+  // Throws as read() does.
+  LevelChecksums checksums_of(const BlockKey& key) const { return place_of(key, 0).item().checksums; }
+  // What they take on disk.
+  uint64_t bytes_of(const ItemKey& key, Level finest, Level coarsest) const;
+  uint64_t bytes_read() const { return bytes_read_; }  // Since the start.
+
+  // Reads every level, and the pack's table. False if the item is absent or damaged.
+  // An item for which the disk has failed this three times in a row is not listed until the next start.
+  bool verify(const ItemKey& key, const Pace& pace);
+  // Those for which the disk has failed a read, and that have not been verified since.
+  std::vector<ItemKey> doubtful() const;
+
+  // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
+  void put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now, const Pace& pace);
+
+  // The items that an earlier release stored as floats, pack by pack.
+  std::vector<std::vector<ItemKey>> raw_items() const { return index_.raw_items(); }
+  // Stores one such pack's items as tiles. Each has a whole, synced copy at every moment. Throws as put() does.
+  void convert(std::span<const ItemKey> keys, const Pace& pace);
+
+  // Writes the listing anew if a start would otherwise have to open at least so many packs. Throws as put() does.
+  void update_listing(uint64_t least_packs);
+
+  // Drops those that were last put or confirmed before `spare_from`. What the store started with dates from its start.
+  void drop(std::span<const ItemKey> keys, Time spare_from = Time::max());
+  // No longer lists these, and announces them as removed. They can still be read until they are dropped.
+  void withdraw(std::span<const RegionKey> regions) { index_.withdraw(regions); }
+  void drop_dataset(DatasetId dataset);
+
+ private:
+  using Place = StoreIndex::Place;
+
+  Place place_of(const ItemKey& key, Level level) const;
+  // `read` gives false for damage. If it does so twice, the copy is no longer listed. Throws as read() does.
+  void read_copy(const ItemKey& key, Level level, const std::function<bool(const Place&, File&)>& read);
+  bool read_bytes(const Place& place, File& file, Level level, uint64_t start, std::span<std::byte> bytes);
+  bool read_floats(const Place& place, File& file, Level level, std::span<float> values);
+  bool read_coded(const Place& place, File& file, Level level, std::string& bytes);
+  bool read_pieces(const Place& place, File& file, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
+  void discard(const ItemKey& key, const Place& place);
+  void evict_regions_for(uint64_t bytes);
+  void reserve(uint64_t bytes, bool for_region);
+  uint64_t room_given(uint64_t free_bytes, const StoreUsage& usage) const;
+  void release(std::span<const Place> places);
+
+  Folder folder_;
+  StoreIndex index_;
+  const uint64_t limit_bytes_;
+  mutable std::mutex doubting_;
+  std::map<ItemKey, int> failed_verifications_;
+  std::atomic<uint64_t> bytes_read_ = 0;
+  std::mutex reserving_;
+  std::atomic<uint64_t> reserved_bytes_ = 0;  // For packs that are being written.
+};
+
+}  // namespace dlvr

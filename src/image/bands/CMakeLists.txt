@@ -1,0 +1,1 @@
+dlvr_folder(bands USES composite net protocol)

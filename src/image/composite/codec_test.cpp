@@ -1,0 +1,244 @@
+#include "image/composite/codec.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "common/base/hash.h"
+#include "image/composite/blend.h"
+#include "image/composite/code_book.h"
+#include "image/composite/compose.h"
+#include "image/composite/precision.h"
+#include "tools/verify/image.h"
+
+namespace dlvr {
+namespace {
+
+// In 8-bit levels. The codec's share of the margin is 0.7, and these seeded cases stay a little within it.
+constexpr double kShare = 0.65;
+
+// Not premultiplied.
+struct Tint {
+  std::array<float, 3> colour{};
+  float alpha = 0;
+};
+
+Stripe paint(int columns, const std::function<Tint(int pixel)>& tint_of) {
+  Stripe stripe{0, 0, std::vector<PixelQuad>(columns * kQuadsPerColumn)};
+  for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
+    const auto [colour, alpha] = tint_of(n);
+    PixelQuad& quad = stripe.quads[n / kQuadPixels];
+    quad.red[n % kQuadPixels] = alpha * colour[0];
+    quad.green[n % kQuadPixels] = alpha * colour[1];
+    quad.blue[n % kQuadPixels] = alpha * colour[2];
+    quad.alpha[n % kQuadPixels] = alpha;
+  }
+  return stripe;
+}
+
+std::string pack(const Stripe& stripe, Packing packing, uint32_t seed = 0) {
+  std::string packed;
+  pack_stripe(stripe, packing, seed, packed);
+  return packed;
+}
+
+void unpack(std::string_view packed, std::vector<PixelQuad>& canvas) {
+  while (const auto stripe = take_stripe(packed)) blend_behind(*stripe, columns_of(stripe->header, canvas));
+}
+
+void in_turn(int count, const std::function<void(int)>& job) {
+  for (int n = 0; n < count; ++n) job(n);
+}
+
+// The error of each channel of each pixel, over black and over white.
+std::vector<double> errors_of(const std::vector<Stripe>& layers, Packing packing, uint32_t seed) {
+  std::vector<PixelQuad> canvas(layers[0].quads.size());
+  for (const Stripe& layer : layers) unpack(pack(layer, packing, seed++), canvas);
+  std::vector<double> errors;
+  for (size_t n = 0; n < canvas.size() * kQuadPixels; ++n) {
+    const size_t quad = n / kQuadPixels, pixel = n % kQuadPixels;
+    for (const auto channel : {&PixelQuad::red, &PixelQuad::green, &PixelQuad::blue}) {
+      double light = 0, alpha = 0;
+      for (const Stripe& layer : layers) {
+        light += (1 - alpha) * (layer.quads[quad].*channel)[pixel];
+        alpha += (1 - alpha) * layer.quads[quad].alpha[pixel];
+      }
+      const double error = (canvas[quad].*channel)[pixel] - light;
+      errors.insert(errors.end(), {255 * std::abs(error), 255 * std::abs(error + alpha - canvas[quad].alpha[pixel])});
+    }
+  }
+  return errors;
+}
+
+class CodecTest : public testing::TestWithParam<std::tuple<int64_t, Packing>> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(std::get<0>(GetParam())); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  float uniform() { return std::uniform_real_distribution<float>()(random_); }
+
+  // From smooth to pure noise, with clear stretches and the extremes of every channel.
+  Stripe ragged(int columns) {
+    const float roughness = std::pow(uniform(), 4.F), depth = std::pow(uniform(), 3.F);
+    bool clear = false;
+    return paint(columns, [&](int pixel) {
+      const auto wave = [&](float pace) {
+        return std::clamp(0.5F + 0.6F * std::sin(pace * pixel) + roughness * (2 * uniform() - 1), 0.F, 1.F);
+      };
+      clear ^= uniform() < 0.01F;
+      return Tint{{wave(0.001F), wave(0.01F), 1}, clear ? 0 : std::min(1.F, 2 * depth * wave(0.003F))};
+    });
+  }
+
+  const Packing packing_ = std::get<1>(GetParam());
+  std::mt19937 random_{1};
+};
+
+TEST_P(CodecTest, AFewLayersOfAnythingStayWithinTheShare) {
+  for (uint32_t round = 0; round < 400; ++round) {
+    std::vector<Stripe> layers(1 + round % 4);
+    std::ranges::generate(layers, [&] { return ragged(static_cast<int>(1 + round % 41)); });
+    ASSERT_LT(std::ranges::max(errors_of(layers, packing_, 4 * round)), kShare) << "round " << round;
+  }
+}
+
+// The worst case: every layer rounds the same values, and they are as unlike the background as can be.
+TEST_P(CodecTest, IdenticalFaintLayersDoNotPileUpErrors) {
+  for (const int count : {10, 46, 190, 3000}) {
+    const Stripe fog = paint(
+        4, [&](int pixel) { return Tint{{1, 0, uniform()}, -std::expm1(-std::pow(1.12F, pixel - 110.F) / count)}; });
+    double worst = 0;
+    std::vector<double> squares(fog.quads.size() * kQuadPixels * 6);
+    const int rounds = 30'000 / count;
+    for (int round = 0; round < rounds; ++round) {
+      const std::vector<double> errors = errors_of(std::vector(count, fog), packing_, round * count);
+      worst = std::max(worst, std::ranges::max(errors));
+      for (size_t n = 0; n < errors.size(); ++n) squares[n] += errors[n] * errors[n] / rounds;
+    }
+    EXPECT_LT(worst, kShare) << count << " layers";
+    if (rounds > 500) {
+      EXPECT_LT(std::sqrt(std::ranges::max(squares)), kWorstDeviation) << count << " layers";
+    }
+  }
+}
+
+TEST_P(CodecTest, ClearPixelsStayClearAndCostNothing) {
+  EXPECT_EQ(pack({}, packing_), "");
+  EXPECT_EQ(pack(paint(9, [](int) { return Tint{}; }), packing_), "");
+  for (uint32_t seed = 0; seed < 100; ++seed) {
+    const std::string packed =
+        pack(paint(1000, [](int pixel) { return Tint{{1, 1, 1}, pixel == 777 ? 1.F : 0}; }), packing_, seed);
+    EXPECT_LT(packed.size(), 256);
+    std::vector<PixelQuad> canvas(2000);
+    unpack(packed, canvas);
+    for (int n = 0; n < 2000 * kQuadPixels; ++n) {
+      const PixelQuad& quad = canvas[n / kQuadPixels];
+      const float most = std::max(std::abs(quad.alpha[n % kQuadPixels]), std::abs(quad.red[n % kQuadPixels]));
+      ASSERT_LE(most, n == 777 ? 1.01 : n / 32 == 777 / 32 ? 1e-5 : 0);
+    }
+  }
+}
+
+// Each layer's few opaque pixels make it round its clear ones too.
+TEST_P(CodecTest, ClearPixelsBesideOpaqueOnesStayClearThroughManyLayers) {
+  const Stripe posts = paint(4, [](int pixel) { return Tint{{1, 1, 1}, pixel % 37 == 0 ? 1.F : 0}; });
+  const std::vector<double> errors = errors_of(std::vector(20'000, posts), packing_, 0);
+  for (size_t n = 0; n < errors.size(); ++n) ASSERT_LT(errors[n], n / 6 % 37 == 0 ? kShare : 0.05);
+}
+
+TEST_P(CodecTest, PatchesAfterAClearGapLandInTheirColumns) {
+  for (int gap = 1; gap < 70; ++gap) {
+    const Stripe islands =
+        paint(3 * gap + 7, [&](int pixel) { return Tint{{1, 0.5, 0}, pixel / 32 % (gap + 1) == 1 ? 0.8F : 0}; });
+    ASSERT_LT(std::ranges::max(errors_of({islands}, packing_, gap)), kShare) << gap;
+  }
+}
+
+TEST_P(CodecTest, TheWidestNoisiestStripeFits) {
+  const auto coin = [&] { return static_cast<float>(random_() % 2); };
+  const Stripe noise = paint(1024, [&](int) { return Tint{{coin(), coin(), coin()}, 0.01F + 0.99F * coin()}; });
+  const std::string packed = pack(noise, packing_);
+  ASSERT_TRUE(is_well_formed(packed, 4096, 8));
+  EXPECT_LT(std::ranges::max(errors_of({noise}, packing_, 0)), kShare);
+}
+
+// Opaque halves of opposite colours give the largest coefficients that there are.
+TEST_P(CodecTest, TheStrongestEdgesFit) {
+  for (const int period : {1, 4, 16, 32, 64}) {
+    for (const float dark_alpha : {0.F, 1.F}) {
+      const Stripe edges =
+          paint(8, [&](int pixel) { return pixel / period % 2 ? Tint{{1, 1, 1}, 1} : Tint{{}, dark_alpha}; });
+      EXPECT_LT(std::ranges::max(errors_of({edges}, packing_, period)), kShare) << period;
+    }
+  }
+}
+
+TEST_P(CodecTest, AnyProcessorReadsWhatAnotherWrote) {
+  const std::string packed = pack(ragged(200), packing_);
+  std::vector<PixelQuad> here(400), there(400);
+  unpack(packed, here);
+  hwy::SetSupportedTargetsForTest(0);
+  unpack(packed, there);
+  for (size_t n = 0; n < here.size() * kQuadPixels; ++n) {
+    ASSERT_NEAR(here[n / kQuadPixels].green[n % kQuadPixels], there[n / kQuadPixels].green[n % kQuadPixels], 1e-6);
+  }
+}
+
+TEST_P(CodecTest, DamagedBodiesTouchOnlyTheirOwnColumns) {
+  for (int round = 0; round < 300; ++round) {
+    Stripe stripe = ragged(1 + round % 9);
+    stripe.first_column = 1;
+    std::string packed = pack(stripe, packing_);
+    for (size_t n = sizeof(StripeHeader) + round % 7; n < packed.size(); ++n)
+      packed[n] = static_cast<char>(round % 2 ? 255 : random_());
+    std::vector<PixelQuad> canvas(stripe.quads.size() + 2 * kQuadsPerColumn);
+    unpack(packed, canvas);
+    EXPECT_EQ(std::ranges::max(canvas[1].alpha) + std::ranges::max(canvas[canvas.size() - 2].alpha), 0);
+    EXPECT_EQ(
+        decode_png(compose_png({.width = 64, .height = 8}, std::vector(99, Layer{packed, 1}), "{}", in_turn)).width,
+        64);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, CodecTest,
+                         testing::Combine(testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                                          testing::Values(Packing::quick, Packing::thrifty)),
+                         [](const auto& choice) {
+                           return hwy::TargetName(std::get<0>(choice.param)) +
+                                  std::string(std::get<1>(choice.param) == Packing::quick ? "_quick" : "_thrifty");
+                         });
+
+TEST(Packing, ThatIsThriftyTakesFarFewerBytes) {
+  const Stripe waves = paint(200, [](int pixel) {
+    const int x = pixel / 32 * 4 + pixel % 4, y = pixel % 32 / 4;
+    const float value = 0.5F + 0.4F * std::sin(static_cast<float>(11 * x + 7 * y) / 100);
+    return Tint{{value, 1 - value, 0.3F * value}, value * value};
+  });
+  EXPECT_LT(pack(waves, Packing::thrifty).size(), 0.7 * pack(waves, Packing::quick).size());
+}
+
+// If this fails, the format has changed and needs a new version.
+TEST(CodeBook, IsThatOfItsVersion) {
+  EXPECT_EQ(kStripeFormatVersion, 4);
+  EXPECT_EQ(checksum(std::as_bytes(std::span(&code_book(), 1))), 11454221522455195785U);
+}
+
+TEST(PackedStripes, AreWellFormedOnlyWholeAndInsideTheImage) {
+  Stripe stripe = paint(3, [](int) { return Tint{{1, 0, 0}, 0.5}; });
+  stripe.index = 2;
+  stripe.first_column = 5;
+  std::string packed = pack(stripe, Packing::quick);
+  EXPECT_TRUE(is_well_formed("", 1, 1));
+  EXPECT_TRUE(is_well_formed(packed + packed, 29, 17));
+  EXPECT_FALSE(is_well_formed(packed, 28, 17));
+  EXPECT_FALSE(is_well_formed(packed, 29, 16));
+  for (size_t size = 1; size < packed.size(); ++size) EXPECT_FALSE(is_well_formed(packed.substr(0, size), 29, 17));
+  packed[0] ^= 1;
+  EXPECT_FALSE(is_well_formed(packed, 29, 17)) << "another version";
+}
+
+}  // namespace
+}  // namespace dlvr

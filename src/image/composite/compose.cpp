@@ -1,0 +1,141 @@
+#include "image/composite/compose.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "image/composite/blend.h"
+
+namespace dlvr {
+namespace {
+
+// Finding the stripes of this many layers is one job. It is bound by cache misses.
+constexpr size_t kLayersPerShelf = 256;
+
+// What lies behind a pixel that lets this much through adds at most 0.02 of a level.
+constexpr float kUnseen = 0.02F / 255;
+
+int column_count(int width) { return (width + kQuadSide - 1) / kQuadSide; }
+
+// For each stripe of the image, the packed stripes of some layers, the nearest first.
+using Shelf = std::vector<std::vector<PackedStripe>>;
+
+Shelf shelve(std::span<const Layer> layers, int height) {
+  Shelf shelf(stripe_count(height));
+  for (Layer layer : layers) {
+    while (const auto stripe = take_stripe(layer.packed)) {
+      if (layer.stripes & stripe_bit(stripe->header.index)) shelf[stripe->header.index].push_back(*stripe);
+    }
+  }
+  return shelf;
+}
+
+bool is_opaque(const PixelQuad& quad) {
+  return std::ranges::all_of(quad.alpha, [](float alpha) { return std::abs(1 - alpha) <= kUnseen; });
+}
+
+void blend_stripe(std::span<const Shelf> shelves, int index, std::span<PixelQuad> canvas) {
+  std::ranges::fill(canvas, PixelQuad{});
+  for (const Shelf& shelf : shelves) {
+    if (shelf.empty()) continue;  // Its job was called off.
+    for (const PackedStripe& stripe : shelf[index]) {
+      std::span<PixelQuad> shown = columns_of(stripe.header, canvas);
+      while (!shown.empty() && std::ranges::all_of(shown.last(kQuadsPerColumn), is_opaque)) {
+        shown = shown.first(shown.size() - kQuadsPerColumn);
+      }
+      if (!shown.empty()) blend_behind(stripe, shown);
+    }
+  }
+}
+
+using QuadBytes = std::array<uint8_t, kQuadPixels>;
+
+QuadBytes over_background(const float* light, const float* alpha, float background) {
+  QuadBytes bytes;
+  for (int n = 0; n < kQuadPixels; ++n) {
+    // Written so that a damaged stripe's NaN becomes 0.
+    const float level = 255 * (light[n] + (1 - alpha[n]) * background) + 0.5F, positive = level > 0 ? level : 0;
+    bytes[n] = static_cast<int>(positive < 255 ? positive : 255);
+  }
+  return bytes;
+}
+
+// Fills the rows that `rgb` has room for.
+void put_over_background(std::span<const PixelQuad> canvas, const View& view, std::span<uint8_t> rgb) {
+  const int rows = static_cast<int>(rgb.size() / 3 / view.width);
+  for (int n = 0; n < std::ssize(canvas); ++n) {
+    const PixelQuad& quad = canvas[n];
+    const QuadBytes red = over_background(quad.red, quad.alpha, view.background[0]);
+    const QuadBytes green = over_background(quad.green, quad.alpha, view.background[1]);
+    const QuadBytes blue = over_background(quad.blue, quad.alpha, view.background[2]);
+    const int left = n / kQuadsPerColumn * kQuadSide, top = n % kQuadsPerColumn * kQuadSide;
+    const int width = std::min(kQuadSide, view.width - left), height = std::min(kQuadSide, rows - top);
+    for (int y = 0; y < height; ++y) {
+      uint8_t* out = &rgb[3 * ((top + y) * view.width + left)];
+      for (int pixel = y * kQuadSide; pixel < y * kQuadSide + width; ++pixel) {
+        *out++ = red[pixel];
+        *out++ = green[pixel];
+        *out++ = blue[pixel];
+      }
+    }
+  }
+}
+
+PngBand compose_band(const View& view, std::span<const Shelf> shelves, int band) {
+  const int first_row = band * kStripesPerBand * kStripeRows;
+  const int rows = std::min(kStripesPerBand * kStripeRows, view.height - first_row);
+  const size_t row_bytes = 3 * view.width;
+  std::vector<uint8_t> rgb(rows * row_bytes);
+  std::vector<PixelQuad> canvas(column_count(view.width) * kQuadsPerColumn);
+  for (int y = 0; y < rows; y += kStripeRows) {
+    blend_stripe(shelves, (first_row + y) / kStripeRows, canvas);
+    put_over_background(canvas, view,
+                        std::span(rgb).subspan(y * row_bytes, std::min(kStripeRows, rows - y) * row_bytes));
+  }
+  return encode_band(rgb, view.width);
+}
+
+std::vector<Shelf> shelve_all(std::span<const Layer> layers, int height, const ParallelFor& parallel_for) {
+  std::vector<Shelf> shelves((layers.size() + kLayersPerShelf - 1) / kLayersPerShelf);
+  parallel_for(static_cast<int>(shelves.size()), [&](int shelf) {
+    const auto rest = layers.subspan(shelf * kLayersPerShelf);
+    shelves[shelf] = shelve(rest.first(std::min(rest.size(), kLayersPerShelf)), height);
+  });
+  return shelves;
+}
+
+}  // namespace
+
+bool is_well_formed(std::string_view packed, int width, int height) {
+  while (const auto stripe = take_stripe(packed)) {
+    const StripeHeader& header = stripe->header;
+    if (header.version != kStripeFormatVersion || header.index >= stripe_count(height)) return false;
+    if (header.columns() < 1 || header.last_column >= column_count(width)) return false;
+  }
+  return packed.empty();
+}
+
+std::vector<PngBand> compose_bands(const View& view, std::span<const Layer> layers, int first_stripe, int end_stripe,
+                                   const ParallelFor& parallel_for) {
+  const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
+  std::vector<PngBand> bands((end_stripe - first_stripe + kStripesPerBand - 1) / kStripesPerBand);
+  parallel_for(static_cast<int>(bands.size()),
+               [&](int n) { bands[n] = compose_band(view, shelves, first_stripe / kStripesPerBand + n); });
+  return bands;
+}
+
+std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
+                        const ParallelFor& parallel_for) {
+  const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
+  std::string manifest_chunk;
+  std::vector<PngBand> bands((stripe_count(view.height) + kStripesPerBand - 1) / kStripesPerBand);
+  parallel_for(static_cast<int>(bands.size()) + 1, [&](int job) {
+    if (job == 0) {
+      manifest_chunk = encode_manifest(manifest_json);
+    } else {
+      bands[job - 1] = compose_band(view, shelves, job - 1);
+    }
+  });
+  return assemble_png(view.width, view.height, manifest_chunk, bands);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(packing USES protocol score)

@@ -1,0 +1,28 @@
+#include "image/packing/block_packer.h"
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/volume/cut_levels.h"
+
+namespace dlvr {
+
+BlockBatch::BlockBatch(const TimestepKey& timestep, const Geometry& geometry) : geometry(geometry) {
+  *put.mutable_of() = to_wire(timestep);
+  *put.mutable_geometry() = to_wire(geometry);
+}
+
+void BlockBatch::add(BlockId block, const IndexBox& box, std::span<const float> values) {
+  const BlockLevels levels = cut_levels(geometry, block, box, values);
+  blocks.push_back({block, add_block(put, voxels, block, levels), summarize(geometry, block, levels)});
+}
+
+Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,
+                              std::span<const float> values) {
+  const BlockLevels levels = cut_levels(geometry, block, box, values);
+  LevelChecksums checksums{};
+  for (Level level = 0; level < kLevels; ++level)
+    checksums[level] = checksum(std::as_bytes(std::span(levels[level].values)));
+  return fingerprint_of(checksums);
+}
+
+}  // namespace dlvr

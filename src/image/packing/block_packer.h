@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/protocol/storage.pb.h"
+#include "common/volume/keys.h"
+#include "image/score/summary.h"
+
+namespace dlvr {
+
+// What the catalog records of a block, apart from its replicas.
+struct PackedBlock {
+  BlockId block = 0;
+  Fingerprint fingerprint = 0;
+  Summary summary;
+};
+
+// Blocks of one timestep, cut into levels and summarised, as one call to a holder. Loaders and gateways both use it.
+struct BlockBatch {
+  BlockBatch() = default;
+  BlockBatch(const TimestepKey& timestep, const Geometry& geometry);
+
+  // `values` fills `box`, which holds the block with its margin.
+  void add(BlockId block, const IndexBox& box, std::span<const float> values);
+
+  Geometry geometry;
+  wire::PutBlocks put;  // Without a grant.
+  std::string voxels;   // Its attachment.
+  std::vector<PackedBlock> blocks;
+};
+
+// What add() would give as the fingerprint, for less work.
+Fingerprint fingerprint_block(const Geometry& geometry, BlockId block, const IndexBox& box,
+                              std::span<const float> values);
+
+}  // namespace dlvr

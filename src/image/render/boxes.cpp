@@ -1,0 +1,170 @@
+#include "image/render/boxes.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "common/base/check.h"
+
+namespace dlvr {
+namespace {
+
+// Below this share of tinted blocks, walking through the clear ones costs more than dividing the box.
+constexpr double kLeastTintedShare = 0.4;
+
+// Those of the blocks' voxels, at the brick's level, that it has with a border around them. Sizes may be negative.
+IndexBox covered_voxels(const Geometry& geometry, const IndexBox& blocks, const Brick& brick) {
+  IndexBox own = geometry.voxels_of(blocks, brick.voxels.level);
+  for (int axis = 0; axis < 3; ++axis) {
+    own.low[axis] = std::max(own.low[axis], brick.voxels.box.low[axis] + kBorder);
+    own.high[axis] = std::min(own.high[axis], brick.voxels.box.high[axis] - kBorder);
+  }
+  return own;
+}
+
+// The cells of `brick` that samples among those voxels fall in.
+IndexBox cells_of(const IndexBox& own, const Brick& brick) {
+  IndexBox cells;
+  for (int axis = 0; axis < 3; ++axis) {
+    const IndexBox& box = brick.voxels.box;
+    cells.low[axis] = (own.low[axis] - kBorder - box.low[axis]) >> brick.cell_shift;
+    cells.high[axis] = ((own.high[axis] - kBorder - box.low[axis]) >> brick.cell_shift) + 1;
+  }
+  return cells;
+}
+
+bool holds(const IndexBox& box, const Index3& at) {
+  return at[0] >= box.low[0] && at[0] < box.high[0] && at[1] >= box.low[1] && at[1] < box.high[1] &&
+         at[2] >= box.low[2] && at[2] < box.high[2];
+}
+
+}  // namespace
+
+BoxFinder::BoxFinder(const Geometry& geometry, const Stage& stage, const Optics& optics, Scene scene)
+    : geometry_(geometry),
+      stage_(stage),
+      scene_(std::move(scene)),
+      corner_(geometry.voxels_of(scene_.blocks).low),
+      known_(scene_.bricks.size()) {
+  DLVR_CHECK(std::ssize(scene_.bricks) == scene_.blocks.count());
+  const Brick* last = nullptr;
+  for (const auto& brick : scene_.bricks) {
+    if (!brick || std::exchange(last, brick.get()) == brick.get()) continue;
+    if (paints_.contains(last) || !optics.tints(brick->range)) continue;
+    const int voxel_size = 1 << brick->voxels.level;
+    ReachableOptics reachable =
+        optics.reachable(*brick, stage.step_length * voxel_size, stage.longest_time() / voxel_size);
+    paints_.emplace(last, Paint{*brick, {*brick, optics}, std::move(reachable)});
+  }
+}
+
+void BoxFinder::find(int stripe_index, std::vector<BoxToDraw>& boxes) const {
+  thread_local std::vector<Index3> found;
+  thread_local std::vector<Block> blocks;
+  found.clear(), blocks.clear();
+  if (!paints_.empty()) stage_.find_blocks(stripe_index, found);
+  for (const Index3& at : found) blocks.push_back({at, paint_of(at)});
+  divide(blocks, stripe_index, boxes);
+}
+
+// Threads that race here only repeat each other's work.
+const BoxFinder::Paint* BoxFinder::paint_of(const Index3& block) const {
+  const int64_t offset = scene_.blocks.offset(block);
+  const Tint known = known_[offset].load(std::memory_order_relaxed);
+  if (known == Tint::clear) return nullptr;
+  const auto found = paints_.find(scene_.bricks[offset].get());
+  const Paint* paint = found == paints_.end() ? nullptr : &found->second;
+  if (known == Tint::tinted) return paint;
+  const bool tinted = paint && tints(*paint, block);
+  known_[offset].store(tinted ? Tint::tinted : Tint::clear, std::memory_order_relaxed);
+  if (!tinted) return nullptr;
+  const Voxels& voxels = paint->brick.voxels;
+  const bool own_brick = voxels.box.size(0) <= (geometry_.block >> voxels.level) + 2 * kBorder + 1;
+  if (own_brick) paint->brick.warm();
+  return paint;
+}
+
+bool BoxFinder::tints(const Paint& paint, const Index3& block) const {
+  const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), paint.brick);
+  if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return false;
+  return !paint.occupancy.has_clear_cells || paint.occupancy.tints(cells_of(own, paint.brick));
+}
+
+// Halves the tinted blocks' box until each part can be drawn as one.
+void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<BoxToDraw>& boxes) const {
+  constexpr int kFar = std::numeric_limits<int>::max();
+  IndexBox box{{kFar, kFar, kFar}, {}};
+  const Paint* paint = nullptr;
+  for (const Block& block : blocks) {
+    if (!block.paint) continue;
+    paint = block.paint;
+    for (int axis = 0; axis < 3; ++axis) {
+      box.low[axis] = std::min(box.low[axis], block.at[axis]);
+      box.high[axis] = std::max(box.high[axis], block.at[axis] + 1);
+    }
+  }
+  if (!paint) return;
+  // Clear blocks around the box have no more say.
+  const auto outside = std::ranges::remove_if(blocks, [&](const Block& block) { return !holds(box, block.at); });
+  blocks = {blocks.begin(), outside.begin()};
+  if (box.count() == 1 || draws_as_one(blocks, box, *paint)) {
+    const BoxToDraw drawn = describe(box, *paint, stripe_index);
+    if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
+    return;
+  }
+  const int axis = std::ranges::max({2, 1, 0}, {}, [&](int n) { return box.size(n); });
+  const int plane = box.low[axis] + box.size(axis) / 2;
+  const bool low_first = stage_.low_side_first(axis, plane);
+  const auto behind =
+      std::ranges::partition(blocks, [&](const Block& block) { return (block.at[axis] < plane) == low_first; });
+  divide({blocks.begin(), behind.begin()}, stripe_index, boxes);
+  divide(behind, stripe_index, boxes);
+}
+
+// All `blocks` lie in `box`. A block that is to add nothing may lie in the box, if the brick is clear there.
+bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box, const Paint& paint) const {
+  if (paint.optics.needs_exact_steps()) return false;
+  // The kernel finds the faces between blocks by counting from the box's low corner.
+  if (covered_voxels(geometry_, box, paint.brick).low != geometry_.voxels_of(box, paint.brick.voxels.level).low)
+    return false;
+  int tinted = 0;
+  for (const Block& block : blocks) {
+    if (block.paint && block.paint != &paint) return false;
+    tinted += block.paint != nullptr;
+  }
+  if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;
+  return std::ranges::none_of(blocks, [&](const Block& block) {
+    return !block.paint && scene_.bricks[scene_.blocks.offset(block.at)].get() != &paint.brick &&
+           tints(paint, block.at);
+  });
+}
+
+double BoxFinder::widest_beam_pixels(const IndexBox& box, const Paint& paint) const {
+  if (box.count() == 1) return std::numeric_limits<float>::max();
+  // A step moves a ray by a voxel at most. The rest is for rounding.
+  const double room = geometry_.block - 1.05 * (1 << paint.brick.voxels.level);
+  return std::min(room / stage_.widest_pitch_in(stage_.bounds_of(box)), 1e6);
+}
+
+BoxToDraw BoxFinder::describe(const IndexBox& box, const Paint& paint, int stripe_index) const {
+  const int voxel_size = 1 << paint.brick.voxels.level;
+  const IndexBox own = covered_voxels(geometry_, box, paint.brick);
+  Box bounds = stage_.bounds_of(box);
+  for (int axis = 0; axis < 3; ++axis) {
+    bounds.min[axis] = own.low[axis] * voxel_size - corner_[axis];
+    bounds.max[axis] = std::min<double>(bounds.max[axis], own.high[axis] * voxel_size - corner_[axis]);
+  }
+  BoxToDraw drawn{&paint.brick, paint.occupancy.has_clear_cells ? &paint.occupancy : nullptr, &paint.optics,
+                  stage_.columns_of(bounds, stripe_index)};
+  drawn.pitch = std::min(stage_.pitch_at(0.5 * (bounds.min + bounds.max)) / voxel_size, 1e6);
+  drawn.widest_beam_pixels = widest_beam_pixels(box, paint);
+  for (int axis = 0; axis < 3; ++axis) {
+    drawn.blocks[axis] = box.size(axis);
+    drawn.low[axis] = bounds.min[axis];
+    drawn.high[axis] = bounds.max[axis];
+    drawn.brick_corner[axis] = paint.brick.voxels.box.low[axis] * voxel_size - corner_[axis];
+  }
+  return drawn;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,35 @@
+// Voxels as the kernel reads them, with the range of values in each small cell.
+#pragma once
+
+#include <vector>
+
+#include "common/volume/voxels.h"
+#include "image/render/pieces.h"
+
+namespace dlvr {
+
+// The side of the cube of voxels that a tight packet of rays loads at once. No brick is smaller.
+constexpr int kWindowSide = 4;
+
+// Arrays of cells can be read this far past their ends.
+constexpr int kCellPadding = 16;
+
+class Brick {
+ public:
+  Brick(const Geometry& geometry, Voxels source);
+
+  // Reads a small brick once, in order: memory delivers it several times as fast that way as to rays that ask for it.
+  void warm() const;
+
+  // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
+  // for infinities too.
+  Voxels voxels;
+  // With a side of s = 1 << cell_shift, cell c of an axis spans the voxels from sc to sc + s, so it holds all that a
+  // sample between them reads.
+  int cell_shift;
+  IndexBox cells;
+  std::vector<float> cell_lows, cell_highs;
+  ValueRange range{};
+};
+
+}  // namespace dlvr

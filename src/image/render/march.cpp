@@ -1,0 +1,235 @@
+// The passes are long chains, which g++ interleaves only when asked. That saves 4% with AVX2.
+#if defined(__x86_64__) && !defined(__clang__)
+#pragma GCC optimize("schedule-insns", "sched-pressure")
+#endif
+
+#include "image/render/march.h"
+
+#include <algorithm>
+#include <memory>
+#include <tuple>
+
+#include "common/volume/effort.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "image/render/march.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "image/render/refining-inl.h"
+#include "image/render/timing-inl.h"
+#include "image/render/voxel_offsets-inl.h"
+#include "image/render/window-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dlvr::HWY_NAMESPACE {
+
+// A thread's working memory, kept from stripe to stripe.
+struct Scratch {
+  Rays rays;
+  Crossing crossings[std::max(Route::kMaxBeams, kLanes* kMaxBeamPackets)];
+  Candidates candidates;
+  Route route;
+  std::tuple<Batch<1>, Batch<2>, Batch<4>, Batch<8>> batches;
+};
+
+// Beams are checked for being opaque after each leg, and each leg costs a station. So legs are short only where rays
+// could end soon.
+int leg_steps_for(const ReachableOptics& optics) {
+  constexpr float kMostDepth = 32, kLeastSteps = 10;
+  const float steps = kMostDepth / (optics.most_opacity * optics.depth_per_step);
+  return steps < Route::kMaxLegSteps ? std::max(steps, kLeastSteps) : Route::kMaxLegSteps;
+}
+
+// Draws one box into every beam of a stripe that meets it.
+template <int kPackets>
+class BoxPainter {
+ public:
+  BoxPainter(const Stage& stage, const Optics& optics, const BoxToDraw& box, Scratch& scratch, Stripe& stripe)
+      : stage_(stage),
+        curve_(optics.curve),
+        box_(box),
+        site_(box, stage),
+        gains_(box.optics->depth_per_step),
+        leg_steps_(leg_steps_for(*box.optics)),
+        beams_(measure_beams<kPackets>(scratch.rays)),
+        end_beam_(((box.columns.end - stripe.first_column) * kPacketsPerColumn + kPackets - 1) / kPackets),
+        scratch_(scratch),
+        batch_(std::get<Batch<kPackets>>(scratch.batches)),
+        stripe_(stripe) {}
+
+  HWY_NOINLINE HWY_FLATTEN Work paint(const std::atomic<bool>& cancelled) {
+    const int first_beam = (box_.columns.first - stripe_.first_column) * kPacketsPerColumn / kPackets;
+    for (int first = first_beam; first < end_beam_; first += kMaxBundles * kLanes) paint_from(first, cancelled);
+    const double steps = kEffortPerClearStep * work_.samples + (1 - kEffortPerClearStep) * work_.pieces;
+    work_.effort = kEffortPerCrossing * work_.crossings + effort_share_in_beams(box_.pitch) * steps +
+                   effort_per_spread_sample(box_.pitch) * work_.samples + kEffortPerExactStep * work_.exact_steps;
+    return work_;
+  }
+
+ private:
+  static constexpr int kRays = kPackets * kLanes;
+  static constexpr int kMaxBundles = std::max(Route::kMaxBeams / kRays, 1);
+
+  // Takes as many beams as a route holds through the box, leg by leg.
+  void paint_from(int first, const std::atomic<bool>& cancelled) {
+    const int bundle_count = std::min((end_beam_ - first + kLanes - 1) / kLanes, kMaxBundles);
+    Bundle bundles[kMaxBundles];
+    uint64_t open = 0;
+    for (int n = 0; n < bundle_count; ++n) {
+      cross_bundle<kPackets>(site_, scratch_.rays, beams_, stripe_.quads.data(), first + n * kLanes, end_beam_,
+                             scratch_.crossings + n * kRays, bundles[n]);
+      open |= bits_of(bundles[n].last_exit > hn::Zero(kFloats)) << (n * kLanes);
+    }
+    work_.crossings += std::popcount(open) * kRays;
+    Route& route = scratch_.route;
+    for (int leg = 0; open && !cancelled.load(std::memory_order_relaxed); ++leg) {
+      route.count = route.wholes = 0;
+      uint64_t going_on = 0;
+      for (int n = 0; n < bundle_count; ++n) {
+        const Mask more = plan_leg<kPackets>(site_, bundles[n], mask_of(open >> (n * kLanes)), leg, leg_steps_,
+                                             n * kLanes, scratch_.candidates, route);
+        going_on |= bits_of(more) << (n * kLanes);
+      }
+      paint_route(first * kPackets);
+      open = going_on;
+      if (route.count == 0) continue;
+      for_each_bit(going_on, [&](int n) { open ^= uint64_t{is_opaque(first + n)} << n; });
+    }
+  }
+
+  bool is_opaque(int beam) const {
+    const auto alpha = [&](int n) { return load(Pixels(stripe_.quads.data(), beam * kPackets + n).alpha()); };
+    return hn::AllFalse(kFloats, fold<kPackets>(alpha, Least()) < splat(kOpaque));
+  }
+
+  void paint_route(int first_packet) {
+    Route& route = scratch_.route;
+    list_flags(route);
+    for (int first = 0, end = 0; first < route.count; first = end) {
+      end = std::min(first + Batch<kPackets>::kCapacity, route.count);
+      while (route.stations[end - 1] & Route::kMoreCuts) --end;
+      prefetch_voxels(first == 0 ? 0 : end, std::min(end + Batch<kPackets>::kCapacity, route.count));
+      paint_batch(first_packet, {route, first, end - first});
+    }
+    work_.samples += route.count * kRays;
+  }
+
+  // A holder may draw only a few stripes from a brick, so most of its voxels come from memory.
+  void prefetch_voxels(int first_station, int end_station) const {
+    const Grid& grid = site_.grid;
+    for (int n = first_station; kSharesVoxels && n < end_station; ++n) {
+      const float* window = grid.values + scratch_.route.window[Station{scratch_.route.stations[n]}.berth()];
+      unrolled<4>([&](int corner) {
+        const int y = corner % 2, z = corner / 2;
+        __builtin_prefetch(window + 2 * ((y ^ z) + y * grid.row + z * grid.plane));
+      });
+    }
+  }
+
+  void paint_batch(int first_packet, const Stations& stations) {
+    time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
+    const Sampling sampling{site_.grid, curve_.centre, scratch_.crossings, stations};
+    if (curve_.centre == 0) {
+      sample_stations<kPackets, false>(sampling, batch_);
+    } else {
+      sample_stations<kPackets, true>(sampling, batch_);
+    }
+    const ReachableOptics& optics = *box_.optics;
+    TintedSteps tinted;
+    sort_steps(optics, curve_, stations, batch_, tinted);
+    const Run<kPackets> beams{batch_, {}, stripe_.quads.data(), first_packet};
+    work_.pieces += kRays * (optics.needs_exact_steps() ? refine(stations, tinted, beams)
+                                                        : blend_steps(optics, gains_, tinted, beams));
+    batch_[-1] = batch_[stations.count - 1];
+  }
+
+  HWY_NOINLINE int refine(const Stations& stations, const TintedSteps& tinted, const Run<kPackets>& beams) {
+    const auto exact = [&](int64_t step, int packet, int lane) {
+      ++work_.exact_steps;
+      const int pixel = (beams.first_packet + stations[step].beam() * kPackets + packet) * kLanes + lane;
+      const auto [x, y] = pixel_of(stripe_, pixel);
+      return exact_step(stage_, curve_, box_, x, y, stations.route.time[stations[step].berth()]);
+    };
+    return blend_delicately(*box_.optics, gains_.any, stations, tinted, beams, exact);
+  }
+
+  const Stage& stage_;
+  const Curve& curve_;
+  const BoxToDraw& box_;
+  Site site_;
+  Gains gains_;
+  int leg_steps_;
+  const Rays::Beams& beams_;
+  int end_beam_;
+  Scratch& scratch_;
+  Batch<kPackets>& batch_;
+  Stripe& stripe_;
+  Work work_;
+};
+
+// The packets in a beam. Larger beams share more work, but reach more cells and more parts of the transfer function.
+int beam_packets(const BoxToDraw& box) {
+  struct Shape {
+    int rays;
+    float diagonal_pixels, most_pitch;
+  };
+  constexpr Shape kShapes[] = {{128, 16.6, 0.03}, {64, 9.9, 0.11}, {32, 7.62, 0.22}, {16, kLeastBeamPixels, 2}};
+  for (const Shape& shape : kShapes) {
+    const bool fits = box.pitch <= shape.most_pitch && shape.diagonal_pixels <= box.widest_beam_pixels;
+    if (fits) return std::min(shape.rays / kLanes, kMaxBeamPackets);
+  }
+  return 1;
+}
+
+template <int kPackets = kMaxBeamPackets>
+Work paint_box(int packets, const Stage& stage, const Optics& optics, const BoxToDraw& box,
+               const std::atomic<bool>& cancelled, Scratch& scratch, Stripe& stripe) {
+  if constexpr (kPackets > 1) {
+    if (packets < kPackets) return paint_box<kPackets / 2>(packets, stage, optics, box, cancelled, scratch, stripe);
+  }
+  return BoxPainter<kPackets>(stage, optics, box, scratch, stripe).paint(cancelled);
+}
+
+// The rough arithmetic can overshoot 0..1 by a hair.
+DLVR_PASS void clamp_light(Stripe& stripe) {
+  for (int packet = 0; packet < std::ssize(stripe.quads) * kPacketsPerQuad; ++packet) {
+    const Pixels pixels(stripe.quads.data(), packet);
+    unrolled<4>([&](int c) { store(clamp(load(pixels.colour(c)), hn::Zero(kFloats), splat(1)), pixels.colour(c)); });
+  }
+}
+
+Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+                  const std::atomic<bool>& cancelled, Stripe& stripe) {
+  thread_local const auto scratch = std::make_unique<Scratch>();
+  // For the while, the stripe is a whole number of beams long.
+  const size_t quad_count = stripe.quads.size();
+  size_t beam_quads = 1;
+  for (const BoxToDraw& box : boxes) beam_quads = std::max<size_t>(beam_quads, beam_packets(box) / kPacketsPerQuad);
+  stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
+  aim_rays(stage, stripe, scratch->rays);
+  Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
+  for (const BoxToDraw& box : boxes) {
+    if (cancelled.load(std::memory_order_relaxed)) break;
+    work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
+  }
+  stripe.quads.resize(quad_count);
+  clamp_light(stripe);
+  return work;
+}
+
+}  // namespace dlvr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dlvr {
+
+HWY_EXPORT(march_stripe);
+
+Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+           const std::atomic<bool>& cancelled, Stripe& stripe) {
+  return HWY_DYNAMIC_DISPATCH(march_stripe)(stage, optics, boxes, cancelled, stripe);
+}
+
+}  // namespace dlvr
+#endif

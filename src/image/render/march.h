@@ -1,0 +1,47 @@
+// The vector kernel's entry: it draws some blocks into one stripe.
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "common/view/stripe.h"
+#include "image/render/occupancy.h"
+#include "image/render/stage.h"
+#include "image/render/work.h"
+
+namespace dlvr {
+
+// Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
+// If there are such faces, the brick needs no exact steps, and kLeastBeamPixels fit.
+struct BoxToDraw {
+  const Brick* brick;
+  const Occupancy* occupancy;  // Null if there is nothing to skip.
+  const ReachableOptics* optics;
+  Columns columns;
+  Index3 blocks;  // Along each axis.
+  // The box's faces, and the corner of the brick's first voxel, on the stage.
+  std::array<float, 3> low, high, brick_corner;
+  float pitch;  // Between neighbouring rays, in steps of the brick's level.
+  // Rays that are up to this many pixels apart never pass two inner faces of one axis within a step.
+  float widest_beam_pixels;
+};
+
+// From corner to corner of a quad.
+constexpr float kLeastBeamPixels = 4.25f;
+
+struct PixelPlace {
+  int x, y;
+};
+
+// Where the nth pixel of a stripe's quads lies in the image.
+inline PixelPlace pixel_of(const Stripe& stripe, int n) {
+  const int quad = n / kQuadPixels, in_quad = n % kQuadPixels;
+  return {(stripe.first_column + quad / kQuadsPerColumn) * kQuadSide + in_quad % kQuadSide,
+          stripe.index * kStripeRows + quad % kQuadsPerColumn * kQuadSide + in_quad / kQuadSide};
+}
+
+// Blends `boxes`, which are in order from the front, behind the light in `stripe`, which spans all their columns.
+Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
+           const std::atomic<bool>& cancelled, Stripe& stripe);
+
+}  // namespace dlvr

@@ -1,0 +1,71 @@
+#include "image/render/occupancy.h"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "image/render/occupancy.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "image/render/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace dlvr::HWY_NAMESPACE {
+
+// Adds to each word what the next two along one axis know. Words that wrap round an edge are never asked about.
+template <int kShift>
+void reach_along(int32_t* words, int64_t count, int64_t stride) {
+  for (int64_t n = 0; n < count; n += kLanes) {
+    const Ints one = load(words + n), two = one | load(words + n + stride), three = two | load(words + n + 2 * stride);
+    store(one | hn::ShiftLeft<kShift>(two) | hn::ShiftLeft<2 * kShift>(three), words + n);
+  }
+}
+
+// Returns the number of tinted cells.
+int64_t mark_cells(const Brick& brick, const Optics& optics, int32_t* words) {
+  const int64_t count = brick.cells.count();
+  const Floats centre = splat(optics.curve.centre);
+  int64_t tinted_cells = 0;
+  for (int64_t n = 0; n < count; n += kLanes) {
+    const Floats low = load(&brick.cell_lows[n]) - centre, high = load(&brick.cell_highs[n]) - centre;
+    Mask tinted = hn::FirstN(kFloats, 0);
+    for (const ValueRange& range : optics.tinted) {
+      tinted = hn::Or(tinted, hn::And(low <= splat(range.high), high >= splat(range.low)));
+    }
+    tinted_cells += hn::CountTrue(kFloats, tinted);
+    store(hn::IfThenElseZero(hn::RebindMask(kInts, tinted), splat_int(1)), words + n);
+  }
+  reach_along<1>(words, count, 1);
+  reach_along<3>(words, count, brick.cells.size(0));
+  reach_along<9>(words, count, brick.cells.size(0) * brick.cells.size(1));
+  return tinted_cells;
+}
+
+}  // namespace dlvr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dlvr {
+
+HWY_EXPORT(mark_cells);
+
+Occupancy::Occupancy(const Brick& brick, const Optics& optics) : box(brick.cells), cell_shift(brick.cell_shift) {
+  if (optics.tints_all(brick.range)) return;
+  words.resize(box.count() + 2 * box.size(0) * box.size(1) + kCellPadding);
+  has_clear_cells = HWY_DYNAMIC_DISPATCH(mark_cells)(brick, optics, words.data()) < box.count();
+}
+
+bool Occupancy::tints(const IndexBox& cells) const {
+  const auto reach = [&](int axis, int from) { return std::min(cells.high[axis] - from, kOccupancyReach) - 1; };
+  for (int z = cells.low[2]; z < cells.high[2]; z += kOccupancyReach) {
+    for (int y = cells.low[1]; y < cells.high[1]; y += kOccupancyReach) {
+      for (int x = cells.low[0]; x < cells.high[0]; x += kOccupancyReach) {
+        if (words[box.offset({x, y, z})] >> (reach(0, x) + 3 * reach(1, y) + 9 * reach(2, z)) & 1) return true;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace dlvr
+#endif

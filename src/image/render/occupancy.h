@@ -1,0 +1,28 @@
+// Which cells of a brick a transfer function tints.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "image/render/brick.h"
+#include "image/render/optics.h"
+
+namespace dlvr {
+
+// One look-up answers for any box of up to this many cells a side.
+constexpr int kOccupancyReach = 3;
+
+class Occupancy {
+ public:
+  Occupancy(const Brick& brick, const Optics& optics);
+
+  bool tints(const IndexBox& cells) const;
+
+  // A word for each cell. Bit x + 3y + 9z tells whether anything is tinted from that cell to the one (x, y, z) further.
+  std::vector<int32_t> words;
+  IndexBox box;
+  int cell_shift;
+  bool has_clear_cells = false;  // Without any, nothing else here may be used.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,122 @@
+// Views from on or a hair beside the faces, edges and corners of blocks, in media so dense that a hair shows.
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <random>
+
+#include "image/render/test_picture.h"
+
+namespace dlvr {
+namespace {
+
+class OddViews {
+ public:
+  explicit OddViews(uint32_t seed) : random_(seed) {}
+
+  Geometry geometry() {
+    Geometry geometry{{any_of({16, 33, 48}), any_of({20, 32}), any_of({9, 32, 40})}, 16};
+    if (one_in(3)) geometry.origin = {{any_of({-16.0, 0.1}), 0, any_of({3.0, -100.7})}};
+    if (one_in(3)) geometry.spacing = {{any_of({1.0, 0.3}), any_of({1.0, 2.0}), any_of({0.5, 1.7})}};
+    return geometry;
+  }
+
+  View view(const Geometry& geometry) {
+    View view{any_of({1, 1, 2, 3, 5}), any_of({1, 1, 2, 3, 9})};
+    Camera& camera = view.camera;
+    camera.position = point(geometry);
+    camera.target = point(geometry);
+    if (one_in(2)) camera.target = camera.position + Vec3{{slope(), slope(), slope()}};
+    if (length(camera.target - camera.position) < 0.5) camera.target[random_() % 3] += 1;
+    do {
+      camera.up = {{any_of({0.0, 0.0, 1.0}), any_of({0.0, 0.0, 1.0}), any_of({0.0, 1.0})}};
+    } while (length(cross(unit(camera.target - camera.position), camera.up)) < 0.1);
+    if (one_in(3)) camera.lens = Lens::orthographic;
+    camera.opening = any_of({1e-4, 0.01, 1.0, 16.0, 32.0, 48.0, 90.0, 170.0});
+    if (one_in(3)) {
+      const Vec3 one = point(geometry), other = point(geometry);
+      Box& clip = view.clip.emplace();
+      for (int axis = 0; axis < 3; ++axis)
+        std::tie(clip.min[axis], clip.max[axis]) = std::minmax(one[axis], other[axis]);
+    }
+    const double opacity = any_of({1.0, 30.0, 1e3, 1e5, 1e5, 1e8, 1e12, 1e12});
+    view.transfer = {Scale::linear, 16, {{0, {1, 0.5, 0}, opacity}, {1, {0, 0.2, 1}, opacity}}};
+    return view;
+  }
+
+  std::vector<Level> levels(const Geometry& geometry) {
+    std::vector<Level> levels = uniform_levels(geometry, static_cast<Level>(random_() % kLevels));
+    if (one_in(2)) std::ranges::generate(levels, [&] { return one_in(3) ? kMissing : random_() % kLevels; });
+    return levels;
+  }
+
+ private:
+  template <class T>
+  T any_of(std::initializer_list<T> choices) {
+    return choices.begin()[random_() % choices.size()];
+  }
+  bool one_in(uint32_t count) { return random_() % count == 0; }
+  double fraction() { return random_() * 0x1p-32; }
+  double hair() { return one_in(2) ? 0 : any_of({-1, 1}) * std::pow(10, -2 - 9 * fraction()); }
+  double slope() { return any_of({-1, 0, 0, 1}) + hair(); }
+
+  Vec3 point(const Geometry& geometry) {
+    Vec3 point{};
+    for (int axis = 0; axis < 3; ++axis) {
+      const double side = geometry.shape[axis];
+      const double voxels = any_of({-40.0, -8.0, 0.0, 0.0, 16.0, 16.0, 32.0, side, side + 24, side * fraction()});
+      point[axis] = geometry.origin[axis] + (voxels + hair()) * geometry.spacing[axis];
+    }
+    return point;
+  }
+
+  std::mt19937 random_;
+};
+
+class OddViewsTest : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+};
+
+// Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others. About one view in 40,000 then fails,
+// because its picture hangs on the last bit of a double.
+TEST_P(OddViewsTest, EqualTheReference) {
+  OddViews odd(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1);
+  for (int n = 0; n < 10; ++n) {
+    const Geometry geometry = odd.geometry();
+    const WholeVolume volume(
+        geometry, [](const Index3& at) { return 0.5 + 0.5 * std::sin(0.3 * at[0] + 0.2 * at[1] - 0.25 * at[2]); });
+    for (int k = 0; k < 300; ++k) {
+      const View view = odd.view(geometry);
+      const std::vector<Level> levels = odd.levels(geometry);
+      const std::vector<Light> picture = draw_picture(volume, view, levels, k % 2 ? 1 : 4);
+      const Reference reference(volume, view);
+      for (int pixel = 0; pixel < std::ssize(picture); ++pixel) {
+        const int x = pixel % view.width, y = pixel / view.width;
+        const double error = error_from_nearest_side(reference, levels, x, y, picture[pixel]);
+        ASSERT_LT(error, 0.3) << "volume " << n << ", view " << k << ", pixel " << pixel;
+      }
+    }
+  }
+}
+
+TEST_P(OddViewsTest, AnEyeAHairInsideADenseBlockSeesThatHair) {
+  const WholeVolume fog({{32, 32, 32}, 16}, [](const Index3&) { return 1.0f; });
+  for (const double hair : {0.0, 1e-12, 1e-10, 3e-8, 1e-5}) {
+    for (const double slope : {1.0, 1e-6}) {
+      const double opacity = slope / std::max(hair, 1e-12), alpha = hair > 0 ? 1 - std::exp(-std::hypot(1, slope)) : 0;
+      const Camera camera{{{hair, 0, 7}}, {{hair - slope, 1, 7}}, {{0, 0, 1}}};
+      const View view{1, 1, camera, {Scale::linear, 1, {{1, {1, 1, 1}, opacity}}}};
+      for (Level level = 0; level < kLevels; ++level) {
+        const Light drawn = draw_picture(fog, view, uniform_levels(fog.geometry(), level), 1)[0];
+        EXPECT_NEAR(255 * drawn.colour[0], 255 * alpha, 0.3) << hair << ", " << slope << ", " << int{level};
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, OddViewsTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& target) { return hwy::TargetName(target.param); });
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,219 @@
+#include "image/render/stage.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/view/stripe.h"
+
+namespace dlvr {
+namespace {
+
+// How far outside a block's outline, in pixels, rounding might still let a ray touch it.
+constexpr double kOutlineSlack = 0.01;
+
+// Up to this far from the image, rounding stays well within that slack.
+constexpr double kFarOutsidePixels = 1e9;
+
+constexpr double kEndless = std::numeric_limits<double>::infinity();
+
+// From the volume's low corner. A point that only rounding keeps from a voxel's face lies on it.
+double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
+  const double origin = geometry.origin[axis], spacing = geometry.spacing[axis];
+  const double voxels = (point[axis] - origin) / spacing, face = std::round(voxels);
+  return std::abs(voxels - face) <= Stage::kRounding * (std::abs(origin) / spacing + std::abs(face)) ? face : voxels;
+}
+
+}  // namespace
+
+// The positions p with dot(normal, p) + offset >= 0.
+struct Stage::HalfSpace {
+  Vec3 normal;
+  double offset;
+  double per_x = -1 / normal[0];  // Saves a division in each row.
+
+  // The half-space of the indices of those cubes of this edge that meet this one.
+  HalfSpace of_cubes(double edge) const {
+    HalfSpace cubes{edge * normal, offset};
+    for (const double part : cubes.normal) cubes.offset += std::max(part, 0.0);
+    return cubes;
+  }
+
+  // Narrows the range of x, both ends included, along one row. A row that runs along the face gives infinities, or
+  // NaN if it lies in the face, which the comparisons ignore.
+  void cut_row(int y, int z, double& first, double& last) const {
+    const double crossing = (normal[1] * y + normal[2] * z + offset) * per_x;
+    if (std::signbit(normal[0])) {
+      last = std::min(last, crossing);
+    } else {
+      first = std::max(first, crossing);
+    }
+  }
+};
+
+Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
+    : orthographic(view.camera.lens == Lens::orthographic),
+      block_edge(geometry.block),
+      axes(view.camera),
+      step_length(std::ranges::min(geometry.spacing)),
+      centre_column((view.width - 1) / 2.0),
+      centre_row((view.height - 1) / 2.0),
+      pixel_size(2 * axes.half_height / view.height / (orthographic ? step_length : 1)),
+      corner_(blocks.low),
+      width_(view.width),
+      height_(view.height) {
+  const IndexBox voxels = geometry.voxels_of(blocks);
+  const auto to_voxels = [&](const Vec3& point, int axis) {
+    return in_voxels(geometry, point, axis) - voxels.low[axis];
+  };
+  Vec3 gap{};  // From the eye to the scene's nearest point, in steps.
+  Box cut{};
+  for (int axis = 0; axis < 3; ++axis) {
+    eye[axis] = to_voxels(view.camera.position, axis);
+    if (orthographic && std::abs(axes.forward[axis]) < kFlat) {
+      // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
+      eye[axis] += 4 * kRounding * (std::abs(eye[axis] + voxels.low[axis]) + geometry.shape[axis]);
+    }
+    size_[axis] = voxels.size(axis);
+    voxels_per_step[axis] = step_length / geometry.spacing[axis];
+    camera_rows_[0][axis] = axes.right[axis] / voxels_per_step[axis];
+    camera_rows_[1][axis] = axes.up[axis] / voxels_per_step[axis];
+    camera_rows_[2][axis] = axes.forward[axis] / voxels_per_step[axis];
+    const double nearest =
+        orthographic ? (axes.forward[axis] < 0) * size_[axis] : std::clamp(eye[axis], 0.0, size_[axis]);
+    gap[axis] = (nearest - eye[axis]) / voxels_per_step[axis];
+    cut.min[axis] = view.clip ? std::max(to_voxels(view.clip->min, axis), 0.0) : 0;
+    cut.max[axis] = view.clip ? std::min(to_voxels(view.clip->max, axis), size_[axis]) : size_[axis];
+    unclipped_.low[axis] = static_cast<int>(std::min(cut.min[axis], size_[axis]) / block_edge);
+    unclipped_.high[axis] = cut.max[axis] > cut.min[axis] ? static_cast<int>(std::ceil(cut.max[axis] / block_edge)) : 0;
+    nearest_[axis] = nearest >= 0 ? static_cast<int>(nearest / block_edge) : 0;
+  }
+  if (cut != Box{{}, size_}) clip = cut;
+  const auto thickness = [&](int axis) {
+    return (std::abs(axes.right[axis]) + std::abs(axes.up[axis])) * voxels_per_step[axis];
+  };
+  if (thickness(1) < thickness(2)) thin_axis = 1;
+  constexpr double kLongestStep = 1 << kCoarsest;
+  const double distance = orthographic ? std::max(dot(gap, axes.forward), 0.0) : length(gap);
+  skipped_steps = std::floor(distance / kLongestStep) * kLongestStep;
+  rows_ = outline();
+}
+
+Stage::HalfSpace Stage::frustum_side(int axis, double sign, double limit) const {
+  const Vec3 normal = sign * (camera_rows_[axis] - (orthographic ? 0 : limit) * camera_rows_[2]);
+  return {normal, -dot(normal, eye) - (orthographic ? sign * limit : 0)};
+}
+
+template <class Visit>
+void Stage::front_to_back(int axis, int low, int high, Visit visit) const {
+  // No ray crosses from one side of the eye to the other.
+  for (int n = std::min(nearest_[axis], high - 1); n >= low; --n) visit(n);
+  for (int n = std::max(nearest_[axis] + 1, low); n < high; ++n) visit(n);
+}
+
+void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
+  const int top = stripe_index * kStripeRows;
+  if (top > rows_.last || top + kStripeRows <= rows_.first) return;
+  const auto image_x = [&](double column) { return (column - centre_column) * pixel_size; };
+  const auto image_y = [&](double row) { return (centre_row - row) * pixel_size; };
+  std::array frustum{
+      frustum_side(1, -1, image_y(top - kOutlineSlack)),
+      frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)), frustum_side(0, 1, image_x(-kOutlineSlack)),
+      frustum_side(0, -1, image_x(width_ - 1 + kOutlineSlack)), HalfSpace{camera_rows_[2], -dot(camera_rows_[2], eye)}};
+  for (HalfSpace& side : frustum) {
+    side = side.of_cubes(block_edge);
+    if (!std::isfinite(side.offset)) return;  // A camera beyond the range of numbers sees nothing.
+  }
+  front_to_back(2, unclipped_.low[2], unclipped_.high[2], [&](int z) {
+    front_to_back(1, unclipped_.low[1], unclipped_.high[1], [&](int y) {
+      double first = unclipped_.low[0], last = unclipped_.high[0] - 1;
+      for (const HalfSpace& side : frustum) side.cut_row(y, z, first, last);
+      if (first > last) return;
+      front_to_back(0, static_cast<int>(std::ceil(first)), static_cast<int>(last) + 1,
+                    [&](int x) { found.push_back({corner_[0] + x, corner_[1] + y, corner_[2] + z}); });
+    });
+  });
+}
+
+std::array<Vec3, 8> Stage::corners_in_view(Box box) const {
+  for (int axis = 0; axis < 3 && clip; ++axis) {
+    box.min[axis] = std::max(box.min[axis], clip->min[axis]), box.max[axis] = std::min(box.max[axis], clip->max[axis]);
+  }
+  std::array<Vec3, 8> corners{};
+  for (int row = 0; row < 3; ++row) corners[0][row] = dot(camera_rows_[row], box.min - eye);
+  if (orthographic) corners[0][2] = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    const Vec3 along{{camera_rows_[0][axis], camera_rows_[1][axis], orthographic ? 0 : camera_rows_[2][axis]}};
+    for (int n = 0; n < 1 << axis; ++n) corners[n + (1 << axis)] = corners[n] + (box.max[axis] - box.min[axis]) * along;
+  }
+  return corners;
+}
+
+Stage::PixelRange Stage::outline() const {
+  PixelRange rows{kEndless, -kEndless};
+  for (const Vec3& corner : corners_in_view({{}, size_})) {
+    if (!(corner[2] > 0)) return {0, height_ - 1.0};
+    const double row = centre_row - corner[1] / (corner[2] * pixel_size);
+    rows = {std::min(rows.first, row - kOutlineSlack), std::max(rows.last, row + kOutlineSlack)};
+  }
+  return rows;
+}
+
+// The box's outline is made of its edges, so it is enough to cut each of them to the stripe.
+Columns Stage::columns_of(const Box& box, int stripe_index) const {
+  std::array<Vec3, 8> corners = corners_in_view(box);
+  const Columns all{0, static_cast<int16_t>((width_ + kQuadSide - 1) / kQuadSide)};
+  const double middle_row = stripe_index * kStripeRows + (kStripeRows - 1) / 2.0;
+  for (Vec3& corner : corners) {
+    if (!(corner[2] > 0)) return all;
+    const double scale = 1 / (corner[2] * pixel_size);
+    corner = {{centre_column + corner[0] * scale, centre_row - middle_row - corner[1] * scale}};
+    if (!(std::abs(corner[0]) + std::abs(corner[1]) < kFarOutsidePixels)) return all;
+  }
+  constexpr double kReach = (kStripeRows - 1) / 2.0 + kOutlineSlack;
+  double least = kEndless, most = -kEndless;
+  for (int axis = 0; axis < 3; ++axis) {
+    for (int n = 0; n < 8; ++n) {
+      const Vec3 &from = corners[n], &to = corners[n | 1 << axis];
+      if (&from == &to || std::min(from[1], to[1]) > kReach || std::max(from[1], to[1]) < -kReach) continue;
+      const double slope = from[1] == to[1] ? 0 : (to[0] - from[0]) / (to[1] - from[1]);
+      for (const Vec3* end : {&from, &to}) {
+        const double x = (*end)[0] + slope * (std::clamp((*end)[1], -kReach, kReach) - (*end)[1]);
+        least = std::min(least, x), most = std::max(most, x);
+      }
+    }
+  }
+  const double first = std::max(0.0, std::ceil(least - kOutlineSlack));
+  const double last = std::min(width_ - 1.0, std::floor(most + kOutlineSlack));
+  if (first > last) return {};
+  return {static_cast<int16_t>(first / kQuadSide), static_cast<int16_t>(last / kQuadSide + 1)};
+}
+
+Box Stage::bounds_of(const IndexBox& blocks) const {
+  Box box;
+  for (int axis = 0; axis < 3; ++axis) {
+    box.min[axis] = (blocks.low[axis] - corner_[axis]) * block_edge;
+    box.max[axis] = std::min<double>((blocks.high[axis] - corner_[axis]) * block_edge, size_[axis]);
+  }
+  return box;
+}
+
+double Stage::widest_pitch_in(const Box& box) const {
+  if (orthographic) return pixel_size;
+  Vec3 farthest{};
+  for (int axis = 0; axis < 3; ++axis) {
+    farthest[axis] = std::max(eye[axis] - box.min[axis], box.max[axis] - eye[axis]) / voxels_per_step[axis];
+  }
+  return pixel_size * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
+}
+
+double Stage::longest_time() const {
+  Vec3 diagonal{};
+  for (int axis = 0; axis < 3; ++axis) diagonal[axis] = size_[axis] / voxels_per_step[axis];
+  return length(diagonal) + (1 << kCoarsest);
+}
+
+double Stage::pitch_at(const Vec3& position) const {
+  return pixel_size * (orthographic ? 1 : std::abs(dot(camera_rows_[2], position - eye)));
+}
+
+}  // namespace dlvr

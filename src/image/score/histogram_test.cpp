@@ -1,0 +1,80 @@
+#include "image/score/histogram.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "image/score/test_volume.h"
+
+namespace dlvr {
+namespace {
+
+const Geometry kGeometry{{100, 64, 50}, 16};
+
+float wave(int x, int y, int z) { return std::sin(0.11f * x + 0.2f * z) + std::sin(0.13f * y) + std::sin(0.31f * z); }
+
+template <class Field>
+void expect_true_quantiles(const Field& field) {
+  const IndexBox voxels{{}, kGeometry.shape};
+  std::vector<float> values(voxels.count());
+  for (int64_t n = 0; n < voxels.count(); ++n) values[n] = std::apply(field, voxels.at(n));
+  std::ranges::sort(values);
+  const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
+  EXPECT_EQ(histogram.min(), values.front());
+  EXPECT_EQ(histogram.max(), values.back());
+  EXPECT_EQ(histogram.least_positive(), *std::ranges::upper_bound(values, 0));
+  for (const double share : {0.01, 0.1, 0.5, 0.9, 0.99}) {
+    const double below = std::ranges::lower_bound(values, histogram.quantile(share)) - values.begin();
+    EXPECT_NEAR(below / values.size(), share, std::min({0.02, share / 2, (1 - share) / 2}));
+  }
+}
+
+TEST(ValueHistogram, FindsQuantilesOfSignedValues) { expect_true_quantiles(wave); }
+
+TEST(ValueHistogram, FindsQuantilesOverManyDecades) {
+  expect_true_quantiles([](int x, int y, int z) { return 1e-24f * std::exp(3 * wave(x, y, z)); });
+}
+
+TEST(ValueHistogram, OneWildVoxelMovesTheRangeButNotThePercentiles) {
+  const auto field = [](int x, int y, int z) { return x == 40 && y == 40 && z == 40 ? 1e30f : wave(x, y, z); };
+  const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
+  EXPECT_EQ(histogram.max(), 1e30f);
+  EXPECT_LT(histogram.quantile(0.9995), 3);
+}
+
+TEST(ValueHistogram, TwoTogetherCountTheVoxelsOfBoth) {
+  const auto of = [](auto field) { return ValueHistogram(kGeometry, summarize_field(kGeometry, field)); };
+  const ValueHistogram waves = of(wave), empty = of([](int, int, int) { return NAN; });
+  const ValueHistogram all(ValueHistogram(empty, of([](int, int, int) { return 7.0f; })), waves);
+  EXPECT_EQ(all.finite_voxels(), 2 * waves.finite_voxels());
+  EXPECT_EQ(all.no_data_voxels(), waves.finite_voxels());
+  EXPECT_EQ(all.least_positive(), waves.least_positive());
+  EXPECT_NEAR(all.quantile(0.2), waves.quantile(0.4), 1e-9);
+  EXPECT_NEAR(all.quantile(0.51), 7, 1e-9);
+}
+
+TEST(ValueHistogram, CountsNoDataExactlyAndBinsTheRest) {
+  const ValueHistogram histogram(kGeometry,
+                                 summarize_field(kGeometry, [](int x, int, int) { return x < 21 ? NAN : x; }));
+  EXPECT_EQ(histogram.no_data_voxels(), 21 * 64 * 50);
+  EXPECT_EQ(histogram.finite_voxels(), 79 * 64 * 50);
+  const std::vector<double> bins = histogram.bins(histogram.min(), histogram.max(), 4, Scale::linear);
+  EXPECT_NEAR(std::reduce(bins.begin(), bins.end()), histogram.finite_voxels(), 1e-3);
+  for (const double voxels : bins) EXPECT_NEAR(voxels / histogram.finite_voxels(), 0.25, 0.03);
+}
+
+TEST(ValueHistogram, HandlesAConstantAndNothing) {
+  const ValueHistogram constant(kGeometry, summarize_field(kGeometry, [](int, int, int) { return 7.0f; }));
+  EXPECT_EQ(constant.quantile(0.01), 7);
+  EXPECT_EQ(constant.quantile(1), 7);
+  EXPECT_EQ(constant.bins(1, 100, 2, Scale::log), (std::vector<double>{100 * 64 * 50, 0}));
+
+  const ValueHistogram empty(kGeometry, summarize_field(kGeometry, [](int, int, int) { return NAN; }));
+  EXPECT_EQ(empty.finite_voxels(), 0);
+  EXPECT_EQ(empty.quantile(0.5), 0);
+  EXPECT_EQ(empty.bins(0, 1, 1, Scale::linear), std::vector<double>{0});
+}
+
+}  // namespace
+}  // namespace dlvr

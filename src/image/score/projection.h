@@ -1,0 +1,93 @@
+// Where blocks fall in the picture.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "common/view/view.h"
+#include "common/volume/geometry.h"
+
+namespace dlvr {
+
+// The length that the score measures in: a block's edge, in the dataset's units.
+double block_length(const Geometry& geometry);
+
+// In pixels, where a pixel's centre is a whole number. It starts empty.
+template <class Number>
+struct Rect {
+  Number left = std::numeric_limits<Number>::max(), right = std::numeric_limits<Number>::lowest();
+  Number top = left, bottom = right;
+
+  void include(const Rect& other) {
+    left = std::min(left, other.left);
+    right = std::max(right, other.right);
+    top = std::min(top, other.top);
+    bottom = std::max(bottom, other.bottom);
+  }
+
+  double area() const { return (right - left) * (bottom - top); }
+};
+
+using ScreenRect = Rect<double>;
+using PixelRect = Rect<int16_t>;  // Within the picture.
+
+struct Footprint {
+  PixelRect rect;  // Holds every pixel whose ray meets the block.
+  // How many rays meet it, and their summed length in it. Good for blocks that look small, and 0 for those that reach
+  // the camera's plane.
+  float rays = 0, path = 0;
+  float pixel_size = 0;  // The distance between neighbouring rays there.
+};
+
+struct Ray {
+  Vec3 start, direction;
+};
+
+// A view of the block grid. Positions are counted from the camera, in block_length().
+class Projection {
+ public:
+  Projection(const Geometry& geometry, const View& view);
+
+  // The blocks that the clip box leaves something of. It may be empty.
+  const IndexBox& blocks() const { return blocks_; }
+
+  // Their faces along one axis, the outermost moved in to the clip box.
+  const std::vector<double>& faces(int axis) const { return faces_[axis]; }
+
+  // For one of blocks(). Nothing only if no pixel's ray can meet it.
+  std::optional<Footprint> footprint(const Index3& block) const;
+
+  Ray ray(double column, double row) const;
+
+  // The same ray, in blocks from the grid's corner.
+  Ray in_grid(const Ray& ray) const;
+
+ private:
+  // A point that falls x/w pixels right of the picture's centre and y/w below it, at depth z.
+  struct Point {
+    double x, y, z, w;
+  };
+  using Corners = std::array<Point, 8>;
+
+  void place_faces(const Geometry& geometry, const View& view, int axis);
+  bool is_outside(const Vec3& centre, const Vec3& half) const;
+  Corners corners_of(const Vec3& centre, const Vec3& half) const;
+  ScreenRect rect_of(const Point& point) const;
+  ScreenRect rect_of_part_in_view(const Corners& corners) const;
+  void estimate_rays(const Vec3& centre, const Vec3& half, double share_in_view, Footprint& footprint) const;
+
+  CameraAxes axes_;
+  bool perspective_;
+  double half_width_, half_height_;  // In pixels, to just past the outermost pixels' centres.
+  double last_column_, last_row_;
+  double zoom_;                                    // Pixels for each unit of length, at depth 1 under perspective.
+  std::array<std::pair<Vec3, double>, 5> bounds_;  // Rays stay where dot(first, position) + second >= 0.
+  IndexBox blocks_;
+  std::array<std::vector<double>, 3> faces_;
+  Vec3 corner_, block_size_;
+  Vec3 slack_;  // More than rounding can move a face.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,198 @@
+#include "image/score/ranking.h"
+
+#include <algorithm>
+#include <bit>
+#include <list>
+#include <mutex>
+#include <numeric>
+#include <ranges>
+
+#include "common/base/check.h"
+#include "common/view/stripe.h"
+#include "image/score/survey.h"
+
+namespace dlvr {
+namespace {
+
+// Looks are kept for four transfer functions under which every block shows, or for more that show fewer.
+constexpr size_t kMostKeptTransfers = 32, kKeptBytesPerBlock = 4 * Looks::kMostBytesPerBlock;
+
+constexpr float kRaysForTrust = 48;  // With this many, the survey measures a block better than its centre does.
+
+// From a sum over three channels in 0..1 to a mean in 8-bit levels.
+constexpr float kErrorScale = 255 * 255 / 3.0f;
+
+// With this many rays, the survey tells as much as it misleads about whether the view meets a block's errors.
+constexpr float kRaysToPlaceErrors = 6;
+
+// Some blocks that seem hidden show through a gap, so the share that is seen counts to the power 3/4.
+float with_doubt(float seen) { return std::sqrt(seen * std::sqrt(seen)); }
+
+constexpr float kWeightOfLevel1 = 4;   // In the score, so that it counts about as much as level 2.
+constexpr float kLeastSaving = 0.05f;  // Of a block's effort, by coarsening. Smaller savings cannot be predicted.
+
+// Scores fall by this share from the lowest id to the highest. That is too slight to matter, but shows in a manifest's
+// three digits, so that the blocks of a uniform slab, seen without perspective, do not all score the same.
+constexpr float kTilt = 0.03f;
+
+// Absurd views overflow, and must still give numbers that can be sorted and summed.
+float bounded(float value, float least = 0) { return value > least ? std::min(value, 1e20f) : least; }
+
+struct Listed {
+  BlockId id;
+  int32_t look;
+  Footprint footprint;
+};
+
+std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projection, const Looks& looks) {
+  std::vector<Listed> listed;
+  listed.reserve(looks.shown.size());
+  const IndexBox& box = projection.blocks();
+  for (Index3 at = box.low; at[2] < box.high[2]; ++at[2]) {
+    for (at[1] = box.low[1]; at[1] < box.high[1]; ++at[1]) {
+      for (at[0] = box.low[0]; at[0] < box.high[0]; ++at[0]) {
+        const BlockId id = grid.offset(at);
+        const int32_t look = looks.index_of_block[id];
+        if (look == Looks::kClear) continue;
+        if (const auto footprint = projection.footprint(at)) listed.push_back({id, look, *footprint});
+      }
+    }
+  }
+  return listed;
+}
+
+// What lies around a block, on its rays.
+struct Setting {
+  float exposure = 0.5f;  // The share of its squared error that reaches the picture.
+  Float4 behind{}, heading{};
+  float structure = 1;  // Of the part that the view meets, against the whole block's.
+};
+
+// The survey must have met the block.
+Setting setting_of(const Glimpse& glimpse) {
+  const float trust = glimpse.rays / (glimpse.rays + kRaysToPlaceErrors);
+  const float errors_met = 1 + trust * (glimpse.weight / glimpse.path - 1);
+  return {errors_met * with_doubt(glimpse.seen_weight / glimpse.weight), glimpse.behind / glimpse.seen_weight,
+          glimpse.heading / glimpse.path, errors_met};
+}
+
+RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
+                   const SceneLayout& layout) {
+  const Look& look = looks.shown[listed.look];
+  const Glimpse& glimpse = survey.glimpses[listed.look];
+  Footprint footprint = listed.footprint;
+  if (std::max(glimpse.rays, footprint.rays / survey.pixels_per_ray) >= kRaysForTrust || footprint.rays == 0) {
+    footprint.rays = glimpse.rays * survey.pixels_per_ray;
+    footprint.path = glimpse.path * survey.pixels_per_ray;
+  }
+  const float to_picture = kErrorScale * footprint.path * setting.exposure / survey.foreground_pixels;
+
+  const Fullness fullness = setting.structure == 1 ? look.fullness : look.fullness.times(setting.structure);
+  RankedBlock block{.id = listed.id,
+                    .effort = predict_effort(footprint, fullness, layout),
+                    .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
+  const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
+  for (Level level = 1; level < kLevels; ++level) {
+    block.error[level] = bounded(to_picture * errors[level], block.error[level - 1]);
+  }
+  const float alpha = 1 - std::exp(-looks.clouds[listed.look].depth * footprint.path / std::max(footprint.rays, 1e-9f));
+  block.missing_error =
+      bounded(kErrorScale * footprint.rays * setting.exposure * alpha * alpha / survey.foreground_pixels,
+              2 * block.error[kCoarsest]);
+  float coarser = 1;
+  for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
+  block.pixels =
+      bounded(footprint.rays * std::min(looks.clouds[listed.look].covered * std::max(setting.structure, 1.0f), 1.0f));
+  block.first_stripe = footprint.rect.top / kStripeRows;
+  block.end_stripe = footprint.rect.bottom / kStripeRows + 1;
+
+  // One order serves all three cuts. Blocks that lose nothing by coarsening go by their size.
+  const float gain = block.error[2] + kWeightOfLevel1 * block.error[1] + 1e-18f * std::sqrt(footprint.path);
+  block.score = bounded(gain / (block.effort[0] - block.effort[2] + kLeastSaving * block.effort[0]));
+  return block;
+}
+
+// A stable radix sort, which takes a sixth of the time that spreadsort does here.
+Ranking sorted_by_score(const Ranking& blocks) {
+  constexpr int kDigitBits = 11, kDigits = 1 << kDigitBits;
+  // Scores are not negative, so their bits sort as they do.
+  std::vector<uint64_t> keys(blocks.size()), dealt(blocks.size());
+  for (size_t n = 0; n < keys.size(); ++n) keys[n] = uint64_t{~std::bit_cast<uint32_t>(blocks[n].score)} << 32 | n;
+  for (int shift = 32; shift < 64; shift += kDigitBits) {
+    std::array<uint32_t, kDigits> places{};
+    for (const uint64_t key : keys) ++places[(key >> shift) % kDigits];
+    std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
+    for (const uint64_t key : keys) dealt[places[(key >> shift) % kDigits]++] = key;
+    keys.swap(dealt);
+  }
+  Ranking sorted;
+  sorted.reserve(keys.size());
+  for (const uint64_t key : keys) sorted.push_back(blocks[static_cast<uint32_t>(key)]);
+  return sorted;
+}
+
+}  // namespace
+
+struct Ranker::State {
+  std::shared_ptr<const Looks> looks_under(const Transfer& transfer);
+
+  const Geometry geometry;
+  const std::span<const Summary> summaries;
+  std::mutex mutex;
+  std::list<std::pair<Transfer, std::shared_ptr<const Looks>>> recent;  // The newest first.
+};
+
+std::shared_ptr<const Looks> Ranker::State::looks_under(const Transfer& transfer) {
+  {
+    const std::scoped_lock lock(mutex);
+    const auto found =
+        std::ranges::find(recent, transfer, [](const auto& entry) -> const Transfer& { return entry.first; });
+    if (found != recent.end()) {
+      recent.splice(recent.begin(), recent, found);
+      return found->second;
+    }
+  }
+  auto looks = std::make_shared<const Looks>(geometry, summaries, Palette(transfer, block_length(geometry)));
+
+  const std::scoped_lock lock(mutex);
+  recent.emplace_front(transfer, looks);
+  size_t bytes = 0;
+  for (const auto& [_, kept] : recent) bytes += kept->bytes();
+  while (recent.size() > kMostKeptTransfers || bytes > kKeptBytesPerBlock * summaries.size()) {
+    bytes -= recent.back().second->bytes();
+    recent.pop_back();
+  }
+  return looks;
+}
+
+Ranker::Ranker(const Geometry& geometry, std::span<const Summary> summaries) : state_(new State{geometry, summaries}) {
+  DLVR_CHECK(summaries.size() == geometry.block_count());
+}
+
+Ranker::~Ranker() = default;
+
+Ranking Ranker::rank(const View& view) const {
+  const Geometry& geometry = state_->geometry;
+  const auto looks = state_->looks_under(view.transfer);
+  const Projection projection(geometry, view);
+  const std::vector<Listed> listed = list_blocks(geometry.grid(), projection, *looks);
+  if (listed.empty()) return {};
+
+  PixelRect rect;
+  for (const Listed& block : listed) rect.include(block.footprint.rect);
+  const Survey survey = take_survey(geometry.grid(), projection, rect, *looks, view.background);
+  const bool has_gaps =
+      std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
+  const SceneLayout layout(geometry, projection.blocks(), has_gaps);
+  Ranking blocks;
+  blocks.reserve(listed.size());
+  Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
+  for (const Listed& block : listed) {
+    if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
+    blocks.push_back(assess(block, setting, *looks, survey, layout));
+    blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
+  }
+  return sorted_by_score(blocks);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,28 @@
+// A very coarse picture, with each block as an even cloud, to learn what lies in front of and behind each block.
+#pragma once
+
+#include "image/score/looks.h"
+#include "image/score/projection.h"
+
+namespace dlvr {
+
+// Sums over the survey's rays that meet one block. Lengths are in block edges.
+struct Glimpse {
+  float rays = 0, path = 0;
+  float weight = 0;       // The path, weighted by where the block's error lies.
+  float seen_weight = 0;  // That times the squared transmittance in front, as squared errors are.
+  Float4 behind{};        // The colour behind the block's middle, weighted as seen_weight is.
+  Float4 heading{};       // The sum of the headings along the whole ray, weighted by the path.
+};
+
+struct Survey {
+  std::vector<Glimpse> glimpses;  // As Looks::shown runs.
+  float pixels_per_ray = 0;
+  float foreground_pixels = 0;
+};
+
+// Spreads its rays over `rect`.
+Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks,
+                   const Rgb& background);
+
+}  // namespace dlvr

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "common/volume/keys.h"
+#include "image/score/ranking.h"
+
+namespace dlvr {
+
+// What never changes about a wholly saved timestep. Vectors run by block id.
+struct TimestepFacts {
+  TimestepFacts(TimestepKey key, const Geometry& geometry, std::vector<Fingerprint> fingerprints,
+                std::vector<Summary> summaries)
+      : key(key),
+        geometry(geometry),
+        fingerprints(std::move(fingerprints)),
+        content(content_of(this->fingerprints)),
+        summaries(std::move(summaries)),
+        ranker(geometry, this->summaries) {}
+
+  RegionKey region(Level finest, BlockId corner) const { return {key, finest, corner, content}; }
+
+  const TimestepKey key;
+  const Geometry geometry;
+  const std::vector<Fingerprint> fingerprints;
+  const Fingerprint content;
+  const std::vector<Summary> summaries;
+  const Ranker ranker;
+};
+
+// A block's three holders on record, which lie in three groups.
+using Replicas = std::array<HolderId, kCopies>;
+
+// All that a frame needs from the catalog. Repair replaces `replicas`, and never changes it in place.
+struct ReadyTimestep {
+  std::shared_ptr<const TimestepFacts> facts;
+  std::shared_ptr<const std::vector<Replicas>> replicas;
+};
+
+}  // namespace dlvr

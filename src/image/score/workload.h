@@ -1,0 +1,41 @@
+// Predicts the effort that the ray caster will count.
+#pragma once
+
+#include "image/score/lanes.h"
+#include "image/score/palette.h"
+#include "image/score/projection.h"
+
+namespace dlvr {
+
+// How much of a block has opacity, and so cannot be skipped.
+struct Fullness {
+  float of_volume = 1;
+  std::array<float, kLevels> of_cells{1, 1, 1, 1};  // By level.
+  // By level: how many slopes of the transfer function start within a cell's range of values, on average.
+  std::array<float, kLevels> slopes_per_cell{};
+
+  // Of a part of the block that has this many times its usual structure.
+  Fullness times(float factor) const;
+};
+
+Fullness fullness_of(const Summary& summary, const Palette& palette, const BandOptics& optics);
+
+// How holders will draw a view's blocks.
+struct SceneLayout {
+  // `unclipped` are the blocks that the clip box leaves. With gaps in the transfer function, some are left out.
+  SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps);
+
+  int block_edge;
+  // By level.
+  Float4 steps_per_edge{};
+  Float4 aims_per_block{}, starts_per_block{};  // The shares of blocks for which a ray is aimed anew, and starts anew.
+};
+
+// The share of a block's level-0 tiles that rays meet, and that are not clear.
+float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge);
+
+// By level.
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
+                                          const SceneLayout& layout);
+
+}  // namespace dlvr

@@ -1,1 +1,0 @@
-dlvr_folder(ingest USES client net score source store)

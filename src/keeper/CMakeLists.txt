@@ -1,1 +1,0 @@
-dlvr_folder(keeper USES placement)

@@ -1,1 +1,0 @@
-dlvr_folder(load USES launch verify)

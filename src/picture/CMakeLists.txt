@@ -1,1 +1,0 @@
-dlvr_folder(picture USES base)

@@ -1,1 +1,0 @@
-dlvr_folder(placement USES catalog store)

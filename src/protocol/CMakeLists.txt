@@ -1,5 +1,0 @@
-dlvr_folder(protocol USES volume LINKS nlohmann_json::nlohmann_json protobuf::libprotobuf ZLIB::ZLIB)
-
-file(GLOB protos CONFIGURE_DEPENDS *.proto)
-protobuf_generate(TARGET dlvr_protocol PROTOS ${protos} IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
-target_include_directories(dlvr_protocol SYSTEM PUBLIC ${CMAKE_BINARY_DIR}/src ${CMAKE_CURRENT_BINARY_DIR})

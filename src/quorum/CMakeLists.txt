@@ -1,1 +1,0 @@
-dlvr_folder(quorum USES node)

@@ -1,1 +1,0 @@
-dlvr_folder(schedule USES plan TEST_USES verify LINKS Boost::headers)

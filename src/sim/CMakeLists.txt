@@ -1,1 +1,0 @@
-dlvr_folder(sim USES load placement queue schedule)

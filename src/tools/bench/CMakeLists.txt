@@ -1,0 +1,1 @@
+dlvr_folder(bench USES launch verify)

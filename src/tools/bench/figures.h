@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/protocol/json.h"
+#include "tools/bench/judge.h"
+
+namespace dlvr {
+
+// The figures of a run, which docs/checking.md defines.
+Json figures_of(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
+// The waits for a picture during drags, in milliseconds.
+std::vector<double> drag_gaps(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
+std::string figures_text(const Json& figures);
+
+// One line of JSON for each request.
+std::string request_log(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts);
+
+}  // namespace dlvr

@@ -1,0 +1,44 @@
+// dlvr catalog, backup and restore.
+#include <memory>
+
+#include "catalog/member/member.h"
+#include "tools/cli/command.h"
+
+namespace dlvr {
+namespace {
+
+struct Options {
+  std::filesystem::path config, snapshot;
+  bool trust_disk = false;
+};
+
+void add_commands(CLI::App& program) {
+  const auto options = std::make_shared<Options>();
+
+  CLI::App& catalog = *program.add_subcommand("catalog", "Run a catalog member in the foreground");
+  catalog.add_option("--config", options->config, "The member's config file")->required();
+  catalog.add_flag("--trust-disk", options->trust_disk,
+                   "Mark a copied data folder as all that the member had when it last ran, and exit");
+  catalog.add_flag("--new")->group("");  // It has no effect: empty members found a catalog by themselves.
+  catalog.callback([options] {
+    const NodeConfig config = NodeConfig::load(options->config, Role::catalog);
+    options->trust_disk ? trust_catalog_disk(config) : run_catalog_member(config);
+  });
+
+  CLI::App& backup = *program.add_subcommand("backup", "Save a snapshot of the catalog");
+  backup.add_option("--config", options->config, "The config file of a gateway or a catalog member")->required();
+  backup.add_option("snapshot", options->snapshot, "The file to write")->required();
+  backup.callback([options] { back_up_catalog(NodeConfig::load(options->config), options->snapshot); });
+
+  CLI::App& restore =
+      *program.add_subcommand("restore", "Fill a stopped catalog member's empty folder from a snapshot");
+  restore.add_option("--config", options->config, "The member's config file")->required();
+  restore.add_option("snapshot", options->snapshot, "From `dlvr backup`")->required();
+  restore.callback(
+      [options] { restore_catalog_member(NodeConfig::load(options->config, Role::catalog), options->snapshot); });
+}
+
+const Command kCatalog(Topic::nodes, add_commands);
+
+}  // namespace
+}  // namespace dlvr

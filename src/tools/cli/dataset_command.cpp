@@ -1,0 +1,48 @@
+#include <fmt/core.h>
+#include <fmt/ranges.h>
+
+#include "common/protocol/dataset.h"
+#include "tools/cli/command.h"
+#include "tools/client/client.h"
+
+namespace dlvr {
+namespace {
+
+struct DatasetOptions {
+  AccessOptions access;
+  std::string name;
+  bool json = false;
+};
+
+void list_datasets(const DatasetOptions& options) {
+  const Json datasets = Client(options.access.access()).call_json("GET", "/v1/datasets");
+  if (options.json) return fmt::print("{}\n", dump(datasets, 2));
+  fmt::print("{:<24} {:<18} {:>5}  {}\n", "dataset", "shape", "block", "timesteps ready");
+  for (const Json& dataset : datasets) {
+    const std::string shape = fmt::format("{}", fmt::join(dataset.at("shape").get<std::vector<int>>(), "x"));
+    fmt::print("{:<24} {:<18} {:>5}  {} of {}\n", dataset.at("name").get<std::string>(), shape,
+               dataset.at("block").get<int>(), dataset.at("ready").size(), dataset.at("timesteps").get<int>());
+  }
+}
+
+void delete_dataset(const DatasetOptions& options) {
+  validate_name(options.name);
+  Client(options.access.access()).call_json("DELETE", "/v1/datasets/" + options.name);
+}
+
+const Command kDataset(Topic::data, [](CLI::App& program) {
+  const auto options = std::make_shared<DatasetOptions>();
+  CLI::App& command = *program.add_subcommand("dataset", "List and delete datasets")->require_subcommand(1);
+  CLI::App& list = *command.add_subcommand("list", "List the datasets, and how much of each is ready");
+  options->access.add_to(list);
+  list.add_flag("--json", options->json, "Print their whole descriptions");
+  list.callback([options] { list_datasets(*options); });
+  CLI::App& remove = *command.add_subcommand("delete", "Delete a dataset and all its blocks, for good");
+  options->access.add_to(remove);
+  remove.add_option("name", options->name, "The dataset")->required();
+  remove.callback([options] { delete_dataset(*options); });
+  command.footer("Examples:\n  dlvr dataset list --dir demo\n  dlvr dataset delete --dir demo nova");
+});
+
+}  // namespace
+}  // namespace dlvr

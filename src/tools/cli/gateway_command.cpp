@@ -1,0 +1,27 @@
+
+#include "common/base/machine.h"
+#include "gateway/api/server.h"
+#include "gateway/frames/frame_service.h"
+#include "tools/cli/command.h"
+
+namespace dlvr {
+namespace {
+
+[[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
+  Node node(NodeConfig::load(config_file, Role::gateway));
+  asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
+  FrameService frames(node);
+  Keeper keeper(node, workers);
+  const ApiServer api(node, workers, keeper, frames);
+  node.run();
+}
+
+const Command kGateway(Topic::nodes, [](CLI::App& program) {
+  const auto config_file = std::make_shared<std::filesystem::path>();
+  CLI::App* command = program.add_subcommand("gateway", "Run a gateway, which serves users and plans their frames");
+  command->add_option("--config", *config_file, "The node's TOML file")->required();
+  command->callback([=] { run_gateway(*config_file); });
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,38 @@
+#include <malloc.h>
+
+#include "holder/drawing/draw_service.h"
+#include "holder/store/cut_service.h"
+#include "holder/store/joiner.h"
+#include "holder/store/service.h"
+#include "tools/cli/command.h"
+
+namespace dlvr {
+namespace {
+
+// A fresh page can cost more than drawing from it, so freed memory is kept for a while, where any thread can reuse it.
+void keep_freed_memory() {
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 6 << 20);
+}
+
+[[noreturn]] void run_holder(const std::filesystem::path& config_file) {
+  keep_freed_memory();
+  Node node(NodeConfig::load(config_file, Role::holder));
+  Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20});
+  DrawService drawing(node, store);
+  const StorageService storage(node, store, [&] { drawing.give_way(); });
+  const CutService cutting(node, store, [&] { drawing.give_way(); });
+  const Joiner joiner(node, [&] { return drawing.load().usual_speed; });
+  node.run();
+}
+
+const Command kHolder(Topic::nodes, [](CLI::App& program) {
+  const auto config_file = std::make_shared<std::filesystem::path>();
+  CLI::App* command = program.add_subcommand("holder", "Run a holder, which keeps blocks and draws them");
+  command->add_option("--config", *config_file, "The node's TOML file")->required();
+  command->callback([=] { run_holder(*config_file); });
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,90 @@
+#include <fmt/core.h>
+
+#include "common/base/fault.h"
+#include "tools/cli/command.h"
+#include "tools/cli/upload_options.h"
+#include "tools/formats/series.h"
+
+namespace dlvr {
+namespace {
+
+constexpr const char* kExamples = R"(Examples:
+  dlvr ingest --dir cluster --dataset nova t0.npy t1.npy
+  dlvr ingest --dir cluster --dataset run7 --array vars/rho --units g/cm^3 data.00*.h5
+  dlvr ingest --dir cluster --dataset run7 --array vars/rho --append --time 0.25 data.0042.h5
+  dlvr ingest --dir cluster --dataset run8 --shape 512,512,256 --type '>f8' rho.dbl
+  dlvr ingest --url https://gateway:7443 --token-file token --dataset big --part 3/16 big.npy
+A negative --spacing turns an axis round.
+An upload that was interrupted carries on when the same command is run again.)";
+
+struct IngestOptions {
+  UploadOptions upload;
+  ReadOptions read;
+  std::vector<int32_t> shape;
+  std::string type, axes;
+  std::vector<std::filesystem::path> files;
+};
+
+std::string check_type(const std::string& text) {
+  return parse_number_type(text) ? "" : "not a type such as float32, uint16 or '>f8'";
+}
+
+std::string check_scale(const std::string& text) {
+  return std::isnormal(std::strtod(text.c_str(), nullptr)) ? "" : "not a number other than zero";
+}
+
+void add_read_options(CLI::App& command, IngestOptions& options) {
+  ReadOptions& read = options.read;
+  command.add_option("--array", read.array, "HDF5 and NetCDF-4: which array to load");
+  command.add_flag("--first-axis-is-time", read.first_axis_is_time, "HDF5 and NetCDF-4: the array is (t, z, y, x)");
+  auto* shape = add_triple(command, "--shape", options.shape, "Raw: the number of voxels along x, y and z");
+  auto* type =
+      command.add_option("--type", options.type, "Raw: float32, float64, int16, uint8...; '>f4' is big-endian");
+  shape->needs(type->check(check_type)->needs(shape));
+  command.add_option("--header-bytes", read.header_bytes, "Raw: bytes before the values")->needs(shape);
+  command.add_option("--trailer-bytes", read.trailer_bytes, "Raw: bytes after the values")->needs(shape);
+  command
+      .add_option("--axes", options.axes, "The array's axes in order (default: as they are named, or zyx: x fastest)")
+      ->check(CLI::IsMember({"zyx", "xyz"}));
+  command.add_option("--fill", read.fill_values, "A stored value that means no data")->allow_extra_args(false);
+  command.add_option("--scale", read.scale, "Multiply the values by this, to bring them into float32's range")
+      ->check(check_scale);
+  command.add_option("--offset", read.offset, "Then add this, to take away a background that hides small changes")
+      ->check(CLI::Range(-std::numeric_limits<double>::max(), std::numeric_limits<double>::max()).description(""));
+}
+
+void ingest(IngestOptions& options) {
+  if (!options.axes.empty()) options.read.x_is_first_axis = options.axes == "xyz";
+  options.upload.hand_over_place(options.read.origin, options.read.spacing);
+  if (!options.shape.empty()) {
+    options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
+    options.read.raw_type = *parse_number_type(options.type);
+  }
+  const FileSeries series(options.files, options.read, options.upload.threads(), options.upload.has_times());
+  for (const std::string& warning : series.warnings()) fmt::print(stderr, "dlvr: warning: {}\n", warning);
+  const VolumeFile& first = series.first();
+  Dataset found{
+      .geometry = {.shape = series.shape()}, .field = first.field, .units = first.units, .times = series.times()};
+  found.geometry.origin = first.origin.value_or(found.geometry.origin);
+  found.geometry.spacing = first.spacing.value_or(found.geometry.spacing);
+  if (!found.times.empty()) found.time_units = first.time_units;
+  std::vector<std::string> known;
+  if (first.origin) known.emplace_back("origin");
+  if (first.spacing) known.emplace_back("spacing");
+  const auto open = [&](size_t timestep) { return series.open(timestep); };
+  options.upload.upload(found, series.size(), open, known);
+}
+
+const Command kIngest(Topic::data, [](CLI::App& program) {
+  CLI::App& command = *program.add_subcommand("ingest", "Load volume files: .npy, HDF5, NetCDF-4, BOV or raw");
+  const auto options = std::make_shared<IngestOptions>();
+  options->upload.add_to(command);
+  options->upload.allow_appending(command);
+  add_read_options(command, *options);
+  command.add_option("files", options->files, "One file a timestep, in order")->required()->type_name("FILE");
+  command.footer(kExamples);
+  command.callback([options] { ingest(*options); });
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,37 @@
+#include <fmt/core.h>
+
+#include "common/base/fault.h"
+#include "tools/cli/command.h"
+
+namespace {
+
+// CLI11 says only that a subcommand is required, whether it was left out or misspelt.
+std::string describe_mistake(const CLI::App* program, const CLI::Error& error) {
+  const CLI::App* command = program;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(program, error);
+  const std::vector<std::string> words = program->remaining(true);
+  return program->help() +
+         (words.empty() ? "" : fmt::format("dlvr: \"{}\" is none of these commands\n", words.front()));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  CLI::App program("The best picture of a huge remote volume that a time limit allows.", "dlvr");
+  program.set_version_flag("--version", DLVR_VERSION);
+  program.require_subcommand(1);
+  program.failure_message(describe_mistake);
+  dlvr::Command::add_all_to(program);
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? 0 : 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "dlvr: {}\n", error.what());
+    const auto* fault = dynamic_cast<const dlvr::Fault*>(&error);
+    return fault && fault->kind == dlvr::FaultKind::bad_input ? 2 : 1;
+  }
+}

@@ -1,0 +1,152 @@
+#include <fmt/core.h>
+
+#include "common/protocol/frame_json.h"
+#include "tools/cli/command.h"
+#include "tools/client/client.h"
+#include "tools/client/files.h"
+#include "tools/client/frame_report.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kExitLate = 3, kExitNotFullDetail = 4;
+
+struct RenderOptions {
+  AccessOptions cluster;
+  std::filesystem::path input, output = "frame.png";
+  Json changes = Json::object();  // To the request.
+  bool json = false, resolve = false;
+};
+
+// Sets `saved` if the file is a frame.
+Json read_request(const std::filesystem::path& path, FrameRequest& saved) {
+  if (path.empty()) return Json::object();
+  const std::string bytes = read_input(path);
+  if (!bytes.starts_with("\x89PNG")) return parse_json(bytes, path.string());
+  saved = manifest_of(bytes).request;
+  Json request = to_json(saved);
+  if (!saved.shorthand.empty()) request.update(parse_json(saved.shorthand, "the frame's shorthand"));
+  return request;
+}
+
+Json build_request(const RenderOptions& options, FrameRequest& saved) {
+  Json request = read_request(options.input, saved), changes = options.changes;
+  if (!JsonField(request).find("dataset") && !changes.contains("dataset")) {
+    throw Fault(FaultKind::bad_input, "bad_request", "name a request file that has a \"dataset\", or give --dataset");
+  }
+  // The gateway can change one setting of a camera or a transfer function in any form.
+  for (const char* part : {"camera", "transfer"}) {
+    if (!request.contains(part) || !changes.contains(part)) continue;
+    changes["changes"][part] = changes[part];
+    changes.erase(part);
+  }
+  if (changes.contains("full_detail")) changes.emplace("limit_ms", kMaxLimitMs);
+  request.merge_patch(changes);
+  return request;
+}
+
+[[noreturn]] void fail(const RenderOptions& options, const Fault& fault, int exit_code) {
+  Json json = refusal_json(fault);
+  if (exit_code >= kExitLate) json["status"] = fault.reason;
+  if (options.json) fmt::print("{}\n", dump(json));
+  fmt::print(stderr, "dlvr: {}\n", fault.what());
+  throw CLI::RuntimeError(exit_code);
+}
+
+void render(const RenderOptions& options) {
+  FrameRequest saved;
+  const Json request = build_request(options, saved);
+  Client client(options.cluster.access());
+  if (options.resolve)
+    return fmt::print("{}\n", dump(client.call_json("POST", "/v1/resolve", request)["shorthand"], 2));
+
+  const Time start = Clock::now();
+  const std::string png = client.render(request);
+  const auto took_ms = std::chrono::round<std::chrono::milliseconds>(Clock::now() - start).count();
+  const FrameReport report(manifest_of(png));
+  fmt::print(stderr, "{}", report.warning());
+  const bool has_other_data = report.has_other_data_than(saved);
+  if (has_other_data) {
+    fmt::print(stderr, "warning: timestep {} of {} now has other data than {} shows\n", saved.timestep, saved.dataset,
+               options.input.string());
+  }
+  if (report.request.full_detail && !report.is_full_detail()) {
+    const auto message = fmt::format("no full detail within {} ms, so nothing was saved; the frame had {}. {}",
+                                     report.request.limit_ms, report.levels_text(), report.why_coarse());
+    fail(options, Fault(FaultKind::unavailable, "not_full_detail", message), kExitNotFullDetail);
+  }
+  write_output(options.output, png);
+  if (options.output.has_extension() && CLI::ignore_case(options.output.extension().string()) != ".png") {
+    fmt::print(stderr, "warning: {} is a PNG, whatever its name says\n", options.output.string());
+  }
+
+  Json json = report.json();
+  json.update(
+      {{"status", "ok"}, {"file", options.output.string()}, {"took_ms", took_ms}, {"other_data", has_other_data}});
+  fmt::print(options.output == "-" ? stderr : stdout, "{}",
+             options.json ? dump(json) + "\n"
+                          : fmt::format("{} in {} ms: {}", options.output.string(), took_ms, report.text()));
+}
+
+void add_request_options(CLI::App& command, Json& changes) {
+  const auto add = [&]<typename Value>(Value, const char* name, const char* pointer, const char* help) {
+    const auto set = [&changes, pointer](const Value& value) { changes[Json::json_pointer(pointer)] = value; };
+    return command.add_option_function<Value>(name, set, help)->delimiter(',')->group("The picture");
+  };
+  using Two = std::array<double, 2>;
+  using Three = std::array<double, 3>;
+  add(std::string(), "--dataset", "/dataset", "Its name");
+  add(int64_t(), "--timestep", "/timestep", "By default, the first that is ready");
+  add(int(), "--limit-ms", "/limit_ms", "The time limit (2000)");
+  add(int(), "--width", "/width", "In pixels (1024)");
+  add(int(), "--height", "/height", "In pixels (the width)");
+  add(double(), "--azimuth", "/camera/azimuth_deg", "Degrees from +x towards +y (-60)");
+  add(double(), "--elevation", "/camera/elevation_deg", "Degrees towards +z (25)");
+  add(double(), "--zoom", "/camera/zoom", "At 1, the volume just fits");
+  add(Three(), "--focus", "/camera/focus", "The point to look at, as X,Y,Z");
+  add(std::string(), "--lens", "/camera/lens", "perspective or orthographic");
+  add(std::string(), "--colormap", "/transfer/colormap",
+      "viridis, inferno, magma, plasma, coolwarm, grey (_r reverses), or '#000000 #ff8800 ...'");
+  add(std::string(), "--scale", "/transfer/scale", "linear, log or symlog");
+  add(Two(), "--range", "/transfer/range", "The values at the colormap's ends, as LOW,HIGH");
+  add(int(), "--layers", "/transfer/layers", "Show this many thin Gaussian layers");
+  add(double(), "--opacity", "/transfer/opacity", "Multiplies all opacity (1)");
+  add(Three(), "--clip-min", "/clip/min", "The clip box's low corner, as X,Y,Z");
+  add(Three(), "--clip-max", "/clip/max", "The clip box's high corner");
+  add(Three(), "--background", "/background", "R,G,B, each from 0 to 1");
+  command
+      .add_flag_callback(
+          "--full-detail", [&changes] { changes["full_detail"] = true; },
+          "Draw every block at level 0, in up to 10 minutes, or fail")
+      ->group("The picture");
+}
+
+const Command kRender(Topic::pictures, [](CLI::App& program) {
+  const auto options = std::make_shared<RenderOptions>();
+  CLI::App& command = *program.add_subcommand("render", "Draw one frame");
+  command.add_option("request", options->input,
+                     "A request in JSON, or a saved frame to draw again; options override it");
+  command.add_option("-o,--output", options->output, "Where to save the PNG (frame.png); - for the standard output");
+  command.add_flag("--json", options->json, "Report in JSON");
+  command.add_flag("--resolve", options->resolve, "Draw nothing, and print the request with every choice written in");
+  options->cluster.add_to(command);
+  add_request_options(command, options->changes);
+  command.footer(R"(Examples:
+  dlvr render --dir cluster --dataset nova
+  dlvr render --dir cluster --dataset nova --colormap viridis --layers 5 --azimuth 30 -o layers.png
+  dlvr render --url https://gateway:7443 --token-file token view.json -o view.png
+  dlvr render --dir cluster view.png --full-detail --width 3000 --height 3000 -o figure.png
+
+Exit codes: 0 saved (with a warning if blocks are missing), 1 refused or failed, 2 bad input, 3 late,
+4 full detail was not reached.)");
+  command.callback([options] {
+    try {
+      render(*options);
+    } catch (const Fault& fault) {
+      fail(*options, fault, fault.reason == "late" ? kExitLate : fault.kind == FaultKind::bad_input ? 2 : 1);
+    }
+  });
+});
+
+}  // namespace
+}  // namespace dlvr

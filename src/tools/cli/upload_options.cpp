@@ -1,0 +1,157 @@
+#include "tools/cli/upload_options.h"
+
+#include <fmt/core.h>
+#include <malloc.h>
+
+#include "common/base/machine.h"
+#include "common/protocol/dataset_json.h"
+#include "tools/ingest/progress_line.h"
+#include "tools/ingest/uploader.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int64_t kUsualMemoryMb = 2048;
+constexpr int64_t kUsualMostBlocks = 32768;
+
+int usual_block(Geometry geometry) {
+  geometry.block = 32;
+  while (geometry.block < 256 && geometry.grid().count() > kUsualMostBlocks) geometry.block *= 2;
+  return geometry.block;
+}
+
+}  // namespace
+
+UploadOptions::UploadOptions()
+    : threads_(usable_cores()), memory_mb_(std::min(kUsualMemoryMb, machine_memory_mb() / 4)) {}
+
+void UploadOptions::add_to(CLI::App& command) {
+  // With an arena for each thread, each keeps what its largest batch took: three times --memory-mb on 32 cores.
+  command.preparse_callback([](size_t) { mallopt(M_ARENA_MAX, 2); });
+  access_.add_to(command);
+  command.add_option("--dataset", name_, "The dataset's name")->required();
+  command.add_option("--block", block_, "Block edge in voxels (default: the least from 32 that gives at most 32,768)")
+      ->check(CLI::IsMember({16, 32, 64, 128, 256}));
+  add_triple(command, "--origin", origin_, "The volume's low corner (default: the file's, or 0,0,0)");
+  add_triple(command, "--spacing", spacing_, "A voxel's size (default: the file's, or 1,1,1)");
+  command.add_option("--field", field_, "What the values measure, such as density");
+  command.add_option("--units", units_, "The values' units, such as g/cm^3");
+  command.add_option("--length-units", length_units_, "Those of the origin and the spacing, such as km");
+  command.add_option("--time-units", time_units_, "Those of the times, such as ms (default: the file's)");
+  command.add_option("--times,--time", times_, "Every timestep's simulation time")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("T0,T1,...");
+  command.add_option("--timesteps", timesteps_, "How many the dataset has in all, if more will follow")
+      ->check(CLI::Range(1U, kMaxTimesteps));
+  command.add_option("--first-timestep", first_timestep_, "The number of the first one to load")
+      ->check(CLI::Range(0U, kMaxTimesteps - 1));
+  command.add_option("--part", part_, "Load only share I (from 0) of N, so that N machines can load at once")
+      ->type_name("I/N");
+  command.add_option("--threads", threads_, "Threads that make blocks")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  command.add_option("--memory-mb", memory_mb_, "Memory for voxels on their way")
+      ->check(CLI::Range(1, 1 << 24))
+      ->capture_default_str();
+  command.add_option("--wait", wait_s_, "Seconds to wait at the end for the coarse copies that speed up overviews")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+  command.add_flag("--json", json_, "Print a summary as JSON");
+}
+
+void UploadOptions::allow_appending(CLI::App& command) {
+  command.add_flag("--append", append_, "Add to the dataset's end; --times are then those of the new files")
+      ->excludes("--timesteps");
+}
+
+void UploadOptions::hand_over_place(std::optional<Vec3>& origin, std::optional<Vec3>& spacing) {
+  if (!origin_.empty()) origin = Vec3{{origin_[0], origin_[1], origin_[2]}};
+  if (!spacing_.empty()) spacing = Vec3{{spacing_[0], spacing_[1], spacing_[2]}};
+  origin_.clear();
+  spacing_.clear();
+}
+
+Dataset UploadOptions::describe(Dataset found, size_t count) const {
+  Geometry& geometry = found.geometry;
+  found.name = name_;
+  geometry.block = block_.value_or(usual_block(geometry));
+  if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
+  if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
+  found.field = field_.value_or(found.field);
+  found.units = units_.value_or(found.units);
+  found.length_units = length_units_.value_or(found.length_units);
+  const uint32_t first = append_ ? 0 : first_timestep();
+  found.timesteps = timesteps_.value_or(first + count);
+  if (count == 0 || first + count > found.timesteps) {
+    throw Fault(FaultKind::bad_input, "bad_timesteps",
+                fmt::format("--timesteps {} is too few to load timestep {}", found.timesteps,
+                            first + std::max<size_t>(count, 1) - 1));
+  }
+  if (!times_.empty() || count != found.timesteps || (append_ && first_timestep_)) {
+    found.times = times_;
+    found.time_units.clear();
+  }
+  found.time_units = time_units_.value_or(found.time_units);
+  validate(found);
+  return found;
+}
+
+// `appended` describes the new timesteps as if they were all.
+Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::string> known) const {
+  if (!first_timestep_ && appended.times.empty()) {
+    throw Fault(FaultKind::bad_input, "bad_timesteps",
+                "give each appended file's --time, or in a dataset without times --first-timestep");
+  }
+  if (block_) known.emplace_back("block");
+  if (field_) known.emplace_back("field");
+  if (!appended.units.empty()) known.emplace_back("units");
+  if (!appended.length_units.empty()) known.emplace_back("length_units");
+  if (!appended.time_units.empty()) known.emplace_back("time_units");
+  if (!appended.times.empty()) known.emplace_back("times");
+  const Json described = to_json(appended);
+  Json request = {{"shape", described["shape"]}};
+  for (const std::string& key : known) request[key] = described[key];
+  if (first_timestep_) request.update({{"first_timestep", *first_timestep_}, {"count", appended.timesteps}});
+  return request;
+}
+
+void UploadOptions::upload(Dataset found, size_t count,
+                           const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
+                           std::vector<std::string> known) const {
+  const Time started = Clock::now();
+  const JobShare share = parse_share(part_);
+  GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
+  if (!append_) gateway.create_dataset();
+  const uint32_t first = append_ ? gateway.append(appendix_for(gateway.dataset(), std::move(known))) : first_timestep();
+
+  ProgressLine line(gateway.dataset().geometry);
+  size_t saved = 0, saved_earlier = 0;
+  const auto finish = [&](const UploadProgress& done) {
+    line.finish(done);
+    saved += done.saved;
+    saved_earlier += done.found;
+  };
+  Uploader uploader(gateway, share, {.threads = threads_, .memory_bytes = memory_mb_ << 20},
+                    {.on_progress = [&](const UploadProgress& progress) { line.show(progress); },
+                     .on_finished = finish,
+                     .on_warning = [&](const std::string& warning) { line.say(warning); }});
+  uploader.upload(first, first + count, [&](uint32_t timestep) { return open(timestep - first); });
+  const CoarseCopies coarse =
+      wait_for_coarse_copies(gateway, first, first + count, Clock::now() + from_seconds(wait_s_),
+                             [&](const CoarseCopies& copies) { line.show(copies); });
+  if (coarse.wanted > 0) {
+    line.say(fmt::format("coarse copies: {} of {} made{}", coarse.built, coarse.wanted,
+                         coarse.built < coarse.wanted ? "; the rest follow in the background" : ""));
+  }
+  if (!json_) return;
+  fmt::print("{}\n", dump({{"dataset", to_json(gateway.dataset())},
+                           {"blocks_saved", saved},
+                           {"blocks_saved_earlier", saved_earlier},
+                           {"bytes_sent", uploader.bytes_sent()},
+                           {"coarse_copies_built", coarse.built},
+                           {"coarse_copies_wanted", coarse.wanted},
+                           {"seconds", to_seconds(Clock::now() - started)}}));
+}
+
+}  // namespace dlvr

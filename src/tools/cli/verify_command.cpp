@@ -1,0 +1,97 @@
+#include <fmt/core.h>
+
+#include "common/protocol/frame_json.h"
+#include "tools/cli/command.h"
+#include "tools/cli/truth_options.h"
+#include "tools/client/files.h"
+#include "tools/verify/cluster_source.h"
+#include "tools/verify/frame_check.h"
+
+namespace dlvr {
+namespace {
+
+constexpr const char* kExamples = R"(Exits with 0 if the frame keeps every promise, and with 1 if not.
+
+Examples:
+  dlvr verify frame.png --dir cluster
+  dlvr verify frame.png --volume density.npy --block 32
+  dlvr verify frame.png --synth nova --shape 8192 --block 256 --pixels 1000)";
+
+struct VerifyOptions {
+  std::filesystem::path frame;
+  AccessOptions access;
+  TruthOptions truth;
+  size_t pixels = SIZE_MAX;
+  uint64_t seed = 1;
+  bool json = false;
+
+  // For want of a cluster.
+  std::optional<int> block;
+  std::vector<int32_t> shape;
+  std::array<double, 3> origin{0, 0, 0}, spacing{1, 1, 1};
+};
+
+Geometry stated_geometry(const VerifyOptions& options, uint32_t timestep) {
+  std::optional<Index3> shape = options.truth.shape_of_file(timestep);
+  if (const auto& sides = options.shape; !sides.empty()) shape = {sides.front(), sides[sides.size() / 2], sides.back()};
+  if (!shape || !options.block || options.shape.size() == 2) {
+    throw Fault(FaultKind::bad_input, "no_geometry",
+                "give --dir or --url; or --block, with --volume or with --synth and --shape");
+  }
+  const Geometry geometry{*shape, *options.block, {options.origin}, {options.spacing}};
+  validate(geometry);
+  return geometry;
+}
+
+void verify(const VerifyOptions& options, bool has_cluster) {
+  const std::string png = read_input(options.frame);
+  FrameContext context{manifest_of(png).request};
+  const FrameRequest& request = context.request;
+  std::optional<Access> access;
+  Dataset dataset;
+  if (has_cluster) {
+    access = options.access.access();
+    dataset = describe_dataset(*access, request.dataset).description;
+    context.holders = known_holders(*access, request.dataset);
+  } else {
+    dataset.geometry = stated_geometry(options, request.timestep);
+  }
+  context.block_count = dataset.geometry.block_count();
+
+  std::vector<Spot> spots = choose_spots(request.view, options.pixels, options.seed);
+  const size_t pixels = spots.size();
+  const std::unique_ptr<VoxelSource> voxels = options.truth.open(access, dataset, request.timestep, 2.0 * pixels);
+  const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads());
+  Violations found;
+  const std::optional<CheckedFrame> frame = check_frame(png, context, picture, found);
+  if (!frame) return give_verdict(Json::object(), "", found, options.json);
+  const size_t blocks = frame->manifest.ids.size();
+  const double quality_db = picture.quality_db(frame->image, frame->manifest);
+  give_verdict(
+      {{"pixels", pixels}, {"blocks", blocks}, {"excused", frame->excused}, {"quality_db", quality_db}},
+      fmt::format("{} pixels, {} blocks, {} excused, quality {:.1f} dB\n", pixels, blocks, frame->excused, quality_db),
+      found, options.json);
+}
+
+const Command kVerify(Topic::checking, [](CLI::App& program) {
+  const auto options = std::make_shared<VerifyOptions>();
+  CLI::App& command =
+      *program.add_subcommand("verify", "Redraw a saved frame from its manifest, and check its promises");
+  command.add_option("frame", options->frame, "A PNG that dlvr drew")->required();
+  options->access.add_to(command);
+  command.add_option("--pixels", options->pixels, "Check so many random pixels (default: all)")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--seed", options->seed, "Chooses those pixels")->capture_default_str();
+  command.add_flag("--json", options->json, "Print the result as JSON");
+  options->truth.add_to(command);
+  auto& offline = *command.add_option_group("Without a cluster", "The dataset as it was ingested");
+  offline.add_option("--block", options->block, "A block's edge in voxels");
+  offline.add_option("--shape", options->shape, "For --synth")->delimiter(',')->expected(1, 3)->type_name("N|X,Y,Z");
+  offline.add_option("--origin", options->origin, "Default: 0,0,0")->delimiter(',')->type_name("X,Y,Z");
+  offline.add_option("--spacing", options->spacing, "Default: 1,1,1")->delimiter(',')->type_name("X,Y,Z");
+  command.footer(kExamples);
+  command.callback([options, &command] { verify(*options, command.count("--dir") + command.count("--url") > 0); });
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "common/protocol/json.h"
+#include "tools/client/connection.h"
+#include "tools/client/link_gauge.h"
+
+namespace dlvr {
+
+// A blocking client of the public API, which moves to the next gateway when one fails. Give each thread its own.
+class Client {
+ public:
+  static constexpr Duration kUsualTimeout = std::chrono::seconds(30);
+
+  // Starts with gateway number `first_gateway`, modulo their count.
+  explicit Client(Access access, size_t first_gateway = 0);
+
+  // Tries each gateway in turn, for up to `timeout` each, until one answers, so the call must be safe to repeat.
+  // Returns a refusal as it came. Throws an unavailable Fault, "no_answer", if no gateway answers.
+  HttpAnswer call(const HttpCall& call, Duration timeout = kUsualTimeout);
+
+  // As call(), with JSON each way (null for no body). Throws a refusal as its Fault.
+  Json call_json(const std::string& method, const std::string& path, const Json& body = nullptr,
+                 Duration timeout = kUsualTimeout);
+
+  // Returns a final frame's PNG. If its gateway dies or stalls, asks another for what the remaining time allows.
+  // Throws a refusal as its Fault, or an unavailable Fault, "late", by limit_ms + kGraceMs. That time begins once the
+  // link has been measured, which the first large frame needs.
+  std::string render(Json request);
+
+ private:
+  GatewayConnection& connection(size_t gateway);
+  Duration measure_link(Duration limit);
+
+  Access access_;
+  std::vector<std::unique_ptr<GatewayConnection>> connections_;  // By gateway, and null until needed.
+  size_t current_;
+  LinkGauge gauge_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+#include "common/base/time.h"
+#include "common/http/url.h"
+#include "tools/client/access.h"
+
+namespace dlvr {
+
+struct StatedLink {
+  double bytes_per_s = 0;
+  Duration round_trip{};
+};
+
+struct HttpCall {
+  std::string method, path;
+  std::string_view body;
+  std::string content_type = "application/json";
+  std::optional<StatedLink> link;
+};
+
+struct HttpAnswer {
+  int status = 0;
+  std::string body;
+  Duration header_time{}, body_time{};  // From sending the call to the header, and from there to the last byte.
+};
+
+// Returns the body of a 2xx, and throws the Fault that any other answer describes.
+std::string body_or_throw(HttpAnswer answer);
+
+// Blocking calls to one gateway, over a connection that is opened when needed and kept alive. For one thread.
+class GatewayConnection {
+ public:
+  GatewayConnection(const Access& access, const std::string& url);
+  ~GatewayConnection();
+
+  // Throws an unavailable Fault with the reason "no_answer" unless a whole answer has come by the deadline, or
+  // before `stop` is raised.
+  HttpAnswer call(const HttpCall& call, Time deadline, const std::stop_token& stop = {});
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,56 @@
+#include "tools/client/failover.h"
+
+#include <algorithm>
+
+#include "common/protocol/frame.h"
+#include "common/protocol/json.h"
+
+namespace dlvr {
+
+using std::chrono::milliseconds;
+
+std::optional<int> remaining_limit_ms(Duration left) {
+  const int left_ms = static_cast<int>(std::chrono::floor<milliseconds>(left).count());
+  // The gateway uses part of the grace, so a shorter time than the shortest limit may still do.
+  if (left_ms < kMinLimitMs / 2) return std::nullopt;
+  return std::max<int>(left_ms, kMinLimitMs);
+}
+
+Duration patience_for(Duration limit) { return std::clamp<Duration>(limit / 5, milliseconds(100), milliseconds(3000)); }
+
+GatewayWatch::GatewayWatch(Access access, std::string url, Handlers handlers)
+    : access_(std::move(access)),
+      url_(std::move(url)),
+      handlers_(std::move(handlers)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void GatewayWatch::await_frame(Duration limit) {
+  const std::scoped_lock lock(mutex_);
+  until_ = Clock::now() + limit;
+  patience_ = patience_for(limit);
+  awaited_.notify_one();
+}
+
+void GatewayWatch::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (awaited_.wait(lock, stop, [this] { return Clock::now() < until_; }) && !stop.stop_requested()) {
+    const Duration patience = patience_;
+    lock.unlock();
+    ask(patience, stop);
+    lock.lock();
+    awaited_.wait_for(lock, stop, patience / 2, [] { return false; });
+  }
+}
+
+void GatewayWatch::ask(Duration patience, const std::stop_token& stop) {
+  const Time asked = Clock::now();
+  try {
+    if (!connection_) connection_.emplace(access_, url_);
+    const Json listed = Json::parse(connection_->call({"GET", "/v1/gateways"}, asked + patience, stop).body);
+    if (listed.is_array() && handlers_.listed) handlers_.listed(listed.get<std::vector<std::string>>());
+  } catch (const std::exception&) {
+    if (!stop.stop_requested()) handlers_.silent(asked);
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,50 @@
+// When to ask another gateway, and for how long a limit.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "tools/client/connection.h"
+
+namespace dlvr {
+
+// The limit with which a request that is due in `left` is sent again. None if that is no use any more.
+std::optional<int> remaining_limit_ms(Duration left);
+
+// How long a gateway may be silent before a frame with this limit goes to another.
+Duration patience_for(Duration limit);
+
+// A gateway that is drawing is as silent as one that is stalled or cut off. So while a frame is awaited, a second
+// connection asks it for signs of life.
+class GatewayWatch {
+ public:
+  // Both run on the watch's thread, once for each question, and never after the destructor has returned.
+  struct Handlers {
+    std::function<void(Time asked)> silent;
+    std::function<void(std::vector<std::string> gateways)> listed;  // Optional.
+  };
+
+  GatewayWatch(Access access, std::string url, Handlers handlers);
+
+  // Keeps asking until `limit` has passed. The shorter that is, the less patient the watch.
+  void await_frame(Duration limit);
+
+ private:
+  void run(const std::stop_token& stop);
+  void ask(Duration patience, const std::stop_token& stop);
+
+  const Access access_;
+  const std::string url_;
+  const Handlers handlers_;
+  std::optional<GatewayConnection> connection_;
+  std::mutex mutex_;  // Guards the next two.
+  Time until_;
+  Duration patience_{};
+  std::condition_variable_any awaited_;
+  std::jthread thread_;  // Last, so that it ends before what it uses.
+};
+
+}  // namespace dlvr

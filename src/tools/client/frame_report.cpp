@@ -1,0 +1,66 @@
+#include "tools/client/frame_report.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+namespace dlvr {
+
+FrameReport::FrameReport(const Manifest& manifest)
+    : request(manifest.request), limited_by(manifest.limited_by), visible(manifest.ids.size()) {
+  for (const Level level : manifest.levels) ++(level == kMissing ? missing : at_level[level]);
+  for (const Event& event : manifest.events) ++(event.kind == EventKind::timeout ? timeouts : failures);
+}
+
+bool FrameReport::has_other_data_than(const FrameRequest& saved) const {
+  return saved.dataset == request.dataset && saved.timestep == request.timestep && !saved.data.empty() &&
+         saved.data != request.data;
+}
+
+std::string FrameReport::levels_text() const {
+  std::vector<std::string> parts;
+  const auto add = [&](const std::string& name, size_t count) {
+    if (count > 0) parts.push_back(fmt::format("{}: {} ({:.3g}%)", name, count, 100.0 * count / visible));
+  };
+  for (int level = 0; level < kLevels; ++level) add(fmt::format("level {}", level), at_level[level]);
+  add("missing", missing);
+  return parts.empty() ? "nothing is in view" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string FrameReport::why_coarse() const {
+  static const std::map<std::string, std::string> causes = {
+      {"limit", "The time limit was too short for more detail."},
+      {"load", "The holders were busy with other frames."},
+      {"disk", "The holders' disks could not read more in time."},
+      {"link", "A network link could not carry more in time."},
+      {"gateway", "The gateway could not handle more in time."},
+      {"failed_holders", "Holders that have more detail have failed."}};
+  if (!limited_by || !causes.contains(limited_by->cause)) return "";
+  const std::string& cause = causes.at(limited_by->cause);
+  if (limited_by->better_limit_ms <= request.limit_ms) return cause;
+  return fmt::format("{} A limit of {} ms would do better.", cause, limited_by->better_limit_ms);
+}
+
+std::string FrameReport::text() const {
+  const std::string why = why_coarse();
+  return fmt::format(
+      "{}, timestep {}, {} x {} pixels, limit {} ms\n{} visible blocks; {}\n{} timeouts, {} failures\n{}",
+      request.dataset, request.timestep, request.view.width, request.view.height, request.limit_ms, visible,
+      levels_text(), timeouts, failures, why.empty() ? "" : why + "\n");
+}
+
+Json FrameReport::json() const {
+  return {{"dataset", request.dataset}, {"timestep", request.timestep},
+          {"visible", visible},         {"at_level", at_level},
+          {"missing", missing},         {"timeouts", timeouts},
+          {"failures", failures},       {"full_detail", is_full_detail()},
+          {"why_coarse", why_coarse()}};
+}
+
+std::string FrameReport::warning() const {
+  if (missing == 0) return "";
+  return fmt::format("warning: {} of {} visible blocks are missing, so gaps in this picture may not be physical\n",
+                     missing, visible);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "common/protocol/frame.h"
+#include "common/protocol/json.h"
+
+namespace dlvr {
+
+// What a person wants to know of a manifest.
+struct FrameReport {
+  explicit FrameReport(const Manifest& manifest);
+
+  bool is_full_detail() const { return at_level[0] == visible; }
+  // Asking for another dataset or timestep is no surprise, and does not count.
+  bool has_other_data_than(const FrameRequest& saved) const;
+
+  // Such as "level 0: 12 (3%), level 1: ...".
+  std::string levels_text() const;
+  // What kept it from full detail, and what limit would do better, in plain words. Empty at full detail.
+  std::string why_coarse() const;
+  std::string text() const;
+  Json json() const;
+
+  // Empty unless blocks are missing.
+  std::string warning() const;
+
+  FrameRequest request;
+  std::optional<LimitedBy> limited_by;
+  size_t visible = 0, missing = 0, timeouts = 0, failures = 0;
+  std::array<size_t, kLevels> at_level{};
+};
+
+}  // namespace dlvr

@@ -1,0 +1,283 @@
+#include "tools/formats/hdf5_grid.h"
+
+#include <boost/algorithm/string.hpp>
+#include <fmt/format.h>
+#include <hdf5_hl.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "tools/formats/hdf5_encoding.h"
+
+namespace dlvr::h5 {
+namespace {
+
+// How far a coordinate may lie from an even grid, in steps.
+constexpr double kTolerance = 0.01;
+constexpr std::array kTimeNames{"time", "Time", "TIME"};
+
+// Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
+constexpr std::array kMeshBlockMarks{"refine level", "NumMeshBlocks", "LogicalLocations",
+                                     "GridData",     "Chombo_global", "grid_left_index"};
+
+Error for_python(std::string_view cause, std::string_view other_cure = "") {
+  return Error{
+      fmt::format("{}, which `dlvr ingest` does not interpret. Use `python3 -m dlvr ingest`{}.", cause, other_cure)};
+}
+
+bool has_attribute(hid_t object, const char* name) { return check(H5Aexists(object, name)) > 0; }
+
+// Innermost first.
+std::vector<Handle> groups_above(hid_t array) {
+  std::vector<Handle> groups;
+  for (std::filesystem::path path = path_of(array); path.has_relative_path();) {
+    path = path.parent_path();
+    groups.emplace_back(H5Gopen2(array, path.c_str(), H5P_DEFAULT));
+  }
+  return groups;
+}
+
+bool is_numeric(hid_t type) { return H5Tget_class(type) == H5T_FLOAT || H5Tget_class(type) == H5T_INTEGER; }
+
+// NetCDF keeps an empty array for each dimension that has no coordinates.
+bool holds_numbers(hid_t object) {
+  return H5Iget_type(object) == H5I_DATASET && is_numeric(Handle(H5Dget_type(object))) &&
+         !text_attribute(object, "NAME").starts_with("This is a netCDF dimension but not");
+}
+
+std::optional<Handle> find_numbers(const std::vector<Handle>& groups, const std::string& name) {
+  for (const Handle& group : groups) {
+    if (name.empty() || H5Oexists_by_name(group, name.c_str(), H5P_DEFAULT) <= 0) continue;
+    if (Handle found(H5Oopen(group, name.c_str(), H5P_DEFAULT)); holds_numbers(found)) return found;
+  }
+  return std::nullopt;
+}
+
+// The unpacked values along one axis, at `share` (0 to 1) of the way along the others.
+std::vector<double> line_of(hid_t array, size_t axis = 0, double share = 0) {
+  const std::vector<uint64_t> sizes = sizes_of(array);
+  const Handle in_file(H5Dget_space(array));
+  const hsize_t length = sizes.empty() ? 1 : sizes[axis];
+  std::vector<hsize_t> start, count;
+  for (size_t n = 0; n < sizes.size(); ++n) {
+    start.push_back(n == axis ? 0
+                              : std::min(sizes[n] - 1, static_cast<uint64_t>(share * static_cast<double>(sizes[n]))));
+    count.push_back(n == axis ? length : 1);
+  }
+  if (!sizes.empty()) check(H5Sselect_hyperslab(in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
+  const Encoding encoding = encoding_of(array);
+  std::vector<std::byte> stored(length * encoding.type.bytes);
+  const Handle in_memory(H5Screate_simple(1, &length, nullptr));
+  check(H5Dread(array, reading_type(array), in_memory, in_file, H5P_DEFAULT, stored.data()));
+  return decode_exactly(encoding, stored);
+}
+
+struct Dimension {
+  std::string name;
+  std::optional<Handle> coordinates;
+
+  bool is_time() const {
+    if (boost::iequals(name, "t") || boost::icontains(name, "time")) return true;
+    return coordinates && (boost::iequals(text_attribute(*coordinates, "axis"), "t") ||
+                           boost::contains(text_attribute(*coordinates, "units"), " since "));
+  }
+
+  // In lower case, and empty for the names that libraries make up.
+  std::string meaning() const {
+    const bool is_made_up = !coordinates && (name.starts_with("dim_") || name.starts_with("phony_dim_"));
+    return is_made_up ? "" : boost::to_lower_copy(name);
+  }
+};
+
+Dimension dimension_of(hid_t array, unsigned axis, const std::vector<Handle>& groups) {
+  hid_t first_scale = H5I_INVALID_HID;
+  const auto keep = [](hid_t, unsigned, hid_t scale, void* kept) -> herr_t {
+    *static_cast<hid_t*>(kept) = scale;
+    return H5Iinc_ref(scale);
+  };
+  check(H5DSiterate_scales(array, axis, nullptr, keep, &first_scale));
+  std::optional<Handle> scale;
+  if (first_scale != H5I_INVALID_HID) scale.emplace(first_scale);
+
+  std::array<char, 256> label{};
+  check(H5DSget_label(array, axis, label.data(), label.size()));
+  const std::string name = label[0] == '\0' && scale ? path_of(*scale).filename().string() : label.data();
+  std::optional<Handle> coordinates = scale ? std::move(scale) : find_numbers(groups, name);
+  const bool fits =
+      coordinates && holds_numbers(*coordinates) && sizes_of(*coordinates) == std::vector{sizes_of(array)[axis]};
+  return {name, fits ? std::move(coordinates) : std::nullopt};
+}
+
+// How the voxels along one axis are placed.
+struct Extent {
+  double start = 0, step = 0;  // From the outer face of the first voxel. The step is 0 if it is unknown.
+  std::string units;
+  bool is_even = true;
+};
+
+Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
+  const std::vector<double> line = line_of(coordinates, axis);
+  if (line.size() < 2) return {};
+  const double step = (line.back() - line.front()) / static_cast<double>(line.size() - 1);
+  const auto is_near = [&](double a, double b) { return std::abs(a - b) <= kTolerance * std::abs(step); };
+  for (const double share : {0.5, 1.0}) {
+    if (!std::ranges::equal(line, line_of(coordinates, axis, share), is_near)) return {.is_even = false};
+  }
+  const double up = boost::iequals(text_attribute(coordinates, "positive"), "down") ? -1 : 1;
+  Extent extent{up * (line.front() - (are_edges ? 0 : step / 2)), up * step, text_attribute(coordinates, "units")};
+  for (size_t n = 0; n < line.size(); ++n)
+    extent.is_even &= is_near(line[n], line.front() + step * static_cast<double>(n));
+  return extent;
+}
+
+// From arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or edges. In the array's order,
+// which must be one of `orders`. Empty if there are none that fit.
+std::vector<Extent> extents_from_arrays(const std::vector<Handle>& groups, const std::vector<uint64_t>& sizes,
+                                        const std::vector<std::string>& orders, std::string& order_found) {
+  for (const auto& [prefix, is_upper] :
+       {std::pair{"node_coords/", true}, {"cell_coords/", true}, {"", false}, {"", true}}) {
+    for (const std::string& order : orders) {
+      std::vector<Extent> extents;
+      for (size_t axis = 0; axis < 3; ++axis) {
+        const auto array =
+            find_numbers(groups, prefix + (is_upper ? boost::to_upper_copy(order) : order).substr(axis, 1));
+        const std::vector<uint64_t> lengths = array ? sizes_of(*array) : std::vector<uint64_t>{};
+        if (!array || (lengths.size() != 1 && lengths.size() != 3)) break;
+        const size_t along = axis % lengths.size();
+        if (const uint64_t surplus = lengths[along] - sizes[axis]; surplus <= 1) {
+          extents.push_back(extent_of(*array, along, surplus == 1));
+        }
+      }
+      if (extents.size() < 3) continue;
+      order_found = order;
+      return extents;
+    }
+  }
+  return {};
+}
+
+// `extents` and `sizes` are along x, y and z.
+void place(const std::vector<Extent>& extents, const std::vector<uint64_t>& sizes, const ReadOptions& options,
+           VolumeFile& volume) {
+  std::set<std::string> units;
+  Vec3 origin{}, spacing{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const Extent& extent = extents[axis];
+    volume.descends[axis] = extent.step < 0;
+    origin[axis] = extent.step > 0 ? extent.start : extent.start + static_cast<double>(sizes[axis]) * extent.step;
+    spacing[axis] = std::abs(extent.step);
+    if (!extent.units.empty()) units.insert(extent.units);
+  }
+  if (options.origin && options.spacing) return;
+  if (!std::ranges::all_of(extents, &Extent::is_even)) {
+    throw Error(
+        "its grid is stretched or curved. Resample it evenly first, as ParaView's Resample To Image or xarray's "
+        "interp does. To draw its cells as equal boxes instead, give --origin and --spacing.");
+  }
+  if (units.size() > 1 || std::ranges::min(spacing) == 0) {
+    throw for_python(units.size() > 1 ? "its axes are in different units" : "only some of its axes have a step",
+                     ", or give --origin and --spacing");
+  }
+  volume.origin = origin;
+  volume.spacing = spacing;
+}
+
+void read_time(hid_t array, const std::vector<Dimension>& dimensions, const std::vector<Handle>& groups,
+               const Selection& selection, const ReadOptions& options, VolumeFile& volume) {
+  const auto take = [&](hid_t times, size_t index) {
+    if (const double time = line_of(times)[index]; std::isfinite(time)) volume.time = time;
+    volume.time_units = text_attribute(times, "units");
+  };
+  for (size_t axis = 0; axis < dimensions.size(); ++axis) {
+    const auto& times = dimensions[axis].coordinates;
+    const bool is_time = options.first_axis_is_time ? axis == 0 : dimensions[axis].is_time();
+    if (is_time && times && std::ranges::count(selection.axes, axis) == 0) return take(*times, selection.start[axis]);
+  }
+  if (options.first_axis_is_time) return;
+  for (const char* name : kTimeNames) {
+    const auto time = find_numbers(groups, name);
+    if (time && H5Sget_simple_extent_npoints(Handle(H5Dget_space(*time))) == 1) return take(*time, 0);
+  }
+  std::vector<hid_t> objects{array};
+  objects.insert(objects.end(), groups.begin(), groups.end());
+  for (const hid_t object : objects) {
+    for (const char* name : kTimeNames) {
+      if (!has_attribute(object, name) || !is_numeric(attribute_type(object, name))) continue;
+      const std::vector<double> time = numbers_attribute(object, name);
+      if (time.size() == 1 && std::isfinite(time[0]) && !volume.time) volume.time = time[0];
+    }
+  }
+}
+
+void require_plain_array(hid_t array, const std::vector<Dimension>& dimensions, const std::vector<Handle>& groups,
+                         const ReadOptions& options) {
+  const std::string auxiliary = text_attribute(array, "coordinates");
+  const bool is_scalar_time = auxiliary == "time" && !options.first_axis_is_time;
+  const auto is_open_pmd = [](hid_t object) { return has_attribute(object, "gridSpacing"); };
+  if ((!auxiliary.empty() && !is_scalar_time) || (has_attribute(array, "origin") && has_attribute(array, "delta")) ||
+      is_open_pmd(array) || std::ranges::any_of(groups, is_open_pmd)) {
+    throw for_python("its coordinates are given by attributes");
+  }
+  const std::string first = dimensions[0].meaning();
+  if (options.first_axis_is_time &&
+      (first == "x" || first == "y" || first == "z" ||
+       std::any_of(dimensions.begin() + 1, dimensions.end(), std::mem_fn(&Dimension::is_time)))) {
+    throw for_python("its first axis is not the one of time");
+  }
+}
+
+}  // namespace
+
+void require_plain_file(hid_t file) {
+  const auto has = [&](const char* mark) {
+    return check(H5Lexists(file, mark, H5P_DEFAULT)) > 0 || has_attribute(file, mark);
+  };
+  if (std::ranges::any_of(kMeshBlockMarks, has)) {
+    throw Error(
+        "it holds a list of mesh blocks, not a volume. yt puts them together, in Python: "
+        "client.upload(NAME, dlvr.from_yt(yt.load(FILE), FIELD, level))");
+  }
+  if (has("VTKHDF")) throw for_python("it is VTKHDF");
+}
+
+void read_grid(hid_t array, const Selection& selection, const ReadOptions& options, VolumeFile& volume) {
+  const std::vector<Handle> groups = groups_above(array);
+  const std::vector<uint64_t> all_sizes = sizes_of(array);
+  std::vector<Dimension> dimensions;
+  dimensions.reserve(all_sizes.size());
+  for (unsigned axis = 0; axis < all_sizes.size(); ++axis) dimensions.push_back(dimension_of(array, axis, groups));
+  require_plain_array(array, dimensions, groups, options);
+  read_time(array, dimensions, groups, selection, options, volume);
+
+  // These three are in the array's order.
+  std::vector<std::string> names;
+  std::vector<uint64_t> sizes;
+  std::vector<Extent> extents;
+  bool has_coordinates = false;
+  for (const size_t axis : {selection.axes[2], selection.axes[1], selection.axes[0]}) {
+    const auto& coordinates = dimensions[axis].coordinates;
+    names.push_back(dimensions[axis].meaning());
+    sizes.push_back(all_sizes[axis]);
+    extents.push_back(coordinates ? extent_of(*coordinates, 0, false) : Extent{});
+    has_coordinates |= coordinates.has_value();
+  }
+  std::string order = boost::join(names, "");
+  if (options.x_is_first_axis) order = *options.x_is_first_axis ? "xyz" : "zyx";
+  if (!order.empty() && order != "zyx" && order != "xyz") {
+    throw for_python(fmt::format("its axes are named ({})", fmt::join(names, ", ")),
+                     ", or, if they are Cartesian, state their order with --axes");
+  }
+  if (!has_coordinates) {
+    extents = extents_from_arrays(groups, sizes,
+                                  order.empty() ? std::vector<std::string>{"zyx", "xyz"} : std::vector{order}, order);
+  }
+  volume.x_is_first_axis = order == "xyz";
+  if (!volume.x_is_first_axis) {
+    std::ranges::reverse(extents);
+    std::ranges::reverse(sizes);
+  }
+  if (!extents.empty()) place(extents, sizes, options, volume);
+}
+
+}  // namespace dlvr::h5

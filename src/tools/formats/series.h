@@ -1,0 +1,44 @@
+#pragma once
+
+#include "tools/formats/volume_file.h"
+
+namespace dlvr {
+
+// Files that make up consecutive timesteps. Only the timesteps in use are open, however many there are.
+class FileSeries {
+ public:
+  // Checks every file, since a saved block cannot be taken back: each can be read, has the first one's shape, position
+  // and units, and fits float32. If all state their times, they are put in that order, unless `times_are_stated` by
+  // the user, which ties each to its place in the list.
+  FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads,
+             bool times_are_stated = false);
+
+  size_t size() const { return timesteps_.size(); }
+  std::unique_ptr<VolumeSource> open(size_t timestep) const;
+
+  const Index3& shape() const { return shape_; }
+  // Without its array.
+  const VolumeFile& first() const { return first_; }
+  // Empty unless every file states its time.
+  const std::vector<double>& times() const { return times_; }
+  const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  struct Place {
+    std::filesystem::path path;
+    uint32_t timestep = 0;  // Within the file.
+    std::optional<double> time;
+    std::string time_units;
+  };
+
+  void put_in_order(const std::vector<std::filesystem::path>& paths, bool times_are_stated);
+
+  ReadOptions options_;
+  std::vector<Place> timesteps_;
+  Index3 shape_{};
+  VolumeFile first_;
+  std::vector<double> times_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace dlvr

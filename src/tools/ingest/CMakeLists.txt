@@ -1,0 +1,1 @@
+dlvr_folder(ingest USES client net packing source)

@@ -1,0 +1,42 @@
+// Divides a timestep's blocks among writers, and a writer's blocks into the batches that it sends.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "common/base/share.h"
+#include "common/volume/geometry.h"
+
+namespace dlvr {
+
+// The shares are runs of whole placement cubes, of nearly equal length, and cover every block once.
+std::vector<BlockId> blocks_of_share(const Geometry& geometry, int cube_edge, JobShare share);
+
+// Neighbouring blocks that are read from the source as one box, since their margins overlap.
+using Clump = std::vector<BlockId>;
+
+// In the order of their first blocks.
+std::vector<Clump> clump(const Geometry& geometry, std::span<const BlockId> blocks);
+
+// The voxels that the levels of these blocks are made from.
+IndexBox upload_box(const Geometry& geometry, std::span<const BlockId> blocks);
+
+struct Destination {
+  BlockId block = 0;
+  std::array<HolderId, kCopies> replicas{};
+  std::vector<HolderId> have_it;  // Those of them that need not be sent it, rising.
+};
+
+// What goes to the same three holders in one call.
+struct UploadBatch {
+  std::array<HolderId, kCopies> replicas{};
+  std::vector<HolderId> have_it;
+  std::vector<Clump> clumps;
+  uint64_t bytes = 0;
+};
+
+// In roughly the order of the file, so that a reader's caches stay useful.
+std::vector<UploadBatch> make_batches(const Geometry& geometry, std::span<const Destination> destinations);
+
+}  // namespace dlvr

@@ -1,0 +1,101 @@
+#include "tools/ingest/gateway_calls.h"
+
+#include <thread>
+
+#include "common/base/fault.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/dataset_json.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 10s, kPause = 500ms;
+constexpr const char* kProtobuf = "application/octet-stream";
+
+}  // namespace
+
+GatewayCalls::GatewayCalls(Access access, Dataset dataset, size_t first_gateway)
+    : access_(std::move(access)),
+      dataset_(std::move(dataset)),
+      gateway_(first_gateway),
+      client_(std::make_unique<Client>(access_, gateway_)) {}
+
+std::string GatewayCalls::call_patiently(const HttpCall& call) {
+  std::optional<Time> give_up;
+  while (true) {
+    try {
+      return body_or_throw(client_->call(call));
+    } catch (const Fault& fault) {
+      give_up = give_up.value_or(Clock::now() + kPatience);
+      const bool may_pass = fault.kind == FaultKind::unavailable || fault.kind == FaultKind::over_limit;
+      if (!may_pass || Clock::now() > *give_up) throw;
+    }
+    std::this_thread::sleep_for(kPause);
+    client_ = std::make_unique<Client>(access_, ++gateway_);
+  }
+}
+
+void GatewayCalls::create_dataset() {
+  const std::string body = dump(to_json(dataset_));
+  const Json created = parse_json(call_patiently({"PUT", dataset_path(), body}), "the dataset's description");
+  id_ = dataset_id_from_json(JsonField(created)["id"]);
+}
+
+uint32_t GatewayCalls::append(const Json& request) {
+  const std::string body = dump(request);
+  const HttpCall call{"POST", dataset_path() + "/timesteps", body};
+  std::string answer;
+  try {
+    answer = call_patiently(call);
+  } catch (const Fault& absent) {
+    if (absent.reason != "no_such_dataset") throw;
+    try {
+      create_dataset();
+    } catch (const Fault& clash) {
+      if (clash.reason != "dataset_exists") throw;  // Otherwise another loader came first.
+    }
+    answer = call_patiently(call);
+  }
+  Json grown = parse_json(answer, "the dataset's description");
+  const uint32_t first = grown.at("first_timestep");
+  grown.erase("first_timestep");
+  id_ = dataset_id_from_json(JsonField(grown)["id"]);
+  dataset_ = dataset_from_json(dataset_.name, grown);
+  return first;
+}
+
+wire::IngestPlan GatewayCalls::plan(uint32_t timestep, std::span<const BlockId> blocks,
+                                    const std::set<HolderId>& avoid) {
+  wire::IngestPlanRequest request;
+  request.set_dataset(dataset_.name);
+  request.set_dataset_id(id_);
+  request.set_timestep(timestep);
+  request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
+  request.mutable_avoid()->Assign(avoid.begin(), avoid.end());
+  const std::string body = request.SerializeAsString();
+  try {
+    return parse_wire<wire::IngestPlan>(call_patiently({"POST", "/v1/ingest/plan", body, kProtobuf}), "answer");
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::unavailable || avoid.empty()) throw;
+    return plan(timestep, blocks);
+  }
+}
+
+wire::IngestReceipt GatewayCalls::commit(uint32_t timestep, std::span<const wire::StoredBlock> blocks) {
+  wire::IngestCommit request;
+  request.set_dataset(dataset_.name);
+  request.set_dataset_id(id_);
+  request.set_timestep(timestep);
+  request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
+  const std::string body = request.SerializeAsString();
+  return parse_wire<wire::IngestReceipt>(call_patiently({"POST", "/v1/ingest/commit", body, kProtobuf}), "answer");
+}
+
+std::vector<uint32_t> GatewayCalls::ready_timesteps() {
+  const std::string path = dataset_path() + "?dataset_id=" + id_text(id_);
+  return parse_json(call_patiently({"GET", path}), "the dataset's description").at("ready");
+}
+
+}  // namespace dlvr

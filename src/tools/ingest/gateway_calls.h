@@ -1,0 +1,48 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "common/protocol/dataset.h"
+#include "common/protocol/ingest.pb.h"
+#include "tools/client/client.h"
+
+namespace dlvr {
+
+// A writer's calls to the gateways, about one dataset. Each outlasts a gateway's death or a catalog election by asking
+// the other gateways for a while, and then throws the last refusal as its Fault. For one thread.
+class GatewayCalls {
+ public:
+  // Many writers spread over the gateways by `first_gateway`.
+  GatewayCalls(Access access, Dataset dataset, size_t first_gateway);
+
+  const Dataset& dataset() const { return dataset_; }
+
+  // The other calls then fail if that very dataset is deleted, even if another takes its name.
+  void create_dataset();
+  // In its place: makes room for timesteps at the dataset's end, creates it only if there is none, and takes on its
+  // description. `request` is the body of that call. Gives the number of the first of them.
+  uint32_t append(const Json& request);
+
+  // Holders in `avoid` are used again only if there are too few others.
+  wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
+
+  // A plan for what it says of the whole timestep: a fresh grant, the placement cubes, the coarse regions.
+  wire::IngestPlan terms(uint32_t timestep) { return plan(timestep, {}); }
+
+  wire::IngestReceipt commit(uint32_t timestep, std::span<const wire::StoredBlock> blocks);
+
+  std::vector<uint32_t> ready_timesteps();
+
+ private:
+  std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }
+  std::string call_patiently(const HttpCall& call);
+
+  Access access_;
+  Dataset dataset_;
+  DatasetId id_ = 0;
+  size_t gateway_;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,16 @@
+// Reads blocks from a source, and makes them ready to send.
+#pragma once
+
+#include "image/packing/block_packer.h"
+#include "tools/ingest/batches.h"
+#include "tools/source/source.h"
+
+namespace dlvr {
+
+BlockBatch pack_batch(const VolumeSource& source, const TimestepKey& timestep, const Geometry& geometry,
+                      const UploadBatch& batch);
+
+// In the order of `blocks`.
+std::vector<Fingerprint> fingerprints_of(const VolumeSource& source, const Geometry& geometry, const Clump& blocks);
+
+}  // namespace dlvr

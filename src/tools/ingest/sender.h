@@ -1,0 +1,93 @@
+#pragma once
+
+#include <condition_variable>
+#include <exception>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "common/base/time.h"
+#include "common/volume/keys.h"
+#include "tools/ingest/batches.h"
+#include "tools/ingest/holder_links.h"
+#include "tools/ingest/upload_queue.h"
+#include "tools/source/source.h"
+
+namespace dlvr {
+
+// What a writer may take of its machine.
+struct WriterLimits {
+  unsigned threads = 1;
+  uint64_t memory_bytes = 0;  // For voxels on their way.
+};
+
+// Makes blocks and sends them to their holders, in the background. Work comes in rounds, each one plan's blocks of one
+// timestep. Blocks with a holder that fails are left out, for the timestep's next round.
+class BatchSender {
+ public:
+  struct News {
+    std::map<uint32_t, std::vector<wire::StoredBlock>> stored;  // By timestep: now on all three holders.
+    std::set<uint32_t> ended;                                   // The timesteps whose round is over.
+    std::map<HolderId, std::string> failures;                   // For a person.
+  };
+
+  BatchSender(const Geometry& geometry, const WriterLimits& limits);
+
+  // Sends those of the plan's blocks that lack copies. The timestep has no other round under way.
+  void begin_round(uint32_t timestep, std::shared_ptr<const VolumeSource> source, const wire::IngestPlan& plan);
+  void renew_grant(uint32_t timestep, std::string grant);
+  // The holder has this block, though it could not be recorded.
+  void note_early_copy(uint32_t timestep, BlockId block, HolderId holder);
+
+  // Waits until `until`, or until a round ends. Gives what has happened since the last call. Throws what reading a
+  // source threw.
+  News collect(Time until);
+
+  // Whether a further round could fill holders that would otherwise idle.
+  bool is_short_of_work() const;
+  uint64_t bytes_sent() const;
+
+ private:
+  struct Round {
+    TimestepKey timestep;
+    std::shared_ptr<const VolumeSource> source;
+    std::string grant;
+    size_t open_batches = 0;
+  };
+  struct Job {
+    uint32_t timestep = 0;
+    UploadBatch batch;
+    std::vector<HolderId> targets;  // Those of its replicas that lack it.
+    std::vector<wire::StoredBlock> records;
+    std::vector<HolderId> stored_on;
+  };
+  using BatchId = UploadQueue::BatchId;
+
+  void recall_early_copies(uint32_t timestep, std::span<Destination> destinations);
+  void work(const std::stop_token& stop);
+  void send(BatchId id, std::unique_lock<std::mutex>& lock);
+  void note_answer(BatchId id, HolderId holder, const std::optional<Fault>& failure);
+  void end_job(BatchId id);
+
+  const Geometry geometry_;
+  const WriterLimits limits_;
+
+  mutable std::mutex mutex_;  // Guards the members down to `error_`.
+  std::condition_variable_any room_, ended_;
+  UploadQueue queue_;
+  std::map<HolderId, wire::IngestHolder> holders_;
+  std::map<uint32_t, Round> rounds_;
+  std::map<BatchId, Job> jobs_;
+  // The copies that blocks got in a round that failed them, by timestep and block. They are not sent again.
+  std::map<std::pair<uint32_t, BlockId>, std::set<HolderId>> early_copies_;
+  News news_;
+  uint64_t bytes_sent_ = 0;
+  std::exception_ptr error_;
+
+  // Last, so that their threads end first. Both start with the first round.
+  std::optional<HolderLinks> links_;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,166 @@
+#include "tools/ingest/uploader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/base/parallel.h"
+#include "common/protocol/convert.h"
+#include "tools/ingest/packing.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A commit rewrites whole pages of the catalog, so blocks gather for a while.
+constexpr Duration kCommitInterval = 1s;
+constexpr size_t kMostBlocksPerCommit = 4096;
+
+constexpr int kMostFruitlessRounds = 4;
+
+// The next timestep keeps the other holders busy while the last one finishes.
+constexpr size_t kMostOpenTimesteps = 2;
+
+// Comparing one block holds its voxels as read, as decoded, as levels and as bytes.
+unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits) {
+  const uint64_t side = geometry.block + 2 * kUploadMargin;
+  return std::clamp<uint64_t>(limits.memory_bytes / (4 * sizeof(float) * side * side * side), 1, limits.threads);
+}
+
+bool needs_comparing(const wire::BlockPlacement& placement, const std::set<BlockId>& compared) {
+  return placement.saved() && !(placement.lacks_copies() && compared.contains(placement.block()));
+}
+
+}  // namespace
+
+void Uploader::upload(uint32_t first, uint32_t end, const Open& open) {
+  const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(first).cluster_edge()));
+  blocks_ = blocks_of_share(geometry(), cube_edge, share_);
+  for (uint32_t next = first; next < end || !open_.empty();) {
+    if (!open_.empty() && open_.front().unsaved.empty()) {
+      observer_.on_finished(open_.front().progress);
+      open_.pop_front();
+      continue;
+    }
+    for (Timestep& timestep : open_) begin_round(timestep);
+    if (next < end && open_.size() < kMostOpenTimesteps && sender_.is_short_of_work()) {
+      open_timestep(next++, open);
+    } else if (std::ranges::any_of(open_, &Timestep::is_sending)) {
+      take_news();
+    }
+  }
+}
+
+void Uploader::open_timestep(uint32_t number, const Open& open) {
+  open_.push_back({.source = open(number),
+                   .progress = {.timestep = number, .total = blocks_.size()},
+                   .unsaved = {blocks_.begin(), blocks_.end()}});
+}
+
+// Does nothing if it has one under way, or needs none.
+void Uploader::begin_round(Timestep& timestep) {
+  // Comparing takes long, and nothing is committed meanwhile, so it waits for the earlier timesteps.
+  const bool may_compare = &timestep == &open_.front();
+  while (!timestep.is_sending && !timestep.unsaved.empty() && (may_compare || !timestep.awaits_comparing)) {
+    const std::vector<BlockId> wanted(timestep.unsaved.begin(), timestep.unsaved.end());
+    const wire::IngestPlan plan = gateway_.plan(timestep.progress.timestep, wanted, timestep.avoid);
+    timestep.awaits_comparing = std::ranges::any_of(plan.blocks(), [&](const wire::BlockPlacement& placement) {
+      return needs_comparing(placement, timestep.compared);
+    });
+    // Comparing can outlast a plan's grant, so the sending waits for a plan with nothing to compare.
+    if (timestep.awaits_comparing) {
+      if (may_compare) compare_saved(timestep, plan);
+      continue;
+    }
+    const bool was_fruitful = wanted.size() < std::exchange(timestep.unsaved_at_last_round, wanted.size());
+    timestep.fruitless_rounds = was_fruitful ? 0 : timestep.fruitless_rounds + 1;
+    if (timestep.fruitless_rounds == kMostFruitlessRounds) {
+      throw Fault(FaultKind::unavailable, "not_saved",
+                  fmt::format("{} blocks of timestep {} could not be put on three holders. Check that this machine "
+                              "can reach the holders. The same command carries on from here.",
+                              wanted.size(), timestep.progress.timestep));
+    }
+    timestep.grant_half_life = from_seconds(plan.grant_lifetime_s() / 2.0);
+    timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
+    timestep.is_sending = true;
+    sender_.begin_round(timestep.progress.timestep, timestep.source, plan);
+  }
+}
+
+void Uploader::compare_saved(Timestep& timestep, const wire::IngestPlan& plan) {
+  std::map<BlockId, Fingerprint> saved;
+  std::vector<BlockId> blocks;
+  for (const wire::BlockPlacement& placement : plan.blocks()) {
+    if (!needs_comparing(placement, timestep.compared)) continue;
+    require_wire(timestep.unsaved.contains(placement.block()), "plan");
+    timestep.compared.insert(placement.block());
+    if (!placement.lacks_copies()) timestep.unsaved.erase(placement.block());
+    saved[placement.block()] = placement.fingerprint();
+    blocks.push_back(placement.block());
+  }
+  const std::vector<Clump> clumps = clump(geometry(), blocks);
+  std::mutex reporting;
+  for_each_in_parallel(clumps.size(), threads_to_compare(geometry(), limits_), [&](size_t index) {
+    const Clump& members = clumps[index];
+    const std::vector<Fingerprint> found = fingerprints_of(*timestep.source, geometry(), members);
+    for (size_t n = 0; n < members.size(); ++n) {
+      if (found[n] != saved.at(members[n])) throw differs(timestep, members[n]);
+    }
+    const std::scoped_lock lock(reporting);
+    timestep.progress.found +=
+        std::ranges::count_if(members, [&](BlockId block) { return !timestep.unsaved.contains(block); });
+    observer_.on_progress(timestep.progress);
+  });
+}
+
+void Uploader::take_news() {
+  BatchSender::News news = sender_.collect(Clock::now() + kCommitInterval);
+  for (const auto& [holder, failure] : news.failures) {
+    bool is_new = false;
+    for (Timestep& timestep : open_) is_new |= timestep.avoid.insert(holder).second;
+    if (is_new) observer_.on_warning(failure + "; trying other holders");
+  }
+  for (Timestep& timestep : open_) {
+    const uint32_t number = timestep.progress.timestep;
+    const std::span stored(news.stored[number]);
+    for (size_t done = 0; done < stored.size(); done += kMostBlocksPerCommit) {
+      commit(timestep, stored.subspan(done, std::min(kMostBlocksPerCommit, stored.size() - done)));
+    }
+    if (news.ended.contains(number)) timestep.is_sending = false;
+    if (timestep.is_sending && Clock::now() > timestep.renew_grant_at) {
+      timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
+      sender_.renew_grant(number, gateway_.terms(number).grant());
+    }
+  }
+  observer_.on_progress(open_.front().progress);
+}
+
+void Uploader::commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks) {
+  const wire::IngestReceipt receipt = gateway_.commit(timestep.progress.timestep, blocks);
+  if (!receipt.conflicts().empty()) throw differs(timestep, receipt.conflicts(0));
+  std::map<BlockId, std::set<HolderId>> unconfirmed;
+  for (const wire::UnconfirmedBlock& block : receipt.unconfirmed()) {
+    unconfirmed[block.block()].insert(block.holders().begin(), block.holders().end());
+    timestep.avoid.insert(block.holders().begin(), block.holders().end());
+  }
+  for (const wire::StoredBlock& block : blocks) {
+    const auto lacking = unconfirmed.find(block.block());
+    if (lacking == unconfirmed.end()) {
+      timestep.progress.saved += timestep.unsaved.erase(block.block());
+      continue;
+    }
+    for (const HolderId holder : block.replicas()) {
+      if (!lacking->second.contains(holder)) sender_.note_early_copy(timestep.progress.timestep, block.block(), holder);
+    }
+  }
+}
+
+Fault Uploader::differs(const Timestep& timestep, BlockId block) const {
+  return {FaultKind::conflict, "other_content",
+          fmt::format("timestep {} of '{}' is already saved with other values (block {} differs). Saved blocks never "
+                      "change: choose another name, or delete the dataset first.",
+                      timestep.progress.timestep, gateway_.dataset().name, block)};
+}
+
+}  // namespace dlvr

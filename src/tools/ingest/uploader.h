@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <set>
+#include <string>
+
+#include "tools/ingest/gateway_calls.h"
+#include "tools/ingest/sender.h"
+
+namespace dlvr {
+
+// Of one writer's share of one timestep, in blocks.
+struct UploadProgress {
+  uint32_t timestep = 0;
+  size_t total = 0;
+  size_t found = 0;  // Saved before, and the same as in the source.
+  size_t saved = 0;  // Now.
+};
+
+struct UploadObserver {
+  // Of the first timestep that is not finished. From any thread, but one at a time.
+  std::function<void(const UploadProgress&)> on_progress;
+  std::function<void(const UploadProgress&)> on_finished;  // For each timestep, in order.
+  std::function<void(const std::string&)> on_warning;
+};
+
+// Loads timesteps straight onto the holders. A gateway only says where blocks go, and records them afterwards.
+class Uploader {
+ public:
+  using Open = std::function<std::unique_ptr<VolumeSource>(uint32_t timestep)>;
+
+  Uploader(GatewayCalls& gateway, JobShare share, WriterLimits limits, UploadObserver observer)
+      : gateway_(gateway),
+        share_(share),
+        limits_(limits),
+        observer_(std::move(observer)),
+        sender_(geometry(), limits) {}
+
+  // Loads timesteps `first` up to `end`. Returns only when every block of the share is saved, and otherwise throws a
+  // Fault. A timestep's saved blocks are compared with the source before any of it is sent, so that two files never mix
+  // in one timestep. Those of them that have lost a copy are sent again.
+  void upload(uint32_t first, uint32_t end, const Open& open);
+
+  uint64_t bytes_sent() const { return sender_.bytes_sent(); }
+
+ private:
+  struct Timestep {
+    std::shared_ptr<const VolumeSource> source;
+    UploadProgress progress;
+    std::set<BlockId> unsaved;   // Or short of copies.
+    std::set<BlockId> compared;  // With the source.
+    std::set<HolderId> avoid;
+    size_t unsaved_at_last_round = SIZE_MAX;
+    int fruitless_rounds = 0;
+    bool is_sending = false;
+    bool awaits_comparing = false;
+    Time renew_grant_at;
+    Duration grant_half_life{};
+  };
+
+  const Geometry& geometry() const { return gateway_.dataset().geometry; }
+  void open_timestep(uint32_t number, const Open& open);
+  void begin_round(Timestep& timestep);
+  void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);
+  void take_news();
+  void commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks);
+  Fault differs(const Timestep& timestep, BlockId block) const;
+
+  GatewayCalls& gateway_;
+  JobShare share_;
+  WriterLimits limits_;
+  UploadObserver observer_;
+  std::vector<BlockId> blocks_;  // Of the share.
+  std::list<Timestep> open_;     // In order.
+  BatchSender sender_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,42 @@
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/base/fault.h"
+#include "common/node/process.h"
+#include "tools/launch/folder.h"
+#include "tools/launch/local_cluster.h"
+
+namespace dlvr {
+namespace {
+
+constexpr int kExitTimeoutMs = 60'000;
+
+void wait_for_exit(pid_t pid) {
+  pollfd process{static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), POLLIN};
+  if (process.fd < 0) return;
+  const bool exited = poll(&process, 1, kExitTimeoutMs) == 1;
+  close(process.fd);
+  if (!exited)
+    throw Fault(FaultKind::unavailable, "still_running", "process " + std::to_string(pid) + " does not stop");
+}
+
+}  // namespace
+
+// Nodes have nothing to finish, and SIGKILL reaches a paused one too.
+void bring_down(const std::filesystem::path& dir) {
+  const ClusterFolder folder(dir);
+  if (!std::filesystem::exists(folder.configs())) {
+    throw Fault(FaultKind::bad_input, "no_cluster", folder.root().string() + " has no cluster");
+  }
+  std::vector<pid_t> killed;
+  std::error_code never_started;
+  for (const auto& file : std::filesystem::directory_iterator(folder.run(), never_started)) {
+    if (const auto pid = running_pid(file.path()); pid && kill(*pid, SIGKILL) == 0) killed.push_back(*pid);
+  }
+  for (const pid_t pid : killed) wait_for_exit(pid);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,56 @@
+#include "tools/launch/keyring.h"
+
+#include "common/base/fault.h"
+#include "common/base/text_file.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+
+Authority create_authority(const fs::path& dir, const std::string& name) {
+  if (fs::exists(dir / (name + ".key"))) throw Fault(FaultKind::conflict, "exists", dir.string() + " has keys already");
+  Authority authority = Authority::create("dlvr " + name);
+  write_private_text(dir / (name + ".pem"), authority.certificate);
+  write_private_text(dir / (name + ".key"), authority.key);
+  return authority;
+}
+
+Authority open_authority(const fs::path& dir, const std::string& name) {
+  return {read_text(dir / (name + ".pem")), read_text(dir / (name + ".key"))};
+}
+
+}  // namespace
+
+Keyring Keyring::create(const fs::path& dir) {
+  Keyring keyring;
+  keyring.cluster_ = create_authority(dir, "cluster-ca");
+  keyring.catalog_ = create_authority(dir, "catalog-ca");
+  return keyring;
+}
+
+Keyring Keyring::open(const fs::path& dir) {
+  Keyring keyring;
+  keyring.cluster_ = open_authority(dir, "cluster-ca");
+  keyring.catalog_ = open_authority(dir, "catalog-ca");
+  return keyring;
+}
+
+int64_t Keyring::expiry_of(const fs::path& keys_dir) {
+  const fs::path cluster = CredentialFiles::of_cluster(keys_dir).certificate;
+  return certificate_expiry(
+      read_text(fs::exists(cluster) ? cluster : CredentialFiles::of_catalog(keys_dir).certificate));
+}
+
+void Keyring::issue(const Identity& identity, const std::vector<std::string>& hosts, const fs::path& keys_dir) const {
+  // Without hosts, a holder cannot pose as an HTTPS server to users who trust the authority.
+  if (identity.role == Role::holder) return CredentialFiles::of_cluster(keys_dir).save(cluster_.issue(identity));
+  if (identity.role == Role::gateway) {
+    std::vector<std::string> with_tunnels = hosts;
+    with_tunnels.emplace_back("localhost");
+    CredentialFiles::of_cluster(keys_dir).save(cluster_.issue(identity, with_tunnels));
+  }
+  CredentialFiles::of_catalog(keys_dir).save(catalog_.issue(identity, hosts));
+}
+
+}  // namespace dlvr

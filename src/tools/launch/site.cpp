@@ -1,0 +1,217 @@
+#include "tools/launch/site.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <regex>
+#include <set>
+
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "common/base/text_file.h"
+#include "common/net/address.h"
+#include "common/node/config.h"
+#include "tools/launch/install_script.h"
+#include "tools/launch/keyring.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+
+// One machine can run a node of each role.
+constexpr uint16_t kHolderPort = 7400;
+constexpr uint16_t kHolderStatusPort = 7401;
+constexpr uint16_t kGatewayPort = 7410;
+constexpr uint16_t kGatewayStatusPort = 7411;
+constexpr uint16_t kHttpsPort = 7443;
+constexpr uint16_t kCatalogPort = 7420;
+constexpr uint16_t kCatalogPeerPort = 7421;
+
+constexpr const char* kSharedConfig = "shared.toml";
+constexpr const char* kPackage = "dlvr.deb";
+constexpr const char* kAdminToken = "admin-token";
+
+std::string address(const std::string& host, uint16_t port) { return HostPort{host, port}.to_string(); }
+
+void require_word(const char* what, const std::string& text, const char* pattern) {
+  if (std::regex_match(text, std::regex(pattern))) return;
+  throw Fault(FaultKind::bad_input, "bad_name", fmt::format("the {} '{}' does not match {}", what, text, pattern));
+}
+
+void require_name(const char* what, const std::string& text) {
+  require_word(what, text, "[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+}
+void require_host(const std::string& text) { require_word("host", text, "[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}"); }
+
+// A loopback host stays off the network. Any other may be a name, or lie behind address translation.
+std::string interface_for(const std::string& host) {
+  if (host != "localhost" && HostPort{host}.is_loopback()) return host;
+  return host == "localhost" ? "127.0.0.1" : host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+void configure_holder(NodeConfig& node, const NodeConfig& shared, const std::string& host) {
+  node.listen = address(interface_for(host), kHolderPort);
+  node.advertise = address(host, kHolderPort);
+  node.status_listen = address("127.0.0.1", kHolderStatusPort);
+  node.holder = shared.holder;
+}
+
+void configure_gateway(NodeConfig& node, const NodeConfig& shared, const std::string& host) {
+  node.listen = address(interface_for(host), kGatewayPort);
+  node.advertise = address(host, kGatewayPort);
+  node.status_listen = address("127.0.0.1", kGatewayStatusPort);
+  node.catalog.endpoints = shared.catalog.endpoints;
+  node.gateway = shared.gateway;
+  node.gateway.http_listen = address(interface_for(host), kHttpsPort);
+  node.gateway.url = "https://" + address(host, kHttpsPort);
+  const auto own = CredentialFiles::of_cluster(node.keys_dir);
+  node.gateway.tls_certificate = own.certificate;
+  node.gateway.tls_key = own.key;
+  node.gateway.admin_token_file = node.keys_dir / kAdminToken;
+}
+
+void configure_catalog(NodeConfig& node, const NodeConfig& shared, const std::string& host) {
+  node.catalog = shared.catalog;
+  node.listen = address(interface_for(host), kCatalogPort);
+}
+
+void set_addresses(NodeConfig& shared, const SiteOptions& options) {
+  shared.catalog = {};
+  shared.holder.gateways.clear();
+  for (const std::string& host : options.catalog_hosts) {
+    require_host(host);
+    shared.catalog.peers.push_back(catalog_member_name(shared.catalog.peers.size()) + "=" +
+                                   address(host, kCatalogPeerPort));
+    shared.catalog.endpoints.push_back(address(host, kCatalogPort));
+  }
+  for (const std::string& host : options.gateway_hosts) {
+    require_host(host);
+    shared.holder.gateways.push_back(address(host, kGatewayPort));
+  }
+}
+
+NodeConfig shared_config(const SiteOptions& options) {
+  NodeConfig shared;
+  set_addresses(shared, options);
+  for (const std::string& setting : options.settings) shared.set(setting);
+  return shared;
+}
+
+NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) {
+  const Role role = options.identity.role;
+  NodeConfig node{.name = options.identity.name,
+                  .role = role,
+                  .group = options.identity.group,
+                  .keys_dir = "keys",
+                  .log_level = shared.log_level,
+                  .policy = shared.policy};
+  require_host(options.host);
+  require_name("name", node.name);
+  require_name("group", node.group);
+  node.data_dir = fs::path("/var/lib/dlvr") / to_string(role);
+  const auto configure = role == Role::holder    ? configure_holder
+                         : role == Role::gateway ? configure_gateway
+                                                 : configure_catalog;
+  configure(node, shared, options.host);
+  for (const std::string& setting : options.settings) node.set(setting);
+  node.validate();
+  const auto is_own = [&](const std::string& peer) { return peer.starts_with(node.name + "="); };
+  if (role == Role::catalog && std::ranges::none_of(node.catalog.peers, is_own)) {
+    throw Fault(FaultKind::bad_input, "bad_name",
+                fmt::format("a catalog member's name must be in catalog.peers of the site's {}", kSharedConfig));
+  }
+  return node;
+}
+
+void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& node, const std::string& host,
+                const fs::path& out) {
+  // etcd calls itself over loopback, and checks a peer's source address against its certificate.
+  keyring.issue({node.name, node.role, node.group}, {host, "127.0.0.1"}, out / "keys");
+  if (node.role == Role::gateway) write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
+  node.save(out / "node.toml");
+}
+
+SiteOptions hosts_in(const std::vector<ListedNode>& nodes) {
+  SiteOptions options;
+  for (const ListedNode& node : nodes) {
+    if (node.identity.role == Role::catalog) options.catalog_hosts.push_back(node.host);
+    if (node.identity.role == Role::gateway) options.gateway_hosts.push_back(node.host);
+  }
+  return options;
+}
+
+std::vector<NodeConfig> node_configs(const NodeConfig& shared, const std::vector<ListedNode>& nodes) {
+  std::vector<NodeConfig> configs;
+  std::set<std::pair<std::string, fs::path>> folders;
+  for (const ListedNode& node : nodes) {
+    try {
+      const fs::path& folder = configs.emplace_back(node_config(shared, node)).data_dir;
+      if (folders.emplace(node.host, folder).second) continue;
+      throw Fault(FaultKind::bad_input, "bad_config", "each role needs its own data_dir, so give each its own line");
+    } catch (const Fault& fault) {
+      throw Fault(fault.kind, fault.reason, node.place + ": " + fault.what());
+    }
+  }
+  return configs;
+}
+
+}  // namespace
+
+void create_site(const fs::path& dir, const SiteOptions& options) {
+  const NodeConfig shared = shared_config(options);
+  Keyring::create(dir);
+  write_private_text(dir / kAdminToken, random_secret());
+  shared.save(dir / kSharedConfig);
+  sync_folder(dir);
+}
+
+void issue_node(const fs::path& site, const MachineOptions& options, const fs::path& out) {
+  if (fs::exists(out)) throw Fault(FaultKind::conflict, "exists", out.string() + " exists already");
+  const NodeConfig node = node_config(NodeConfig::load_partial(site / kSharedConfig), options);
+  write_node(site, Keyring::open(site), node, options.host, out);
+  sync_folder(out);
+}
+
+IssuedFleet create_fleet(const fs::path& site, const FleetOptions& options, const std::vector<std::string>& settings) {
+  const std::vector<ListedNode> nodes = read_host_list(options.host_list);
+  SiteOptions site_options = hosts_in(nodes);
+  site_options.settings = settings;
+  node_configs(shared_config(site_options), nodes);  // So that a mistake leaves no site behind.
+  create_site(site, site_options);
+  return issue_fleet(site, options);
+}
+
+IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
+  const std::vector<ListedNode> nodes = read_host_list(options.host_list);
+  NodeConfig shared = NodeConfig::load_partial(site / kSharedConfig);
+  const size_t members = shared.catalog.peers.size();
+  set_addresses(shared, hosts_in(nodes));
+  if (shared.catalog.peers.size() != members) {
+    throw Fault(FaultKind::bad_input, "bad_hosts",
+                fmt::format("this site's catalog has {} members, and the list must have as many", members));
+  }
+  const std::vector<NodeConfig> configs = node_configs(shared, nodes);
+  const Keyring keyring = Keyring::open(site);
+
+  const fs::path package = site / kPackage;  // Kept, so that the machines' folders can share one file.
+  if (!options.package.empty()) write_private_text(package, read_text(options.package));
+  IssuedFleet issued{.folder = site / "machines", .nodes = nodes.size()};
+  fs::remove_all(issued.folder);
+  for (size_t n = 0; n < nodes.size(); ++n) {
+    const fs::path machine = issued.folder / nodes[n].host, out = machine / to_string(configs[n].role);
+    if (fs::create_directories(machine)) {
+      ++issued.machines;
+      write_private_text(machine / "install", kInstallScript);
+      fs::permissions(machine / "install", fs::perms::owner_all);
+      if (!options.package.empty()) fs::create_hard_link(package, machine / kPackage);
+    }
+    write_node(site, keyring, configs[n], nodes[n].host, out);
+    issued.expires_s = Keyring::expiry_of(out / "keys");
+  }
+  shared.save(site / kSharedConfig);
+  sync_folder(site);
+  return issued;
+}
+
+}  // namespace dlvr

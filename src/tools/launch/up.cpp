@@ -1,0 +1,175 @@
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "common/base/fault.h"
+#include "common/base/text_file.h"
+#include "common/node/child.h"
+#include "common/node/process.h"
+#include "common/node/status_port.h"
+#include "tools/launch/local_cluster.h"
+#include "tools/launch/plan.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kPoll = 50ms;
+constexpr Duration kStatusTimeout = 5s;
+// Both count from the last sign of progress.
+constexpr Duration kGiveUpAfter = 120s;
+constexpr Duration kStopExpectingNodesAfter = 20s;
+constexpr size_t kLogTailBytes = 1500;
+
+struct Progress {
+  std::string problem;  // Empty if the gateway is healthy.
+  int64_t ready_holders = 0;
+};
+
+Progress ask_progress(const NodeConfig& gateway) {
+  try {
+    const StatusAnswer health = ask_status(gateway.status_listen, {"/healthz"}, kStatusTimeout);
+    const std::string metrics = ask_status(gateway.status_listen, {"/metrics"}, kStatusTimeout).text;
+    constexpr std::string_view kReady = "\ndlvr_holders_ready ";
+    return {health.status == 200 ? "" : health.text, std::stoll(metrics.substr(metrics.find(kReady) + kReady.size()))};
+  } catch (const Fault& fault) {
+    return {fault.what()};
+  }
+}
+
+class Launch {
+ public:
+  explicit Launch(const UpOptions& options)
+      : folder_(options.dir),
+        first_start_(!fs::exists(folder_.founded_mark())),
+        nodes_(prepare_nodes(folder_, options, ports_)) {}
+
+  std::vector<std::string> run() {
+    try {
+      start_nodes();
+      wait_for_catalog_members();
+      for (const NodeConfig& node : nodes_) {
+        if (node.role == Role::gateway) wait_until_serving(node);
+      }
+    } catch (const std::exception&) {
+      for (const auto& [pid, name] : started_) kill(pid, SIGKILL);
+      for (const auto& [pid, name] : started_) waitpid(pid, nullptr, 0);
+      throw;
+    }
+    write_private_text(folder_.founded_mark(), "");
+    sync_folder(folder_.all_keys());
+    sync_folder(folder_.configs());
+    return urls();
+  }
+
+ private:
+  std::vector<std::string> urls() const {
+    std::vector<std::string> urls;
+    for (const NodeConfig& node : nodes_) {
+      if (node.role == Role::gateway) urls.push_back(node.gateway.url);
+    }
+    return urls;
+  }
+
+  void start_nodes() {
+    nlohmann::ordered_json description = {{"gateways", urls()}, {"token", read_text(folder_.admin_token())}};
+    for (const NodeConfig& node : nodes_) {
+      const CommandLine command = {fs::read_symlink("/proc/self/exe"), std::string(to_string(node.role)), "--config",
+                                   folder_.config(node.name)};
+      nlohmann::ordered_json entry = {{"id", node.name},      {"role", to_string(node.role)},
+                                      {"group", node.group},  {"pid", ensure_running(node, command)},
+                                      {"dir", node.data_dir}, {"command", command}};
+      if (node.injected.slowdown > 0) entry["slowdown"] = node.injected.slowdown;
+      if (node.role == Role::gateway) entry["url"] = node.gateway.url;
+      if (node.role != Role::catalog) entry["status_url"] = "http://" + node.status_listen;
+      description["nodes"].push_back(std::move(entry));
+    }
+    write_private_text(folder_.description(), description.dump(1) + "\n");
+  }
+
+  // All nodes share this machine's cores, and hundreds of holders would keep the gateways from them. So together they
+  // weigh no more than ten. Each step of niceness divides a weight by 1.25.
+  int holders_niceness() const {
+    const double holders = std::ranges::count(nodes_, Role::holder, &NodeConfig::role);
+    return static_cast<int>(std::log(std::max(holders / 10, 1.0)) / std::log(1.25));
+  }
+
+  pid_t ensure_running(const NodeConfig& node, const CommandLine& command) {
+    if (const auto pid = running_pid(node.pid_file)) return *pid;
+    for (const auto& [pid, name] : started_) {
+      if (name == node.name) return pid;
+    }
+    const pid_t pid =
+        start_detached(command, folder_.log(node.name), node.role == Role::holder ? holders_niceness() : 0);
+    started_[pid] = node.name;
+    return pid;
+  }
+
+  void require_all_alive() {
+    const auto ended = started_.extract(waitpid(-1, nullptr, WNOHANG));
+    if (!ended) return;
+    // A catalog member stops when the others remove it as damaged, and is replaced at its next start.
+    const bool is_member = std::ranges::find(nodes_, ended.mapped(), &NodeConfig::name)->role == Role::catalog;
+    if (is_member && !first_start_ && restarted_.insert(ended.mapped()).second) return start_nodes();
+    const std::string log = read_text(folder_.log(ended.mapped()));
+    throw Fault(FaultKind::unavailable, "node_stopped",
+                fmt::format("{} stopped. Its log ends:\n{}", ended.mapped(),
+                            log.substr(log.size() - std::min(log.size(), kLogTailBytes))));
+  }
+
+  // A member becomes etcd once it is fit to vote. One that is slow about it does not keep the others from serving.
+  void wait_for_catalog_members() {
+    const Time give_up = Clock::now() + kStopExpectingNodesAfter;
+    for (const NodeConfig& node : nodes_) {
+      const auto votes = [&] {
+        std::error_code ended;
+        const auto program =
+            fs::read_symlink(fmt::format("/proc/{}/exe", running_pid(node.pid_file).value_or(0)), ended);
+        return !ended && program != fs::read_symlink("/proc/self/exe");
+      };
+      for (; node.role == Role::catalog && !votes() && Clock::now() < give_up; std::this_thread::sleep_for(kPoll)) {
+        require_all_alive();
+      }
+    }
+  }
+
+  void wait_until_serving(const NodeConfig& gateway) {
+    const int64_t holders = std::ranges::count(nodes_, Role::holder, &NodeConfig::role);
+    int64_t most_ready = 0;
+    for (Time progressed = Clock::now();; std::this_thread::sleep_for(kPoll)) {
+      require_all_alive();
+      const auto [problem, ready] = ask_progress(gateway);
+      if (problem.empty() && ready >= holders) return;
+      if (ready > most_ready) progressed = Clock::now();
+      most_ready = std::max(most_ready, ready);
+      const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
+      const Duration stalled = Clock::now() - progressed;
+      // In a cluster that has served before, some holders may have been retired.
+      if (!first_start_ && problem.empty() && ready > 0 && stalled > kStopExpectingNodesAfter)
+        return fmt::print(stderr, "dlvr: {}\n", state);
+      if (stalled > kGiveUpAfter) throw Fault(FaultKind::unavailable, "not_serving", state);
+    }
+  }
+
+  ClusterFolder folder_;
+  bool first_start_;
+  PortPicker ports_;  // Keeps other clusters off the new ports until the nodes listen on them.
+  std::vector<NodeConfig> nodes_;
+  std::map<pid_t, std::string> started_;
+  std::set<std::string> restarted_;
+};
+
+}  // namespace
+
+std::vector<std::string> bring_up(const UpOptions& options) { return Launch(options).run(); }
+
+}  // namespace dlvr

@@ -1,0 +1,1 @@
+dlvr_folder(sim USES bench placement queue schedule)

@@ -1,0 +1,202 @@
+#include "tools/sim/sim_gateway.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <cmath>
+
+#include "common/volume/effort.h"
+#include "tools/sim/receipt.h"
+#include "tools/verify/manifest_checks.h"
+
+namespace dlvr {
+namespace {
+
+// Measured on real gateways.
+constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 15e-9, kComposeSecondsPerByte = 1e-9;
+constexpr double kPngBytesPerPixel = 1, kOrderBytes = 250, kTaskBytes = 120;
+
+constexpr Rank kUnlisted = ~Rank{0};
+
+}  // namespace
+
+SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holders)
+    : world_(world),
+      index_(index),
+      holders_(holders),
+      scheduler_(*this, world.scenario.policy, scramble(world.scenario.traffic.seed) + index),
+      in_(world.timeline, world.scenario.gateway_mbit * 125e3),
+      out_(world.timeline, in_.bytes_per_s()) {
+  const double fleet_bytes_per_s = world.scenario.holders * world.scenario.link_mbit * 125e3;
+  scheduler_.fleet().link.set_peak(0.9 * world.scenario.flattery * std::min(in_.bytes_per_s(), fleet_bytes_per_s));
+  world.timeline.after(0, [this] { tick(); });
+}
+
+void SimGateway::tick() {
+  scheduler_.tick(world_.timeline.now());
+  std::erase_if(truths_, [this](const auto& entry) { return !scheduler_.view_of(entry.first); });
+  world_.timeline.after(to_seconds(Scheduler::kTick), [this] { tick(); });
+}
+
+void SimGateway::connected(HolderId holder) {
+  set_standing(holder, Standing::well);
+  for (const RegionKey& region : world_.machines[holder].regions) scheduler_.fleet().add_region(region, holder);
+}
+
+void SimGateway::set_standing(HolderId holder, Standing standing) {
+  const SimMachine& machine = world_.machines[holder];
+  scheduler_.fleet().set_holder(holder, machine.name, standing,
+                                from_seconds(2 * world_.one_way_s(group(), machine.group)));
+  if (standing == Standing::failed) scheduler_.lose(holder, world_.timeline.now());
+}
+
+void SimGateway::note_load(HolderId holder, const HolderLoad& load) {
+  scheduler_.fleet().note_load(holder, load, world_.timeline.now());
+}
+
+void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay) {
+  bytes_in_ += result.packed.size();
+  const double bytes = result.packed.size();
+  in_.carry(&holders_[holder], bytes,
+            [this, holder, load, due = world_.timeline.now() - delay, result = std::move(result)]() mutable {
+              note_load(holder, load);
+              const Time now = world_.timeline.now();
+              scheduler_.fleet().link.note_answer(holder, result.packed.size(), now - due, now);
+              scheduler_.take(holder, std::move(result), now);
+            });
+}
+
+Expense SimGateway::expense(const Job& job) const {
+  const auto truth = truths_.find(job.frame);
+  const Task& task = job.task;
+  if (truth == truths_.end()) return {task.effort, 0};
+  Expense expense;
+  int blocks = 0;
+  for (int64_t n = 0; n < task.blocks.count(); ++n) {
+    if ((*task.levels)[n] == kMissing) continue;
+    const Rank rank = truth->second.rank_of[world_.geometry.block_id(task.blocks.at(n))];
+    const RankedBlock& block = truth->second.ranked_view->ranking()[rank];
+    int stripes = 0;
+    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe)
+      stripes += (task.stripes & stripe_bit(stripe)) != 0;
+    const double part = static_cast<double>(stripes) / std::max(block.end_stripe - block.first_stripe, 1);
+    expense.effort += part * block.effort[(*task.levels)[n]];
+    expense.pixels += part * block.pixels;
+    ++blocks;
+  }
+  expense.pixels /= std::cbrt(blocks);
+  expense.effort += kEffortPerPixel * expense.pixels;
+  return expense;
+}
+
+void SimGateway::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
+  Truth& truth = truths_[frame];
+  truth.ranked_view = std::make_shared<const RankedView>(*timestep.facts, view);
+  truth.rank_of.assign(world_.geometry.block_count(), kUnlisted);
+  for (Rank rank = 0; rank < truth.ranked_view->ranking().size(); ++rank)
+    truth.rank_of[truth.ranked_view->ranking()[rank].id] = rank;
+  world_.timeline.after(
+      1e-3 + kRankSecondsPerBlock * world_.geometry.block_count(),
+      [this, frame, ranked_view = truth.ranked_view] { scheduler_.ranked(frame, ranked_view, world_.timeline.now()); });
+}
+
+void SimGateway::send(HolderId holder, double bytes, std::function<void()> arrive) {
+  out_.carry(&holders_[holder], bytes, [this, holder, arrive = std::move(arrive)]() mutable {
+    world_.timeline.after(world_.one_way_s(group(), world_.machines[holder].group), std::move(arrive));
+  });
+}
+
+void SimGateway::order(HolderId holder, const Order& order) {
+  for (const Task& task : order.tasks) truths_.at(order.frame).sent.emplace(holder, task);
+  const double bytes = kOrderBytes + kTaskBytes * order.tasks.size();
+  send(holder, bytes, [this, holder, order = order, bytes]() mutable {
+    holders_[holder].take_order(index_, std::move(order), bytes);
+  });
+}
+
+void SimGateway::cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) {
+  send(holder, 4.0 * tasks.size(),
+       [this, holder, frame, tasks] { holders_[holder].take_cancel(index_, frame, tasks); });
+}
+
+void SimGateway::compose(FrameId frame, Picture picture) {
+  const Manifest& manifest = picture.manifest;
+  const Truth& truth = truths_.at(frame);
+  check_listing(manifest, world_.geometry.block_count(), world_.violations);
+  check_parts(frame, picture, truth);
+  for (const Event& event : manifest.events) check_truth_of(event, manifest.request.timestep, truth);
+
+  SimFrame seen{.excused = check_order_rule(manifest, world_.violations)};
+  for (Rank rank = 0; rank < manifest.levels.size(); ++rank) {
+    const Level level = manifest.levels[rank];
+    ++(level == kMissing ? seen.missing : seen.blocks[level]);
+    const RankedBlock& block = truth.ranked_view->ranking()[rank];
+    seen.error += level == kMissing ? block.missing_error : block.error[level];
+    seen.floor_error += block.error[kCoarsest];
+  }
+  if (world_.scenario.trace) {
+    fmt::print("{:.0f} ms, gateway {}, error {:.1f}, {} missing, {} excused, {}\n", world_.timeline.now_ms(), index_,
+               seen.error, seen.missing, seen.excused, describe(picture));
+  }
+  const double pixels = manifest.request.view.width * manifest.request.view.height;
+  std::string png(sizeof(seen) + kPngBytesPerPixel * pixels, 0);
+  std::memcpy(png.data(), &seen, sizeof(seen));
+  double seconds = 1e-3 + kComposeSecondsPerPixel * pixels;
+  for (const PackedPart& part : picture.parts) seconds += kComposeSecondsPerByte * part.packed->size();
+  world_.timeline.after(seconds, [this, frame, kind = picture.kind, png = std::move(png)]() mutable {
+    scheduler_.composed(frame, kind, std::move(png), world_.timeline.now());
+  });
+}
+
+// Every stripe of every drawn block is in the picture once, from this view, at the manifest's level.
+void SimGateway::check_parts(FrameId frame, const Picture& picture, const Truth& truth) {
+  const Manifest& manifest = picture.manifest;
+  const auto fail = [&](const char* what) {
+    world_.violations.push_back({"picture", fmt::format("frame {}: {}", frame, what)});
+  };
+  std::map<IndexBox, std::pair<uint64_t, StripeMask>> drawn;
+  for (const PackedPart& part : picture.parts) {
+    for (const Receipt& receipt : Receipt::all_in(*part.packed)) {
+      auto& [levels, stripes] = drawn.try_emplace(receipt.blocks, receipt.levels_checksum, 0).first->second;
+      if (receipt.frame != frame || receipt.timestep != manifest.request.timestep) fail("a part of another view");
+      if (levels != receipt.levels_checksum || (stripes & receipt.stripes & part.stripes))
+        fail("a part is drawn twice");
+      stripes |= receipt.stripes & part.stripes;
+    }
+  }
+  size_t covered = 0;
+  for (const auto& [blocks, drawing] : drawn) {
+    std::vector<Level> levels(blocks.count(), kMissing);
+    for (int64_t n = 0; n < blocks.count(); ++n) {
+      const Rank rank = truth.rank_of[world_.geometry.block_id(blocks.at(n))];
+      if (rank == kUnlisted) continue;
+      levels[n] = manifest.levels[rank];
+      ++covered;
+      const RankedBlock& block = truth.ranked_view->ranking()[rank];
+      for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe) {
+        if (!(drawing.second & stripe_bit(stripe))) return fail("a stripe is lacking");
+      }
+    }
+    if (checksum(std::as_bytes(std::span(levels))) != drawing.first) fail("a part has other levels than the manifest");
+  }
+  if (covered + std::ranges::count(manifest.levels, kMissing) != manifest.levels.size()) fail("a block is not drawn");
+}
+
+void SimGateway::check_truth_of(const Event& event, uint32_t timestep, const Truth& truth) {
+  const HolderId holder = std::stoi(event.holder.substr(1));
+  const auto [first, last] = truth.sent.equal_range(holder);
+  for (const BlockId block : event.blocks) {
+    const auto asked_for_it = [&](const auto& entry) {
+      const Task& task = entry.second;
+      const Index3 at = world_.geometry.block_at(block);
+      return task.blocks.contains(IndexBox::of(at)) && (*task.levels)[task.blocks.offset(at)] == event.level;
+    };
+    const bool is_true = world_.holds(holder, timestep, block, event.level) &&
+                         (event.sent_ms ? std::any_of(first, last, asked_for_it) : event.kind == EventKind::failure) &&
+                         (event.kind == EventKind::timeout || world_.machines[holder].ever_failed);
+    if (!is_true)
+      world_.violations.push_back({"order.event", fmt::format("{} is blamed for block {}", event.holder, block)});
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "gateway/schedule/scheduler.h"
+#include "tools/sim/fair_link.h"
+#include "tools/sim/sim_holder.h"
+
+namespace dlvr {
+
+// What a task truly takes.
+struct Expense {
+  double effort = 0, pixels = 0;
+};
+
+// What a client learns from a frame. It travels at the head of the bytes that stand for the PNG.
+struct SimFrame {
+  std::array<size_t, kLevels> blocks{};
+  size_t missing = 0, excused = 0;
+  double error = 0, floor_error = 0;  // The mean squared errors that the score expects of these levels, and of level 3.
+};
+
+// The real scheduler, with modelled links and processor time. It checks every picture against its manifest, and every
+// event against what really happened.
+class SimGateway : private SchedulerHost {
+ public:
+  SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holders);
+
+  Scheduler& scheduler() { return scheduler_; }
+  int group() const { return index_ % world_.scenario.groups; }
+  FairLink& link_out() { return out_; }
+  double bytes_in() const { return bytes_in_; }
+
+  void connected(HolderId holder);
+  void set_standing(HolderId holder, Standing standing);
+  void note_load(HolderId holder, const HolderLoad& load);
+  void take(HolderId holder, const HolderLoad& load, TaskResult result, Duration delay);
+  Expense expense(const Job& job) const;
+
+ private:
+  struct Truth {
+    std::shared_ptr<const RankedView> ranked_view;
+    std::vector<Rank> rank_of;
+    std::multimap<HolderId, Task> sent;
+  };
+
+  void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) override;
+  void order(HolderId holder, const Order& order) override;
+  void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
+  void compose(FrameId frame, Picture picture) override;
+
+  void tick();
+  void send(HolderId holder, double bytes, std::function<void()> arrive);
+  void check_parts(FrameId frame, const Picture& picture, const Truth& truth);
+  void check_truth_of(const Event& event, uint32_t timestep, const Truth& truth);
+
+  SimWorld& world_;
+  const int index_;
+  std::deque<SimHolder>& holders_;
+  Scheduler scheduler_;
+  FairLink in_, out_;
+  double bytes_in_ = 0;
+  std::map<FrameId, Truth> truths_;
+};
+
+}  // namespace dlvr

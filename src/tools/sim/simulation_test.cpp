@@ -1,0 +1,52 @@
+#include "tools/sim/simulation.h"
+
+#include <gtest/gtest.h>
+
+namespace dlvr {
+namespace {
+
+Scenario small_cluster() {
+  Scenario scenario{.grid = 8, .holders = 60, .gateways = 2, .least_slowdown = 2, .most_slowdown = 20};
+  scenario.traffic = {.users = 16, .rate = 4, .seconds = 15, .image_side = 512};
+  scenario.troubles = {.stragglers = 3, .churn = true};
+  return scenario;
+}
+
+TEST(Simulation, KeepsEveryPromiseUnderRandomFaults) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    for (const Violation& violation : simulate(random_scenario(seed)).violations) {
+      FAIL() << violation.kind << ": " << violation.detail << "\nreplay: dlvr simulate --random 1 --seed " << seed;
+    }
+  }
+}
+
+TEST(Simulation, ASeedReplaysExactly) {
+  EXPECT_EQ(simulate(random_scenario(7)).figures, simulate(random_scenario(7)).figures);
+}
+
+// Refusing everything would keep every promise too.
+TEST(Simulation, ServesWholeFramesDespiteStragglersAndChurn) {
+  const SimReport report = simulate(small_cluster());
+  EXPECT_TRUE(report.violations.empty());
+  EXPECT_EQ(report.figures["served"], report.figures["settled"]);
+  EXPECT_EQ(report.figures["with_missing_blocks"], 0);
+  EXPECT_GT(report.figures["level_shares"][0], 0.5);
+  EXPECT_LT(report.figures["excused_share"], 0.05);
+  EXPECT_LT(report.figures["hedged_share"], 0.05);
+}
+
+TEST(Simulation, OverloadCostsDetailAndThenBringsRefusalsButNoLateFrame) {
+  Scenario scenario = small_cluster();
+  scenario.least_slowdown = 20;
+  scenario.most_slowdown = 200;
+  scenario.traffic.users = 200;
+  scenario.traffic.rate = 60;
+  const SimReport report = simulate(scenario);
+  EXPECT_TRUE(report.violations.empty());
+  EXPECT_LT(report.figures["served"], report.figures["settled"]);
+  EXPECT_GT(report.figures["served"], 60);
+  EXPECT_GT(report.figures["level_shares"][3], 0.5);
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,88 @@
+#include "tools/sim/world.h"
+
+#include <cmath>
+#include <mutex>
+
+#include "common/base/machine.h"
+#include "common/base/parallel.h"
+#include "gateway/placement/placement.h"
+#include "gateway/placement/region_plan.h"
+#include "gateway/placement/region_tiers.h"
+#include "tools/source/synthetic.h"
+
+namespace dlvr {
+namespace {
+
+Geometry cube_of(int grid, int block) { return {{grid * block, grid * block, grid * block}, block}; }
+
+const std::vector<Summary>& supernova_summaries(int grid, int block) {
+  static std::mutex mutex;
+  static std::map<std::pair<int, int>, std::vector<Summary>> made;
+  const std::scoped_lock lock(mutex);
+  std::vector<Summary>& summaries = made[{grid, block}];
+  if (!summaries.empty()) return summaries;
+  const Geometry geometry = cube_of(grid, block);
+  const Nova nova(geometry.shape, 0, 1);
+  summaries.resize(geometry.block_count());
+  for_each_in_parallel(summaries.size(), usable_cores(),
+                       [&](size_t id) { summaries[id] = summarize(geometry, id, read_levels(nova, geometry, id)); });
+  return summaries;
+}
+
+}  // namespace
+
+SimWorld::SimWorld(const Scenario& scenario)
+    : scenario(scenario), geometry(cube_of(scenario.grid, scenario.block)), dice(scenario.traffic.seed + 1'000'003) {
+  for (int id = 0; id < scenario.holders; ++id) {
+    const double slowdown = std::exp(dice.between(std::log(scenario.least_slowdown), std::log(scenario.most_slowdown)));
+    machines.push_back({"h" + std::to_string(id), id % scenario.groups, slowdown});
+  }
+}
+
+const ReadyTimestep& SimWorld::timestep(uint32_t index) {
+  if (timesteps_.contains(index)) return timesteps_[index];
+  const TimestepKey key{1, index};
+  const Cubes cubes(geometry,
+                    scenario.cluster_edge ? scenario.cluster_edge : automatic_cluster_edge(geometry, machines.size()));
+  std::vector<Candidate> candidates;
+  candidates.reserve(machines.size());
+  for (const SimMachine& machine : machines) {
+    candidates.push_back({static_cast<HolderId>(candidates.size()), machine.group, 1 / machine.slowdown, 1e9});
+  }
+  last_layout_ = make_layout(cubes.grid(), candidates, last_layout_, scenario.traffic.seed + index);
+  std::vector<Replicas> replicas(geometry.block_count());
+  for (BlockId id = 0; id < replicas.size(); ++id) replicas[id] = last_layout_[cubes.of(id) % last_layout_.size()];
+  const auto facts = std::make_shared<const TimestepFacts>(key, geometry, std::vector<Fingerprint>(replicas.size()),
+                                                           supernova_summaries(scenario.grid, scenario.sample_block));
+  add_regions(*facts);
+  return timesteps_[index] = {facts, std::make_shared<const std::vector<Replicas>>(replicas)};
+}
+
+void SimWorld::add_regions(const TimestepFacts& facts) {
+  std::vector<RegionHost> hosts;
+  hosts.reserve(machines.size());
+  for (const SimMachine& machine : machines) {
+    hosts.push_back({static_cast<HolderId>(hosts.size()), machine.group, 1 / machine.slowdown, true});
+  }
+  for (const RegionTier& tier : region_tiers(geometry, parse_region_copies(scenario.region_copies))) {
+    std::vector<RegionPlacement> placements(tier.corners.size());
+    place_regions(placements, tier.copies, hosts, facts.key.timestep * kLevels + tier.finest);
+    for (size_t n = 0; n < placements.size(); ++n) {
+      for (const HolderId holder : placements[n].add) {
+        region_copies_.emplace(holder,
+                               machines[holder].regions.emplace_back(facts.region(tier.finest, tier.corners[n])));
+      }
+    }
+  }
+}
+
+bool SimWorld::holds(HolderId holder, uint32_t timestep, BlockId block, Level level) const {
+  const ReadyTimestep& ready = timesteps_.at(timestep);
+  for (Level finest = 1; finest <= level; ++finest) {
+    const IndexBox cell = geometry.cell_around(geometry.block_at(block), region_edge(geometry.block, finest));
+    if (region_copies_.contains({holder, ready.facts->region(finest, geometry.block_id(cell.low))})) return true;
+  }
+  return std::ranges::count((*ready.replicas)[block], holder) > 0;
+}
+
+}  // namespace dlvr

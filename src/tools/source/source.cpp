@@ -1,0 +1,20 @@
+#include "tools/source/source.h"
+
+#include "common/base/huge_pages.h"
+
+namespace dlvr {
+
+Voxels read_voxels(const VolumeSource& source, const IndexBox& box) {
+  Voxels voxels{.box = box};
+  reserve_huge(voxels.values, box.count());
+  voxels.values.resize(box.count());
+  source.read(box, voxels.values);
+  return voxels;
+}
+
+BlockLevels read_levels(const VolumeSource& source, const Geometry& geometry, BlockId block) {
+  const IndexBox box = geometry.voxels_of(IndexBox::of(geometry.block_at(block)), 0, kUploadMargin);
+  return make_levels(geometry, block, read_voxels(source, box).values);
+}
+
+}  // namespace dlvr

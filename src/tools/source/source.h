@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "common/volume/voxels.h"
+
+namespace dlvr {
+
+// One timestep's level-0 voxels, from a file or a formula. Any number of threads may read at once, and a voxel has
+// the same bits whichever box it is read in.
+class VolumeSource {
+ public:
+  virtual ~VolumeSource() = default;
+
+  virtual Index3 shape() const = 0;
+
+  // Fills `values` with `box`, which lies inside the volume, x fastest. Throws a Fault if a file cannot be read.
+  virtual void read(const IndexBox& box, std::span<float> values) const = 0;
+};
+
+Voxels read_voxels(const VolumeSource& source, const IndexBox& box);
+
+// The four levels of a block, as an upload of it would store them.
+BlockLevels read_levels(const VolumeSource& source, const Geometry& geometry, BlockId block);
+
+}  // namespace dlvr

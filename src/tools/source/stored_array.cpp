@@ -1,0 +1,73 @@
+#include "tools/source/stored_array.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+
+namespace dlvr {
+namespace {
+
+void transpose_from_z_fastest(const IndexBox& box, std::span<const float> from, std::span<float> to) {
+  const int64_t nx = box.size(0), ny = box.size(1), nz = box.size(2);
+  for (int64_t y = 0; y < ny; ++y) {
+    for (int64_t z = 0; z < nz; ++z) {
+      for (int64_t x = 0; x < nx; ++x) to[x + nx * (y + ny * z)] = from[z + nz * (y + ny * x)];
+    }
+  }
+}
+
+void reverse_along(int axis, const IndexBox& box, std::span<float> values) {
+  int64_t stride = 1;
+  for (int faster = 0; faster < axis; ++faster) stride *= box.size(faster);
+  const int64_t length = box.size(axis);
+  for (auto line = values.begin(); line != values.end(); line += stride * length) {
+    for (int64_t n = 0; n < length / 2; ++n) {
+      std::swap_ranges(line + n * stride, line + (n + 1) * stride, line + (length - 1 - n) * stride);
+    }
+  }
+}
+
+}  // namespace
+
+IndexBox StoredArray::in_file_order(IndexBox box) const {
+  for (int axis = 0; axis < 3; ++axis) {
+    if (!flipped_[axis]) continue;
+    const int32_t size = box.size(axis);
+    box.low[axis] = layout_.shape[axis] - box.high[axis];
+    box.high[axis] = box.low[axis] + size;
+  }
+  if (layout_.fastest == FastestAxis::z) {
+    std::ranges::reverse(box.low);
+    std::ranges::reverse(box.high);
+  }
+  return box;
+}
+
+void StoredArray::swap_x_and_z() {
+  std::ranges::reverse(layout_.shape);
+  layout_.fastest = layout_.fastest == FastestAxis::x ? FastestAxis::z : FastestAxis::x;
+}
+
+void StoredArray::read(const IndexBox& box, std::span<float> values) const {
+  DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
+  std::vector<std::byte> stored(values.size() * encoding().type.bytes);
+  read_stored(in_file_order(box), stored);
+  if (layout_.fastest == FastestAxis::x) {
+    decode(encoding(), stored, values);
+  } else {
+    std::vector<float> turned(values.size());
+    decode(encoding(), stored, turned);
+    transpose_from_z_fastest(box, turned, values);
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    if (flipped_[axis] && !values.empty()) reverse_along(axis, box, values);
+  }
+}
+
+FiniteRange StoredArray::measure(const IndexBox& box, const Encoding& encoding) const {
+  std::vector<std::byte> stored(box.count() * encoding.type.bytes);
+  read_stored(in_file_order(box), stored);
+  return dlvr::measure(encoding, stored);
+}
+
+}  // namespace dlvr

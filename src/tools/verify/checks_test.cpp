@@ -1,0 +1,211 @@
+// Each check passes what keeps a promise, and catches what breaks it.
+#include <gmock/gmock.h>
+
+#include "tools/source/synthetic.h"
+#include "tools/verify/manifest_checks.h"
+#include "tools/verify/picture_checks.h"
+#include "tools/verify/stream_checks.h"
+#include "tools/verify/test_views.h"
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum AnswerKind;
+
+std::vector<std::string> kinds(const std::function<void(Violations&)>& check) {
+  Violations found;
+  check(found);
+  std::vector<std::string> names;
+  for (const Violation& violation : found) names.push_back(violation.kind);
+  return names;
+}
+
+bool keeps_order(const std::vector<Level>& levels, const std::vector<Event>& events = {}) {
+  const Manifest manifest{.ids = {7, 8, 9}, .levels = levels, .events = events};
+  return kinds([&](Violations& found) { check_order_rule(manifest, found); }).empty();
+}
+
+Event timeout(Level level) { return {EventKind::timeout, "h1", level, {7}, 10, 900}; }
+Event unsent(const std::string& holder) { return {EventKind::failure, holder, 0, {7}}; }
+
+TEST(OrderRule, ACoarserBlockNeedsAnEventAtTheLaterLevel) {
+  EXPECT_TRUE(keeps_order({0, 2, kMissing}));
+  EXPECT_FALSE(keeps_order({2, 1, 3}));
+  EXPECT_FALSE(keeps_order({kMissing, 3, 3}));
+  EXPECT_TRUE(keeps_order({2, 1, 3}, {timeout(1)}));
+  EXPECT_FALSE(keeps_order({2, 1, 3}, {timeout(2)}));
+  EXPECT_FALSE(keeps_order({2, 2, 1}, {timeout(0)}));
+}
+
+TEST(OrderRule, UnsentWorkNeedsTheFailureOfThreeHolders) {
+  EXPECT_FALSE(keeps_order({kMissing, 0, 0}, {unsent("h1"), unsent("h2"), unsent("h2")}));
+  EXPECT_TRUE(keeps_order({kMissing, 0, 0}, {unsent("h1"), unsent("h2"), unsent("h3")}));
+}
+
+TEST(Events, MustBePlausible) {
+  const auto passes = [](const Event& event) {
+    return kinds(
+               [&](Violations& found) { check_events({.ids = {7}, .events = {event}}, {{{"h1", "g1"}}}, 1000, found); })
+        .empty();
+  };
+  EXPECT_TRUE(passes(timeout(0)));
+  EXPECT_TRUE(passes(unsent("h1")));
+  EXPECT_FALSE(passes(unsent("nobody")));
+  EXPECT_FALSE(passes({EventKind::timeout, "h1", 0, {7}}));
+  EXPECT_FALSE(passes({EventKind::timeout, "h1", 0, {8}, 10, 900}));
+  EXPECT_FALSE(passes({EventKind::timeout, "h1", 0, {7}, 10, 9}));
+  EXPECT_FALSE(passes({EventKind::timeout, "h1", 0, {7}, 10, 1100}));
+}
+
+TEST(Events, BlameOnlyTheBlocksOwnHoldersAndOnlyWhileTheyWereOut) {
+  KnownHolders holders{{{"h1", "g1"}, {"h2", "g2"}, {"h3", "g3"}, {"h4", "g3"}, {"h5", "g1"}, {"h6", "g2"}},
+                       [](uint32_t, BlockId) { return std::set<std::string>{"h1", "h2", "h3"}; }};
+  const auto judge = [&](const char* a, const char* b, const char* c) {
+    const Manifest manifest{.ids = {7, 8}, .levels = {kMissing, 0}, .events = {unsent(a), unsent(b), unsent(c)}};
+    return kinds([&](Violations& found) {
+      check_events(manifest, holders, 1000, found);
+      check_order_rule(manifest, found, holders);
+    });
+  };
+  EXPECT_THAT(judge("h1", "h2", "h3"), IsEmpty());
+  EXPECT_THAT(judge("h1", "h3", "h4"), ElementsAre("order.inversion"));
+  EXPECT_THAT(judge("h4", "h5", "h6"), ElementsAre("order.event"));
+  EXPECT_THAT(judge("h1", "h2", "h4"), IsEmpty()) << "repair may have moved one copy";
+  holders.may_have_failed = [](const std::string& name, double, double) { return name != "h5"; };
+  EXPECT_THAT(judge("h1", "h2", "h3"), IsEmpty());
+  EXPECT_THAT(judge("h1", "h2", "h4"), ElementsAre("order.event"));
+  holders.live_holders_of = nullptr;
+  EXPECT_THAT(judge("h5", "h2", "h3"), ElementsAre("order.event"));
+}
+
+TEST(Listing, HasEachBlockOnceByFallingScore) {
+  const auto check = [](const Manifest& manifest) {
+    return kinds([&](Violations& found) { check_listing(manifest, 8, found); });
+  };
+  EXPECT_THAT(check({.ids = {3, 1, 2}, .scores = {2, 2, 1}}), IsEmpty());
+  EXPECT_THAT(check({.ids = {3, 3}, .scores = {2, 1}}), ElementsAre("manifest.blocks"));
+  EXPECT_THAT(check({.ids = {8}, .scores = {1}}), ElementsAre("manifest.blocks"));
+  EXPECT_THAT(check({.ids = {3, 1}, .scores = {1, 2}}), ElementsAre("order.scores_rise"));
+}
+
+// Two requests with a limit of 1 s, at 0 and 100 ms.
+std::vector<std::string> stream_kinds(const std::vector<ReceivedAnswer>& answers, double lost_ms = INFINITY) {
+  return kinds([&](Violations& found) { check_stream({{{1, 0, 1000}, {2, 100, 1000}}, answers, lost_ms}, 40, found); });
+}
+
+TEST(Streams, EndEachRequestOnceAndInTime) {
+  EXPECT_THAT(stream_kinds({{1, 150, superseded}, {2, 400, preview}, {2, 1300, final_frame}}), IsEmpty());
+  EXPECT_THAT(stream_kinds({{1, 240, refused}, {2, 1301, final_frame}}), ElementsAre("time.late"));
+  EXPECT_THAT(stream_kinds({{1, 241, refused}, {2, 900, final_frame}}), ElementsAre("time.late_refusal"));
+  EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {2, 400, preview}}), ElementsAre("time.no_ending"));
+  EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {2, 400, superseded}}), ElementsAre("time.false_superseded"));
+  EXPECT_THAT(stream_kinds({{1, 90, final_frame}, {1, 95, preview}, {2, 900, final_frame}}),
+              ElementsAre("stream.after_ending"));
+  EXPECT_THAT(stream_kinds({{1, 9, refused}, {2, 50, refused}, {2, 150, refused}}), ElementsAre("stream.unknown_seq"));
+}
+
+TEST(Streams, NeverGoBackwardsOrStarve) {
+  EXPECT_THAT(stream_kinds({{2, 300, final_frame}, {1, 400, final_frame}}), ElementsAre("stream.backwards"));
+  EXPECT_THAT(stream_kinds({{1, 150, superseded}, {2, 1250, final_frame}}), ElementsAre("stream.starved"));
+}
+
+TEST(Streams, ExcuseOnlyWhatFallsDueAfterTheirGatewayIsLost) {
+  EXPECT_THAT(stream_kinds({}, 500), IsEmpty());
+  EXPECT_THAT(stream_kinds({}, 1250), ElementsAre("time.no_ending"));
+}
+
+class PictureChecks : public testing::Test {
+ protected:
+  Image draw() const {
+    Image image{view_.width, view_.height};
+    for (const auto [x, y] : choose_spots(view_, SIZE_MAX, 0)) {
+      const auto grey = static_cast<uint8_t>(std::lround(Reference(fog_, view_).pixel(manifest_.levels, x, y)[0]));
+      image.pixels.push_back({grey, grey, grey});
+    }
+    return image;
+  }
+
+  std::vector<std::string> check(const Image& image) const {
+    return kinds([&](Violations& found) { picture_.check(image, manifest_, SIZE_MAX, found); });
+  }
+
+  const WholeVolume fog_{kFog, one};
+  const View view_ = face_on(kFog, 0, 1, white(32));
+  const PictureCheck picture_{fog_, view_, choose_spots(view_, SIZE_MAX, 0), 2};
+  Manifest manifest_{.ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+};
+
+TEST_F(PictureChecks, AllowOneLevelAndNoMore) {
+  Image image = draw();
+  EXPECT_EQ(picture_.quality_db(image, manifest_), kBestQualityDb);
+  ++image.pixels[20 * 65 + 20][2];
+  EXPECT_THAT(check(image), IsEmpty());
+  ++image.pixels[20 * 65 + 20][2];
+  EXPECT_THAT(check(image), ElementsAre("picture.pixels"));
+}
+
+TEST_F(PictureChecks, QualityCountsTheForegroundAlone) {
+  Image image = draw();
+  for (Pixel& pixel : image.pixels) pixel.fill(pixel[0] > 0 ? pixel[0] + 10 : 1);
+  EXPECT_NEAR(picture_.quality_db(image, manifest_), 20 * std::log10(25.5), 1e-9);
+}
+
+TEST_F(PictureChecks, AHoleNeedsAListingAndAnEventAndStillScoresNothing) {
+  manifest_.levels[7] = kMissing;
+  const Image image = draw();
+  EXPECT_THAT(check(image), ElementsAre("picture.holes"));
+  manifest_.events = {timeout(3)};
+  EXPECT_THAT(check(image), IsEmpty());
+  EXPECT_EQ(picture_.quality_db(image, manifest_), 0);
+  manifest_.ids.pop_back();
+  manifest_.levels.pop_back();
+  EXPECT_THAT(check(image), ElementsAre("picture.unlisted"));
+}
+
+// The one ray lies in the face between two layers of blocks, and either may draw it. A hundredth of this pixel is half
+// a voxel, over which the colour changes a lot.
+TEST(ARayInAFace, MayShowEitherSideButNothingElse) {
+  const WholeVolume ramp(kFog, [](const Index3& voxel) { return static_cast<float>(voxel[2]); });
+  View view = face_on(kFog, 0, 1, {Scale::linear, 32, {{15, {0, 0, 0}, 1}, {16, {1, 1, 1}, 1}}});
+  view.width = view.height = 1;
+  const PictureCheck picture(ramp, view, {{0, 0}}, 1);
+  const auto drawn = static_cast<uint8_t>(std::lround(Reference(ramp, view).pixel(uniform_levels(kFog, 0), 0, 0)[0]));
+  ASSERT_GT(drawn, 20);
+  for (const std::vector<BlockId>& absent : {std::vector<BlockId>{0, 1, 2, 3}, {4, 5, 6, 7}}) {
+    Manifest manifest{.ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+    manifest.events = {{EventKind::timeout, "h1", kCoarsest, absent, 10, 900}};
+    for (const BlockId block : absent) manifest.levels[block] = kMissing;
+    const auto check = [&](uint8_t grey) {
+      return kinds([&](Violations& found) { picture.check({1, 1, {{grey, grey, grey}}}, manifest, 1, found); });
+    };
+    EXPECT_THAT(check(drawn), IsEmpty());
+    EXPECT_THAT(check(0), IsEmpty());
+    EXPECT_THAT(check(drawn + 3), ElementsAre("picture.pixels"));
+  }
+}
+
+TEST(LazyVolume, GivesTheSameVoxelsAsAWholeOne) {
+  const Geometry geometry{{37, 21, 18}, 16};
+  for (const uint32_t timestep : {0, 50}) {
+    const WholeVolume whole(geometry, read_voxels(Nova(geometry.shape, timestep), {{}, geometry.shape}).values);
+    const LazyVolume lazy(geometry, std::make_unique<Nova>(geometry.shape, timestep));
+    for (Level level = 0; level < kLevels; ++level) {
+      const IndexBox box = geometry.voxels_of(geometry.grid(), level);
+      for (int64_t n = 0; n < box.count(); ++n) ASSERT_EQ(lazy.voxel(level, box.at(n)), whole.voxel(level, box.at(n)));
+    }
+  }
+}
+
+TEST(Streams, SilenceCountsFromTheFirstDeadlineThatNothingFollows) {
+  StreamRecord record{{{1, 0, 1000}, {2, 3000, 1000}}, {{1, 50, AnswerKind::preview}}};
+  EXPECT_EQ(silent_from_ms(record), 1200) << "it stalled after a preview";
+  record.answers.push_back({2, 3050, AnswerKind::preview});
+  EXPECT_EQ(silent_from_ms(record), 4200) << "it spoke again, so it still owes the first an ending";
+  record.answers.push_back({2, 3100, AnswerKind::final_frame});
+  EXPECT_EQ(silent_from_ms(record), INFINITY);
+}
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,29 @@
+#include "tools/verify/frame_check.h"
+
+#include "common/protocol/frame_json.h"
+
+namespace dlvr {
+
+std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext& context, const PictureCheck& picture,
+                                        Violations& found) {
+  const size_t found_before = found.size();
+  CheckedFrame frame;
+  try {
+    frame = {manifest_of(png), decode_png(png)};
+  } catch (const Fault& fault) {
+    found.push_back({"frame.unreadable", fault.what()});
+    return std::nullopt;
+  }
+  if (frame.image.width != context.request.view.width || frame.image.height != context.request.view.height) {
+    found.push_back({"picture.size", "the picture does not have the size that was asked for"});
+  }
+  check_echo(frame.manifest, context.request, found);
+  check_listing(frame.manifest, context.block_count, found);
+  if (found.size() > found_before) return std::nullopt;
+  check_events(frame.manifest, context.holders, context.age_ms, found);
+  frame.excused = check_order_rule(frame.manifest, found, context.holders);
+  picture.check(frame.image, frame.manifest, context.checked_pixels, found);
+  return frame;
+}
+
+}  // namespace dlvr

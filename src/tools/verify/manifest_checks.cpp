@@ -1,0 +1,132 @@
+#include "tools/verify/manifest_checks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+namespace dlvr {
+namespace {
+
+// Covers the rounding of an event's times, and two clocks that tick at slightly different rates.
+constexpr double kClockSlackMs = 5;
+
+constexpr size_t kMostBlocksLookedUp = 16;  // For each frame.
+
+const char* problem_of(const Event& event, const std::unordered_set<BlockId>& listed, const KnownHolders& holders,
+                       double age_ms) {
+  if (!holders.groups.empty() && !holders.groups.contains(event.holder)) return "names no holder of the cluster";
+  if (!std::ranges::all_of(event.blocks, [&](BlockId block) { return listed.contains(block); })) {
+    return "names a block that is not listed";
+  }
+  if (!event.sent_ms && event.kind == EventKind::timeout) return "is a timeout of work that was never sent";
+  const int sent_ms = event.sent_ms.value_or(0);
+  if (sent_ms < 0 || event.ended_ms < sent_ms || event.ended_ms > age_ms + kClockSlackMs) return "has impossible times";
+  const bool was_well = holders.may_have_failed && !holders.may_have_failed(event.holder, sent_ms, age_ms);
+  return event.kind == EventKind::failure && was_well ? "blames a holder that was well" : nullptr;
+}
+
+// Repair may have moved copies since, but only if holders were free to fail, and hardly all three.
+void check_unsent(const Manifest& manifest, const KnownHolders& holders, Violations& found) {
+  std::map<BlockId, std::set<std::string>> blamed;
+  for (const Event& event : manifest.events) {
+    if (event.sent_ms) continue;
+    for (const BlockId block : event.blocks) blamed[block].insert(event.holder);
+  }
+  const size_t stride = blamed.size() / kMostBlocksLookedUp + 1;
+  for (size_t n = 0; const auto& [block, names] : blamed) {
+    if (n++ % stride != 0 || names.size() < kCopies) continue;
+    const std::set<std::string> live = holders.live_holders_of(manifest.request.timestep, block);
+    const auto is_blamed = [&names = names](const std::string& name) { return names.contains(name); };
+    if (std::ranges::all_of(live, is_blamed) || (!holders.may_have_failed && std::ranges::any_of(live, is_blamed)))
+      continue;
+    return found.push_back(
+        {"order.event", fmt::format("unsent work on block {} is blamed on others than its holders", block)});
+  }
+}
+
+// The finest level that each block is excused from. Unsent work needs the failure of all its holders, which are in
+// three groups.
+std::unordered_map<BlockId, Level> excuses_in(const std::vector<Event>& events, const KnownHolders& holders) {
+  std::unordered_map<BlockId, Level> excuses;
+  std::unordered_map<BlockId, std::set<std::string_view>> failed;
+  for (Level level = 0; level < kLevels; ++level) {
+    for (const Event& event : events) {
+      if (event.level != level || (!event.sent_ms && event.kind != EventKind::failure)) continue;
+      const auto group = holders.groups.find(event.holder);
+      for (const BlockId block : event.blocks) {
+        if (!event.sent_ms) failed[block].insert(group == holders.groups.end() ? event.holder : group->second);
+        if (event.sent_ms || failed[block].size() >= kCopies) excuses.try_emplace(block, level);
+      }
+    }
+  }
+  return excuses;
+}
+
+}  // namespace
+
+void check_listing(const Manifest& manifest, BlockId block_count, Violations& found) {
+  std::vector<bool> seen(block_count);
+  for (const BlockId block : manifest.ids) {
+    if (block >= block_count || seen[block]) {
+      return found.push_back(
+          {"manifest.blocks", fmt::format("block {} is listed twice, or is not in the grid", block)});
+    }
+    seen[block] = true;
+  }
+  if (const auto rise = std::ranges::adjacent_find(manifest.scores, std::less()); rise != manifest.scores.end()) {
+    found.push_back({"order.scores_rise", fmt::format("the score {} is listed before {}", rise[0], rise[1])});
+  }
+}
+
+void check_echo(const Manifest& manifest, const FrameRequest& sent, Violations& found) {
+  const FrameRequest& echo = manifest.request;
+  if (echo.dataset != sent.dataset || echo.timestep != sent.timestep || echo.limit_ms != sent.limit_ms ||
+      echo.view != sent.view) {
+    found.push_back({"manifest.echo", "the manifest's request is not the one that was sent"});
+  }
+}
+
+void check_events(const Manifest& manifest, const KnownHolders& holders, double age_ms, Violations& found) {
+  if (manifest.events.empty()) return;
+  const std::unordered_set<BlockId> listed(manifest.ids.begin(), manifest.ids.end());
+  for (const Event& event : manifest.events) {
+    if (const char* problem = problem_of(event, listed, holders, age_ms)) {
+      return found.push_back({"order.event", fmt::format("an event of {:?} {}", event.holder, problem)});
+    }
+  }
+  if (holders.live_holders_of) check_unsent(manifest, holders, found);
+}
+
+size_t check_order_rule(const Manifest& manifest, Violations& found, const KnownHolders& holders) {
+  const std::unordered_map<BlockId, Level> excuses = excuses_in(manifest.events, holders);
+  size_t excused = 0, breaches = 0;
+  std::string first_breach;
+  Level finest_later = kLevels;
+  for (size_t n = manifest.ids.size(); n-- > 0;) {
+    const int level = manifest.levels[n] == kMissing ? kLevels : manifest.levels[n];
+    if (level <= finest_later) {
+      finest_later = static_cast<Level>(level);
+    } else if (const auto excuse = excuses.find(manifest.ids[n]);
+               excuse != excuses.end() && excuse->second <= finest_later) {
+      ++excused;
+    } else {
+      ++breaches;
+      first_breach = fmt::format("block {} has level {} and a later one has {}", manifest.ids[n],
+                                 int{manifest.levels[n]}, int{finest_later});
+    }
+  }
+  if (breaches > 0)
+    found.push_back({"order.inversion", fmt::format("{}, with no event ({} such)", first_breach, breaches)});
+  return excused;
+}
+
+void check_same_ranking(const Manifest& one, const Manifest& other, Violations& found) {
+  if (one.ids != other.ids || one.scores != other.scores) {
+    found.push_back({"order.scores_vary", "two frames of one view rank their blocks differently"});
+  }
+}
+
+}  // namespace dlvr

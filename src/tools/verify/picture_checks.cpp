@@ -1,0 +1,189 @@
+#include "tools/verify/picture_checks.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+#include <random>
+#include <unordered_set>
+
+#include "common/base/parallel.h"
+
+namespace dlvr {
+namespace {
+
+// Where the picture jumps within this much of a pixel, either side counts. The sides of a jump at the pixel's very
+// centre are looked for right beside it too, since in a tiny image a hundredth of a pixel is far off.
+constexpr std::array kNudges{0.01, 1e-7};
+
+// A block that a ray grazes within rounding error has less alpha than this.
+constexpr double kLeastAlpha = 1e-4;
+
+// Blocks that change the picture by less (40 dB) count as hidden.
+constexpr double kUnseenRms = 2.55;
+
+constexpr double kHolesSlackDb = 0.5;
+
+// Neighbouring spots go to one thread, which has their voxels at hand.
+constexpr size_t kSpotsPerJob = 16;
+
+template <class Work>
+void for_each_spot(size_t count, unsigned threads, const Work& work) {
+  for_each_in_parallel((count + kSpotsPerJob - 1) / kSpotsPerJob, threads, [&](size_t job) {
+    for (size_t n = job * kSpotsPerJob; n < std::min(count, (job + 1) * kSpotsPerJob); ++n) work(n);
+  });
+}
+
+Pixel rounded(const Rgb& colour) {
+  const auto channel = [&](int c) { return static_cast<uint8_t>(std::lround(colour[c])); };
+  return {channel(0), channel(1), channel(2)};
+}
+
+bool within_one(const Pixel& a, const Pixel& b) {
+  return std::ranges::equal(a, b, [](int one, int other) { return std::abs(one - other) <= 1; });
+}
+
+template <class Colour>
+double squared_distance(const Colour& a, const Colour& b) {
+  double sum = 0;
+  for (int c = 0; c < 3; ++c) sum += std::pow(a[c] - b[c], 2);
+  return sum;
+}
+
+bool has_holes(const Manifest& manifest) { return std::ranges::count(manifest.levels, kMissing) > 0; }
+
+}  // namespace
+
+std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed) {
+  const size_t all = static_cast<size_t>(view.width) * view.height;
+  std::mt19937_64 random(seed);
+  std::vector<bool> taken(all);
+  std::vector<Spot> spots;
+  while (spots.size() < std::min(count, all)) {
+    const size_t pixel = count < all ? random() % all : spots.size();
+    if (!taken[pixel]) spots.push_back({static_cast<int>(pixel % view.width), static_cast<int>(pixel / view.width)});
+    taken[pixel] = true;
+  }
+  return spots;
+}
+
+PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads)
+    : reference_(source, view),
+      spots_(std::move(spots)),
+      threads_(threads),
+      finest_(spots_.size()),
+      adds_(source.geometry().block_count()) {
+  std::mutex mutex;
+  for_each_spot(spots_.size(), threads_, [&](size_t n) {
+    const auto [x, y] = spots_[n];
+    Light light;
+    std::vector<BlockId> adding;
+    for (const Crossing& crossing : reference_.crossings(x, y)) {
+      const Light own = reference_.trace(crossing, 0, x, y);
+      light.add_behind(own);
+      if (1 - own.transmittance > kLeastAlpha) adding.push_back(crossing.block);
+    }
+    finest_[n] = rounded(light.over(view.background));
+    const std::scoped_lock lock(mutex);
+    for (const BlockId block : adding) adds_[block] = true;
+  });
+}
+
+void PictureCheck::check(const Image& image, const Manifest& manifest, size_t count, Violations& found) const {
+  count = std::min(count, spots_.size());
+  check_pixels(image, levels_of(manifest), count, found);
+  check_unlisted(manifest, found);
+  if (has_holes(manifest)) check_holes(manifest, count, found);
+}
+
+double PictureCheck::quality_db(const Image& image, const Manifest& manifest) const {
+  std::vector<Pixel> pixels(spots_.size());
+  std::ranges::transform(spots_, pixels.begin(), [&](Spot spot) { return image.at(spot.x, spot.y); });
+  const double quality = psnr_db(pixels);
+  if (!has_holes(manifest) || quality >= kBestQualityDb - kHolesSlackDb) return quality;
+  std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(),
+                         rounded);
+  return quality < psnr_db(pixels) - kHolesSlackDb ? 0 : quality;
+}
+
+std::vector<Level> PictureCheck::levels_of(const Manifest& manifest) const {
+  std::vector<Level> levels = uniform_levels(reference_.geometry(), kMissing);
+  for (size_t n = 0; n < manifest.ids.size(); ++n) levels[manifest.ids[n]] = manifest.levels[n];
+  return levels;
+}
+
+std::vector<Rgb> PictureCheck::draw(std::span<const Level> levels, size_t count) const {
+  std::vector<Rgb> colours(count);
+  for_each_spot(count, threads_, [&](size_t n) { colours[n] = reference_.pixel(levels, spots_[n].x, spots_[n].y); });
+  return colours;
+}
+
+bool PictureCheck::is_near_a_jump(const Pixel& pixel, std::span<const Level> levels, Spot spot) const {
+  for (const double nudge : kNudges) {
+    for (const double dy : {-nudge, 0.0, nudge}) {
+      for (const double dx : {-nudge, 0.0, nudge}) {
+        if (within_one(pixel, rounded(reference_.pixel(levels, spot.x + dx, spot.y + dy)))) return true;
+      }
+    }
+  }
+  return false;
+}
+
+void PictureCheck::check_pixels(const Image& image, std::span<const Level> levels, size_t count,
+                                Violations& found) const {
+  const std::vector<Rgb> wanted = draw(levels, count);
+  std::vector<size_t> off;
+  for (size_t n = 0; n < count; ++n) {
+    if (!within_one(image.at(spots_[n].x, spots_[n].y), rounded(wanted[n]))) off.push_back(n);
+  }
+  for (const size_t n : off) {
+    const auto [x, y] = spots_[n];
+    if (is_near_a_jump(image.at(x, y), levels, spots_[n])) continue;
+    return found.push_back(
+        {"picture.pixels",
+         fmt::format("pixel ({}, {}) is {:d} and the reference {:.2f} ({} of {} pixels are off)", x, y,
+                     fmt::join(image.at(x, y), ", "), fmt::join(wanted[n], ", "), off.size(), count)});
+  }
+}
+
+void PictureCheck::check_unlisted(const Manifest& manifest, Violations& found) const {
+  std::vector<bool> unlisted = adds_;
+  for (const BlockId block : manifest.ids) unlisted[block] = false;
+  if (const auto first = std::find(unlisted.begin(), unlisted.end(), true); first != unlisted.end()) {
+    found.push_back(
+        {"picture.unlisted", fmt::format("block {} adds to the picture and is not listed ({} such)",
+                                         first - unlisted.begin(), std::count(first, unlisted.end(), true))});
+  }
+}
+
+void PictureCheck::check_holes(const Manifest& manifest, size_t count, Violations& found) const {
+  std::unordered_set<BlockId> named;
+  for (const Event& event : manifest.events) named.insert(event.blocks.begin(), event.blocks.end());
+  std::vector<Level> filled = levels_of(manifest), holed = filled;
+  for (const BlockId block : manifest.ids) {
+    if (filled[block] != kMissing) continue;
+    filled[block] = kCoarsest;
+    if (named.contains(block)) holed[block] = kCoarsest;
+  }
+  if (filled == holed) return;
+  const std::vector<Rgb> with = draw(filled, count), without = draw(holed, count);
+  double squares = 0;
+  for (size_t n = 0; n < count; ++n) squares += squared_distance(with[n], without[n]);
+  if (const double rms = std::sqrt(squares / (3.0 * count)); rms > kUnseenRms) {
+    found.push_back(
+        {"picture.holes", fmt::format("blocks that are missing with no event would show (RMS {:.1f})", rms)});
+  }
+}
+
+double PictureCheck::psnr_db(std::span<const Pixel> pixels) const {
+  const Pixel background = rounded(Light().over(reference_.view().background));
+  double squares = 0, channels = 0;
+  for (size_t n = 0; n < pixels.size(); ++n) {
+    if (finest_[n] == background && within_one(pixels[n], background)) continue;
+    squares += squared_distance(pixels[n], finest_[n]);
+    channels += 3;
+  }
+  return squares == 0 ? kBestQualityDb : std::min(kBestQualityDb, 10 * std::log10(255 * 255 * channels / squares));
+}
+
+}  // namespace dlvr

@@ -1,0 +1,154 @@
+#include "tools/verify/reference.h"
+
+#include <algorithm>
+#include <numbers>
+
+#include "common/base/check.h"
+#include "tools/verify/step_optics.h"
+
+namespace dlvr {
+namespace {
+
+// Whatever lies behind this changes no pixel by a ten-thousandth of a level.
+constexpr double kNegligibleTransmittance = 1e-7;
+
+}  // namespace
+
+void Light::add_behind(const Light& farther) {
+  for (int c = 0; c < 3; ++c) colour[c] += transmittance * farther.colour[c];
+  transmittance *= farther.transmittance;
+}
+
+Rgb Light::over(const Rgb& background) const {
+  Rgb pixel;
+  for (int c = 0; c < 3; ++c) pixel[c] = 255 * (colour[c] + transmittance * background[c]);
+  return pixel;
+}
+
+Reference::Reference(const VoxelSource& source, const View& view) : source_(source), view_(view) {
+  for (int axis = 0; axis < 3; ++axis) {
+    drawn_.min[axis] = geometry().origin[axis];
+    drawn_.max[axis] = geometry().origin[axis] + geometry().shape[axis] * geometry().spacing[axis];
+    if (view.clip) {
+      drawn_.min[axis] = std::max(drawn_.min[axis], view.clip->min[axis]);
+      drawn_.max[axis] = std::min(drawn_.max[axis], view.clip->max[axis]);
+    }
+    for (Level level = 0; level < kLevels; ++level) {
+      level_shapes_[level][axis] = ((geometry().shape[axis] - 1) >> level) + 1;
+    }
+  }
+}
+
+Light Reference::trace(std::span<const Level> levels, double x, double y) const {
+  DLVR_CHECK(levels.size() == geometry().block_count());
+  const Ray ray = ray_through(x, y);
+  Light light;
+  for (const Crossing& crossing : crossings(x, y)) {
+    if (levels[crossing.block] != kMissing) march(ray, crossing, levels[crossing.block], light);
+  }
+  return light;
+}
+
+Light Reference::trace(const Crossing& crossing, Level level, double x, double y) const {
+  Light light;
+  march(ray_through(x, y), crossing, level, light);
+  return light;
+}
+
+Rgb Reference::pixel(std::span<const Level> levels, double x, double y) const {
+  return trace(levels, x, y).over(view_.background);
+}
+
+Reference::Ray Reference::ray_through(double x, double y) const {
+  const Camera& camera = view_.camera;
+  const Vec3 forward = unit(camera.target - camera.position);
+  const Vec3 right = unit(cross(forward, unit(camera.up)));
+  const Vec3 up = cross(right, forward);
+  const double rightward = (2 * (x + 0.5) / view_.width - 1) * view_.width / view_.height;
+  const double upward = 1 - 2 * (y + 0.5) / view_.height;
+  const Vec3 aside = rightward * right + upward * up;
+  if (camera.lens == Lens::orthographic) return {camera.position + camera.opening / 2 * aside, forward};
+  return {camera.position, unit(forward + std::tan(camera.opening * std::numbers::pi / 360) * aside)};
+}
+
+std::vector<Crossing> Reference::crossings(double x, double y) const {
+  const auto [start, direction] = ray_through(x, y);
+  const Index3 grid = geometry().grid().high;
+  double first = 0, last = INFINITY;
+  std::vector<double> cuts;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double low = drawn_.min[axis] - start[axis], high = drawn_.max[axis] - start[axis];
+    if (low >= high || (direction[axis] == 0 && (low > 0 || high <= 0))) return {};
+    if (direction[axis] == 0) continue;
+    first = std::max(first, (direction[axis] > 0 ? low : high) / direction[axis]);
+    last = std::min(last, (direction[axis] > 0 ? high : low) / direction[axis]);
+    for (int n = 1; n < grid[axis]; ++n) {
+      const double face = geometry().origin[axis] + n * geometry().block * geometry().spacing[axis];
+      cuts.push_back((face - start[axis]) / direction[axis]);
+    }
+  }
+  cuts.push_back(last);
+  std::ranges::sort(cuts);
+
+  std::vector<Crossing> found;
+  for (const double cut : cuts) {
+    if (cut <= first || cut > last) continue;
+    const Vec3 middle = start + (first + cut) / 2 * direction - geometry().origin;
+    Index3 block;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double index = std::floor(middle[axis] / (geometry().block * geometry().spacing[axis]));
+      block[axis] = static_cast<int32_t>(std::clamp(index, 0.0, grid[axis] - 1.0));
+    }
+    found.push_back({geometry().block_id(block), first, cut});
+    first = cut;
+  }
+  return found;
+}
+
+// Not finite if one of the eight voxels is not, even where its weight is zero.
+double Reference::sample(const Ray& ray, double t, Level level) const {
+  const Vec3 point = ray.start + t * ray.direction - geometry().origin;
+  std::array<std::array<int32_t, 2>, 3> indices{};
+  std::array<std::array<double, 2>, 3> weights{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const double place = point[axis] / (geometry().spacing[axis] * (1 << level)) - 0.5, below = std::floor(place);
+    const double last = level_shapes_[level][axis] - 1;
+    indices[axis] = {static_cast<int32_t>(std::clamp(below, 0.0, last)),
+                     static_cast<int32_t>(std::clamp(below + 1, 0.0, last))};
+    weights[axis] = {1 - (place - below), place - below};
+  }
+  // Differences from one corner keep a constant field exactly constant, which matters at a transfer function's edge.
+  std::array<double, 8> corners{};
+  double change = 0;
+  for (int n = 0; n < 8; ++n) {
+    const int i = n & 1, j = n >> 1 & 1, k = n >> 2;
+    corners[n] = source_.voxel(level, {indices[0][i], indices[1][j], indices[2][k]});
+    change += weights[0][i] * weights[1][j] * weights[2][k] * (corners[n] - corners[0]);
+  }
+  return corners[0] + change;
+}
+
+void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Light& light) const {
+  if (light.transmittance < kNegligibleTransmittance) return;
+  const double step = (1 << level) * std::ranges::min(geometry().spacing);
+  double t = crossing.enter, front = sample(ray, t, level);
+  for (auto multiple = static_cast<int64_t>(t / step) + 1; t < crossing.leave; ++multiple) {
+    const double end = std::min(static_cast<double>(multiple) * step, crossing.leave);
+    if (end <= t) continue;
+    const double back = sample(ray, end, level);
+    if (std::isfinite(front) && std::isfinite(back)) {
+      const StepOptics optics = step_optics(view_.transfer, front, back);
+      const double alpha = -std::expm1(-optics.opacity * ((end - t) / view_.transfer.unit_length));
+      light.add_behind({{alpha * optics.colour[0], alpha * optics.colour[1], alpha * optics.colour[2]}, 1 - alpha});
+    }
+    t = end;
+    front = back;
+  }
+}
+
+std::vector<Level> uniform_levels(const Geometry& geometry, Level level) {
+  std::vector<Level> levels(geometry.block_count(), level);
+  return levels;
+}
+
+}  // namespace dlvr

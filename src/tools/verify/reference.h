@@ -1,0 +1,70 @@
+// The picture's definition, followed plainly in double precision. It shares no code with the ray
+// caster, so that a bug cannot approve itself.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/view/view.h"
+#include "tools/verify/voxel_source.h"
+
+namespace dlvr {
+
+// What one ray gathers. The colour is premultiplied, in 0..1.
+struct Light {
+  Rgb colour{};
+  double transmittance = 1;
+
+  void add_behind(const Light& farther);
+
+  // In 0..255, and not rounded.
+  Rgb over(const Rgb& background) const;
+};
+
+// The part of a ray that lies in one block, the volume and the clip box, as distances from the ray's start.
+struct Crossing {
+  BlockId block = 0;
+  double enter = 0, leave = 0;
+};
+
+// Draws single pixels, on any number of threads. Pixel coordinates may have fractions: (0, 0) is the centre of the top
+// left pixel. `levels` holds a level or kMissing for every block id.
+class Reference {
+ public:
+  // `source` must outlive the reference.
+  Reference(const VoxelSource& source, const View& view);
+
+  // The light before the background.
+  Light trace(std::span<const Level> levels, double x, double y) const;
+
+  // The pixel over its background, in 0..255 and not rounded.
+  Rgb pixel(std::span<const Level> levels, double x, double y) const;
+
+  // The blocks on a pixel's ray, front to back.
+  std::vector<Crossing> crossings(double x, double y) const;
+
+  // The light of one of those crossings by itself.
+  Light trace(const Crossing& crossing, Level level, double x, double y) const;
+
+  const View& view() const { return view_; }
+  const Geometry& geometry() const { return source_.geometry(); }
+
+ private:
+  struct Ray {
+    Vec3 start, direction;
+  };
+
+  Ray ray_through(double x, double y) const;
+  double sample(const Ray& ray, double t, Level level) const;
+  void march(const Ray& ray, const Crossing& crossing, Level level, Light& light) const;
+
+  const VoxelSource& source_;
+  View view_;
+  Box drawn_;  // The volume inside the clip box.
+  std::array<Index3, kLevels> level_shapes_{};
+};
+
+// The same level for every block.
+std::vector<Level> uniform_levels(const Geometry& geometry, Level level);
+
+}  // namespace dlvr

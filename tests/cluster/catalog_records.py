@@ -1,0 +1,72 @@
+"""Reads and damages the catalog's records behind the gateways' backs."""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import http.client
+import json
+import re
+import ssl
+from pathlib import Path
+
+from harness import Cluster, Node, etcdctl, wait_for
+
+HOMES, SUMMARIES = "dlvr/1/live/homes/", "dlvr/1/stored/summaries/"
+
+
+def records(member: Node, prefix: str) -> dict[str, bytes]:
+    """As they are stored, with their checksums."""
+    answer = wait_for(lambda: etcdctl(member, "get", "--prefix", "--write-out=json", prefix).stdout, f"{member}")
+    entries = json.loads(answer).get("kvs", [])
+    return {base64.b64decode(entry["key"]).decode(): base64.b64decode(entry["value"]) for entry in entries}
+
+
+def put(member: Node, key: str, value: bytes) -> None:
+    keys = Path(member.config["keys_dir"])
+    tls = ssl.create_default_context(cafile=keys / "catalog-ca.pem")
+    tls.load_cert_chain(keys / "catalog.pem", keys / "catalog.key")
+    body = {"key": base64.b64encode(key.encode()).decode(), "value": base64.b64encode(value).decode()}
+    with contextlib.closing(http.client.HTTPSConnection(member.config["listen"], context=tls)) as connection:
+        connection.request("POST", "/v3/kv/put", json.dumps(body))
+        assert connection.getresponse().status == 200
+
+
+def has_started(member: Node) -> bool:
+    """Whether it has made its disk fit, and has become etcd."""
+    return Path(f"/proc/{member.pid}/comm").read_text() == "etcd\n"
+
+
+def leads(member: Node) -> bool:
+    status = json.loads(etcdctl(member, "endpoint", "status", "--write-out=json").stdout)[0]["Status"]
+    return bool(status["leader"] == status["header"]["member_id"])
+
+
+def database_of(member: Node) -> Path:
+    return member.dir / "etcd/member/snap/db"
+
+
+def flip(file: Path, offset: int, bit: int) -> None:
+    """In place, so that a running member sees it too."""
+    with file.open("r+b") as stream:
+        stream.seek(offset)
+        byte = stream.read(1)[0]
+        stream.seek(offset)
+        stream.write(bytes([byte ^ 1 << bit]))
+
+
+def flip_in(member: Node, stored: bytes, offset: int, bit: int) -> bool:
+    """Flips a bit of these bytes, wherever the member's database has them. False if it does not."""
+    places = [found.start() for found in re.finditer(re.escape(stored), database_of(member).read_bytes())]
+    for place in places:
+        flip(database_of(member), place + offset, bit)
+    return bool(places)
+
+
+def lose_catalog(cluster: Cluster, restart_holders: bool = False) -> None:
+    """Wipes every member, and brings the cluster back with an empty catalog."""
+    for node in cluster.gateways + cluster.catalog:
+        node.wipe() if node.role == "catalog" else node.kill()
+    for node in cluster.catalog + cluster.gateways + (cluster.holders if restart_holders else []):
+        node.restart()
+    cluster.wait_until_serving()

@@ -1,0 +1,386 @@
+"""One file gives one result by every route: what it says about its array is used, or the refusal names the cure."""
+
+from __future__ import annotations
+
+import contextlib
+import io
+import itertools
+import shutil
+import sys
+import warnings
+from dataclasses import dataclass
+from pathlib import Path
+from unittest import mock
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+import dlvr
+from dlvr.__main__ import main
+from read_back import read_back
+
+RAMP = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3), dtype="f4")
+PYTHON = "python3 -m dlvr"
+NAMES = (f"d{n}" for n in itertools.count())
+
+
+@dataclass
+class Result:
+    said: str
+    dataset: dict | None = None
+    timesteps: list | None = None
+
+    def check(self, *timesteps, **facts):
+        assert self.dataset, self.said
+        np.testing.assert_allclose(self.timesteps, timesteps, rtol=1e-6)
+        for key, value in facts.items():
+            assert self.dataset[key] == pytest.approx(value), key
+
+    def check_refused(self, *words):
+        assert self.dataset is None
+        assert all(word in self.said for word in words), self.said
+
+
+class Routes:
+    def __init__(self, cluster):
+        self.cluster = cluster
+
+    def _result(self, name, status, said):
+        answer = self.cluster.call("GET", f"/v1/datasets/{name}")
+        if status:
+            assert (status, answer.status) == (2, 404), said
+            return Result(said)
+        dataset = answer.json()
+        return Result(said, dataset, [read_back(self.cluster, name, t) for t in range(dataset["timesteps"])])
+
+    def native(self, *arguments):
+        name = next(NAMES)
+        done = self.cluster.run("ingest", "--dataset", name, "--wait", 0, *arguments, check=False)
+        return self._result(name, done.returncode, done.stderr)
+
+    def python(self, *arguments):
+        name = next(NAMES)
+        words = ["dlvr", "ingest", "--dir", self.cluster.dir, "--dataset", name, *arguments]
+        with (
+            mock.patch.object(sys, "argv", list(map(str, words))),
+            mock.patch.object(warnings, "formatwarning"),
+            warnings.catch_warnings(record=True) as caught,
+            contextlib.redirect_stderr(io.StringIO()) as said,
+        ):
+            warnings.simplefilter("always")
+            status = main()
+        return self._result(name, status, said.getvalue() + " ".join(str(warning.message) for warning in caught))
+
+    def upload(self, *arrays, **description):
+        name = next(NAMES)
+        try:
+            with dlvr.Client.local(self.cluster.dir) as client:
+                client.upload(name, *arrays, progress=False, **description)
+        except dlvr.BadVolume as error:
+            return self._result(name, 2, str(error))
+        return self._result(name, 0, "")
+
+    def commands(self, *arguments):
+        """Where both load a file, they agree to the bit, so that either can resume what the other began."""
+        native, python = self.native(*arguments), self.python(*arguments)
+        if native.dataset and python.dataset:
+            assert np.array(native.timesteps).tobytes() == np.array(python.timesteps).tobytes()
+            for key in "shape", "origin", "spacing", "times", "field", "units":
+                assert native.dataset.get(key) == python.dataset.get(key), key
+        return [native, python]
+
+    def libraries(self, path, name="rho"):
+        with netCDF4.Dataset(path) as file, xarray.open_dataset(path) as decoded:
+            results = [self.upload(file[name]), self.upload(decoded[name])]
+        with xarray.open_dataset(path, decode_cf=False) as stored:
+            results += [self.upload(stored[name])] * ("coordinates" not in stored[name].attrs)
+        if h5py.is_hdf5(path):
+            with h5py.File(path) as file:
+                results.append(self.upload(file[name]))
+        return results
+
+    def python_routes(self, field):
+        """An xarray array: as it is, in both kinds of NetCDF and in Zarr. Leaves a.nc."""
+        field.to_netcdf("a.nc", format="NETCDF4")
+        field.to_netcdf("classic", format="NETCDF3_64BIT")
+        field.to_dataset().to_zarr("store", mode="w")
+        shutil.copy("a.nc", "no_suffix")
+        results = [self.upload(field), self.upload(zarr.open("store", mode="r")["rho"]), *self.libraries("a.nc")]
+        return results + [self.python("--array", "rho", path) for path in ("no_suffix", "classic", "store")]
+
+    def every(self, field):
+        return [*self.python_routes(field), *self.commands("a.nc")]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(holders=3)
+
+
+@pytest.fixture
+def routes(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return Routes(cluster)
+
+
+def field(values=RAMP, dims=("z", "y", "x"), **coordinates):
+    return xarray.DataArray(values, dims=dims, coords=coordinates, name="rho")
+
+
+def hdf5(path, arrays, **attributes):
+    with h5py.File(path, "w") as file:
+        file.update(arrays)
+        file.attrs.update(attributes)
+    return path
+
+
+def test_named_axes_count_by_every_route(routes):
+    for result in routes.every(field(RAMP.T, ("x", "y", "z"))):
+        result.check(RAMP)
+    for result in routes.commands("--axes", "zyx", "a.nc"):
+        result.check(RAMP.T)
+
+
+@pytest.mark.parametrize("dims", [("y", "x", "z"), ("lat", "lon", "level")])
+def test_other_orders_and_names_are_left_to_python(routes, dims):
+    for result in routes.python_routes(field(RAMP.transpose(1, 2, 0), dims)):
+        result.check(RAMP)
+    routes.native("a.nc").check_refused(", ".join(dims), PYTHON)
+
+
+def test_coordinates_give_the_place_and_descending_ones_are_flipped(routes):
+    down = field(RAMP[::-1, :, ::-1], z=[40.0, 30, 20, 10, 0], y=np.arange(4) * 0.1, x=[3.0, 1, -1])
+    for result in routes.every(down):
+        result.check(RAMP, origin=[-2, -0.05, -5], spacing=[2, 0.1, 10])
+    for spacing in "1,1,-3", "1,1,3":
+        for result in routes.commands("--spacing", spacing, "a.nc"):
+            result.check(RAMP, origin=[-2, -0.05, -5], spacing=[1, 1, 3])
+
+
+def test_a_negative_spacing_flips_an_array_of_many_blocks(routes):
+    values = np.random.default_rng(1).random((35, 18, 21), "f4")
+    np.save("a.npy", values.T)
+    for result in routes.commands("--block", 16, "--axes", "xyz", "--spacing", "-1,-2,-3", "a.npy"):
+        result.check(values[::-1, ::-1, ::-1], spacing=[1, 2, 3])
+    for array in values, dlvr.Volume(values):
+        routes.upload(array, spacing=(1, -2, 3)).check(values[:, ::-1], spacing=[1, 2, 3])
+
+
+def test_depth_runs_down_and_lengths_are_brought_to_one_unit(routes):
+    x, y = ("x", [0.0, 1, 2], {"units": "km"}), ("y", [0.0, 1, 2, 3], {"units": "km"})
+    depth = "z", [50.0, 150, 250, 350, 450], {"units": "m", "positive": "down"}
+    for result in routes.python_routes(field(x=x, y=y, z=depth)):
+        result.check(RAMP[::-1], origin=[-0.5, -0.5, -0.5], spacing=[1, 1, 0.1])
+    routes.native("a.nc").check_refused("different units", PYTHON)
+    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,1,2", "a.nc"):
+        result.check(RAMP[::-1], spacing=[1, 1, 2])
+
+
+def test_a_stretched_grid_is_refused_unless_the_user_places_it(routes):
+    stretched = field(z=np.arange(5.0), y=np.arange(4.0), x=[1.0, 10, 100])
+    for result in routes.every(stretched):
+        result.check_refused("stretched", "Resample", "--spacing")
+    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,2,3", "a.nc"):
+        result.check(RAMP, spacing=[1, 2, 3])
+    routes.upload(stretched, spacing=(1, 2, 3)).check(RAMP, spacing=[1, 2, 3])
+
+
+def test_curved_grids_are_refused(routes):
+    j, i = np.indices((4, 3))
+    for curved in (
+        field(dims=("k", "j", "i"), lon=(("j", "i"), i + 0.5 * j), lat=(("j", "i"), j - 0.5 * i)),
+        field(dims=("phi", "theta", "r")),
+    ):
+        for result in routes.python_routes(curved):
+            result.check_refused("curved")
+        routes.native("--array", "rho", "a.nc").check_refused(PYTHON)
+
+
+def test_plutos_coordinates_and_time(routes):
+    def write(name, x, y, z):
+        grids = {f"{name}/{axis}": values for axis, values in zip("XYZ", (x, y, z), strict=True)}
+        with h5py.File(hdf5("data.h5", {"Timestep_0/vars/rho": RAMP, **grids}), "a") as file:
+            file["Timestep_0"].attrs["Time"] = 2.5
+        with h5py.File("data.h5") as file:
+            return [*routes.commands("--array", "rho", "data.h5"), routes.upload(file["Timestep_0/vars/rho"])]
+
+    z, y, x = np.meshgrid(*(np.linspace(0, 6, n + 1) for n in RAMP.shape), indexing="ij")
+    for result in write("node_coords", x, y, z):
+        result.check(RAMP, origin=[0, 0, 0], spacing=[2, 1.5, 1.2], times=[2.5])
+    for result in write("cell_coords", *(axis[1:, 1:, 1:] for axis in (x, y, z))):
+        result.check(RAMP, origin=[1, 0.75, 0.6], spacing=[2, 1.5, 1.2])
+    for result in write("node_coords", x**2, y, z):
+        result.check_refused("stretched")
+    for result in write("node_coords", x * np.cos(y / 9), x * np.sin(y / 9), z):
+        result.check_refused("curved")
+
+
+def test_arrays_named_x_y_and_z_beside_the_field(routes):
+    hdf5("a.h5", {"rho": RAMP.T, "x": [0, 2, 4], "y": [0, 1, 2, 3], "z": [5, 4, 3, 2, 1, 0], "time": 7})
+    for result in routes.commands("a.h5"):
+        result.check(RAMP[::-1], origin=[-1, -0.5, 0], spacing=[2, 1, 1], times=[7])
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"origin": [1.0, 0.5, 2], "delta": [2.0, 1, 4]},
+        {"axisLabels": [b"z", b"y", b"x"], "gridGlobalOffset": [0.0] * 3, "gridSpacing": [4.0, 1, 2]},
+    ],
+    ids=["Carpet", "openPMD"],
+)
+def test_a_grid_in_attributes_is_left_to_python(routes, attributes):
+    with h5py.File(hdf5("a.h5", {"rho": RAMP}), "a") as file:
+        file["rho"].attrs.update(attributes)
+    native, python = routes.commands("a.h5")
+    native.check_refused(PYTHON)
+    python.check(RAMP, origin=[0, 0, 0], spacing=[2, 1, 4])
+
+
+def test_lists_of_mesh_blocks_point_to_yt(routes):
+    flash = hdf5("plt_cnt_0000", {"dens": np.ones((4, 1, 8, 8)), "refine level": np.ones(4, "i4")})
+    athena = hdf5("a.athdf", {"prim": np.ones((5, 1, 8, 8, 8))}, NumMeshBlocks=1)
+    for path, options in itertools.product((flash, athena), ([], ["--first-axis-is-time"])):
+        for result in routes.commands(*options, path):
+            result.check_refused("mesh blocks", "from_yt")
+    with h5py.File(flash) as file:
+        routes.upload(file["dens"]).check_refused("from_yt")
+
+
+PACKINGS = {
+    "packed range": ("i2", {"scale_factor": 0.5, "add_offset": -100.0, "valid_range": np.int16([202, 1000])}),
+    "unpacked range": ("i2", {"scale_factor": 0.5, "add_offset": 500.0, "valid_range": np.float32([1, 400])}),
+    "negative scale": ("i2", {"scale_factor": -0.5, "valid_min": 1.0, "valid_max": 400.0}),
+    "unsigned": ("i2", {"_Unsigned": "true", "add_offset": -32700.0, "valid_range": np.int16([32701, 33100 - 65536])}),
+    "not packed": ("f4", {"valid_range": np.float32([1, 400])}),
+}
+
+
+def write_packed(model, dtype, attributes):
+    """The voxel that holds 1 is never written."""
+    with netCDF4.Dataset("a.nc", "w", format=model) as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+        variable = file.createVariable("rho", dtype, tuple("zyx"))
+        variable.set_auto_maskandscale(False)
+        variable.setncatts(attributes)
+        stored = ((RAMP - attributes.get("add_offset", 0)) / attributes.get("scale_factor", 1)).astype("i8")
+        variable[:] = np.where(RAMP == 1, variable[:], stored.astype(dtype))
+
+
+@pytest.mark.parametrize("packing", PACKINGS)
+def test_a_valid_range_is_held_against_values_in_its_own_units(routes, packing):
+    write_packed("NETCDF4", *PACKINGS[packing])
+    results = [*routes.commands("a.nc"), *routes.libraries("a.nc")]
+    write_packed("NETCDF3_CLASSIC", *PACKINGS[packing])
+    expected = np.where((RAMP < 2) | (RAMP > 400), np.nan, RAMP)
+    if packing == "unsigned":  # NetCDF's default fill is then 32769, which is as likely as any other value.
+        expected[RAMP == 1] = 32769 - 32700
+    for result in [*results, routes.python("a.nc"), *routes.libraries("a.nc")]:
+        result.check(expected)
+
+
+def test_a_timestep_with_no_data_is_never_saved_in_silence(routes):
+    write_packed("NETCDF4", "f4", {"valid_min": np.float32(1000)})
+    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
+        result.check_refused("every value is outside", "valid_min")
+    np.save("empty.npy", RAMP * np.nan)
+    for result in routes.commands("empty.npy"):
+        result.check(RAMP * np.nan)
+        assert "empty.npy has no data at all" in result.said
+
+
+def test_values_in_other_files_must_all_be_there(routes):
+    with h5py.File("external.h5", "w") as file:
+        file.create_dataset("rho", data=RAMP, external=[("values.raw", 8, h5py.h5f.UNLIMITED)])
+    layout = h5py.VirtualLayout(RAMP.shape, RAMP.dtype)
+    layout[:] = h5py.VirtualSource(hdf5("part.h5", {"rho": RAMP}), "rho", RAMP.shape)
+    with h5py.File("virtual.h5", "w") as file:
+        file.create_virtual_dataset("rho", layout)
+    for path in "external.h5", "virtual.h5":
+        native, python = routes.commands(path)
+        native.check_refused(PYTHON)
+        python.check(RAMP)
+
+    Path("values.raw").write_bytes(Path("values.raw").read_bytes()[:-1])
+    Path("part.h5").unlink()
+    for path in "external.h5", "virtual.h5":
+        with h5py.File(path) as file:
+            for result in routes.python(path), routes.upload(file["rho"]):
+                result.check_refused("incomplete")
+
+
+def test_a_classic_netcdf_file_that_lacks_its_last_bytes(routes):
+    field().to_netcdf("a.nc", format="NETCDF3_CLASSIC")
+    Path("a.nc").write_bytes(Path("a.nc").read_bytes()[:-4])
+    for result in routes.python("a.nc"), *routes.libraries("a.nc"):
+        result.check_refused("incomplete")
+
+
+def test_files_are_put_in_the_order_of_their_own_times(routes):
+    def write(time, units="days since 2000-01-01"):
+        field(RAMP[None] + time, ("time", *"zyx"), time=("time", [time], {"units": units})).to_netcdf(f"s{time}.nc")
+        return f"s{time}.nc"
+
+    files = [write(time) for time in (1, 10, 2)]
+    for result in *routes.commands(*files), routes.upload(*(xarray.load_dataarray(path) for path in files)):
+        result.check(RAMP + 1, RAMP + 2, RAMP + 10, times=[1, 2, 10])
+    for result in routes.commands("--times", "1,2,10", *files):
+        result.check_refused("out of order")
+
+    files = "s1.nc", write(0, "days since 2001-01-01")
+    for result in routes.commands(*files):
+        result.check_refused("2001-01-01", "--times")
+    for result in routes.commands("--times", "1,366", *files):
+        result.check(RAMP + 1, RAMP, times=[1, 366])
+
+
+def test_an_axis_of_time_gives_the_times(routes):
+    series = field(np.stack([RAMP, -RAMP]), ("t", *"zyx"), t=[0.5, 2])
+    series.to_netcdf("first.nc")
+    series.transpose("x", "y", "z", "t").to_netcdf("last.nc")
+    native, python = routes.commands("--first-axis-is-time", "last.nc")
+    native.check_refused(PYTHON)
+    for result in python, *routes.commands("--first-axis-is-time", "first.nc"):
+        result.check(RAMP, -RAMP, times=[0.5, 2])
+
+
+def test_files_with_no_times_must_not_be_sorted_as_text(routes):
+    for number in 1, 2, 10, 0.25, 0.5:
+        np.save(f"s{number}.npy", RAMP + number)
+    for order in (1, 10, 2), (10, 1, 2):
+        for result in routes.commands(*(f"s{number}.npy" for number in order)):
+            result.check_refused("s10.npy", "ls -v")
+    for order in (1, 2, 10), (0.25, 0.5, 2, 1):
+        for result in routes.commands(*(f"s{number}.npy" for number in order)):
+            result.check(*(RAMP + number for number in order))
+
+
+@pytest.mark.parametrize(("background", "size", "dtype"), [(1, 1e-9, "f8"), (-2e9, 10, "i4")])
+def test_a_variation_that_float32_would_lose_is_refused_with_a_cure(routes, background, size, dtype):
+    wave = size * np.array([[[-1, 0, 1]]])
+    np.save("a.npy", (background + wave).astype(dtype))
+    for result in routes.commands("a.npy"):
+        result.check_refused("float32 would lose")
+        cure = result.said.partition("--offset ")[2].split()[0].rstrip(".")
+        for cured in routes.commands("--offset", cure, "a.npy"):
+            cured.check(wave)
+    for result in routes.commands("--offset", 0, "a.npy"):
+        result.check(background + 0 * wave)
+
+
+def test_a_constant_with_rounding_errors_loads(routes):
+    np.save("a.npy", 1 + RAMP.astype("f8") * 1e-18)
+    for result in routes.commands("a.npy"):
+        result.check(np.ones_like(RAMP))
+
+
+def test_float16_and_negative_options(routes):
+    np.save("a.npy", (RAMP - 1).astype(">f2"))
+    for path in "a.npy", hdf5("a.h5", {"rho": np.load("a.npy")}):
+        for result in routes.commands("--origin", "-1,-.5,-1e3", "--fill", "-1e0", "--times", "-2.5e3", path):
+            result.check(np.where(RAMP == 0, np.nan, RAMP - 1), origin=[-1, -0.5, -1000], times=[-2500])

@@ -1,0 +1,53 @@
+"""Holders learn their speeds and links by measuring, and nothing that users ask for misleads them."""
+
+from __future__ import annotations
+
+import math
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Cluster, StartCluster, manifest_of, wait_for
+
+VIEW = {"dataset": "nova", "limit_ms": 2000, "width": 128, "height": 128}
+
+
+def usual_speed(cluster: Cluster) -> float:
+    return statistics.median(holder.metrics()["dlvr_holder_speed"] for holder in cluster.holders)
+
+
+def test_each_holder_measures_the_link_that_it_was_given_before_any_frame(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--link-mbit", "2:30", "--seed", 3)
+    given = [holder.config["injected"]["link_mbit"] for holder in cluster.holders]
+    assert 2 <= min(given) < max(given) / 2 <= 15
+
+    def all_agree() -> bool:
+        found = [holder.metrics()["dlvr_holder_link_bytes_per_second"] / 125e3 for holder in cluster.holders]
+        return all(math.isclose(one, other, rel_tol=0.25) for one, other in zip(found, given, strict=True))
+
+    wait_for(all_agree, "the links to be measured")
+
+
+def test_a_holder_on_a_narrow_link_keeps_little_unsent(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--link-mbit", 5, holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
+    large = {**VIEW, "limit_ms": 60_000, "width": 1600, "height": 1600}
+    unsent = []
+    with ThreadPoolExecutor() as pool:
+        frame = pool.submit(cluster.call, "POST", "/v1/frames", large)
+        while not frame.done():
+            unsent += [holder.metrics()["dlvr_holder_unsent_bytes"] for holder in cluster.holders]
+            time.sleep(0.02)
+    assert set(manifest_of(frame.result().body)["blocks"]["level"]) == {0}
+    assert 0 < max(unsent) < 400_000
+
+
+def test_tiny_tasks_and_a_costly_transfer_function_leave_holders_as_fast(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--slowdown", "9:9", "--set", "policy.cluster_edge=1", "--set", "region_copies=0,0,0")
+    before = usual_speed(cluster)
+    cluster.run("synth", "--dataset", "nova", "--shape", 192, "--block", 16)
+    assert usual_speed(cluster) > before / 3
+    jagged = [[0.003 * 1.01**n, n % 2, 0.5, 1 - n % 2, n % 2] for n in range(1024)]
+    for more in {}, {"transfer": {"scale": "log", "unit_length": 64, "points": jagged}}:
+        cluster.call("POST", "/v1/frames", {**VIEW, "limit_ms": 4000, **more})
+        assert before / 3 < usual_speed(cluster) < 3 * before

@@ -1,0 +1,186 @@
+"""Frames arrive in time over a narrow link at either end, however badly they compress."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import websocket
+
+import dlvr
+from harness import Cluster, Json, StartCluster, manifest_of
+from harness import dlvr as run_dlvr
+from recording import Exchange, User
+
+SIDE = 1280
+SLOWEST_BYTES_PER_S = 5e6 / 8
+# One voxel of noise to a pixel: level 0 needs over 5 s on the slowest link.
+NOISE: Json = {
+    "dataset": "noise",
+    "limit_ms": 4000,
+    "width": SIDE,
+    "height": SIDE,
+    "transfer": {
+        "unit_length": 1,
+        "scale": "linear",
+        "points": [[0, 0, 0.1, 1, 9], [0.5, 0.2, 1, 0, 9], [1, 1, 0, 0.3, 9]],
+    },
+    "camera": {
+        "position": [SIDE / 2, SIDE / 2, 50],
+        "target": [SIDE / 2, SIDE / 2, 0],
+        "up": [0, 1, 0],
+        "ortho_height": SIDE,
+    },
+}
+# Two voxels fill the picture, so it compresses well.
+SMOOTH: Json = NOISE | {"camera": NOISE["camera"] | {"ortho_height": 2}}
+
+
+def with_noise(cluster: Cluster) -> Cluster:
+    np.save(cluster.dir / "noise.npy", np.random.default_rng(1).random((1, SIDE, SIDE), np.float32))
+    cluster.run("ingest", "--dataset", "noise", "--block", 128, cluster.dir / "noise.npy")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    return with_noise(start_module_cluster(holders=3))
+
+
+def relay(source: socket.socket, sink: socket.socket) -> None:
+    """It makes up for the time that it waited for a processor, as a real link would not have waited."""
+    free_at = 0.0
+    with contextlib.suppress(OSError):
+        while True:
+            asked = time.monotonic()
+            if not (data := source.recv(16384)):
+                break
+            was_idle = time.monotonic() - asked > 0.002
+            free_at = (time.monotonic() if was_idle or not free_at else free_at) + len(data) / SLOWEST_BYTES_PER_S
+            time.sleep(max(0, free_at - time.monotonic()))
+            sink.sendall(data)
+    with contextlib.suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.fixture
+def tunnel(cluster: Cluster) -> Iterator[str]:
+    """The gateway's URL through a tunnel of 5 Mbit/s. To the gateway's kernel it looks like loopback."""
+    port = int(cluster.gateways[0].url.rpartition(":")[2])
+    sockets = [listener := socket.create_server(("127.0.0.1", 0))]
+
+    def accept() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                sockets.extend([outer := listener.accept()[0], inner := socket.socket()])
+                inner.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+                inner.connect(("127.0.0.1", port))
+                for pair in (outer, inner), (inner, outer):
+                    pair[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    threading.Thread(target=relay, args=pair, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+    for one in sockets:
+        with contextlib.suppress(OSError):
+            one.shutdown(socket.SHUT_RDWR)
+        one.close()
+
+
+@pytest.fixture
+def slow_user(cluster: Cluster, tunnel: str, monkeypatch: pytest.MonkeyPatch) -> User:
+    monkeypatch.setattr(cluster.gateways[0], "url", tunnel)
+    user = User(cluster.gateways[0], cluster.token)
+    monkeypatch.undo()
+    return user
+
+
+def levels_in_time(exchange: Exchange) -> set[int]:
+    ending = exchange.ending
+    assert ending
+    assert ending.status == "final", ending.fields
+    assert ending.at < exchange.due
+    return set(ending.fields["blocks"]["level"])
+
+
+def test_a_slow_streams_first_frame_is_on_time_and_as_fine_as_its_link_allows(slow_user: User) -> None:
+    noise = slow_user.send(NOISE)
+    slow_user.wait_for_endings()
+    smooth = slow_user.send(SMOOTH)
+    slow_user.close()
+    assert levels_in_time(noise) <= {1, 2, 3}
+    assert levels_in_time(smooth) == {0}
+
+
+def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_limit_works(slow_user: User) -> None:
+    refused = slow_user.send(NOISE | {"limit_ms": 500})
+    slow_user.wait_for_endings()
+    assert refused.ending
+    assert refused.ending.status == "refused"
+    retried = slow_user.send(NOISE | {"limit_ms": refused.ending.fields["retry_limit_ms"] + 500})
+    slow_user.close()
+    assert -1 not in levels_in_time(retried)
+
+
+def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster, slow_user: User) -> None:
+    cluster.gateways[0].pause()
+    try:
+        waited = slow_user.send(SMOOTH | {"width": 1800, "height": 1800, "limit_ms": 3000})
+        time.sleep(0.5)
+    finally:
+        cluster.gateways[0].resume()
+    slow_user.close()
+    assert waited.ending
+    assert waited.ending.status == "final"
+
+
+def test_a_drag_on_a_slow_stream_ends_every_request_in_time(slow_user: User) -> None:
+    for _ in range(12):
+        slow_user.send(NOISE | {"limit_ms": 7000})
+        time.sleep(0.1)
+    slow_user.close()
+    assert -1 not in levels_in_time(slow_user.exchanges[-1])
+    assert all(exchange.ending and exchange.ending.at < exchange.due for exchange in slow_user.exchanges)
+
+
+def test_few_pings_stand_before_the_answers_of_a_client_that_is_slow_at_them(cluster: Cluster) -> None:
+    url = cluster.gateways[0].url.replace("http", "ws") + "/v1/stream"
+    with contextlib.closing(websocket.create_connection(url, 60, subprotocols=["dlvr", cluster.token])) as stream:
+        pings = 0
+        for seq in range(3):
+            stream.send(json.dumps(NOISE | {"seq": seq, "limit_ms": 100}))
+            while (message := stream.recv_data(control_frame=True))[0] == websocket.ABNF.OPCODE_PING:
+                pings += 1
+                time.sleep(0.005)
+            assert json.loads(message[1])["status"] == "refused"
+            assert pings <= 20 * (seq + 1)
+
+
+def test_the_command_states_its_link(
+    cluster: Cluster, tunnel: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("DLVR_TOKEN", cluster.token)
+    (tmp_path / "request.json").write_text(json.dumps(NOISE))
+    run_dlvr("render", "--url", tunnel, tmp_path / "request.json", "-o", tmp_path / "frame.png")
+    assert set(manifest_of((tmp_path / "frame.png").read_bytes())["blocks"]["level"]) <= {1, 2, 3}
+
+
+def test_python_states_its_link(cluster: Cluster, tunnel: str) -> None:
+    with dlvr.Client(tunnel, cluster.token) as client:
+        assert set(client.render(NOISE).manifest["blocks"]["level"]) <= {1, 2, 3}
+
+
+def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: StartCluster) -> None:
+    cluster = with_noise(start_cluster("--gateway-mbit", 60, holders=3))
+    users = [User(cluster.gateways[0], cluster.token) for _ in range(3)]
+    exchanges = [user.send(NOISE | {"limit_ms": 6000}) for user in users]
+    for user in users:
+        user.close()
+    assert all(-1 not in levels_in_time(exchange) for exchange in exchanges)

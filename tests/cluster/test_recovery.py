@@ -1,0 +1,149 @@
+"""`dlvr recover` rebuilds the catalog from the holders."""
+
+from __future__ import annotations
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from catalog_records import SUMMARIES, lose_catalog, records
+from harness import Cluster, Json, StartCluster, wait_for
+from record_release import BLOCK, GRID
+from test_upgrade import RELEASES, adopt, regions_are_whole
+from uploads import Noise, is_saved, status_of
+
+
+def datasets_of(cluster: Cluster, gateway: int = 0) -> dict[str, Json]:
+    return {entry["name"]: entry for entry in cluster.call("GET", "/v1/datasets", gateway=gateway).json()}
+
+
+def test_everything_comes_back_after_all_five_members_are_wiped(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", gateways=2)
+    described = {"shape": [40, 16, 20], "block": 16, "timesteps": 2, "origin": [-1, 2, 3], "spacing": [0.5, 1, 2]}
+    labels = {"field": "densité", "units": "g/cm³", "times": [0.25, 1.5]}
+    assert cluster.call("PUT", "/v1/datasets/empty", described | labels).status < 300
+    cluster.run("synth", "--dataset", "nova", "--shape", 64, "--block", 16, "--timesteps", 3)
+    Noise(cluster, seed=2).put_all()
+    absent = cluster.holders[0]
+    absent.kill()
+    cluster.run("dataset delete", "noise")
+    noise = Noise(cluster).put_all()
+    absent.restart()
+    wait_for(lambda: regions_are_whole(cluster), "the regions")
+    datasets, summaries = datasets_of(cluster), records(cluster.catalog[0], SUMMARIES)
+    regions = {path for holder in cluster.holders for path in holder.dir.glob("*.region")}
+
+    lose_catalog(cluster)
+    assert datasets_of(cluster) == {}
+    assert "recovered 3 datasets and 219 blocks from 6 holders" in cluster.run("recover").stdout
+    assert datasets_of(cluster, gateway=1) == datasets
+    assert records(cluster.catalog[0], SUMMARIES) == summaries
+    noise.wait_until_whole(gateway=1)
+    assert noise.draws_whole(gateway=1)
+    assert all(gateway.metrics()["dlvr_repair_bytes_total"] == 0 for gateway in cluster.gateways)
+    assert any(path.exists() for path in regions)
+    assert "recovered 0 datasets and 0 blocks" in cluster.run("recover").stdout
+
+
+def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "orphan_age_s=1", "--set", "set_aside_s=0", gateways=2)
+    leaver = cluster.holders[0]
+    moved, growing = Noise(cluster, name="moved").put_all(), Noise(cluster, name="growing")
+    Noise(cluster, name="reborn", seed=2).put_all()
+    assert is_saved(growing.put(0))
+    cluster.back_up(cluster.dir / "old.db")
+    growing.put_all()
+    cluster.run("dataset delete", "reborn")
+    reborn = Noise(cluster, name="reborn", side=2).put_all()
+    cluster.run("drain", leaver.id)
+    datasets = datasets_of(cluster)
+
+    cluster.restore(cluster.dir / "old.db")
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: "restart every gateway" in cluster.run("recover", check=False).stderr, "the advice")
+    cluster.gateways[0].restart()  # The other one is forgotten.
+    cluster.wait_until_serving()
+    wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] >= 3 * (26 + 8), "the status to show it")
+    assert "deleted again: reborn" in cluster.run("recover").stdout
+    assert datasets_of(cluster) == datasets
+    for noise in moved, growing, reborn:
+        noise.wait_until_whole()
+    wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 0, "the copies to be taken back")
+
+
+def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    noise = Noise(cluster).put_all()
+    last, *wiped = noise.holders(0)
+    for holder in wiped:
+        holder.wipe()
+    last.kill()
+    lose_catalog(cluster)
+    for holder in wiped:
+        holder.restart()
+    cluster.wait_until_serving()
+    partial = cluster.run("recover", check=False)
+    assert partial.returncode == 3 and "of its 27 blocks are saved" in partial.stdout
+    assert noise.get(0).status == 404
+
+    last.restart()
+    cluster.wait_until_serving()
+    cluster.run("recover")
+    noise.wait_until_whole()
+
+
+def test_the_losers_of_races_do_not_come_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    rivals = Noise(cluster, seed=1), Noise(cluster, seed=2)
+    with ThreadPoolExecutor(2) as pool:
+        races = [list(pool.map(Noise.put, rivals, (block, block), (0, 1))) for block in rivals[0].blocks]
+    lose_catalog(cluster, restart_holders=True)
+    cluster.run("recover")
+    for block, statuses in enumerate(races):
+        rivals[is_saved(statuses[1])].assert_reads_back([block])
+
+
+def test_a_name_that_was_used_again_keeps_both_datasets(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    old = Noise(cluster, side=2, seed=1).put_all()
+    lose_catalog(cluster)
+    new = Noise(cluster, side=2, seed=2).put_all()
+    done = cluster.run("recover", check=False)
+    (old.name,) = datasets_of(cluster).keys() - {"noise"}
+    assert done.returncode == 3 and f"{old.name}: it was named noise" in done.stdout
+    old.assert_reads_back()
+    new.assert_reads_back()
+
+
+def expect_release_values(cluster: Cluster, dataset: str, stored: Path) -> None:
+    values = np.load(stored / "values.npy")
+    for block, corner in enumerate(np.ndindex(GRID)):
+        voxels = values[tuple(slice(n * BLOCK, (n + 1) * BLOCK) for n in corner)].tobytes()
+        assert cluster.call("GET", f"/v1/datasets/{dataset}/timesteps/0/blocks/{block}").body == voxels
+
+
+def test_what_an_earlier_release_stored_comes_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(RELEASES / "0.2.0.tar.xz", tmp_path)
+    cluster = start_cluster()
+    adopt(cluster, tmp_path)
+    datasets = datasets_of(cluster)
+    wait_for(lambda: all(len(list(holder.dir.glob("*.dataset"))) == 3 for holder in cluster.holders), "the notes")
+    lose_catalog(cluster)
+    cluster.run("recover")
+    assert datasets_of(cluster) == datasets
+    expect_release_values(cluster, "whole", tmp_path)
+
+    # As if the catalog had been lost before the upgrade.
+    cluster.down()
+    for member in cluster.catalog:
+        member.wipe()
+    for note in cluster.dir.glob("data/*/*.dataset"):
+        note.unlink()
+    cluster.up()
+    done = cluster.run("recover", check=False)
+    assert done.returncode == 3 and "has lost its name" in done.stdout
+    (name,) = (name for name, entry in datasets_of(cluster).items() if entry["shape"] == datasets["whole"]["shape"])
+    expect_release_values(cluster, name, tmp_path)

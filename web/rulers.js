@@ -1,0 +1,66 @@
+// The coordinates along a slice's edges, and its scale bar.
+
+import { byId } from "./dom.js";
+import { digitsFor, formatValue, roundStep, withUnit } from "./numbers.js";
+import { MARGIN } from "./plane.js";
+import { boundsOf } from "./space.js";
+
+const TICK_GAP = 90;
+const TICK_LENGTH = 5;
+const LEAST_BAR = 70;
+// The rulers follow the data's left and bottom edges, but stay this far inside the screen, clear of other labels.
+const INSET = { left: MARGIN.side, top: 64, right: 24, bottom: MARGIN.end - 1 };
+
+/** @param {CanvasRenderingContext2D} pen @param {import("./plane.js").Plane} plane */
+export function drawRulers(pen, plane) {
+  const { min, max } = boundsOf(plane.dataset);
+  const unit = plane.dataset.length_units;
+  const style = getComputedStyle(pen.canvas);
+  Object.assign(pen, { font: "12px system-ui, sans-serif", textBaseline: "middle", strokeStyle: style.color });
+  const left = Math.max(plane.xOf(min[plane.right]), INSET.left);
+  const right = Math.min(plane.xOf(max[plane.right]), plane.width - INSET.right);
+  const top = Math.max(plane.yOf(max[plane.up]), INSET.top);
+  const bottom = Math.min(plane.yOf(min[plane.up]), plane.height - INSET.bottom);
+
+  /** @param {string} text @param {number} x @param {number} y @param {number} anchor 0 is its left end, 1 its right. */
+  const label = (text, x, y, anchor) => {
+    const { width } = pen.measureText(text);
+    pen.fillStyle = style.getPropertyValue("--backing");
+    pen.fillRect(x - anchor * width - 3, y - 9, width + 6, 17);
+    pen.fillStyle = style.color;
+    pen.fillText(text, x - anchor * width, y);
+  };
+  const [low, high] = [plane.pointAt(left, bottom), plane.pointAt(right, top)];
+  const step = roundStep(TICK_GAP * plane.pixelLength);
+  const ticks = (/** @type {number} */ axis) => {
+    const first = Math.ceil(low[axis] / step - 1e-6);
+    const length = Math.max(0, Math.floor(high[axis] / step + 1e-6) - first + 1);
+    const digits = digitsFor(low[axis], low[axis] + step);
+    return Array.from({ length }, (_, n) => (first + n) * step).map((at) => ({ at, text: formatValue(at, digits) }));
+  };
+  const title = (/** @type {number} */ axis) => withUnit("xyz"[axis], unit && `(${unit})`);
+
+  if (left < right && top < bottom) {
+    pen.beginPath();
+    pen.moveTo(left, top);
+    pen.lineTo(left, bottom);
+    pen.lineTo(right, bottom);
+    for (const { at, text } of ticks(plane.right)) {
+      pen.moveTo(plane.xOf(at), bottom);
+      pen.lineTo(plane.xOf(at), bottom + TICK_LENGTH);
+      label(text, plane.xOf(at), bottom + 16, 0.5);
+    }
+    for (const { at, text } of ticks(plane.up)) {
+      pen.moveTo(left, plane.yOf(at));
+      pen.lineTo(left - TICK_LENGTH, plane.yOf(at));
+      label(text, left - 10, plane.yOf(at), 1);
+    }
+    pen.stroke();
+    label(title(plane.right), right - 6, bottom - 14, 1);
+    label(title(plane.up), left + 8, top + 14, 0);
+  }
+
+  const bar = roundStep(LEAST_BAR * plane.pixelLength);
+  byId("scale-bar-line").style.width = `${bar / plane.pixelLength}px`;
+  byId("scale-bar-length").textContent = withUnit(formatValue(bar), unit);
+}

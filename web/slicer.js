@@ -1,0 +1,201 @@
+import { byId, canvas, freshPen, penOf } from "./dom.js";
+import { timestepPath } from "./gateways.js";
+import { formatValue, withUnit } from "./numbers.js";
+import { Plane, axesAcross, centreOf, formatCoordinate, voxelAt } from "./plane.js";
+import { drawRulers } from "./rulers.js";
+import { pointAt } from "./space.js";
+
+const PATIENCE_MS = 60000;
+const PROBE_REST_MS = 60;
+const SHADES = 256;
+const FLOAT32_DIGITS = 7;
+
+/**
+ * @typedef {object} Cut The voxels of a slice, row by row from the bottom.
+ * @property {View} view
+ * @property {Slice} slice
+ * @property {Dataset} dataset
+ * @property {VoxelBox} box
+ * @property {Float32Array} values
+ * @property {string} key Equal for equal voxels.
+ */
+
+/** Slice mode: fetches the voxels on screen, colours them, and tells the value under the pointer. */
+export class Slicer {
+  #gateways;
+  #model;
+  #stage;
+  #surface = canvas("slice");
+  #image = document.createElement("canvas");
+  #imageKey = "";
+  /** @type {Cut | undefined} */
+  #cut;
+  /** @type {{cut: Cut, plane: Plane} | undefined} */
+  #shown;
+  /** @type {{key: string, controller: AbortController} | undefined} */
+  #fetching;
+  /** @type {MouseEvent | undefined} */
+  #pointer;
+  #probeTimer = 0;
+  #probes = 0;
+
+  /**
+   * @param {import("./gateways.js").Gateways} gateways
+   * @param {import("./model.js").Model} model
+   * @param {import("./stage.js").Stage} stage
+   * @param {() => void} onShown Called when the view at rest is on show.
+   */
+  constructor(gateways, model, stage, onShown) {
+    this.#gateways = gateways;
+    this.#model = model;
+    this.#stage = stage;
+    this.onShown = onShown;
+    model.addEventListener("axis", () => model.view?.slice && this.#draw());
+    for (const type of /** @type {const} */ (["pointermove", "pointerdown", "pointerleave"])) {
+      stage.element.addEventListener(type, (event) => {
+        if (type === "pointerleave" && event.pointerType === "touch") return;
+        this.#pointer = type === "pointerleave" ? undefined : event;
+        this.#probe();
+      });
+    }
+  }
+
+  /**
+   * Shows the model's slice. During a gesture, a call that is under way is left to finish.
+   * @param {import("./sizer.js").Sizer} sizer
+   */
+  async show(sizer) {
+    const { view, dataset, passing } = this.#model;
+    if (!view?.slice || !dataset) return;
+    const plane = new Plane(dataset, view.slice, this.#stage.element);
+    const box = plane.visibleBox(sizer.voxels(passing));
+    const key = JSON.stringify([dataset.id, timestepPath(view), view.slice.axis, box]);
+    if (key !== this.#cut?.key) {
+      this.#draw();
+      if (this.#fetching && (passing || this.#fetching.key === key)) return;
+      this.stop();
+      const fetching = (this.#fetching = { key, controller: new AbortController() });
+      const values = await this.#fetch(view, plane, box, fetching.controller.signal).catch((error) => {
+        if (fetching === this.#fetching) this.#stage.showSliceFailure(error.message);
+      });
+      if (fetching !== this.#fetching) return;
+      this.#fetching = undefined;
+      if (!values) return;
+      this.#cut = { view, slice: view.slice, dataset, box, values, key };
+      this.#stage.clearProblem();
+      // The view may have moved on meanwhile.
+      this.show(sizer);
+    } else {
+      this.stop();
+      this.#cut = { ...this.#cut, view, slice: view.slice };
+      this.#stage.clearProblem();
+      this.#draw();
+    }
+  }
+
+  /** Hangs up on the call that is under way. */
+  stop() {
+    this.#fetching?.controller.abort();
+    this.#fetching = undefined;
+  }
+
+  /** @param {View} view @param {Plane} plane @param {VoxelBox} box @param {AbortSignal} cancel */
+  async #fetch(view, plane, box, cancel) {
+    const bands = [];
+    for (const { level, min, max } of plane.bandsOf(box)) {
+      const path = `${timestepPath(view)}/voxels?level=${level}&min=${min}&max=${max}`;
+      const read = (/** @type {Response} */ answer) => answer.arrayBuffer();
+      bands.push(await this.#gateways.call(path, { read, cancel, patienceMs: PATIENCE_MS }));
+    }
+    return new Float32Array(await new Blob(bands).arrayBuffer());
+  }
+
+  /** Draws the voxels that have come, where the view now puts them. They wait for the axis of their colours. */
+  #draw() {
+    const [cut, { view, axis }] = [this.#cut, this.#model];
+    if (!cut || !view?.slice || !axis?.fits(cut.view.transfer)) return;
+    const imageKey = JSON.stringify([cut.key, cut.view.transfer.colormap, axis.edges]);
+    if (imageKey !== this.#imageKey) this.#colour(cut, axis);
+    this.#imageKey = imageKey;
+
+    const { dataset, box, view: shown } = cut;
+    const across = cut.slice.axis;
+    const slice = { ...(view.dataset === shown.dataset && view.slice.axis === across ? view.slice : cut.slice) };
+    // The plane runs through the centres of the voxels that were asked for.
+    const centre = centreOf(dataset, voxelAt(dataset, cut.slice.at));
+    slice.at = slice.at.map((at, n) => (n === across ? centre[n] : at));
+    const plane = new Plane(dataset, slice, this.#stage.element);
+    this.#shown = { cut, plane };
+    const depth = formatCoordinate(dataset, slice.at, across);
+    this.#stage.showSlice(shown, `${"xyz"[across]} = ${withUnit(depth, dataset.length_units)}`, box.level);
+
+    const pen = freshPen(this.#surface);
+    const [low, high, end] = [box.min, box.max, dataset.shape].map((corner, n) =>
+      pointAt(dataset, n < 2 ? corner.map((index) => index << box.level) : corner),
+    );
+    const [left, bottom] = [plane.xOf(low[plane.right]), plane.yOf(low[plane.up])];
+    pen.save();
+    // A coarse level's last voxels may reach past the volume.
+    pen.rect(left, bottom, plane.xOf(end[plane.right]) - left, plane.yOf(end[plane.up]) - bottom);
+    pen.clip();
+    pen.transform(1, 0, 0, -1, left, bottom);
+    pen.imageSmoothingEnabled = false;
+    pen.drawImage(this.#image, 0, 0, plane.xOf(high[plane.right]) - left, bottom - plane.yOf(high[plane.up]));
+    pen.restore();
+    pen.beginPath();
+    drawRulers(pen, plane);
+    this.#probe();
+    if (shown === view && !this.#model.passing && this.#stage.state !== "final") {
+      this.#stage.setState("final");
+      this.onShown();
+    }
+  }
+
+  /**
+   * Voxels with no data stay clear.
+   * @param {Cut} cut @param {import("./axis.js").Axis} axis
+   */
+  #colour({ view, slice, box, values }, axis) {
+    const [width, height] = axesAcross(slice.axis).map((n) => box.max[n] - box.min[n]);
+    const shades = this.#model.shades(view.transfer.colormap, SHADES);
+    const pixels = new Uint32Array(values.length);
+    for (let n = 0; n < values.length; n++) {
+      if (!Number.isFinite(values[n])) continue;
+      pixels[n] = shades[Math.round((SHADES - 1) * Math.min(Math.max(axis.positionOf(values[n]), 0), 1))];
+    }
+    Object.assign(this.#image, { width, height });
+    penOf(this.#image).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
+  }
+
+  /** The value is always that of a level-0 voxel, which is fetched if the slice on show is coarser. */
+  #probe() {
+    clearTimeout(this.#probeTimer);
+    const [turn, pointer] = [++this.#probes, this.#pointer];
+    const { cut, plane } = this.#shown ?? {};
+    const { left, top } = this.#stage.element.getBoundingClientRect();
+    const point = pointer && plane?.pointAt(pointer.x - left, pointer.y - top);
+    byId("probe").hidden = !point || !plane?.holds(point) || !this.#model.view?.slice;
+    if (!cut || !plane || !point || byId("probe").hidden) return;
+
+    const { dataset, box, values, view } = cut;
+    const voxel = voxelAt(dataset, point);
+    const centre = centreOf(dataset, voxel);
+    const place = centre.map((_, n) => `${"xyz"[n]} = ${formatCoordinate(dataset, centre, n)}`).join(", ");
+    byId("probe-place").textContent = `${withUnit(place, dataset.length_units)}\nvoxel ${voxel.join(", ")}`;
+    const tell = (/** @type {string} */ text) => turn === this.#probes && (byId("probe-value").textContent = text);
+    const tellValue = (/** @type {number} */ value) =>
+      tell(Number.isFinite(value) ? withUnit(formatValue(value, FLOAT32_DIGITS), dataset.units) : "no data");
+
+    if (box.level === 0 && voxel.every((index, n) => index >= box.min[n] && index < box.max[n])) {
+      const [column, row] = [plane.right, plane.up].map((n) => voxel[n] - box.min[n]);
+      return void tellValue(values[column + row * (box.max[plane.right] - box.min[plane.right])]);
+    }
+    tell("…");
+    this.#probeTimer = setTimeout(() => {
+      this.#gateways.call(`${timestepPath(view)}/value?${new URLSearchParams({ at: centre.join() })}`).then(
+        ({ value }) => tellValue(value),
+        (error) => tell(`unknown: ${error.message}`),
+      );
+    }, PROBE_REST_MS);
+  }
+}
