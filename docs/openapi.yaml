@@ -74,6 +74,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       summary: Retire a gateway, until it is started again (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -110,6 +111,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     put:
       summary: Create a dataset (write rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}
@@ -118,6 +120,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     delete:
       summary: Delete a dataset (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}, {$ref: "#/components/parameters/dataset_id"}]
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -281,6 +284,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     post:
       summary: Make a user's token (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/User"}}}
@@ -293,14 +297,17 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     delete:
       summary: Revoke a user's token (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
   /v1/holders/{name}/drain:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       summary: Start moving every copy off a holder (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
     delete:
       summary: Call that off (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
   /v1/holders/{name}/revoked:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -324,6 +331,11 @@ components:
     name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
     timestep: {name: timestep, in: path, required: true, schema: {type: integer, minimum: 0}}
     level: {name: level, in: query, schema: {type: integer, minimum: 0, maximum: 3, default: 0}}
+    as_of:
+      name: as_of
+      in: query
+      description: A revision of the catalog. A change to anything newer is a 409, whose `revision` is the present one.
+      schema: {type: integer}
     dataset_id:
       name: dataset_id
       in: query

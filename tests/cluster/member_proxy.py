@@ -39,6 +39,16 @@ class MemberProxy(http.server.ThreadingHTTPServer):
         self.lapses = 0  # So many of the next reads get the first answer that they ever got.
         self.skips = False  # Leaves out a watch's events, as etcd 3.4.23 can for a slow watcher.
         self.skipped_a_page = False
+        self.holds = b""  # Requests that contain this fail, and are kept in `held`.
+        self.held: list[bytes] = []
+
+    def deliver_held(self) -> None:
+        for body in self.held:
+            with contextlib.closing(
+                http.client.HTTPSConnection(self.member_address, context=self.client_tls)
+            ) as member:
+                member.request("POST", "/v3/kv/txn", body)
+                member.getresponse().read()
 
     def handle_error(self, request: object, client_address: object) -> None:
         """A gateway that is killed leaves half a request."""
@@ -66,6 +76,9 @@ class Relay(http.server.BaseHTTPRequestHandler):
         with contextlib.suppress(OSError, http.client.HTTPException):
             if leader.deposed:
                 self.answer(200 if is_read else 503, leader.last_answers.get(body, b""))
+            elif leader.holds and leader.holds in body:
+                leader.held.append(body)
+                self.answer(503, b"")
             elif leader.lapses and body in leader.first_answers:
                 leader.lapses -= 1
                 self.answer(200, leader.first_answers[body])

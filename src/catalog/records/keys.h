@@ -36,6 +36,9 @@ inline const std::string kReplicas = kLive + "homes/";             // record::Ho
 inline const std::string kSummaries = "dlvr/1/stored/summaries/";  // The bytes of each block's Summary.
 inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::Layout
 
+// Empty. A user's change puts it under a short lease: see gateway/access/timely_edit.h.
+inline const std::string kInTime = "dlvr/1/stored/in-time";
+
 struct Page {
   TimestepKey of;
   uint32_t number = 0;

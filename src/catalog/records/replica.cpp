@@ -44,6 +44,17 @@ void update(std::map<std::string, Value>& table, const std::string& prefix, cons
   }
 }
 
+void note_change(Directory& directory, const KeyValue& change) {
+  const auto is_in = [&](const std::string& table) { return change.key.starts_with(table); };
+  if (!is_in(keys::kDatasets) && !is_in(keys::kHolders) && !is_in(keys::kTokens) && !is_in(keys::kGateways)) return;
+  if (change.deleted) {
+    directory.changed.erase(change.key);
+    directory.last_removal = change.revision;
+  } else if (!is_in(keys::kDatasets) || !directory.changed.contains(change.key)) {
+    directory.changed[change.key] = change.revision;
+  }
+}
+
 Directory directory_of(const std::vector<KeyValue>& records) {
   Directory directory;
   for (const KeyValue& entry : records) directory.apply(entry);
@@ -91,6 +102,7 @@ void Directory::apply(const KeyValue& change) {
   } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
     deleted.insert(*dataset);
   }
+  note_change(*this, change);
   update(datasets, keys::kDatasets, change, decode_dataset);
   update(users, keys::kTokens, change, decode_user);
   update(holders, keys::kHolders, change, [](auto&, const KeyValue& entry) { return parsed<record::Holder>(entry); });
@@ -106,6 +118,11 @@ DatasetPtr Directory::find(DatasetId id) const {
     if (dataset->id == id) return dataset;
   }
   return nullptr;
+}
+
+Revision Directory::last_change_of(const std::string& key) const {
+  const auto found = changed.find(key);
+  return found == changed.end() ? last_removal : found->second;
 }
 
 std::vector<BlockTable> Replica::all_block_tables() const {
@@ -137,6 +154,7 @@ BlockTable Replica::block_table(const DatasetEntry& dataset, uint32_t timestep) 
 
 void Replica::reset(const std::vector<KeyValue>& records, Revision revision) {
   directory_ = directory_of(records);
+  directory_.last_removal = std::max<Revision>(directory_.edition, 1);
   const auto beacon = std::ranges::find(records, keys::kBeacon, &KeyValue::key);
   beacon_ = beacon == records.end() ? KeyValue() : *beacon;
   for (auto& [key, block_table] : block_tables_) block_table.forget_revisions();

@@ -30,6 +30,8 @@ using DatasetPtr = std::shared_ptr<const DatasetEntry>;
 struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
+  // Of a dataset, holder, token or gateway, present or not. It may be too high. A dataset's growth need not count.
+  Revision last_change_of(const std::string& key) const;
 
   std::map<std::string, DatasetPtr> datasets;
   std::set<DatasetId> deleted;
@@ -39,6 +41,8 @@ struct Directory {
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;
+  std::map<std::string, Revision> changed;  // By key, for last_change_of().
+  Revision last_removal = 0;                // No key of those has been removed since.
 
   record::Fence fence;
   Revision fence_revision = 0;

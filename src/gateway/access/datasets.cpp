@@ -3,6 +3,7 @@
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "common/protocol/appendix.h"
+#include "gateway/access/timely_edit.h"
 
 namespace dlvr {
 namespace {
@@ -14,22 +15,23 @@ std::string subject_of(const std::string& dataset) { return "dataset/" + dataset
 Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit) {
   validate(description);
   const std::string subject = subject_of(description.name);
+  bool has_room = false;
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
       return require_same_description(found->second->description, found->second->appended, description);
     }
     if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
-    permit.require();
+    permit.require_for(keys::kDatasets + description.name, directory);
     const size_t holders = std::ranges::count(directory.holders, false, [](auto& h) { return h.second.draining(); });
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     // A new id each time: an earlier attempt may have worked, and been deleted since.
     txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, random_id(), edge}.encode()});
-    context.room.claim(txn.puts.back().value.size());
+    if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
   };
   while (true) {
     co_await revocations.settled(subject);
-    co_await context.catalog.edit(plan);
+    co_await edit_in_time(context.catalog, plan);
     const auto& datasets = context.catalog.directory().datasets;
     const auto found = datasets.find(description.name);
     if (found == datasets.end()) continue;
@@ -50,6 +52,10 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
   co_await context.catalog.catch_up();
   const auto found = context.catalog.directory().datasets.find(name);
   const DatasetPtr dataset = found == context.catalog.directory().datasets.end() ? nullptr : found->second;
+  const std::optional<DatasetId> meant = permit.terms().dataset;
+  if (dataset && meant && dataset->id != *meant) {
+    throw Fault(FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept");
+  }
   co_await delete_dataset(context, revocations, name, dataset, permit);
   if (!dataset) throw no_such_dataset(name);
 }
@@ -59,7 +65,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
                        Permit permit) {
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!dataset || !directory.find(dataset->id)) return std::nullopt;
-    permit.require();
+    permit.require_for(keys::kDatasets + name, directory);
     txn.deletes.push_back({keys::kDatasets + name});
     for (const std::string& table : {keys::kReplicas, keys::kSummaries, keys::kLayouts}) {
       txn.deletes.push_back(KeyRange::under(keys::of(table, dataset->id)));

@@ -1,10 +1,28 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "catalog/records/catalog.h"
 
 namespace dlvr {
+
+// What a call was to change is newer than what its caller has seen.
+struct Outdated : Fault {
+  explicit Outdated(Revision revision)
+      : Fault(FaultKind::conflict, "outdated", "it has been changed or made anew meanwhile, and is left as it is now"),
+        revision(revision) {}
+
+  Revision revision;  // The catalog's, now.
+};
+
+// How a caller narrows a call that changes what a name stands for.
+struct Terms {
+  std::optional<Revision> as_of;
+  std::optional<DatasetId> dataset;
+  std::function<bool()> is_given_up;
+};
 
 // What a token lets a call do. A call checks it again after each wait that its caller can prolong, and before each
 // change, so that revoking the token ends what it had begun.
@@ -26,12 +44,25 @@ class Permit {
   static Fault revoked() { return {FaultKind::unauthenticated, "bad_token", "this token has been revoked"}; }
   void require() const {
     if (is_revoked()) throw revoked();
+    if (terms_.is_given_up && terms_.is_given_up()) {
+      throw Fault(FaultKind::bad_input, "hung_up", "the caller has closed its connection, so the call is dropped");
+    }
+  }
+
+  void narrow(Terms terms) { terms_ = std::move(terms); }
+  const Terms& terms() const { return terms_; }
+  // The same as require(), for a change to this key of the directory.
+  void require_for(const std::string& key, const Directory& directory) const {
+    require();
+    const Revision changed = directory.last_change_of(key);
+    if (terms_.as_of && changed > *terms_.as_of) throw Outdated(std::max(changed, directory.edition));
   }
 
  private:
   User user_;
   std::string token_hash_;
   const Catalog* catalog_ = nullptr;
+  Terms terms_;
 };
 
 }  // namespace dlvr

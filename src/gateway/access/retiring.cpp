@@ -1,6 +1,7 @@
 #include "gateway/access/retiring.h"
 
 #include "catalog/records/keys.h"
+#include "gateway/access/timely_edit.h"
 
 namespace dlvr {
 namespace {
@@ -17,7 +18,7 @@ Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
     if (record.draining() == draining) return;
-    permit.require();
+    permit.require_for(keys::kHolders + holder, directory);
     if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
     std::set<std::string> groups_left;
     for (const auto& [name, other] : directory.holders) {
@@ -30,7 +31,7 @@ Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit
     record.set_draining(draining);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
-  co_await catalog.edit(plan);
+  co_await edit_in_time(catalog, plan);
 }
 
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {
@@ -53,7 +54,7 @@ Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string g
   const bool was_listed = catalog.directory().gateway_urls.contains(gateway);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!was_listed || !directory.gateway_urls.contains(gateway)) return std::nullopt;
-    permit.require();
+    permit.require_for(keys::kGateways + gateway, directory);
     if (directory.gateway_urls.size() == 1) {
       throw Fault(FaultKind::conflict, "last_gateway", "that would leave no gateway: add one first");
     }

@@ -6,6 +6,7 @@
 #include "common/base/secret.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/lease.h"
+#include "gateway/access/timely_edit.h"
 
 namespace dlvr {
 namespace {
@@ -48,7 +49,7 @@ Async<> Revocations::withdraw(std::string subject, Plan plan) {
     revocation->set_id(random_id());
     acknowledge(directory, fmt::format("{}{:016x}", prefix_of(subject), revocation->id()), *revocation, txn);
   };
-  co_await context_.catalog.edit(with_revocation);
+  co_await edit_in_time(context_.catalog, with_revocation);
   co_await settled(subject);
 }
 

@@ -8,6 +8,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "gateway/access/timely_edit.h"
 
 namespace dlvr {
 namespace {
@@ -65,9 +66,10 @@ Async<std::string> Tokens::create(User user, Permit permit) {
     if (existing == hash_of(token)) return;
     permit.require();
     if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
+    permit.require_for(keys::kTokens + hash_of(token), directory);
     txn.puts.push_back({keys::kTokens + hash_of(token), record.SerializeAsString()});
   };
-  co_await catalog_.edit(plan);
+  co_await edit_in_time(catalog_, plan);
   co_return token;
 }
 
@@ -76,7 +78,7 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
   const std::optional<std::string> hash = hash_for(catalog_.directory(), user);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!hash || !directory.users.contains(*hash)) return std::nullopt;
-    permit.require();
+    permit.require_for(keys::kTokens + *hash, directory);
     txn.deletes.push_back({keys::kTokens + *hash});
     record::Revocation revocation;
     revocation.set_token_hash(*hash);

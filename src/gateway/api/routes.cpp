@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <random>
 #include <ranges>
 
@@ -9,6 +10,7 @@
 #include "common/http/url.h"
 #include "common/protocol/dataset_json.h"
 #include "common/protocol/recovery_report.h"
+#include "gateway/api/caller.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
 #include "gateway/api/voxel_routes.h"
@@ -38,6 +40,41 @@ BlockPath block_path(const Call& call) {
   if (call.names.size() > 2) path.block = call.number(2, "block id");
   if (call.names.size() > 3) path.last = call.number(3, "last block id");
   return path;
+}
+
+// For a call that destroys nothing. A client that has only finished sending looks like one that has gone.
+bool has_long_hung_up(Caller& caller) {
+  return caller.has_hung_up() && Clock::now() > caller.last_received() + std::chrono::seconds(1);
+}
+
+Revision revision_from(const JsonField& field) {
+  const std::string& text = field.text();
+  Revision revision = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), revision);
+  if (error != std::errc() || end != text.data() + text.size()) field.refuse("must be a revision of the catalog");
+  return revision;
+}
+
+enum class Effect { adds, removes };
+
+// A call that changes what a name stands for. Its caller may have given up on it, and gone to another gateway.
+template <Async<Answer> (*kAnswer)(Call&), Effect kEffect = Effect::removes>
+Async<Answer> change(Call& call) {
+  const Json query = call.query_json();
+  Terms terms;
+  if (const auto as_of = JsonField(query).find("as_of")) terms.as_of = revision_from(*as_of);
+  if (const auto id = JsonField(query).find("dataset_id")) terms.dataset = dataset_id_from_json(*id);
+  terms.is_given_up = [caller = call.caller.shared_from_this()] {
+    return kEffect == Effect::removes ? caller->has_hung_up() : has_long_hung_up(*caller);
+  };
+  call.permit.narrow(std::move(terms));
+  try {
+    co_return co_await kAnswer(call);
+  } catch (const Outdated& outdated) {
+    Json refusal = refusal_json(outdated);
+    refusal["revision"] = outdated.revision;
+    co_return Answer{static_cast<int>(outdated.kind), dump(refusal)};
+  }
 }
 
 Async<Answer> get_file(Call& call) {
@@ -211,14 +248,14 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
     {"GET", "/v1/filler/*", Rights::read, Body::none, get_filler},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
-    {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, retire_gateway},
+    {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, change<retire_gateway>},
     {"GET", "/v1/user", Rights::read, Body::none, get_user},
     {"GET", "/v1/status", Rights::read, Body::none, get_status},
     {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},
     {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
-    {"PUT", "/v1/datasets/*", Rights::write, Body::other, put_dataset},
-    {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, delete_dataset},
-    {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, append_timesteps},
+    {"PUT", "/v1/datasets/*", Rights::write, Body::other, change<put_dataset, Effect::adds>},
+    {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, change<delete_dataset>},
+    {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps, Effect::adds>},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},
@@ -229,11 +266,11 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
     {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
     {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
-    {"POST", "/v1/tokens", Rights::admin, Body::other, post_token},
-    {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, delete_token},
+    {"POST", "/v1/tokens", Rights::admin, Body::other, change<post_token, Effect::adds>},
+    {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, change<delete_token>},
     {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
-    {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<true>},
-    {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, set_draining<false>},
+    {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
+    {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<false>>},
     {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
 };
@@ -273,7 +310,10 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   if (route.body != Body::block) co_return most;
 
   call.upload = block_path(call);
+  const bool is_by_name = !call.upload.dataset_id;
   const size_t wanted = co_await call.api.keeper.transfer_bytes(call.upload);
+  // Its caller may have meant an earlier dataset of that name.
+  if (is_by_name && has_long_hung_up(call.caller)) throw boost::system::system_error(asio::error::connection_reset);
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",

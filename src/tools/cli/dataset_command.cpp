@@ -3,7 +3,7 @@
 
 #include "common/protocol/dataset.h"
 #include "tools/cli/command.h"
-#include "tools/client/client.h"
+#include "tools/client/change.h"
 
 namespace dlvr {
 namespace {
@@ -27,7 +27,8 @@ void list_datasets(const DatasetOptions& options) {
 
 void delete_dataset(const DatasetOptions& options) {
   validate_name(options.name);
-  Client(options.access.access()).call_json("DELETE", "/v1/datasets/" + options.name);
+  Client client(options.access.access());
+  call_for_change(client, "DELETE", "/v1/datasets/" + options.name);
 }
 
 const Command kDataset(Topic::data, [](CLI::App& program) {

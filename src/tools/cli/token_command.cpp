@@ -3,7 +3,7 @@
 #include "common/protocol/admin.h"
 #include "common/protocol/dataset.h"
 #include "tools/cli/command.h"
-#include "tools/client/client.h"
+#include "tools/client/change.h"
 
 namespace dlvr {
 namespace {
@@ -15,13 +15,15 @@ struct TokenOptions {
 
 void create_token(const TokenOptions& options) {
   const Json user = {{"name", options.user}, {"rights", options.rights}};
-  const Json answer = Client(options.access.access()).call_json("POST", "/v1/tokens", user);
+  Client client(options.access.access());
+  const Json answer = call_for_change(client, "POST", "/v1/tokens", user);
   fmt::print("{}\n", answer.at("token").get<std::string>());
 }
 
 void revoke_token(const TokenOptions& options) {
   validate_name(options.user);
-  Client(options.access.access()).call_json("DELETE", "/v1/tokens/" + options.user);
+  Client client(options.access.access());
+  call_for_change(client, "DELETE", "/v1/tokens/" + options.user);
 }
 
 void list_tokens(const TokenOptions& options) {

@@ -1,0 +1,108 @@
+"""Calls that are carried out after their caller has moved on."""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import http.server
+import socket
+import threading
+
+import pytest
+
+from harness import Cluster, StartCluster, dlvr
+from member_proxy import proxies_for
+from uploads import Noise
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    return start_module_cluster(holders=4, gateways=2, groups=4)
+
+
+def run_and_record(cluster: Cluster, *command: str, repeats: bool = False) -> list[tuple[str, str, bytes]]:
+    """Gives the command's calls. With `repeats` each is carried out twice, as after an answer that was lost."""
+    calls = []
+
+    class Recorder(http.server.BaseHTTPRequestHandler):
+        def relay(self) -> None:
+            call = self.command, self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            calls.append(call)
+            answer = [cluster.call(*call) for _ in range(1 + repeats)][-1]
+            self.send_response_only(answer.status)
+            self.send_header("Content-Length", str(len(answer.body)))
+            self.end_headers()
+            self.wfile.write(answer.body)
+
+        do_GET = do_PUT = do_POST = do_DELETE = relay
+
+    (cluster.dir / "token").write_text(cluster.token)
+    with http.server.HTTPServer(("127.0.0.1", 0), Recorder) as server:
+        threading.Thread(target=server.serve_forever, args=[0.05]).start()
+        try:
+            dlvr(*command, "--url", f"http://127.0.0.1:{server.server_port}", "--token-file", cluster.dir / "token")
+        finally:
+            server.shutdown()
+    return calls
+
+
+def replay(cluster: Cluster, calls: list[tuple[str, str, bytes]]) -> None:
+    for call in calls:
+        assert cluster.call(*call).status < 500
+
+
+def test_a_late_copy_of_a_deletion_spares_a_new_dataset(cluster: Cluster) -> None:
+    Noise(cluster, side=1, seed=1).put_all()
+    calls = run_and_record(cluster, "dataset", "delete", "noise")
+    new = Noise(cluster, side=1, seed=2).put_all()
+    replay(cluster, calls)
+    new.assert_reads_back()
+
+
+def test_late_copies_neither_end_a_new_token_nor_make_one(cluster: Cluster) -> None:
+    creation = run_and_record(cluster, "token", "create", "ada")
+    revocation = run_and_record(cluster, "token", "revoke", "ada")
+    replay(cluster, creation)
+    token = cluster.run("token create", "ada").stdout.strip()
+    replay(cluster, revocation)
+    assert cluster.call("GET", "/v1/user", token=token).status == 200
+
+
+def test_a_deletion_whose_answer_was_lost_succeeds(cluster: Cluster) -> None:
+    Noise(cluster, side=1, name="twice")
+    run_and_record(cluster, "dataset", "delete", "twice", repeats=True)
+    assert cluster.run("dataset delete", "twice", check=False).returncode == 1
+
+
+def test_a_deletion_keeps_to_its_dataset_id(cluster: Cluster) -> None:
+    Noise(cluster, side=1, name="named")
+    path = "/v1/datasets/named?dataset_id=" + cluster.call("GET", "/v1/datasets/named").json()["id"]
+    assert cluster.call("DELETE", path).status == 200
+    Noise(cluster, side=1, name="named")
+    assert cluster.call("DELETE", path).json()["reason"] == "dataset_replaced"
+
+
+def test_a_plain_deletion_that_was_given_up_on_is_dropped(cluster: Cluster) -> None:
+    noise, gateway = Noise(cluster, side=1, name="plain").put_all(), cluster.gateways[0]
+    gateway.pause()
+    with socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2]))) as line:
+        line.sendall(f"DELETE /v1/datasets/plain HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n".encode())
+        line.shutdown(socket.SHUT_WR)
+        gateway.resume()
+        with contextlib.suppress(ConnectionError):
+            line.recv(1000)
+    cluster.wait_until_serving()
+    noise.assert_reads_back()
+
+
+def test_a_deletion_that_was_refused_does_not_happen_later(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=1)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog[:1]) as (proxy,):
+        proxy.holds = base64.b64encode(b"dlvr/1/live/directory/deleted/")
+        assert cluster.call("DELETE", "/v1/datasets/noise").status == 503
+        noise.put_all()
+        assert proxy.held
+        proxy.deliver_held()
+        assert cluster.call("GET", "/v1/datasets/noise/timesteps/0").status == 200
+        noise.put_all().assert_reads_back()
