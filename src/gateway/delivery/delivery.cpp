@@ -36,9 +36,10 @@ void Delivery::add(FrameId id, StreamId stream, const FrameRequest& request, boo
   note_rate(link_of(frame));
 }
 
-Duration Delivery::admit(FrameId id, const Ranking& ranking, Duration floor_time, Time now) {
+Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks, Duration floor_time, Time now) {
   Frame& frame = frames_.at(id);
   frame.shot.blocks = ranking.size();
+  frame.shot.lost_blocks = lost_blocks;
   frame.bytes = sizes_.floor_bytes(frame.shot);
   std::vector<std::pair<Outlet::Ticket, Duration>> promises;
   for (const auto& [other_id, other] : frames_) {

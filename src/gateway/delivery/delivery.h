@@ -46,7 +46,7 @@ class Delivery {
   void add(FrameId frame, StreamId stream, const FrameRequest& request, bool has_seq, Time arrived, Time now);
   // Reserves its place on the way out. Gives how much longer its limit would have to be for its floor, which needs
   // `floor_time` to be drawn, to arrive in time and hurt no admitted frame. If that is above zero, refuse the frame.
-  Duration admit(FrameId frame, const Ranking& ranking, Duration floor_time, Time now);
+  Duration admit(FrameId frame, const Ranking& ranking, size_t lost_blocks, Duration floor_time, Time now);
   // Whether it may come to hold so many bytes of partial images in all. If so they are counted until its release, and
   // if not it has to wait. A user's frame that is alone in holding any always may.
   bool hold(FrameId frame, double bytes);

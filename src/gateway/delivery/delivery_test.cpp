@@ -38,7 +38,7 @@ class DeliveryTest : public testing::Test {
     const FrameRequest request{.limit_ms = static_cast<int>(limit / 1ms),
                                .view = {.width = side, .height = side, .camera = camera}};
     delivery.add(streams.size() - 1, stream, request, true, now, now);
-    lacking = delivery.admit(streams.size() - 1, {}, 100ms, now);
+    lacking = delivery.admit(streams.size() - 1, {}, lost_blocks, 100ms, now);
     return streams.size() - 1;
   }
 
@@ -69,6 +69,7 @@ class DeliveryTest : public testing::Test {
   std::deque<Link> links;
   std::vector<StreamId> streams;  // By frame.
   Camera camera{.position = {{0, 0, 10}}};
+  size_t lost_blocks = 0;
   Duration lacking{};
 };
 
@@ -324,6 +325,17 @@ TEST_F(DeliveryTest, OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse)
   EXPECT_TRUE(delivery.hold(frames[0], 3 * kLarge));
   delivery.release(frames[0]);
   EXPECT_TRUE(delivery.hold(frames[2], kLarge));
+}
+
+TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierFloorsWereSmall) {
+  const StreamId stream = open(kFiveMbit);
+  const FrameId whole = ask(stream, 300ms, 256);
+  ASSERT_LE(lacking, 0s);
+  make(whole, preview, 20'000);
+  delivery.release(whole);
+  lost_blocks = 32'768;
+  ask(stream, 300ms, 256);
+  EXPECT_GT(lacking, 0s);
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 // Floors of thin shells, the busiest that were measured, take this much. Noise takes all three bytes.
 constexpr double kFloorBytesPerPixel = 1, kMostBytesPerPixel = 3.02;
-constexpr double kManifestBytesPerBlock = 8, kOtherBytes = 4096;
+constexpr double kManifestBytesPerBlock = 8, kEventBytesPerBlock = 8, kOtherBytes = 4096;
 
 // How much larger than the largest so far a floor of one look can be: from nearly the same place, and from anywhere.
 constexpr double kNearGrowth = 1.1, kFarGrowth = 2;
@@ -18,7 +18,8 @@ constexpr double kNearShare = 0.2;
 constexpr size_t kSamples = 512;
 
 double bytes_at(const Shot& shot, double bytes_per_pixel) {
-  return bytes_per_pixel * shot.pixels + kManifestBytesPerBlock * shot.blocks + kOtherBytes;
+  return bytes_per_pixel * shot.pixels + kManifestBytesPerBlock * shot.blocks + kEventBytesPerBlock * shot.lost_blocks +
+         kOtherBytes;
 }
 
 bool is_near(const Camera& a, const Camera& b) {
@@ -43,8 +44,10 @@ size_t PngSizes::floor_bytes(const Shot& shot) const {
   double near = 0, anywhere = 0;
   for (const Sample& sample : samples_) {
     if (sample.look != shot.look) continue;
-    anywhere = std::max<double>(anywhere, sample.bytes);
-    if (near == 0 && is_near(shot.camera, sample.camera)) near = sample.bytes;
+    const size_t newly_lost = shot.lost_blocks - std::min(shot.lost_blocks, sample.lost_blocks);
+    const double sample_bytes = sample.bytes + kEventBytesPerBlock * newly_lost;
+    anywhere = std::max(anywhere, sample_bytes);
+    if (near == 0 && is_near(shot.camera, sample.camera)) near = sample_bytes;
   }
   const double unknown = bytes_at(shot, kFloorBytesPerPixel);
   const double bytes = near > 0       ? kNearGrowth * near
@@ -54,7 +57,7 @@ size_t PngSizes::floor_bytes(const Shot& shot) const {
 }
 
 void PngSizes::note_floor(const Shot& shot, size_t bytes) {
-  samples_.push_front({shot.look, shot.camera, bytes});
+  samples_.push_front({shot.look, shot.camera, bytes, shot.lost_blocks});
   if (samples_.size() > kSamples) samples_.pop_back();
 }
 

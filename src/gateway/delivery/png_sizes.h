@@ -17,7 +17,8 @@ struct Shot {
   size_t look = 0;  // A hash of all but the timestep and the camera's place and direction.
   Camera camera;
   double pixels = 0;
-  size_t blocks = 0;  // In its manifest, once it has been ranked.
+  size_t blocks = 0;       // In its manifest, once it has been ranked.
+  size_t lost_blocks = 0;  // Of those. Each is in three events too.
 };
 
 class PngSizes {
@@ -30,7 +31,7 @@ class PngSizes {
   struct Sample {
     size_t look = 0;
     Camera camera;
-    size_t bytes = 0;
+    size_t bytes = 0, lost_blocks = 0;
   };
 
   std::deque<Sample> samples_;  // The newest first.

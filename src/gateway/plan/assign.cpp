@@ -97,7 +97,7 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const
   std::vector<Drawer> found;
   std::vector<bool> is_found(holders_.size());
   const auto add = [&](HolderId holder, Level region) {
-    if (holder >= holders_.size() || holders_[holder].standing == Standing::failed || is_found[holder]) return;
+    if (!may_draw(holder) || is_found[holder]) return;
     is_found[holder] = true;
     found.push_back({holder, region});
   };
@@ -116,6 +116,24 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const
     if (std::ranges::all_of(entries, is_home)) add(holder, 0);
   }
   return found;
+}
+
+bool Assigner::is_lost(const Piece& piece) const {
+  const auto has_any = [this](const auto& holders) {
+    return std::ranges::any_of(holders, [this](HolderId holder) { return may_draw(holder); });
+  };
+  const TimestepFacts& facts = *timestep_.facts;
+  std::array<IndexBox, kLevels> last_cells{};  // In depth order, a region's blocks come together.
+  for (const RankedView::Entry& entry : ranked_view_.entries(piece)) {
+    if (has_any(replicas(entry))) return false;
+    for (Level region = 1; region < kLevels; ++region) {
+      IndexBox& cell = last_cells[region];
+      if (cell.contains(IndexBox::of(entry.at))) continue;
+      cell = facts.geometry.cell_around(entry.at, region_edge(facts.geometry.block, region));
+      if (has_any(fleet_.region_holders(facts.region(region, facts.geometry.block_id(cell.low))))) return false;
+    }
+  }
+  return true;
 }
 
 std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& estimate) const {

@@ -74,6 +74,8 @@ class Assigner {
 
   // The holders that have not failed and have all of the piece at this level.
   std::vector<Drawer> candidates(const Piece& piece, Level finest) const;
+  // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.
+  bool is_lost(const Piece& piece) const;
   const Replicas& replicas(const RankedView::Entry& entry) const;
 
   // Gets these stripes done soon, without cutting the work into crumbs. `candidates` is not empty.
@@ -99,6 +101,9 @@ class Assigner {
 
  private:
   struct Bricks;
+  bool may_draw(HolderId holder) const {
+    return holder < holders_.size() && holders_[holder].standing != Standing::failed;
+  }
   Bricks bricks_of(const PieceEstimate& estimate, Level region) const;
   std::array<double, kStripePeriod> part_by_bit(const PieceEstimate& estimate) const;
   Sharing with_borrowers(const PieceEstimate& estimate, Sharing at_home, Time now) const;

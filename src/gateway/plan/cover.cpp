@@ -45,7 +45,7 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
     assignment.risky = sharing.finish > terms.target;
     // A floor that can wait has long pieces. Its first is short, so that admission sees some of its answers.
     const bool is_sample = cuts.is_floor() && terms.priority == Priority::background && plan.assignments.empty();
-    if (estimate.piece.size() > 1 &&
+    if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
         is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
       for (const Piece& part : assigner.ranked_view().split(estimate.piece))

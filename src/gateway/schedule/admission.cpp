@@ -30,7 +30,11 @@ bool Scheduler::admit(Frame& frame, const Ranking& ranking, const PassPlan& floo
   const FrameWork& work = *frame.work;
   const bool has_trial = now + kShortestTrial < verdict_time(frame);
   const double caution = has_trial ? 1 / std::pow(fleet_.tuning.hope, 2) : fleet_.tuning.hope;
-  Duration lacking = delivery_.admit(frame.id, ranking, work.time_needed(floor, caution, now), now);
+  size_t lost_blocks = 0;
+  for (const Assignment& assignment : floor.assignments) {
+    if (assignment.sharing.shares.empty()) lost_blocks += assignment.estimate.piece.size();
+  }
+  Duration lacking = delivery_.admit(frame.id, ranking, lost_blocks, work.time_needed(floor, caution, now), now);
   // Its user's other frames hold too much memory. They will have ended by the time of a longer limit.
   if (!delivery_.hold(frame.id, floor.bytes)) lacking = std::max(lacking, frame.times.finish - now);
   // The verdict on a second request will count the floor's own work among the holders' backlog.

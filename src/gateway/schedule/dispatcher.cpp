@@ -35,6 +35,7 @@ DrawingId Dispatcher::add(const PieceEstimate& estimate) {
 DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
   const DrawingId id = add(assigner_.estimate(part, drawings_[whole].estimate.cuts));
   drawings_[id].failures = drawings_[whole].failures;
+  drawings_[id].replicas_failed = drawings_[whole].replicas_failed;
   return id;
 }
 
@@ -185,13 +186,36 @@ std::vector<DrawingId> Dispatcher::lose(HolderId holder, Time now) {
 
 void Dispatcher::blame_replicas(DrawingId id, Time now) {
   Drawing& drawing = drawings_[id];
-  for (const HolderId home : assigner_.replicas(ranked_view_.entries(drawing.estimate.piece).front())) {
-    fleet_.make_room_for(home);
-    const auto is_its_failure = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
-    if (std::ranges::none_of(drawing.failures, is_its_failure)) {
-      drawing.failures.push_back({EventKind::failure, home, std::nullopt, now});
+  if (drawing.replicas_failed) return;
+  drawing.replicas_failed = now;
+  for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
+    fleet_.make_room_for(std::ranges::max(assigner_.replicas(entry)));
+  }
+}
+
+// Tens of thousands of blocks may be lost, so each holder gets one event a level, with its blocks in rising order.
+std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, Time arrived) const {
+  std::map<std::pair<HolderId, Level>, Event> by_holder;
+  for (const DrawingId id : ids) {
+    const Drawing& drawing = drawings_[id];
+    if (!drawing.replicas_failed) continue;
+    for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
+      for (const HolderId home : assigner_.replicas(entry)) {
+        const auto is_its = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
+        if (std::ranges::any_of(drawing.failures, is_its)) continue;
+        Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
+        event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);
+        event.ended_ms = std::max(event.ended_ms, milliseconds_between(arrived, *drawing.replicas_failed));
+      }
     }
   }
+  std::vector<Event> events;
+  for (auto& [key, event] : by_holder) {
+    std::ranges::sort(event.blocks);
+    events.push_back({EventKind::failure, fleet_.name(key.first), key.second, std::move(event.blocks), std::nullopt,
+                      event.ended_ms});
+  }
+  return events;
 }
 
 std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) const {
@@ -201,8 +225,9 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
     const Attempt& attempt = attempts_[task];
     if (attempt.owed) failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, now});
   }
-  if (!std::ranges::all_of(failures, &TaskFailure::is_early))
+  if (drawing.replicas_failed || !std::ranges::all_of(failures, &TaskFailure::is_early))
     std::erase_if(failures, std::mem_fn(&TaskFailure::is_early));
+  if (failures.empty()) return {};
   std::array<std::vector<BlockId>, kLevels> blocks;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
     blocks[drawing.estimate.cuts.level(entry.rank)].push_back(ranked_view_.ranking()[entry.rank].id);
@@ -212,7 +237,7 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
     for (Level level = 0; level < kLevels; ++level) {
       if (blocks[level].empty()) continue;
       Event event{failure.kind, fleet_.name(failure.holder), level, blocks[level]};
-      if (failure.sent) event.sent_ms = milliseconds_between(arrived, *failure.sent);
+      event.sent_ms = milliseconds_between(arrived, failure.sent);
       event.ended_ms = milliseconds_between(arrived, failure.ended);
       events.push_back(std::move(event));
     }

@@ -21,8 +21,7 @@ struct PackedPart {
 struct TaskFailure {
   EventKind kind = EventKind::timeout;
   HolderId holder = 0;
-  std::optional<Time> sent;
-  Time ended;
+  Time sent, ended;
   Priority priority = Priority::normal;
   bool is_early = false;  // As in Attempt. It stands as an event only if a second try had no hope.
 };
@@ -36,8 +35,10 @@ struct Drawing {
   std::vector<TaskId> tasks;
   std::vector<HolderId> lacking;  // Those whose copy is absent or damaged.
   std::vector<TaskFailure> failures;
+  std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
 
-  bool is_excused() const { return !std::ranges::all_of(failures, &TaskFailure::is_early); }
+  bool has_no_record() const { return failures.empty() && !replicas_failed; }
+  bool is_excused() const { return replicas_failed || !std::ranges::all_of(failures, &TaskFailure::is_early); }
   bool is_complete() const { return done == estimate.stripes; }
 };
 
@@ -97,11 +98,13 @@ class Dispatcher {
   // Each returns the drawings that changed. A result that fits no open task of that holder is ignored.
   std::optional<DrawingId> take(HolderId holder, TaskResult result, Time now);
   std::vector<DrawingId> lose(HolderId holder, Time now);
-  // For a single block with no candidates: records the failure of each of its holders on record.
+  // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   void blame_replicas(DrawingId id, Time now);
 
   // The true record of why the drawing is not complete, when its frame's time has run out.
   std::vector<Event> events(DrawingId id, Time arrived, Time now) const;
+  // The rest of that record, for all these drawings: the failed holders that were not asked.
+  std::vector<Event> unsent_events(const std::vector<DrawingId>& ids, Time arrived) const;
 
   Outgoing take_outgoing() { return std::exchange(outgoing_, {}); }
 

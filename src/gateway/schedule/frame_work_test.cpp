@@ -129,6 +129,19 @@ TEST_P(ThreeDeadHolders, LoseOnlyTheirOwnBlocksAndAreEachBlamed) {
   }
 }
 
+TEST_F(HolderFaults, LostBlocksAreNotGoneThroughOneByOne) {
+  for (HolderId holder = 0; holder < kTestHolders; ++holder) kill(holder);
+  request(std::nullopt);
+  const Manifest& manifest = run_to_end(none_answers);
+  EXPECT_EQ(manifest.events.size(), kTestHolders);
+  for (const BlockId block : manifest.ids) {
+    std::multiset<std::string> blamed, homes;
+    for (const Event& event : events_of(manifest, block)) blamed.insert(event.holder);
+    for (const HolderId home : (*timestep.replicas)[block]) homes.insert("h" + std::to_string(home));
+    EXPECT_EQ(blamed, homes);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(BeforeOrDuring, ThreeDeadHolders, testing::Bool());
 
 TEST_F(HolderFaults, ACoarseFrameSaysWhatLimitedIt) {

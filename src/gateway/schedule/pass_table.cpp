@@ -105,7 +105,8 @@ bool PassTable::are_holes_from_faults(size_t pass) const {
       const Attempt& attempt = dispatcher_.attempts()[task];
       return attempt.owed == attempt.stripes;
     };
-    return std::ranges::count(drawing.failures, EventKind::failure, &TaskFailure::kind) > 0 ||
+    return drawing.replicas_failed ||
+           std::ranges::count(drawing.failures, EventKind::failure, &TaskFailure::kind) > 0 ||
            (drawing.estimate.finest == kCoarsest && !drawing.tasks.empty() &&
             std::ranges::all_of(drawing.tasks, is_unanswered));
   };
@@ -145,13 +146,15 @@ Picture PassTable::picture(size_t pass, Time arrived, Time now) const {
   }
   manifest.levels.assign(manifest.ids.size(), kMissing);
   std::vector<const Drawing*> drawn;
+  std::vector<DrawingId> undone;
   for (const SlotId id : slots_of(pass)) {
     const Drawing* drawing = best(id);
     if (drawing) drawn.push_back(drawing);
     if (drawing == &planned(id)) continue;
-    std::ranges::move(dispatcher_.events(slots_[id].drawings.front(), arrived, now),
-                      std::back_inserter(manifest.events));
+    undone.push_back(slots_[id].drawings.front());
+    std::ranges::move(dispatcher_.events(undone.back(), arrived, now), std::back_inserter(manifest.events));
   }
+  std::ranges::move(dispatcher_.unsent_events(undone, arrived), std::back_inserter(manifest.events));
   std::ranges::sort(drawn, {}, [](const Drawing* drawing) { return drawing->estimate.piece.begin; });
   for (const Drawing* drawing : drawn) {
     picture.parts.insert(picture.parts.end(), drawing->parts.begin(), drawing->parts.end());

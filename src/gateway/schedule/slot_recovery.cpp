@@ -79,14 +79,14 @@ void SlotRecovery::review(SlotId id, Time now) {
   if (drawing.is_complete()) return passes_.close(id);
   if (is_safe(planned, now)) return;
   // Only a real try excuses a coarser level, so one that has left no record is made again at once.
-  const bool has_no_record = drawing.failures.empty() && dispatcher_.unclaimed(planned);
+  const bool has_no_record = drawing.has_no_record() && dispatcher_.unclaimed(planned);
   if (!has_no_record && (now < slot.next_try || allowance_ == 0)) return;
   allowance_ = std::max(allowance_ - 1, 0);
   ++slot.tries;
   slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);
 
   if (dispatcher_.candidates(planned).empty()) {
-    if (drawing.estimate.piece.size() > 1) {
+    if (drawing.estimate.piece.size() > 1 && !dispatcher_.assigner().is_lost(drawing.estimate.piece)) {
       for (const SlotId part : passes_.split(id)) review(part, now);
       return;
     }
@@ -159,7 +159,7 @@ bool SlotRecovery::try_option(const Option& option, Time now) {
   if (!option.unclaimed || !(option.is_last_resort || is_owed)) return false;
   Sharing sharing =
       assigner.share(option.estimate, option.unclaimed, all, option.is_last_resort ? option.highest : option.own, now);
-  if (!has_hope(option, sharing, now) && !(option.is_planned && planned.failures.empty())) return false;
+  if (!has_hope(option, sharing, now) && !(option.is_planned && planned.has_no_record())) return false;
   if (!is_any_willing) {  // All have measured that they cannot, which outweighs the forecast.
     for (Share& share : sharing.shares)
       share.finish = std::max(share.finish, times_.finish + (times_.finish - now) / 2);
