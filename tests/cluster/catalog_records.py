@@ -11,6 +11,7 @@ import ssl
 from pathlib import Path
 
 from harness import Cluster, Node, etcdctl, wait_for
+from node_protocol import field
 
 HOMES, SUMMARIES = "dlvr/1/live/homes/", "dlvr/1/stored/summaries/"
 
@@ -70,3 +71,12 @@ def lose_catalog(cluster: Cluster, restart_holders: bool = False) -> None:
     for node in cluster.catalog + cluster.gateways + (cluster.holders if restart_holders else []):
         node.restart()
     cluster.wait_until_serving()
+
+
+def planned_holders(cluster: Cluster, dataset: str) -> list[list[str]]:
+    """The three of each cube, in all its timesteps' layouts. It takes holders' ids to be one byte long."""
+    member, dataset_id = cluster.catalog[0], cluster.call("GET", f"/v1/datasets/{dataset}").json()["id"]
+    holders = records(member, "dlvr/1/live/directory/holder/")
+    names = {int.from_bytes(field(record, 1), "little"): key.rpartition("/")[2] for key, record in holders.items()}
+    ids = b"".join(field(layout, 1) for layout in records(member, f"dlvr/1/stored/layout/{dataset_id}/").values())
+    return [[names[holder] for holder in ids[at : at + 3]] for at in range(0, len(ids), 3)]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import resource
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -12,10 +13,10 @@ import netCDF4
 import numpy as np
 import pytest
 
+from catalog_records import planned_holders
 from dlvr import Client
 from harness import DLVR, Cluster, StartCluster, wait_for
 from read_back import noise, read_back, saved_blocks
-from uploads import block_bytes_on
 
 
 @pytest.fixture(scope="module")
@@ -156,14 +157,18 @@ def test_a_failed_holder_costs_only_its_own_copies(start_cluster: StartCluster, 
     cluster = start_cluster("--link-mbit", 40, "--set", "repair_grace_s=600", holders=4, groups=4)
     values = noise(128, 192, 192)
     files = [npy(tmp_path / "a.npy", values)] * 2
+    trial = cluster.run("ingest", "--dataset", "trial", "--wait", 0, "--json", files[0])
+    one_copy = json.loads(trial.stdout)["bytes_sent"] * len(files) / 3
     command = [DLVR, "ingest", "--dir", cluster.dir, "--dataset", "d", "--wait", 0, "--json", *files]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as writer:
         wait_for(lambda: saved_blocks(cluster, "d"), "the first blocks")
         cluster.holders[0].kill()
         sent = json.loads(writer.communicate()[0])["bytes_sent"]
-    # Each block is needed three times. The dead holder had been sent three quarters of them, at most.
-    one_copy = max(map(block_bytes_on, cluster.holders[1:]))
-    assert 3 * one_copy < sent < 3.9 * one_copy
+    # Each block is needed three times. The dead holder had been sent its share, at most, which follows its measured
+    # speed. Cubes differ a little in size, but all together by less than one of them.
+    cubes = planned_holders(cluster, "d")
+    share = (sum(cluster.holders[0].id in holders for holders in cubes) + 1) / len(cubes)
+    assert 3 * one_copy < sent < (3 + share) * one_copy
     np.testing.assert_array_equal(read_back(cluster, "d", 1), values)
 
 
@@ -174,3 +179,18 @@ def test_without_three_groups_the_upload_is_refused(start_cluster: StartCluster)
     assert done.returncode == 1
     assert "three" in done.stderr
     assert saved_blocks(cluster, "d") == []
+
+
+def test_a_loader_finds_the_one_good_holder_of_a_group(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(holders=18)
+    sick = [holder for holder in cluster.holders if holder.group == "g0"][1:]
+    for holder in sick:
+        holder.command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *holder.command]
+        holder.restart()
+        wait_for(holder.metrics, f"{holder} to start")
+    cluster.wait_until_serving()
+    for holder in sick:
+        resource.prlimit(holder.pid, resource.RLIMIT_FSIZE, (4096, 4096))  # So it can store a note, but no block.
+    values = noise(16, 16, 16)
+    cluster.run("ingest", "--dataset", "d", "--block", 16, "--wait", 0, *[npy(tmp_path / "a.npy", values)] * 16)
+    np.testing.assert_array_equal(read_back(cluster, "d", 15), values)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, StartCluster, wait_for
-from uploads import MARGIN, Noise, block_bytes_on, in_parallel, is_saved, meanwhile, status_of
+from uploads import MARGIN, Noise, block_bytes_on, director_of, in_parallel, is_saved, meanwhile, status_of
 
 
 def test_survives_every_pair_of_its_holders(start_cluster: StartCluster) -> None:
@@ -217,3 +217,14 @@ def test_many_writers_share_the_catalogs_pages(start_cluster: StartCluster) -> N
     for gateway in range(4):
         assert cluster.call("GET", "/v1/datasets/nova", gateway=gateway).json()["ready"] == [0]
         assert sum(holder["copies"] for holder in status_of(cluster, gateway)["holders"]) == 3 * 8**3
+
+
+def test_every_gateway_uses_the_room_that_a_deletion_has_freed(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "holder.disk_mb=1", "--set", "region_copies=0,0,0", holders=3, gateways=2)
+    other = 1 - cluster.gateways.index(director_of(cluster))
+    for turn in range(3):
+        large, small = Noise(cluster, side=6, name=f"large{turn}"), Noise(cluster, side=1, name=f"small{turn}")
+        assert any(large.put(block, other) == 503 for block in large.blocks)
+        assert cluster.call("DELETE", f"/v1/datasets/{large.name}").status < 300
+        wait_for(lambda: all(holder.metrics()["dlvr_room_bytes"] > 9e5 for holder in cluster.holders), "the room")
+        assert is_saved(small.put(0, other))

@@ -131,13 +131,15 @@ Async<> Catalog::cross_check() {
 }
 
 Async<> Catalog::reach(Revision revision) {
-  const Time began = Clock::now();
-  while (replica_.revision() < revision) {
+  Time moved = Clock::now();
+  for (Revision reached = replica_.revision(); replica_.revision() < revision;) {
     const Time now = Clock::now();
-    if (now > began + kWriteTimeout) throw catalog_down();
-    if (now - std::max(began, last_progress_) >= (etcd_.watches_answering_member() ? kWatchSilence : kWatchLag)) {
-      etcd_.restart_watch();
-    }
+    if (std::exchange(reached, replica_.revision()) < replica_.revision()) moved = now;
+    moved = std::max(moved, etcd_.watch_heard());
+    if (now > moved + kWriteTimeout) throw catalog_down();
+    // A watch that is bringing a backlog would have to begin it again.
+    const bool may_move = !etcd_.watches_answering_member() && now - etcd_.watch_heard() > kWatchSilence;
+    if (now - std::max(moved, last_progress_) >= (may_move ? kWatchLag : kWatchSilence)) etcd_.restart_watch();
     co_await changed_.wait(now + kWatchLag);
   }
 }
@@ -194,16 +196,23 @@ Async<> Catalog::load(TimestepKey timestep) {
   while (!replica_.is_loaded(timestep)) co_await loading_.run_or_join(timestep, read);
 }
 
+Async<> Catalog::load(DatasetId dataset) {
+  const std::function read = [&]() -> Async<> {
+    const uint64_t resets = resets_;
+    co_await load_pages(keys::of(keys::kReplicas, dataset));
+    if (resets == resets_) replica_.mark_loaded(dataset);
+    changed_.notify_all();
+  };
+  while (!replica_.is_loaded(dataset)) co_await loading_datasets_.run_or_join(dataset, read);
+}
+
 Async<> Catalog::load_in_background() {
   while (true) {
     while (replica_.unloaded().empty()) co_await changed_.wait();
     const DatasetId dataset = *replica_.unloaded().begin();
-    const uint64_t resets = resets_;
     try {
-      co_await load_pages(keys::of(keys::kReplicas, dataset));
-      if (resets == resets_) replica_.mark_loaded(dataset);
+      co_await load(dataset);
       bad_page_.reset();
-      changed_.notify_all();
       continue;
     } catch (const Fault& fault) {
       spdlog::warn("loading the catalog: {}", fault.what());

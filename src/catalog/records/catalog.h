@@ -48,6 +48,7 @@ class Catalog {
 
   // Each returns once that part of the replica is loaded.
   Async<> load(TimestepKey timestep);
+  Async<> load(DatasetId dataset);
   Async<> load_all();
 
   // Etcd::commit, which returns once the replica shows the change.
@@ -71,6 +72,7 @@ class Catalog {
   Etcd& etcd_;
   Replica replica_;
   SingleFlight<TimestepKey> loading_;
+  SingleFlight<DatasetId> loading_datasets_;
   std::vector<std::function<void()>> observers_;
   Signal changed_, probe_wanted_, probed_, edit_ended_;
   Revision announced_edition_ = -1;

@@ -22,6 +22,38 @@ constexpr size_t kMaxBytesDecodedOnLoop = 64 << 10;
 // No leader is replaced sooner. It is etcd's default election time-out.
 constexpr Duration kShortestElection = 1s;
 
+// The long answers to one call's attempts. They share a link, so only the one that is furthest goes on.
+class Arrivals {
+ public:
+  // Throws if this attempt has lost.
+  void note(size_t attempt, size_t bytes, Time now) {
+    const auto is_ahead = [&](const auto& other) {
+      return other.second.bytes > bytes && other.second.moved + kLongestGap > now;
+    };
+    if (bytes > kMaxLosingBytes && (ended_ || std::ranges::any_of(attempts_, is_ahead))) {
+      throw Fault(FaultKind::unavailable, "catalog_down", "another member was answering");
+    }
+    attempts_[attempt] = {bytes, last_moved_ = now};
+  }
+  void end() { ended_ = true; }
+
+  Time moved(size_t attempt) const { return attempts_.contains(attempt) ? attempts_.at(attempt).moved : Time(); }
+  Time last_moved() const { return last_moved_; }
+
+ private:
+  static constexpr Duration kLongestGap = 1s;
+  // A shorter answer costs less than a new connection.
+  static constexpr size_t kMaxLosingBytes = 16 << 10;
+
+  struct Arrival {
+    size_t bytes = 0;
+    Time moved;
+  };
+  std::map<size_t, Arrival> attempts_;
+  Time last_moved_;
+  bool ended_ = false;
+};
+
 Integrity worst_integrity(const Snapshot& snapshot) {
   Integrity worst = Integrity::intact;
   for (const std::vector<KeyValue>& range : snapshot.ranges) {
@@ -68,12 +100,21 @@ Async<Etcd::Reply> Etcd::ask(std::string path, std::string request, std::set<siz
   std::vector<size_t> order = order_;
   std::erase_if(order, [&](size_t member) { return except.contains(member); });
   const Duration sending = from_seconds(request.size() / kSlowestWriteBytesPerSecond);
-  const Hedging hedging{kRounds * order.size(), kPatience + sending, Clock::now() + kCallTimeout + sending};
+  const auto arrivals = std::make_shared<Arrivals>();
+  const Hedging hedging{kRounds * order.size(), kPatience + sending, Clock::now() + kCallTimeout + sending,
+                        [arrivals](size_t attempt) { return arrivals->moved(attempt); }};
   const auto body = std::make_shared<const std::string>(std::move(request));
-  const std::function post = [this, path, body, hedging, order](size_t attempt) -> Async<Reply> {
+  const std::function post = [this, path, body, hedging, order, arrivals](size_t attempt) -> Async<Reply> {
     if (attempt > 0 && attempt % order.size() == 0) co_await sleep_for(kPauseBetweenRounds);
     Reply reply{order[attempt % order.size()]};
-    reply.text = co_await members_[reply.member]->post(path, body, hedging.deadline);
+    const MemberClient::Progress progress = [this, arrivals, attempt](size_t bytes) {
+      arrivals->note(attempt, bytes, heard_ = Clock::now());
+      return heard_ + kCallTimeout;
+    };
+    const Time deadline = std::max(hedging.deadline, arrivals->last_moved() + kCallTimeout);
+    reply.text = co_await members_[reply.member]->post(path, body, deadline, progress);
+    arrivals->end();
+    heard_ = Clock::now();
     co_return reply;
   };
   Reply reply;

@@ -14,8 +14,8 @@
 namespace dlvr {
 
 // A client of an etcd cluster. A call goes to the member that answered last, and also to the next ones if that one
-// fails or dawdles. It throws an unavailable Fault, "catalog_down", when none has answered in time. Reads and watches
-// throw "catalog_restored" if the cluster is not the one that answered first, or has gone back in time.
+// fails or is silent. It throws an unavailable Fault, "catalog_down", when all have been silent for too long. Reads and
+// watches throw "catalog_restored" if the cluster is not the one that answered first, or has gone back in time.
 //
 // etcd does not check what it reads from its disk. So every value carries a checksum, which callers never see, and no
 // single member is believed.
@@ -57,6 +57,10 @@ class Etcd {
   // restart_watch().
   Async<> watch(KeyRange range, Revision from, std::function<bool(std::vector<KeyValue>)> on_changes);
   bool watches_answering_member() const { return watched_ == order_.front(); }
+  // When bytes last came of changes that are too many to come at once.
+  Time watch_heard() const { return members_[watched_]->stream_heard(); }
+  // When bytes of an answer to any other call last came.
+  Time heard() const { return heard_; }
   // Makes watch() throw.
   void restart_watch() { members_[watched_]->stop_stream(); }
 
@@ -93,6 +97,7 @@ class Etcd {
   ClusterId cluster_ = 0;
   Revision newest_ = 0;  // That a read or a watch has shown.
   Time read_at_;         // When the latest read that worked began.
+  Time heard_;
   bool restored_ = false;
   size_t watched_ = 0;
 };

@@ -52,6 +52,10 @@ Async<> FactsCache::prefetch(BlockTable block_table) {
   }
 }
 
+bool FactsCache::has_room_for(const BlockTable& block_table) const {
+  return used_bytes() + missing_bytes(block_table) <= limit_bytes_;
+}
+
 size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
   return entries_.contains(block_table.key()) ? 0 : bytes_of(block_table.geometry());
 }

@@ -20,6 +20,8 @@ class FactsCache {
 
   // The same, for later. A failure is only logged.
   Async<> prefetch(BlockTable block_table);
+  // Whether it would be read ahead, since it pushes out no other.
+  bool has_room_for(const BlockTable& block_table) const;
   // The bytes that `get` would have to read.
   size_t missing_bytes(const BlockTable& block_table) const;
 

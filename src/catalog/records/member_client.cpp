@@ -74,6 +74,7 @@ struct MemberClient::State {
   asio::ssl::context context{asio::ssl::context::tls_client};
   std::vector<std::shared_ptr<Channel>> idle;
   std::weak_ptr<Channel> streaming;
+  Time stream_heard;
   int64_t certificate_expiry = 0;
 };
 
@@ -91,7 +92,8 @@ MemberClient::~MemberClient() = default;
 
 int64_t MemberClient::certificate_expiry() const { return state_->certificate_expiry; }
 
-Async<std::string> MemberClient::post(std::string path, std::shared_ptr<const std::string> body, Time deadline) {
+Async<std::string> MemberClient::post(std::string path, std::shared_ptr<const std::string> body, Time deadline,
+                                      Progress progress) {
   auto& idle = state_->idle;
   try {
     std::shared_ptr<Channel> channel;
@@ -105,7 +107,11 @@ Async<std::string> MemberClient::post(std::string path, std::shared_ptr<const st
     const std::string_view text = body ? std::string_view(*body) : std::string_view();
     co_await state_->send(*channel, path, text);
     Parser parser;
-    co_await http::async_read(channel->tls, channel->buffer, parser, use_awaitable);
+    parser.eager(true);
+    while (!parser.is_done()) {
+      if (progress && !parser.get().body().empty()) channel->tcp().expires_at(progress(parser.get().body().size()));
+      co_await http::async_read_some(channel->tls, channel->buffer, parser, use_awaitable);
+    }
     if (parser.keep_alive() && idle.size() < kMaxIdleConnections) idle.push_back(std::move(channel));
     if (parser.get().result() != http::status::ok) throw state_->fault(parser.get().body());
     co_return std::move(parser.get().body());
@@ -126,6 +132,7 @@ Async<> MemberClient::stream(std::string path, std::string body, std::function<A
     while (!parser.is_done()) {
       size_t searched = unread.size();
       co_await http::async_read_some(channel->tls, channel->buffer, parser, use_awaitable);
+      if (unread.size() > searched && unread.back() != '\n') state_->stream_heard = Clock::now();
       for (size_t end = 0; (end = unread.find('\n', searched)) != std::string::npos; searched = 0) {
         std::string line = unread.substr(0, end);
         unread.erase(0, end + 1);
@@ -137,6 +144,8 @@ Async<> MemberClient::stream(std::string path, std::string body, std::function<A
     throw state_->fault(error.code().message());
   }
 }
+
+Time MemberClient::stream_heard() const { return state_->stream_heard; }
 
 void MemberClient::stop_stream() {
   if (const auto channel = state_->streaming.lock()) channel->tcp().close();

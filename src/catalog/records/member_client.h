@@ -16,8 +16,12 @@ class MemberClient {
   MemberClient(const std::string& address, const CredentialFiles& files, Link& link);
   ~MemberClient();
 
+  // Is told how much of a long answer has come. It gives the call's new deadline, or throws a Fault to give it up.
+  using Progress = std::function<Time(size_t bytes)>;
+
   // Without a body, it is a GET.
-  Async<std::string> post(std::string path, std::shared_ptr<const std::string> body, Time deadline);
+  Async<std::string> post(std::string path, std::shared_ptr<const std::string> body, Time deadline,
+                          Progress progress = nullptr);
   Async<std::string> get(std::string path, Time deadline) { return post(std::move(path), nullptr, deadline); }
 
   // Of the certificate that the member showed last, in seconds since 1970. 0 before the first.
@@ -26,6 +30,8 @@ class MemberClient {
   // Hands over each line of an endless answer. Ends only by throwing, which `on_line` may do too. One at a time.
   Async<> stream(std::string path, std::string body, std::function<Async<>(std::string)> on_line);
   void stop_stream();
+  // When bytes of a line that is not yet whole last came.
+  Time stream_heard() const;
 
  private:
   struct State;

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "common/base/fault.h"
 #include "common/net/async.h"
@@ -61,6 +62,8 @@ struct Hedging {
   size_t attempts;    // At most so many in all.
   Duration patience;  // How long the first attempt runs alone. Each later one is given half as long again.
   Time deadline;
+  // When bytes of an attempt last moved. While one moves, no other starts, and the deadline is put off.
+  std::function<Time(size_t)> moved;
 };
 
 // Gives the result of the first `attempt(i)` that succeeds. The next attempt starts when the latest one throws a Fault
@@ -71,8 +74,9 @@ Async<Result> first_success(Hedging hedging, std::function<Async<Result>(size_t)
     std::function<Async<Result>(size_t)> attempt;
     std::optional<Result> result;
     Fault fault{FaultKind::unavailable, "timeout", "no answer in time"};
-    size_t started = 0, failed = 0;
-    Time next_start;
+    size_t started = 0;
+    std::set<size_t> running;
+    bool may_start = true;
     Signal changed;
 
     static Async<> run(std::shared_ptr<Race> race, size_t index) {
@@ -81,27 +85,33 @@ Async<Result> first_success(Hedging hedging, std::function<Async<Result>(size_t)
         if (!race->result) race->result = std::move(result);
       } catch (const Fault& fault) {
         race->fault = fault;
-        ++race->failed;
-        if (index + 1 == race->started) race->next_start = {};
+        if (index + 1 == race->started) race->may_start = true;
       }
+      race->running.erase(index);
       race->changed.notify_all();
     }
   };
   const auto race = std::make_shared<Race>();
   race->attempt = std::move(attempt);
   const auto loop = co_await asio::this_coro::executor;
+  const Time began = Clock::now();
+  Time last_start;
   while (!race->result) {
-    const Time now = Clock::now();
-    if (race->failed == hedging.attempts || now >= hedging.deadline) throw race->fault;
-    if (race->started == hedging.attempts) {
-      co_await race->changed.wait(hedging.deadline);
-    } else if (now < race->next_start) {
-      co_await race->changed.wait(std::min(hedging.deadline, race->next_start));
-    } else {
-      if (race->started > race->failed) hedging.patience += hedging.patience / 2;
-      race->next_start = now + hedging.patience;
-      spawn(loop, Race::run(race, race->started++));
+    Time moved;
+    for (const size_t index : race->running) moved = std::max(moved, hedging.moved ? hedging.moved(index) : Time());
+    const Time now = Clock::now(), deadline = hedging.deadline + (std::max(moved, began) - began);
+    const Time next_start = std::max(race->may_start ? Time() : last_start, moved) + hedging.patience;
+    const bool has_more = race->started < hedging.attempts;
+    if ((!has_more && race->running.empty()) || now >= deadline) throw race->fault;
+    if (!has_more || now < next_start) {
+      co_await race->changed.wait(has_more ? std::min(deadline, next_start) : deadline);
+      continue;
     }
+    if (!race->running.empty()) hedging.patience += hedging.patience / 2;
+    last_start = now;
+    race->may_start = false;
+    race->running.insert(race->started);
+    spawn(loop, Race::run(race, race->started++));
   }
   co_return std::move(*race->result);
 }

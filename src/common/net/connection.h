@@ -52,7 +52,16 @@ class Connection {
   template <class Reply>
   Async<Parcel<Reply>> call(const Protobuf& request, Lane lane, Duration timeout, Attachment attachment = {}) {
     Parcel<Reply> reply;
-    reply.attachment = co_await exchange(request, reply.message, lane, timeout, std::move(attachment));
+    reply.attachment = co_await exchange(request, reply.message, lane, timeout, false, std::move(attachment));
+    co_return reply;
+  }
+
+  // A call on the bulk lane that may take any time, however many others share the link. It times out once `patience`
+  // has passed with no bulk arriving, and none leaving ahead of the request or as part of it.
+  template <class Reply>
+  Async<Parcel<Reply>> transfer(const Protobuf& request, Duration patience, Attachment attachment = {}) {
+    Parcel<Reply> reply;
+    reply.attachment = co_await exchange(request, reply.message, Lane::bulk, patience, true, std::move(attachment));
     co_return reply;
   }
 
@@ -67,6 +76,8 @@ class Connection {
 
   // When any bytes last arrived.
   virtual Time last_heard() const = 0;
+  // When bytes of the bulk lane last did.
+  virtual Time bulk_heard() const = 0;
 
   virtual bool is_open() const = 0;
   // Drops what is unsent, and fails the calls in progress.
@@ -76,7 +87,7 @@ class Connection {
 
  private:
   virtual Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
-                                     Attachment attachment) = 0;
+                                     bool is_transfer, Attachment attachment) = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -72,6 +72,30 @@ TEST_F(EndpointTest, ALargeAttachmentComesBackWhole) {
   EXPECT_TRUE(std::ranges::equal(reply.attachment.bytes(), sent.bytes()));
 }
 
+// Each way takes three seconds.
+TEST_F(EndpointTest, ATransferOutlastsItsPatienceWhileItsBytesMove) {
+  const Attachment sent = noise(375'000);
+  const auto connection = connect(add_gateway({.mbit_s = 1}), add_holder());
+  const Question question;
+  EXPECT_EQ(run(connection->transfer<Note>(question, 2s, sent)).attachment.size(), sent.size());
+}
+
+TEST_F(EndpointTest, ATransferThatGetsNoAnswerTimesOutThoughOtherLanesAreBusy) {
+  Endpoint& holder = add(Identity{"h1", Role::holder, "g1"});
+  holder.router().serve<Question, Note>(Role::gateway, [](Incoming<Question> in) -> Async<Parcel<Note>> {
+    while (in.from->is_open()) {
+      in.from->send(note(1));
+      co_await sleep_for(10ms);
+    }
+    co_return Parcel<Note>();
+  });
+  Endpoint& gateway = add_gateway();
+  gateway.router().on<Note>(kEveryone, [](const Incoming<Note>&) {});
+  const auto connection = connect(gateway, holder);
+  const Question question;
+  EXPECT_EQ(reason_of([&] { run(connection->transfer<Note>(question, 100ms)); }), "timeout");
+}
+
 TEST_F(EndpointTest, FailedCallsSayWhy) {
   const auto connection = connect(add_gateway(), add_holder());
   EXPECT_EQ(reason_of([&] { ask(connection, 1); }), "taken");

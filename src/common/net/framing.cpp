@@ -113,6 +113,7 @@ void Deframer::feed(std::span<const std::byte> bytes) {
     const auto content = bytes.first(std::min(left, bytes.size()));
     bytes = bytes.subspan(content.size());
     chunk_filled_bytes_ = content.size() == left ? 0 : chunk_filled_bytes_ + content.size();
+    bytes_fed_[lane] += content.size();
     feed_lane(static_cast<Lane>(lane), content);
   }
 }

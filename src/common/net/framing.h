@@ -1,6 +1,7 @@
 // The bytes inside a TLS connection, as docs/formats.md describes them. No I/O.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <functional>
@@ -45,6 +46,11 @@ class Framer {
   // Drops the matching packets that have not begun to leave.
   void drop_if(const std::function<bool(const Packet&)>& matches);
 
+  // Whether any matching packet has not wholly left.
+  bool holds(Lane lane, const std::function<bool(const Packet&)>& matches) const {
+    return std::ranges::any_of(lanes_[static_cast<size_t>(lane)].packets, matches);
+  }
+
   // Writes as many whole chunks as fit, and gives their size.
   size_t fill(std::span<std::byte> out);
 
@@ -76,6 +82,8 @@ class Deframer {
   // Takes the stream's next bytes, cut anywhere. After a Fault the stream is beyond repair.
   void feed(std::span<const std::byte> bytes);
 
+  uint64_t bytes_fed(Lane lane) const { return bytes_fed_[static_cast<size_t>(lane)]; }
+
  private:
   struct Partial {
     PacketHeader header;
@@ -90,6 +98,7 @@ class Deframer {
   uint32_t chunk_header_ = 0;
   size_t chunk_filled_bytes_ = 0;  // Over the chunk's header and its content.
   std::array<Partial, kLanes> lanes_;
+  std::array<uint64_t, kLanes> bytes_fed_{};
 };
 
 }  // namespace dlvr

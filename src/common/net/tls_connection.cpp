@@ -21,6 +21,8 @@ constexpr size_t kMostRecordsPerWrite = 8;
 constexpr Duration kPromptWrite = std::chrono::milliseconds(1);
 constexpr size_t kMostChunkHeaderBytes = 64;
 
+constexpr Duration kLookAtUnsent = std::chrono::seconds(1);
+
 // An IoThread reads only so far ahead of the loop.
 constexpr size_t kMostBytesAhead = 1 << 20;
 
@@ -128,21 +130,27 @@ void TlsConnection::drop_unsent(SendTag tag) {
 }
 
 Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
-                                          Attachment attachment) {
+                                          bool is_transfer, Attachment attachment) {
   const auto self = shared_from_this();
   const uint32_t id = ++last_call_;
-  const auto call = std::make_shared<WaitingCall>(asio::steady_timer(shared_.loop, timeout));
+  const auto call = std::make_shared<WaitingCall>(asio::steady_timer(shared_.loop));
+  const auto is_request = [id](const Packet& packet) {
+    return packet.header.kind == PacketKind::call && packet.header.call == id;
+  };
   transmit(lane, Packet::of(PacketKind::call, id, request, std::move(attachment)));
-  if (open_) {
-    waiting_calls_[id] = call;
+  waiting_calls_[id] = call;
+  for (Time moved = Clock::now(); open_ && !call->answer && Clock::now() < moved + timeout;) {
+    const bool was_unsent = is_transfer && framer_.holds(lane, is_request);
+    call->wake.expires_at(was_unsent ? std::min(moved + timeout, Clock::now() + kLookAtUnsent) : moved + timeout);
     error_code woken;
     co_await call->wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
-    waiting_calls_.erase(id);
+    if (is_transfer) moved = std::max(moved, bulk_heard());
+    if (was_unsent || (is_transfer && framer_.holds(lane, is_request))) moved = std::max(moved, bulk_sent_);
   }
+  waiting_calls_.erase(id);
   if (!call->answer) {
     if (!open_) throw Fault(FaultKind::unavailable, "connection_lost", "the connection to " + peer_.name + " was lost");
-    framer_.drop_if(
-        [id](const Packet& packet) { return packet.header.kind == PacketKind::call && packet.header.call == id; });
+    framer_.drop_if(is_request);
     throw Fault(FaultKind::unavailable, "timeout", peer_.name + " did not answer in time");
   }
   if (call->answer->header.kind == PacketKind::fault) throw to_fault(*call->answer);
@@ -180,7 +188,8 @@ size_t TlsConnection::fill_record(std::span<std::byte> record) {
   const bool has_frames = unsent_bytes(Lane::frame) > 0;
   const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bytes(Lane::bulk) > 0;
   if (only_bulk && !shared_.bulk_gate.lets_pass(Clock::now())) return 0;
-  const size_t bytes = framer_.fill(record);
+  const size_t unsent_bulk = unsent_bytes(Lane::bulk), bytes = framer_.fill(record);
+  if (unsent_bytes(Lane::bulk) < unsent_bulk) bulk_sent_ = Clock::now();
   if (has_frames) shared_.bulk_gate.note_frame_record(unsent_bytes(Lane::frame) > 0, Clock::now());
   return bytes;
 }
@@ -229,7 +238,9 @@ void TlsConnection::read_next() {
                              if (error) return on_loop([this] { after_link([this] { close(); }); }, true);
                              last_heard_ = Clock::now();
                              try {
+                               const uint64_t bulk_bytes = deframer_.bytes_fed(Lane::bulk);
                                deframer_.feed(std::span(read_buffer_).first(bytes));
+                               if (deframer_.bytes_fed(Lane::bulk) > bulk_bytes) bulk_heard_ = Clock::now();
                              } catch (const Fault& fault) {
                                return on_loop([this, fault] { abandon(fault); }, true);
                              }

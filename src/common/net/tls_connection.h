@@ -41,6 +41,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   size_t unsent_bytes(Lane lane) const override { return framer_.unsent_bytes(lane); }
   void read_with(Reader reader) override;
   Time last_heard() const override { return last_heard_; }
+  Time bulk_heard() const override { return bulk_heard_; }
   bool is_open() const override { return open_; }
   void close() override;
   void on_close(std::function<void()> observer) override;
@@ -53,7 +54,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     std::optional<Packet> answer;
   };
 
-  Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout,
+  Async<Attachment> exchange(const Protobuf& request, Protobuf& reply, Lane lane, Duration timeout, bool is_transfer,
                              Attachment attachment) override;
 
   // Runs `step` when a packet would have crossed the link.
@@ -92,7 +93,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   bool open_ = true;
   bool writing_ = false;
   size_t records_per_write_ = 1;
-  std::atomic<Time> last_heard_ = Clock::now();
+  std::atomic<Time> last_heard_ = Clock::now(), bulk_heard_ = Time();
+  Time bulk_sent_;
   UplinkMeter::Spell spell_;
   int64_t unmetered_bytes_ = 0;  // Written, but not yet known to have left.
   uint64_t held_by_peer_us_ = 0;

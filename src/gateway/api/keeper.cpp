@@ -4,11 +4,13 @@
 
 #include "catalog/records/facts_cache.h"
 #include "common/protocol/convert.h"
+#include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
 #include "gateway/access/datasets.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/tokens.h"
 #include "gateway/blocks/box_reading.h"
+#include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/direct_ingest.h"
 #include "gateway/blocks/reading.h"
 #include "gateway/blocks/saving.h"
@@ -22,12 +24,28 @@ namespace {
 
 // A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
+// With such a limit a frame can outwait an election of the catalog's leader.
+constexpr int kPatientLimitMs = 5001;
+// How long the upload that completes a timestep waits for its summaries.
+constexpr Duration kSummariesPatience = std::chrono::seconds(2);
+
+// Nothing if `work` has not ended by then. It runs on, and so must own what it captures.
+template <class Result>
+Async<std::optional<Result>> result_by(Time deadline, std::function<Async<Result>(size_t)> work) {
+  const Hedging once{1, {}, deadline};
+  try {
+    co_return co_await first_success(once, work);
+  } catch (const Fault& fault) {
+    if (fault.reason != "timeout") throw;
+  }
+  co_return std::nullopt;
+}
 
 }  // namespace
 
 struct Keeper::Parts {
   Parts(Node& node, asio::thread_pool& workers)
-      : context(node, workers),
+      : context(node, workers, bulk_threads()),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         lease(context),
         revocations(context),
@@ -62,10 +80,42 @@ struct Keeper::Parts {
     return ready.empty() ? 0 : ready.front();
   }
 
-  Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep) {
+  bool needs_catalog(const DatasetEntry& dataset, std::optional<uint32_t> timestep) const {
+    const Replica& replica = context.catalog.replica();
+    if (!timestep && !replica.is_loaded(dataset.id)) return true;
+    const TimestepKey key{dataset.id, or_first_ready(timestep, dataset.id)};
+    const BlockTable* block_table = replica.find(key);
+    return block_table && block_table->is_complete() ? facts.missing_bytes(*block_table) > 0 : !replica.is_loaded(key);
+  }
+
+  // By the time that a refusal is due, the catalog must have begun to answer.
+  Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep,
+                                      std::optional<FrameLimit> frame) {
     co_await lease.require();
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
-    if (!timestep && !context.catalog.replica().is_loaded(dataset->id)) co_await context.catalog.load_all();
+    if (!frame || !needs_catalog(*dataset, timestep)) co_return co_await read_timestep(dataset, timestep);
+    const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
+    std::optional<ReadyTimestep> ready = co_await result_by(frame->arrived + kFramePatience, read);
+    if (!ready && (context.etcd.heard() > frame->arrived || frame->limit_ms >= kPatientLimitMs)) {
+      ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
+    }
+    if (!ready) throw NoTime(std::clamp(2 * frame->limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
+    co_return std::move(*ready);
+  }
+
+  // So that a frame can follow an upload at once, whatever the catalog does next.
+  Async<> read_summaries_if_complete(TimestepKey key) {
+    const BlockTable* block_table = context.catalog.replica().find(key);
+    if (!block_table || !block_table->is_complete() || !facts.has_room_for(*block_table)) co_return;
+    const std::function read = [this, block_table = *block_table](size_t) -> Async<bool> {
+      co_await facts.prefetch(block_table);
+      co_return true;
+    };
+    co_await result_by(Clock::now() + kSummariesPatience, read);
+  }
+
+  Async<ReadyTimestep> read_timestep(DatasetPtr dataset, std::optional<uint32_t> timestep) {
+    if (!timestep) co_await context.catalog.load(dataset->id);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.is_complete()) {
       throw Fault(FaultKind::conflict, "not_ready",
@@ -105,14 +155,19 @@ bool Keeper::started() const { return parts_->lease.has_begun(); }
 
 Async<void> Keeper::require_lease() const { return parts_->lease.require(); }
 
-Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep) {
+Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint32_t> timestep,
+                                            std::optional<FrameLimit> frame) {
   try {
-    co_return co_await parts_->known_timestep(name, timestep);
+    co_return co_await parts_->known_timestep(name, timestep, frame);
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;
   }
-  co_await parts_->context.catalog.try_catch_up(kFramePatience);
-  co_return co_await parts_->known_timestep(name, timestep);
+  if (frame) {
+    co_await parts_->context.catalog.try_catch_up(kFramePatience);
+  } else {
+    co_await parts_->context.catalog.catch_up_unless_down();
+  }
+  co_return co_await parts_->known_timestep(name, timestep, frame);
 }
 
 size_t Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
@@ -188,6 +243,7 @@ Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   co_await save_blocks(parts_->context, parts_->layouts, target, path.block, path.last.value_or(path.block),
                        std::move(upload));
+  co_await parts_->read_summaries_if_complete(target.key());
 }
 
 Async<std::string> Keeper::read_block(BlockPath path) {
@@ -221,7 +277,9 @@ Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
 
 Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
   auto commit = parse_wire<wire::IngestCommit>(body, "body");
+  const TimestepKey key{commit.dataset_id(), commit.timestep()};
   const wire::IngestReceipt receipt = co_await dlvr::commit_ingest(parts_->context, std::move(commit), permit);
+  co_await parts_->read_summaries_if_complete(key);
   co_return receipt.SerializeAsString();
 }
 

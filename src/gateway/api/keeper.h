@@ -39,6 +39,11 @@ struct SavedBlocks {
   std::vector<BlockId> lacking_copies;  // Of those, if asked for.
 };
 
+struct FrameLimit {
+  Time arrived;
+  int limit_ms = 0;
+};
+
 class Keeper {
  public:
   // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
@@ -48,8 +53,9 @@ class Keeper {
 
   // These two do no I/O when warm.
   Async<Permit> authenticate(std::string token);
-  // Without a timestep, the first that is ready. A stalled catalog does not make its refusal late.
-  Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep);
+  // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
+  Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
+                                      std::optional<FrameLimit> frame = std::nullopt);
   // How many bytes of that timestep's summaries are still to come from the catalog. It sends for them.
   size_t fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 

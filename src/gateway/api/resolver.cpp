@@ -46,9 +46,14 @@ ParsedRequest::ParsedRequest(Json request) : dataset(JsonField(request)["dataset
   }
 }
 
-Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest request, double link_bytes_per_s) {
-  require_time_for(keeper_.fetch_summaries(request.dataset, request.timestep), link_bytes_per_s, request);
-  ReadyTimestep ready = co_await keeper_.ready_timestep(request.dataset, request.timestep);
+Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest request,
+                                         std::optional<double> link_bytes_per_s) {
+  std::optional<FrameLimit> frame;
+  if (link_bytes_per_s) {
+    require_time_for(keeper_.fetch_summaries(request.dataset, request.timestep), *link_bytes_per_s, request);
+    frame = {Clock::now(), static_cast<int>(limit_ms_of(request))};
+  }
+  ReadyTimestep ready = co_await keeper_.ready_timestep(request.dataset, request.timestep, frame);
   if (!request.expansion) {
     request.unexpanded["timestep"] = ready.facts->key.timestep;
     std::shared_ptr<const ValueHistogram> values;

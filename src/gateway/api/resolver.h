@@ -2,7 +2,6 @@
 
 #include <boost/asio/thread_pool.hpp>
 
-#include <cmath>
 #include <map>
 
 #include "common/net/async.h"
@@ -36,8 +35,10 @@ class Resolver {
   Resolver(Keeper& keeper, asio::thread_pool& workers, UserThreads& threads)
       : keeper_(keeper), workers_(workers), threads_(threads) {}
 
-  // Throws the Fault to refuse it with, at once if its timestep's summaries would take too long over this link.
-  Async<ResolvedRequest> resolve(std::string sharer, ParsedRequest request, double link_bytes_per_s = INFINITY);
+  // Throws the Fault to refuse it with. For a frame, which has this link, that is at once if its timestep's summaries
+  // would take too long, or do not come.
+  Async<ResolvedRequest> resolve(std::string sharer, ParsedRequest request,
+                                 std::optional<double> link_bytes_per_s = std::nullopt);
 
   Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
 

@@ -18,23 +18,21 @@ constexpr Duration kLookAgain = 100ms;
 
 ReplicaWriter::ReplicaWriter(Context& context, wire::PutBlocks put, Attachment voxels, const Replicas& wished,
                              uint64_t seed)
-    : context_(context),
-      put_(std::move(put)),
-      voxels_(std::move(voxels)),
-      wished_(wished),
-      seed_(seed),
-      deadline_(Clock::now() + transfer_time(voxels_.size())) {}
+    : context_(context), put_(std::move(put)), voxels_(std::move(voxels)), wished_(wished), seed_(seed) {}
 
 Async<Replicas> ReplicaWriter::spread() {
+  moved_ = Clock::now();
   for (Time hope_ends = Clock::now() + kReturnPatience;;) {
     const Time now = Clock::now();
-    if (now >= deadline_) throw too_few_holders();
     note_progress(now);
+    if (now >= moved_ + transfer_time(voxels_.size())) throw too_few_holders();
     if (const std::optional<Replicas> replicas = usable_replicas(wished_, stored_, seed_)) co_return *replicas;
     if (const std::optional<Replicas> replicas = usable_replicas(wished_, promising(now), seed_)) {
       for (const HolderId holder : *replicas) start(holder, now);
     } else if (now >= hope_ends && std::ranges::none_of(puts_, [](auto& put) { return put.second.is_under_way(); })) {
       throw too_few_holders();
+    } else {
+      context_.roster.recheck_room(voxels_.size());
     }
     co_await changed_.wait(now + kLookAgain);
   }
@@ -45,13 +43,15 @@ void ReplicaWriter::reject(HolderId holder) {
   puts_[holder] = {Put::failed, Clock::now()};
 }
 
-// Time spent behind frames on this gateway's link is not the holder's fault.
+// Time spent behind frames on this gateway's link, or behind other puts that the holder is answering, is not its fault.
 void ReplicaWriter::note_progress(Time now) {
   for (auto& [holder, put] : puts_) {
     const Roster::Member& member = *context_.roster.find(holder);
     if (!put.is_under_way() || !member.is_live() || !member.link->connection) continue;
     const size_t unsent_bytes = member.link->connection->unsent_bytes(Lane::bulk);
     if (unsent_bytes < std::exchange(put.unsent_bytes, unsent_bytes)) put.since = now;
+    put.since = std::max(put.since, member.link->connection->bulk_heard());
+    if (put.since > put.began) moved_ = std::max(moved_, put.since);
   }
 }
 
@@ -79,7 +79,7 @@ void ReplicaWriter::start(HolderId holder, Time now) {
   const auto [put, first] = puts_.try_emplace(holder);
   if (!first && put->second.state != Put::failed) return;
   if (!first) --retries_left_;
-  put->second = {Put::under_way, now};
+  put->second = {Put::under_way, now, now};
   spawn(context_.node.loop(), send(shared_from_this(), holder));
 }
 

@@ -22,7 +22,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
  private:
   struct Put {
     enum State { under_way, stored, failed } state = under_way;
-    Time since;  // Of a put under way: when bytes for its holder last left.
+    Time since;  // Of a put under way: when bulk last left for its holder, or came from it.
+    Time began;
     size_t unsent_bytes = 0;
     bool is_under_way() const { return state == under_way; }
   };
@@ -37,7 +38,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Attachment voxels_;
   Replicas wished_;
   uint64_t seed_;
-  Time deadline_;
+  Time moved_;  // When any of its puts last did.
   std::map<HolderId, Put> puts_;
   std::vector<Candidate> stored_;
   int retries_left_ = kCopies;

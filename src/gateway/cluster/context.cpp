@@ -11,10 +11,11 @@ namespace dlvr {
 
 constexpr Duration kGrantReuse = std::chrono::minutes(1);
 
-Context::Context(Node& node, asio::thread_pool& workers)
+Context::Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_pool& workers)
     : node(node),
       workers(workers),
-      etcd(node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir), node.link(), workers),
+      etcd(node.config().catalog.endpoints, CredentialFiles::of_catalog(node.config().keys_dir), node.link(),
+           prompt_workers),
       catalog(node.loop(), etcd),
       members(node.loop(), catalog, node.config().catalog.endpoints,
               CredentialFiles::of_catalog(node.config().keys_dir), node.link()),

@@ -15,7 +15,8 @@ namespace dlvr {
 
 // What all parts of the keeper work with.
 struct Context {
-  Context(Node& node, asio::thread_pool& workers);
+  // Frames can wait for `prompt_workers`, so long jobs go to `workers`.
+  Context(Node& node, asio::thread_pool& prompt_workers, asio::thread_pool& workers);
 
   // Catches up with the catalog before it throws a not_found Fault.
   Async<DatasetPtr> find_dataset(std::string name);

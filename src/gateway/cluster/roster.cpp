@@ -17,6 +17,7 @@ constexpr Duration kAnswerTimeout = 10s;
 constexpr Duration kDialPatience = 3s;
 constexpr Duration kReturnPatience = 2s;  // A holder that is back may not have been dialled again yet.
 constexpr Duration kRoomPollInterval = 20s;
+constexpr Duration kRoomRecheckInterval = 500ms;
 constexpr Duration kReplacedPollInterval = 500ms;
 constexpr size_t kMaxAddressLength = 300;
 
@@ -74,6 +75,11 @@ const Roster::Member* Roster::find(HolderId id) const {
   return found == members_.end() ? nullptr : &found->second;
 }
 
+Time Roster::bulk_heard(HolderId id) const {
+  const Member* member = find(id);
+  return member && member->link->connection ? member->link->connection->bulk_heard() : Time();
+}
+
 wire::Source Roster::source(HolderId id) const {
   wire::Source source;
   source.set_name(members_.at(id).link->name);
@@ -114,7 +120,17 @@ Async<std::vector<Candidate>> Roster::await_candidates(uint64_t bytes) {
     std::vector<Candidate> found = candidates(bytes);
     if (spans_three_groups(found)) co_return found;
     if (Clock::now() >= deadline) throw too_few_holders();
-    co_await changed_.wait(deadline);
+    recheck_room(bytes);
+    co_await changed_.wait(std::min(deadline, Clock::now() + kRoomRecheckInterval));
+  }
+}
+
+void Roster::recheck_room(uint64_t bytes) {
+  const Time now = Clock::now();
+  for (auto& [id, member] : members_) {
+    if (member.room_bytes.value_or(UINT64_MAX) >= bytes || now < member.room_rechecked + kRoomRecheckInterval) continue;
+    member.room_rechecked = now;
+    spawn(node_.loop(), ask_room(id));
   }
 }
 

@@ -26,6 +26,7 @@ class Roster {
     uint64_t used_bytes = 0, region_bytes = 0;  // The first includes the second.
     std::map<DatasetId, uint64_t> dataset_bytes;
     std::optional<uint64_t> cache_bytes;
+    Time room_rechecked;
     bool had_failed = false;
     Time failure_changed = Clock::now();  // When has_failed() last did.
 
@@ -51,18 +52,28 @@ class Roster {
   std::vector<Candidate> candidates(uint64_t bytes) const;
   // The same, but they span three groups. Waits a moment for that, and then throws too_few_holders().
   Async<std::vector<Candidate>> await_candidates(uint64_t bytes);
+  // Asks those again that last had no room for `bytes`, since another gateway may have had them drop blocks.
+  void recheck_room(uint64_t bytes);
   void note_room(HolderId id, uint64_t room_bytes) { members_.at(id).room_bytes = room_bytes; }
 
   // Is notified when a holder connects, or its liveness changes.
   Signal& changed() { return changed_; }
 
-  // Connection::call on a holder. Waits for one that is still being dialled, and gives up as soon as it has failed.
+  // When bulk last came from the holder.
+  Time bulk_heard(HolderId id) const;
+
+  // Connection::call on a holder, or on the bulk lane Connection::transfer. Waits for one that is still being dialled,
+  // and gives up as soon as it has failed.
   template <class Reply, class Request>
   Async<Parcel<Reply>> call(HolderId id, Request request, Lane lane, Duration timeout, Attachment attachment = {}) {
     const auto reply = std::make_shared<Parcel<Reply>>();
     const auto owned = std::make_shared<const Request>(std::move(request));
     const Exchange exchange = [reply, owned, lane, timeout, attachment](ConnectionPtr connection) -> Async<> {
-      *reply = co_await connection->call<Reply>(*owned, lane, timeout, attachment);
+      if (lane == Lane::bulk) {
+        *reply = co_await connection->transfer<Reply>(*owned, timeout, attachment);
+      } else {
+        *reply = co_await connection->call<Reply>(*owned, lane, timeout, attachment);
+      }
     };
     co_await while_up(id, exchange, timeout);
     co_return std::move(*reply);

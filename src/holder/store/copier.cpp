@@ -16,7 +16,7 @@ namespace {
 constexpr uint64_t kBytesInFlight = 64 << 20;
 constexpr uint64_t kMostCallsInFlight = 256;  // Small reads mostly wait, on sources that are busy.
 
-// A source puts frames first, on its processor and its link, so only a very slow one is given up.
+// A source puts frames first, on its processor and its link, so it may be silent for this long.
 Duration patience_for(uint64_t bytes) { return from_seconds(15 + bytes / 500e3); }
 
 // An upper bound, for any block of the dataset.
@@ -203,7 +203,7 @@ template <class Reply>
 Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes) {
   try {
     const ConnectionPtr connection = co_await endpoint_.dial_shared(source.address(), Role::holder, source.name());
-    co_return co_await connection->call<Reply>(request, Lane::bulk, patience_for(bytes));
+    co_return co_await connection->transfer<Reply>(request, patience_for(bytes));
   } catch (const Fault& fault) {
     spdlog::info("could not copy from {}: {}", source.name(), fault.what());
     co_return std::nullopt;

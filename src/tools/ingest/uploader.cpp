@@ -73,8 +73,10 @@ void Uploader::begin_round(Timestep& timestep) {
       if (may_compare) compare_saved(timestep, plan);
       continue;
     }
-    const bool was_fruitful = wanted.size() < std::exchange(timestep.unsaved_at_last_round, wanted.size());
-    timestep.fruitless_rounds = was_fruitful ? 0 : timestep.fruitless_rounds + 1;
+    // To rule out a holder is progress too, and there are only so many.
+    const bool saved_some = wanted.size() < std::exchange(timestep.unsaved_at_last_round, wanted.size());
+    const bool ruled_out = timestep.avoid.size() > std::exchange(timestep.avoided_at_last_round, timestep.avoid.size());
+    timestep.fruitless_rounds = saved_some || ruled_out ? 0 : timestep.fruitless_rounds + 1;
     if (timestep.fruitless_rounds == kMostFruitlessRounds) {
       throw Fault(FaultKind::unavailable, "not_saved",
                   fmt::format("{} blocks of timestep {} could not be put on three holders. Check that this machine "

@@ -51,7 +51,7 @@ class Uploader {
     std::set<BlockId> unsaved;   // Or short of copies.
     std::set<BlockId> compared;  // With the source.
     std::set<HolderId> avoid;
-    size_t unsaved_at_last_round = SIZE_MAX;
+    size_t unsaved_at_last_round = SIZE_MAX, avoided_at_last_round = 0;
     int fruitless_rounds = 0;
     bool is_sending = false;
     bool awaits_comparing = false;

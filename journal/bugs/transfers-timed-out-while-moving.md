@@ -1,0 +1,17 @@
+# Transfers on a shared slow link timed out while their bytes moved
+
+**Found by** the storage tester and the clients' tester, both models.
+
+**How it showed.** With holders on 5 Mbit/s a region was never built. In 0.2.0 an upload through a gateway on 100 Mbit/s was refused, and stored up to 12 copies of a block.
+
+**Cause.** Each call was given a time for its own bytes, as if it had the link alone. Calls that shared one timed out together, and were sent again while the first bytes still flowed.
+
+**Fix.** Pacing uploads by the gateway's link had already cured the second. For the whole kind, `Connection::transfer` times out only after a spell in which no bulk
+arrives, and none leaves ahead of the request. Every bulk call of a gateway uses it, as do copies between holders. A put's substitute waits while its holder is answering other puts.
+Loans keep a fixed time, since their frame has one.
+
+**Cost.** A call that hangs is found out later while other bulk keeps coming from the same holder.
+
+**Tests.** `ATransferOutlastsItsPatienceWhileItsBytesMove`, `ATransferThatGetsNoAnswerTimesOutThoughOtherLanesAreBusy`
+
+**Not chosen.** To count all bytes that leave would let a holder with a hung disk take puts for ever.

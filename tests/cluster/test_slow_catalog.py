@@ -1,0 +1,82 @@
+"""A catalog whose answers are slow in coming is waited for, and a frame does not wait for one that is silent."""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import json
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness import StartCluster, wait_for
+from member_proxy import Relay, proxies_for
+from uploads import Noise
+
+
+def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(holders=3)
+    np.save(tmp_path / "a.npy", np.random.default_rng(1).random((1, 1024, 1024), np.float32))
+    cluster.run("ingest", "--dataset", "d", "--block", 16, "--wait", 0, tmp_path / "a.npy")
+    cluster.down()
+    cluster.up("--gateway-mbit", 2)
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"], "a megabyte of summaries", 120)
+
+
+def test_a_change_that_takes_seconds_to_arrive_is_not_begun_again(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def dripping(lines: Iterable[bytes]) -> Iterator[bytes]:
+        for line in lines:
+            pieces = 100 if base64.b64encode(b"dlvr/1/live/directory/dataset/") in line else 1
+            for n in range(pieces):
+                yield line[n * len(line) // pieces : (n + 1) * len(line) // pieces]
+                time.sleep(0.05 * (pieces > 1))
+
+    stream = Relay.stream
+    monkeypatch.setattr(Relay, "stream", lambda relay, lines: stream(relay, dripping(lines)))
+    cluster = start_cluster(holders=3, gateways=2)
+    with proxies_for(cluster, cluster.gateways[1], cluster.catalog):
+        Noise(cluster, name="new")
+        assert cluster.call("GET", "/v1/datasets/new", gateway=1).status == 200
+
+
+def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    with contextlib.ExitStack() as stalls:
+        for member in cluster.catalog:
+            member.pause()
+            stalls.callback(member.resume)
+        # The first may still meet an answer that the catalog had sent before it stalled.
+        for _ in range(2):
+            began = time.monotonic()
+            refusal = cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 4000}).json()
+            assert refusal["reason"] == "no_time"
+        assert time.monotonic() - began < 2
+    again = noise.request() | {"limit_ms": refusal["retry_limit_ms"]}
+    assert cluster.call("POST", "/v1/frames", again).status == 200
+
+
+def test_a_new_gateways_frame_waits_for_no_other_dataset(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster(holders=3)
+    datasets = [Noise(cluster, side=1, name=name).put_all() for name in "ab"]
+    ids = {noise: cluster.call("GET", f"/v1/datasets/{noise.name}").json()["id"] for noise in datasets}
+    stuck, wanted = sorted(datasets, key=ids.get)  # In the order in which they are loaded.
+    relay = Relay.relay
+
+    def fail_one_dataset(self: Relay, body: bytes, is_read: bool) -> None:
+        keys = [step["request_range"]["key"] for step in json.loads(body)["success"]] if is_read else []
+        if any(ids[stuck].encode() in base64.b64decode(key) for key in keys):
+            return self.answer(503, b"")
+        relay(self, body, is_read)
+
+    monkeypatch.setattr(Relay, "relay", fail_one_dataset)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog):
+        request = {"dataset": wanted.name, "width": 32, "limit_ms": 20_000}
+        assert cluster.call("POST", "/v1/frames", request).status == 200
