@@ -7,8 +7,10 @@
 namespace dlvr {
 namespace {
 
-// Protobuf's tag for a fixed64 with the highest field number, so a message still parses with its checksum on.
-constexpr std::string_view kTag = "\xF9\xFF\xFF\xFF\x0F";
+// Protobuf's tag for a fixed64 with a high field number, so a message still parses with its checksum on. It is a byte
+// longer than it need be: a gateway of 0.2.0 that changes a record keeps the stale checksum as an unknown field, but
+// writes the tag without that byte, and the record then counts as having no checksum.
+constexpr std::string_view kTag("\xF9\xFF\xFF\xFF\x00", 5);
 constexpr size_t kTrailerBytes = kTag.size() + sizeof(uint64_t);
 
 std::string trailer_for(const std::string& key, std::string_view content) {

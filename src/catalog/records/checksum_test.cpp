@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "common/protocol/catalog.pb.h"
+
 namespace dlvr {
 namespace {
 
@@ -19,6 +21,19 @@ TEST(RecordChecksum, NoFlippedBitAndNoOtherKeyPassesForIntact) {
     remove_checksum(value);
     EXPECT_EQ(value, content);
   }
+}
+
+TEST(RecordChecksum, ARecordThatAnEarlierReleaseHasChangedIsNotDamaged) {
+  record::Fence fence;
+  fence.set_round(1);
+  std::string value = fence.SerializeAsString();
+  append_checksum("fence", value);
+  ASSERT_TRUE(fence.ParseFromString(value));
+  fence.set_round(2);
+  value = fence.SerializeAsString();
+  EXPECT_EQ(integrity_of("fence", value), Integrity::unchecked);
+  append_checksum("fence", value);
+  EXPECT_EQ(integrity_of("fence", value), Integrity::intact);
 }
 
 TEST(RecordChecksum, AValueWithoutOneStaysAsItIs) {
