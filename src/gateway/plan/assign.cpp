@@ -93,11 +93,11 @@ const Replicas& Assigner::replicas(const RankedView::Entry& entry) const {
   return (*timestep_.replicas)[ranked_view_.ranking()[entry.rank].id];
 }
 
-std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest) const {
+std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking) const {
   std::vector<Drawer> found;
   std::vector<bool> is_found(holders_.size());
   const auto add = [&](HolderId holder, Level region) {
-    if (!may_draw(holder) || is_found[holder]) return;
+    if (!may_draw(holder) || is_found[holder] || std::ranges::count(lacking, Drawer{holder, region}) > 0) return;
     is_found[holder] = true;
     found.push_back({holder, region});
   };

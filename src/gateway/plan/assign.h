@@ -30,6 +30,8 @@ constexpr bool is_blendable(Priority priority) {
 struct Drawer {
   HolderId holder = 0;
   Level region = 0;  // As in Task.
+
+  bool operator==(const Drawer&) const = default;
 };
 
 struct Share {
@@ -72,8 +74,8 @@ class Assigner {
     return estimate.pixels * (*rates_)[estimate.finest].bytes_per_pixel.factor();
   }
 
-  // The holders that have not failed and have all of the piece at this level.
-  std::vector<Drawer> candidates(const Piece& piece, Level finest) const;
+  // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
+  std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
   // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.
   bool is_lost(const Piece& piece) const;
   const Replicas& replicas(const RankedView::Entry& entry) const;

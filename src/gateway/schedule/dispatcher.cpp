@@ -76,6 +76,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
                          task.effort, task.bytes, is_early});
     expect_bytes(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
+    attempts_.back().region = task.region;
     fleet_.loop.open();
     ordered_[task.priority == Priority::urgent] += task.effort;
     out_[task.priority == Priority::urgent] += task.effort;
@@ -124,9 +125,7 @@ StripeMask Dispatcher::unclaimed(DrawingId id) const {
 
 std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
   const Drawing& drawing = drawings_[id];
-  std::vector<Drawer> found = assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest);
-  std::erase_if(found, [&](const Drawer& one) { return std::ranges::count(drawing.lacking, one.holder) > 0; });
-  return found;
+  return assigner_.candidates(drawing.estimate.piece, drawing.estimate.finest, drawing.lacking);
 }
 
 std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
@@ -163,9 +162,10 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, attempt.is_early});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
-    // It does not say which copy it lacks, so only a single block can be named.
-    if (drawing.estimate.piece.size() == 1) drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
-    drawing.lacking.push_back(holder);
+    // It does not say which copy it lacks, so only a single block can be named. A region is only a cache.
+    if (drawing.estimate.piece.size() == 1 && attempt.region == 0)
+      drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    drawing.lacking.push_back({holder, attempt.region});
     end(attempt);
   }
   cancel_needless(drawing);

@@ -33,7 +33,7 @@ struct Drawing {
   StripeMask done = 0;
   std::vector<PackedPart> parts;  // No stripe is in two.
   std::vector<TaskId> tasks;
-  std::vector<HolderId> lacking;  // Those whose copy is absent or damaged.
+  std::vector<Drawer> lacking;  // The copies that are absent or damaged.
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
 
@@ -53,6 +53,7 @@ struct Attempt {
   bool is_early = false;  // It is due before the frame's time is up.
   double effort_seen = 0, bytes_seen = 0;
   bool borrows = false;
+  Level region = 0;  // As in Task.
 };
 
 // The effort that a gateway has ordered.

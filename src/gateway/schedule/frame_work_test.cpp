@@ -227,6 +227,17 @@ TEST_F(HolderFaults, ARegionStandsInForThreeDeadHolders) {
   }
 }
 
+TEST_F(HolderFaults, AHolderThatHasLostARegionStillDrawsItsOwnBlocks) {
+  for (HolderId holder = 0; holder < kTestHolders; ++holder)
+    scheduler.fleet().add_region(timestep.facts->region(3, 0), holder);
+  request(1);
+  run_to_end([](const SentTask& task) { return task.task.region ? ResultKind::absent : ResultKind::drawn; });
+  for (const Received& received : delivered) {
+    EXPECT_THAT(received.manifest.levels, Each(Ne(kMissing)));
+    EXPECT_THAT(received.manifest.events, testing::IsEmpty());
+  }
+}
+
 TEST_F(HolderFaults, DeclinedWorkFallsBackWithTrueEventsAfterALimitedNumberOfTries) {
   request(1);
   const auto is_declined = [](const SentTask& task) { return task.holder <= 2 && task.finest() == 0; };
