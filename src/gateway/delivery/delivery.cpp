@@ -2,6 +2,7 @@
 #include "gateway/delivery/delivery.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -40,6 +41,8 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
   Frame& frame = frames_.at(id);
   frame.shot.blocks = ranking.size();
   frame.shot.lost_blocks = lost_blocks;
+  frame.shot.tinted = std::transform_reduce(ranking.begin(), ranking.end(), 0.0, std::plus(),
+                                            [](const RankedBlock& block) { return block.pixels; });
   frame.bytes = sizes_.floor_bytes(frame.shot);
   std::vector<std::pair<Outlet::Ticket, Duration>> promises;
   for (const auto& [other_id, other] : frames_) {

@@ -35,10 +35,11 @@ class DeliveryTest : public testing::Test {
 
   FrameId ask(StreamId stream, Duration limit = 2s, int side = 1000) {
     streams.push_back(stream);
-    const FrameRequest request{.limit_ms = static_cast<int>(limit / 1ms),
+    const FrameRequest request{.timestep = timestep,
+                               .limit_ms = static_cast<int>(limit / 1ms),
                                .view = {.width = side, .height = side, .camera = camera}};
     delivery.add(streams.size() - 1, stream, request, true, now, now);
-    lacking = delivery.admit(streams.size() - 1, {}, lost_blocks, 100ms, now);
+    lacking = delivery.admit(streams.size() - 1, ranking, lost_blocks, 100ms, now);
     return streams.size() - 1;
   }
 
@@ -69,6 +70,8 @@ class DeliveryTest : public testing::Test {
   std::deque<Link> links;
   std::vector<StreamId> streams;  // By frame.
   Camera camera{.position = {{0, 0, 10}}};
+  uint32_t timestep = 0;
+  Ranking ranking;
   size_t lost_blocks = 0;
   Duration lacking{};
 };
@@ -325,6 +328,24 @@ TEST_F(DeliveryTest, OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse)
   EXPECT_TRUE(delivery.hold(frames[0], 3 * kLarge));
   delivery.release(frames[0]);
   EXPECT_TRUE(delivery.hold(frames[2], kLarge));
+}
+
+TEST_F(DeliveryTest, APlainFloorSaysNothingOfAnotherTimestepOrOfACloserView) {
+  const StreamId stream = open(kFiveMbit);
+  const auto fits_a_short_limit = [&] {
+    delivery.release(ask(stream, 500ms));
+    return lacking <= 0s;
+  };
+  ranking = {{.pixels = 1e4}};
+  const FrameId plain = ask(stream, 3s);
+  make(plain, preview, 20'000);
+  delivery.release(plain);
+  EXPECT_TRUE(fits_a_short_limit());
+  timestep = 1;
+  EXPECT_FALSE(fits_a_short_limit());
+  timestep = 0;
+  ranking = {{.pixels = 1e6}};
+  EXPECT_FALSE(fits_a_short_limit());
 }
 
 TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierFloorsWereSmall) {

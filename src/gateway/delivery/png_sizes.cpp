@@ -11,7 +11,8 @@ namespace {
 constexpr double kFloorBytesPerPixel = 1, kMostBytesPerPixel = 3.02;
 constexpr double kManifestBytesPerBlock = 8, kEventBytesPerBlock = 8, kOtherBytes = 4096;
 
-// How much larger than the largest so far a floor of one look can be: from nearly the same place, and from anywhere.
+// How much larger than the largest so far a floor of one look and one timestep can be: from nearly the same place, and
+// from anywhere, if its blocks cover no more pixels. Another timestep's says only how large it may be at least.
 constexpr double kNearGrowth = 1.1, kFarGrowth = 2;
 // Nearly the same place, as a share of the distance to the target.
 constexpr double kNearShare = 0.2;
@@ -33,6 +34,8 @@ Shot::Shot(const FrameRequest& request)
     : camera(request.view.camera), pixels(1.0 * request.view.width * request.view.height) {
   const auto mix = [this](const auto&... values) { (boost::hash_combine(look, values), ...); };
   const View& view = request.view;
+  boost::hash_combine(voxels, request.timestep);
+  boost::hash_combine(voxels, request.data);
   mix(request.dataset, view.width, view.height, view.transfer.unit_length);
   for (const TransferPoint& point : view.transfer.points) mix(point.value, point.colour, point.opacity);
   for (int axis = 0; view.clip && axis < 3; ++axis) mix(view.clip->min[axis], view.clip->max[axis]);
@@ -41,23 +44,25 @@ Shot::Shot(const FrameRequest& request)
 size_t Shot::most_bytes() const { return bytes_at(*this, kMostBytesPerPixel); }
 
 size_t PngSizes::floor_bytes(const Shot& shot) const {
-  double near = 0, anywhere = 0;
-  for (const Sample& sample : samples_) {
-    if (sample.look != shot.look) continue;
-    const size_t newly_lost = shot.lost_blocks - std::min(shot.lost_blocks, sample.lost_blocks);
-    const double sample_bytes = sample.bytes + kEventBytesPerBlock * newly_lost;
-    anywhere = std::max(anywhere, sample_bytes);
-    if (near == 0 && is_near(shot.camera, sample.camera)) near = sample_bytes;
+  double near = 0, largest = 0, most = 0;
+  for (const auto& [earlier, earlier_bytes] : samples_) {
+    if (earlier.look != shot.look) continue;
+    const size_t newly_lost = shot.lost_blocks - std::min(shot.lost_blocks, earlier.lost_blocks);
+    const double bytes = earlier_bytes + kEventBytesPerBlock * newly_lost;
+    largest = std::max(largest, bytes);
+    if (earlier.voxels != shot.voxels) continue;
+    const double grown = bytes * std::max(shot.tinted / std::max(earlier.tinted, 1.0), 1.0);
+    most = std::max(most, kFarGrowth * grown);
+    if (near == 0 && is_near(shot.camera, earlier.camera)) near = grown;
   }
   const double unknown = bytes_at(shot, kFloorBytesPerPixel);
-  const double bytes = near > 0       ? kNearGrowth * near
-                       : anywhere > 0 ? std::clamp(unknown, kNearGrowth * anywhere, kFarGrowth * anywhere)
-                                      : unknown;
+  const double bytes =
+      near > 0 ? kNearGrowth * near : std::max(kNearGrowth * largest, most > 0 ? std::min(unknown, most) : unknown);
   return std::min<size_t>(bytes, shot.most_bytes());
 }
 
 void PngSizes::note_floor(const Shot& shot, size_t bytes) {
-  samples_.push_front({shot.look, shot.camera, bytes, shot.lost_blocks});
+  samples_.push_front({shot, bytes});
   if (samples_.size() > kSamples) samples_.pop_back();
 }
 

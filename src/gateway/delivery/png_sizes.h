@@ -14,9 +14,11 @@ struct Shot {
   // No picture of it is larger.
   size_t most_bytes() const;
 
-  size_t look = 0;  // A hash of all but the timestep and the camera's place and direction.
+  size_t look = 0;    // A hash of all but the timestep and the camera's place and direction.
+  size_t voxels = 0;  // A hash of the timestep and its content.
   Camera camera;
   double pixels = 0;
+  double tinted = 0;       // The pixels of all its blocks together, once it has been ranked.
   size_t blocks = 0;       // In its manifest, once it has been ranked.
   size_t lost_blocks = 0;  // Of those. Each is in three events too.
 };
@@ -29,9 +31,8 @@ class PngSizes {
 
  private:
   struct Sample {
-    size_t look = 0;
-    Camera camera;
-    size_t bytes = 0, lost_blocks = 0;
+    Shot shot;
+    size_t bytes = 0;
   };
 
   std::deque<Sample> samples_;  // The newest first.
