@@ -16,7 +16,9 @@ from browser import Browser
 from harness import Cluster, StartCluster, wait_for
 
 BLOCK_PORTS = 32  # As in src/tools/launch/ports.cpp.
-BUG = re.compile(r"^bug: .*|stopping on a bug.*|^terminate called.*|\w+Sanitizer: .*|: runtime error: .*", re.M)
+BUG = re.compile(
+    r"^bug: .*|(?:stopping|hanging up) on a bug.*|^terminate called.*|\w+Sanitizer: .*|: runtime error: .*", re.M
+)
 
 
 def _bugs_logged_by(cluster: Cluster) -> list[str]:

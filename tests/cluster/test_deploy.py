@@ -118,6 +118,15 @@ def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     assert site.draws()
 
 
+def test_a_shared_setting_reaches_every_node_or_is_refused(site: Site) -> None:
+    site.hosts.write_text("a.org oslo holder,gateway,catalog\n")
+    assert "cannot be shared" in site.keys("init", "--hosts", site.hosts, "--set", "listen=a:1", check=False).stderr
+    site.keys("init", "--hosts", site.hosts, "--set", 'revoked=["gw9"]', "--set", "data_dir=/srv/big")
+    for role in "holder", "gateway", "catalog":
+        config = tomllib.loads((site.secrets / "machines/a.org" / role / "node.toml").read_text())
+        assert (config["revoked"], config["data_dir"]) == (["gw9"], f"/srv/big/{role}")
+
+
 def test_a_list_as_an_editor_saves_it_gives_each_machine_only_its_own_secrets(site: Site) -> None:
     lines = ["# host group roles", "", *(f"c{n}.example.org\ts{n} gateway,catalog # fast" for n in range(5))]
     lines += [f"h{n}.example.org s{n % 6} holder holder.cache_mb={n + 1}" for n in range(95)]

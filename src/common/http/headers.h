@@ -7,6 +7,9 @@
 
 namespace dlvr {
 
+// Of a call's header, and likewise of a chunk's header or of the trailers.
+constexpr size_t kMaxHeaderBytes = 16 << 10;
+
 // From "Authorization: Bearer TOKEN", or else the last subprotocol that a browser offers. Throws if there is none.
 std::string token_of(std::string_view authorization, std::string_view subprotocols);
 

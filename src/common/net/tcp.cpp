@@ -22,12 +22,25 @@ Async<> accept_all(tcp::acceptor acceptor, std::function<Async<>(tcp::socket)> s
       spdlog::warn("cannot accept a connection: {}", error.message());
       co_await sleep_for(std::chrono::milliseconds(100));
     } else {
-      spawn(acceptor.get_executor(), serve(std::move(socket)));
+      spawn(acceptor.get_executor(), hang_up_on_bug(serve(std::move(socket)), [] {}));
     }
   }
 }
 
 }  // namespace
+
+Async<> hang_up_on_bug(Async<> work, std::function<void()> hang_up) {
+  try {
+    co_await std::move(work);
+  } catch (const Fault&) {
+    throw;
+  } catch (const boost::system::system_error&) {
+    throw;
+  } catch (const std::exception& error) {
+    spdlog::error("hanging up on a bug: {}", error.what());
+    hang_up();
+  }
+}
 
 std::string listen_tcp(asio::io_context& loop, const std::string& address, std::function<Async<>(tcp::socket)> serve) {
   HostPort where = HostPort::parse(address);

@@ -9,6 +9,9 @@
 
 namespace dlvr {
 
+// For work on one connection. An exception that would make spawn() stop the process is logged, and ends only that.
+Async<> hang_up_on_bug(Async<> work, std::function<void()> hang_up);
+
 // Spawns `serve` for each connection, for as long as the loop runs. Gives the address that it listens on, which tells
 // the port if 0 was asked for. Throws a Fault if it cannot listen there.
 std::string listen_tcp(asio::io_context& loop, const std::string& address,

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-dlvr_folder(node USES net LINKS tomlplusplus::tomlplusplus)
+dlvr_folder(node USES net http LINKS tomlplusplus::tomlplusplus)

@@ -1,6 +1,7 @@
 #include "common/node/process.h"
 
 #include <fcntl.h>
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -31,12 +32,18 @@ spdlog::sink_ptr log_sink(Role role) {
   return std::make_shared<spdlog::sinks::stderr_sink_mt>();
 }
 
+// Protobuf would write to standard error by itself, for each malformed message that anybody sends.
+void log_for_protobuf(google::protobuf::LogLevel level, const char* /*file*/, int /*line*/, const std::string& text) {
+  spdlog::log(level == google::protobuf::LOGLEVEL_FATAL ? spdlog::level::critical : spdlog::level::debug, "{}", text);
+}
+
 }  // namespace
 
 void become_node(const NodeConfig& config) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(config.name, log_sink(config.role)));
   spdlog::set_pattern("%Y-%m-%dT%T.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(config.log_level));
+  google::protobuf::SetLogHandler(log_for_protobuf);
 
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);

@@ -5,6 +5,7 @@
 #include <boost/beast/http.hpp>
 
 #include "common/base/fault.h"
+#include "common/http/call_reader.h"
 #include "common/net/tcp.h"
 
 namespace dlvr {
@@ -15,18 +16,31 @@ namespace http = beast::http;
 using Handler = std::function<StatusAnswer(const StatusRequest&)>;
 
 constexpr std::string_view kBearer = "Bearer ";
-constexpr size_t kMaxBodyBytes = 1024;
+constexpr size_t kMaxBodyBytes = 1024, kReadBytes = 4096;
 constexpr Duration kServeTimeout = std::chrono::seconds(10);
+
+Async<> read_call(beast::tcp_stream& stream, CallReader& reader) {
+  beast::flat_buffer buffer;
+  while (!reader.parser().is_done()) {
+    const bool had_header = reader.parser().is_header_done();
+    const size_t taken = reader.take({static_cast<const char*>(buffer.data().data()), buffer.size()});
+    buffer.consume(taken);
+    if (had_header != reader.parser().is_header_done()) reader.limit_body(kMaxBodyBytes);
+    if (taken == 0) buffer.commit(co_await stream.async_read_some(buffer.prepare(kReadBytes), asio::use_awaitable));
+  }
+}
 
 Async<> serve_one(asio::ip::tcp::socket socket, Handler handler) {
   beast::tcp_stream stream(std::move(socket));
   stream.expires_after(kServeTimeout);
-  beast::flat_buffer buffer;
-  http::request_parser<http::string_body> parser;
-  parser.body_limit(kMaxBodyBytes);
-  co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+  CallReader reader;
+  try {
+    co_await read_call(stream, reader);
+  } catch (const Fault&) {
+    co_return;  // Anybody on the machine can call, and must not be able to fill the log.
+  }
 
-  const auto& request = parser.get();
+  const auto& request = reader.call();
   const std::string authorization(request[http::field::authorization]);
   const std::string token = authorization.starts_with(kBearer) ? authorization.substr(kBearer.size()) : "";
   StatusAnswer answer = handler({std::string(request.target()), token, request.body()});

@@ -25,7 +25,7 @@ struct ApiContext {
 
 // The name under which threads and memory are shared out. Each connection of the cluster's own token counts as a user.
 inline std::string sharer_of(const Permit& permit, const void* connection) {
-  if (!permit.user().name.empty()) return permit.user().name;
+  if (!permit.token_hash().empty()) return permit.token_hash();
   return "#" + std::to_string(reinterpret_cast<uintptr_t>(connection));
 }
 

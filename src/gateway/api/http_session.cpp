@@ -1,13 +1,16 @@
 #include "gateway/api/http_session.h"
 
+#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/read_size.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <fmt/core.h>
 
 #include "common/base/huge_pages.h"
+#include "common/http/call_reader.h"
 #include "common/http/headers.h"
 #include "common/http/link_headers.h"
 #include "gateway/access/lease.h"
@@ -23,17 +26,6 @@ using http::field;
 constexpr size_t kReadBytes = 64 << 10;
 constexpr std::chrono::seconds kLongestLinger(60);
 
-// Malformed HTTP gets a refusal. A connection that merely ended gets nothing.
-Answer answer_to_read_error(const boost::system::system_error& failure) {
-  const auto error = failure.code();
-  const bool is_http = error.category() == make_error_code(http::error::bad_method).category();
-  if (!is_http || error == http::error::end_of_stream || error == http::error::partial_message) throw failure;
-  const bool too_large =
-      error == http::error::header_limit || error == http::error::body_limit || error == http::error::buffer_overflow;
-  return refusal_answer(too_large ? Fault(FaultKind::too_large, "too_large", error.message())
-                                  : Fault(FaultKind::bad_input, "bad_http", "malformed HTTP: " + error.message()));
-}
-
 // Closing with unread bytes would reset the connection, and many clients read nothing until they have sent all.
 Async<> linger(Caller& caller) {
   caller.socket().shutdown(asio::socket_base::shutdown_send);
@@ -48,23 +40,18 @@ Async<> linger(Caller& caller) {
 class Exchange {
  public:
   Exchange(ApiContext& api, std::shared_ptr<Caller> caller, boost::beast::flat_buffer& buffer)
-      : api_(api), caller_(std::move(caller)), buffer_(buffer) {
-    parser_.header_limit(kMaxHeaderBytes);
-    parser_.body_limit(UINT64_MAX);
-  }
+      : api_(api), caller_(std::move(caller)), buffer_(buffer) {}
 
   // Returns whether another call may follow.
   Async<bool> run() {
     std::optional<Answer> answer;
     try {
-      co_await http::async_read_header(caller_->stream(), buffer_, parser_, asio::use_awaitable);
+      while (!parser_.is_header_done()) co_await read_some();
       caller_->close_after(Duration::max());
       answer = co_await respond();
     } catch (const Fault& fault) {
-      std::string().swap(parser_.get().body());
+      std::string().swap(reader_.call().body());
       if (fault.reason != kCutOff) answer = refusal_answer(fault);
-    } catch (const boost::system::system_error& failure) {
-      answer = answer_to_read_error(failure);
     }
     if (!answer) co_return false;
 
@@ -77,9 +64,29 @@ class Exchange {
  private:
   std::string_view header(field name) const { return parser_.get()[name]; }
 
+  // Gives how many bytes of the call it has taken, which may be none.
+  Async<size_t> read_some() {
+    if (const size_t taken = take_buffered(); taken > 0) co_return taken;
+    const auto room = buffer_.prepare(boost::beast::read_size(buffer_, kReadBytes));
+    buffer_.commit(co_await asio::async_read(caller_->stream(), room, asio::transfer_at_least(1), asio::use_awaitable));
+    co_return take_buffered();
+  }
+
+  size_t take_buffered() {
+    const size_t taken = reader_.take({static_cast<const char*>(buffer_.data().data()), buffer_.size()});
+    buffer_.consume(taken);
+    return taken;
+  }
+
+  // The cluster's own token needs no lease, and this connection may be older than the gateway's retirement.
+  void require_service() const {
+    if (!api_.keeper.started()) throw Fault(FaultKind::unavailable, kCutOff, "this gateway has been retired");
+  }
+
   // Returns nothing after a WebSocket has come and gone.
   Async<std::optional<Answer>> respond() {
     Call call{api_, *caller_, Clock::now()};
+    require_service();
     check_origin();
     if (api_.connections > kMaxConnections) {
       throw Fault(FaultKind::over_limit, "gateway_full", "this gateway has too many connections: try another");
@@ -93,7 +100,7 @@ class Exchange {
     const auto stated = parser_.content_length();
     const auto stated_bytes = stated ? std::optional<uint64_t>(*stated) : std::nullopt;
     const size_t counted_bytes = route.body == Body::block ? 0 : std::min(stated_bytes.value_or(0), kMaxBodyBytes);
-    const std::optional<Fault> past_rate = co_await count_call(call.user(), counted_bytes);
+    const std::optional<Fault> past_rate = co_await count_call(permit_, counted_bytes);
     if (past_rate && route.answer) {  // A stream refuses its messages instead.
       if (counted_bytes > 0 && counted_bytes <= kMaxRequestBytes)
         co_await read_body(counted_bytes);  // To keep the line.
@@ -107,19 +114,20 @@ class Exchange {
     const size_t most_bytes = co_await admit_body(route, call, stated_bytes);
     if (route.body == Body::block) co_await call.begin_transfer(most_bytes);
     call.body = co_await read_body(most_bytes, call.transfer ? &*call.transfer : nullptr);
-    if (!call.transfer) api_.quotas.count_bytes(call.user().name, call.body.size() - counted_bytes, Clock::now());
+    if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
     co_await api_.keeper.confirm(permit_);
+    require_service();
     Answer answer = co_await route.answer(call);
     if (route.body != Body::block) transfer_ = std::move(call.transfer);
     if (!transfer_ && answer.content_type != "image/png") {
-      api_.quotas.count_bytes(call.user().name, answer.body.size(), Clock::now());
+      api_.quotas.count_bytes(permit_.token_hash(), answer.body.size(), Clock::now());
     }
     co_return answer;
   }
 
   // Gives the refusal, if the user is past a rate.
-  Async<std::optional<Fault>> count_call(const User& user, size_t bytes) {
-    const Quotas::Charge charge = api_.quotas.count_call(user.name, bytes, Clock::now());
+  Async<std::optional<Fault>> count_call(const Permit& permit, size_t bytes) {
+    const Quotas::Charge charge = api_.quotas.count_call(permit.token_hash(), bytes, Clock::now());
     if (charge.read_on_at > Clock::now()) co_await sleep_for(charge.read_on_at - Clock::now());
     co_return charge.refusal;
   }
@@ -145,10 +153,10 @@ class Exchange {
   Async<Permit> authorize(Rights needed) {
     Permit permit = co_await api_.keeper.authenticate(token());
     const User& user = permit.user();
-    caller_->belongs_to(user.name);
+    caller_->belongs_to(permit.token_hash());
     admitted_ = true;
     if (user.rights < needed) {
-      co_await count_call(user, 0);
+      co_await count_call(permit, 0);
       throw Fault(
           FaultKind::forbidden, "no_rights",
           fmt::format("this call needs {} rights, and the token has {}", to_string(needed), to_string(user.rights)));
@@ -166,8 +174,8 @@ class Exchange {
   }
 
   Async<std::string> read_body(size_t most_bytes, BlockTraffic::Transfer* transfer = nullptr) {
-    if (transfer) reserve_huge(parser_.get().body(), most_bytes);
-    parser_.body_limit(most_bytes);
+    if (transfer) reserve_huge(reader_.call().body(), most_bytes);
+    reader_.limit_body(most_bytes);
     if (!parser_.is_done() && boost::beast::iequals(header(field::expect), "100-continue")) {
       static constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       caller_->close_after(kStallTimeout);
@@ -177,12 +185,12 @@ class Exchange {
     while (!parser_.is_done()) {
       permit_.require();
       caller_->close_after(kStallTimeout);
-      const size_t bytes = co_await http::async_read_some(caller_->stream(), buffer_, parser_, asio::use_awaitable);
+      const size_t bytes = co_await read_some();
       caller_->close_after(Duration::max());
       if (transfer) co_await transfer->received(bytes);
     }
     caller_->close_after(Duration::max());
-    co_return std::move(parser_.get().body());
+    co_return std::move(reader_.call().body());
   }
 
   http::response<http::string_body> response_for(Answer& answer, bool keep_alive) const {
@@ -238,7 +246,8 @@ class Exchange {
   ApiContext& api_;
   std::shared_ptr<Caller> caller_;
   boost::beast::flat_buffer& buffer_;
-  http::request_parser<http::string_body> parser_;
+  CallReader reader_;
+  const CallReader::Parser& parser_ = reader_.parser();
   Permit permit_;
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
   bool from_gateway_page_ = false;

@@ -5,10 +5,10 @@
 #include <cstddef>
 
 #include "common/base/time.h"
+#include "common/http/headers.h"
 
 namespace dlvr {
 
-constexpr size_t kMaxHeaderBytes = 16 << 10;
 constexpr size_t kMaxRequestBytes = 256 << 10;  // One frame's request.
 constexpr size_t kMaxBodyBytes = 4 << 20;       // Any other body but a block.
 constexpr size_t kMaxBlockBytes = size_t{4} * 272 * 272 * 272;
@@ -26,7 +26,7 @@ constexpr Duration kLongestWaitForRoom = std::chrono::seconds(45);
 constexpr double kSlowestBlockBytesPerS = 64e3;
 constexpr Duration kSlowBlockPatience = std::chrono::seconds(10);
 
-// For each user, on each gateway.
+// For each token, on each gateway.
 constexpr int kMaxUserConnections = 128;
 constexpr int kMaxUserStreams = 16;  // WebSockets, and POSTs that wait for a frame.
 constexpr double kUserFramesPerS = 60, kUserCallsPerS = 1000;

@@ -4,6 +4,7 @@
 #include <boost/beast/core/buffers_cat.hpp>
 #include <boost/beast/websocket/teardown.hpp>
 
+#include <memory>
 #include <string_view>
 #include <utility>
 
@@ -15,37 +16,37 @@ class PaddedStream {
  public:
   using executor_type = typename Next::executor_type;
 
-  explicit PaddedStream(Next& next) : next_(next) {}
+  explicit PaddedStream(std::shared_ptr<Next> next) : next_(std::move(next)) {}
 
-  executor_type get_executor() { return next_.get_executor(); }
-  Next& next_layer() { return next_; }
+  executor_type get_executor() { return next_->get_executor(); }
+  Next& next_layer() { return *next_; }
 
   // Call it only between messages. `frames` must outlive the stream.
   void pad_next_write(std::string_view frames) { padding_ = frames; }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
-    next_.async_read_some(buffers, std::forward<Handler>(handler));
+    next_->async_read_some(buffers, std::forward<Handler>(handler));
   }
 
   // Writes all of it, so that padding never lands inside a control frame.
   template <typename Buffers, typename Handler>
   void async_write_some(const Buffers& buffers, Handler&& handler) {
     const std::string_view padding = std::exchange(padding_, {});
-    boost::asio::async_write(
-        next_, boost::beast::buffers_cat(boost::asio::buffer(padding), buffers),
-        [handler = std::forward<Handler>(handler), padding](boost::system::error_code error, size_t bytes) mutable {
-          std::move(handler)(error, bytes - std::min(bytes, padding.size()));
-        });
+    boost::asio::async_write(*next_, boost::beast::buffers_cat(boost::asio::buffer(padding), buffers),
+                             [handler = std::forward<Handler>(handler), padding, next = next_](
+                                 boost::system::error_code error, size_t bytes) mutable {
+                               std::move(handler)(error, bytes - std::min(bytes, padding.size()));
+                             });
   }
 
   template <typename Handler>
   friend void async_teardown(boost::beast::role_type role, PaddedStream& stream, Handler&& handler) {
-    async_teardown(role, stream.next_, std::forward<Handler>(handler));
+    async_teardown(role, *stream.next_, std::forward<Handler>(handler));
   }
 
  private:
-  Next& next_;
+  std::shared_ptr<Next> next_;  // A write keeps it alive, since nothing waits for Beast's idle ping.
   std::string_view padding_;
 };
 

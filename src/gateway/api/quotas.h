@@ -30,7 +30,8 @@ class Tally {
   size_t amount_ = 0;
 };
 
-// The per-user limits. Calls throw an over_limit Fault past their limit. The empty user has none.
+// The per-user limits. Calls throw an over_limit Fault past their limit. A user is the hash of a token, so what a
+// revoked token has open does not count against its successor. The empty user has no limits.
 class Quotas {
  public:
   [[nodiscard]] Tally open_connection(const std::string& user);

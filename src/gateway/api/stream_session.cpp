@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "common/net/tcp.h"
 #include "common/protocol/frame_json.h"
 #include "gateway/access/lease.h"
 #include "gateway/api/outbox.h"
@@ -23,15 +24,29 @@ constexpr size_t kMaxBacklog = 256;
 constexpr std::chrono::milliseconds kBacklogCheckPeriod(10);
 constexpr std::chrono::milliseconds kRevocationCheckPeriod(100);
 
+// Beast refuses a bad handshake in plain text.
+void refuse_in_json(websocket::response_type& response) {
+  const Fault fault(FaultKind::bad_input, "bad_handshake", response.body());
+  response.result(http::status::bad_request);
+  response.set(http::field::content_type, "application/json");
+  response.body() = dump(refusal_json(fault));
+  response.keep_alive(false);
+  response.prepare_payload();
+}
+
 class StreamSession final : public FrameSink, public std::enable_shared_from_this<StreamSession> {
  public:
   StreamSession(ApiContext& api, std::shared_ptr<Caller> caller, Permit permit)
-      : api_(api), caller_(std::move(caller)), socket_(caller_->stream()), permit_(std::move(permit)) {}
+      : api_(api),
+        caller_(std::move(caller)),
+        socket_(std::shared_ptr<Caller::Stream>(caller_, &caller_->stream())),
+        permit_(std::move(permit)) {}
 
   Async<> accept(const http::request<http::empty_body>& upgrade, const std::string& subprotocol) {
     socket_.set_option(websocket::stream_base::timeout{kStallTimeout, kIdleTimeout, true});
     socket_.set_option(websocket::stream_base::decorator([subprotocol](websocket::response_type& response) {
       response.set(http::field::server, "dlvr");
+      if (response.result() != http::status::switching_protocols) return refuse_in_json(response);
       if (!subprotocol.empty()) response.set(http::field::sec_websocket_protocol, subprotocol);
     }));
     socket_.auto_fragment(false);
@@ -46,13 +61,12 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       boost::beast::flat_buffer buffer;  // A string would be zeroed to the message's end before every read.
       co_await socket_.async_read(buffer, asio::use_awaitable);
       const Time now = Clock::now();
-      Quotas::Charge charge = api_.quotas.count_call(permit_.user().name, buffer.size(), now);
+      Quotas::Charge charge = api_.quotas.count_call(permit_.token_hash(), buffer.size(), now);
       if (buffer.size() > kMaxRequestBytes) {
         charge.refusal = Fault(FaultKind::too_large, "too_large",
                                fmt::format("a request may have up to {} bytes", kMaxRequestBytes));
       }
-      spawn(api_.node.loop(),
-            handle(shared_from_this(), std::move(buffer), std::move(charge.refusal), caller_->last_received(), now));
+      start_task(handle(std::move(buffer), std::move(charge.refusal), caller_->last_received(), now));
       if (charge.read_on_at > now) co_await sleep_for(charge.read_on_at - now);
     }
   }
@@ -91,10 +105,14 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   double shared_bytes_per_s() const override { return caller_->shared_bytes_per_s(); }
 
  private:
+  // Keeps the session alive meanwhile.
+  void start_task(Async<> task) {
+    spawn(api_.node.loop(), hang_up_on_bug(std::move(task), [self = shared_from_this()] { self->close(); }));
+  }
+
   // Requests are parsed in order, and then resolved side by side, so one that waits for the catalog delays no other. If
   // a newer one starts first, the older is superseded, which keeps frames in order.
-  Async<> handle([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive, boost::beast::flat_buffer bytes,
-                 std::optional<Fault> refusal, Time received, Time read) {
+  Async<> handle(boost::beast::flat_buffer bytes, std::optional<Fault> refusal, Time received, Time read) {
     const Tally resolving(resolving_);
     caller_->note_request(bytes.size());
     const std::string sharer = sharer_of(permit_, caller_.get());
@@ -134,12 +152,12 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     started_seq_ = seq;
     if (!frames_) frames_ = api_.frames.open(permit_.user().name, *this);
     under_way_[seq] = api_.blocks.make_way();
-    if (!std::exchange(watching_, true)) spawn(api_.node.loop(), watch_permit(shared_from_this()));
+    if (!std::exchange(watching_, true)) start_task(watch_permit());
     frames_->request(std::move(resolved.request), std::move(resolved.timestep), seq, arrived);
   }
 
   // Ends the requests that are being drawn when their token is revoked.
-  Async<> watch_permit([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive) {
+  Async<> watch_permit() {
     while (!closed_ && !under_way_.empty() && !permit_.is_revoked()) co_await sleep_for(kRevocationCheckPeriod);
     watching_ = false;
     if (under_way_.empty()) co_return;
@@ -150,10 +168,10 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   }
 
   void flush() {
-    if (!closed_ && !std::exchange(writing_, true)) spawn(api_.node.loop(), write_all(shared_from_this()));
+    if (!closed_ && !std::exchange(writing_, true)) start_task(write_all());
   }
 
-  Async<> write_all([[maybe_unused]] std::shared_ptr<StreamSession> keep_alive) {
+  Async<> write_all() {
     try {
       while (outbox_.size() > 0 || writer_.wants_probe()) {
         if (const std::optional<Outbox::Message> message = outbox_.take()) {
@@ -191,8 +209,9 @@ Async<> serve_stream(ApiContext& api, std::shared_ptr<Caller> caller, http::requ
   try {
     co_await session->accept(request, subprotocol);
     co_await session->read_requests();
-  } catch (const boost::system::system_error&) {
+  } catch (const std::exception&) {
     session->close();
+    throw;
   }
 }
 

@@ -32,6 +32,21 @@ constexpr const char* kSharedConfig = "shared.toml";
 constexpr const char* kPackage = "dlvr.deb";
 constexpr const char* kAdminToken = "admin-token";
 
+// Each node is given its own.
+constexpr std::string_view kOwnKeys[] = {"name",
+                                         "role",
+                                         "group",
+                                         "keys_dir",
+                                         "pid_file",
+                                         "listen",
+                                         "advertise",
+                                         "status_listen",
+                                         "gateway.http_listen",
+                                         "gateway.url",
+                                         "gateway.tls_certificate",
+                                         "gateway.tls_key",
+                                         "gateway.admin_token_file"};
+
 std::string address(const std::string& host, uint16_t port) { return HostPort{host, port}.to_string(); }
 
 void require_word(const char* what, const std::string& text, const char* pattern) {
@@ -94,7 +109,13 @@ void set_addresses(NodeConfig& shared, const SiteOptions& options) {
 NodeConfig shared_config(const SiteOptions& options) {
   NodeConfig shared;
   set_addresses(shared, options);
-  for (const std::string& setting : options.settings) shared.set(setting);
+  for (const std::string& setting : options.settings) {
+    shared.set(setting);
+    const std::string key = setting.substr(0, setting.find('='));
+    if (std::ranges::count(kOwnKeys, key) == 0) continue;
+    throw Fault(FaultKind::bad_input, "bad_config",
+                key + " cannot be shared: set it in a machine's line of the list of hosts, or with `keys issue`");
+  }
   return shared;
 }
 
@@ -105,11 +126,13 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
                   .group = options.identity.group,
                   .keys_dir = "keys",
                   .log_level = shared.log_level,
-                  .policy = shared.policy};
+                  .revoked = shared.revoked,
+                  .policy = shared.policy,
+                  .injected = shared.injected};
   require_host(options.host);
   require_name("name", node.name);
   require_name("group", node.group);
-  node.data_dir = fs::path("/var/lib/dlvr") / to_string(role);
+  node.data_dir = (shared.data_dir.empty() ? "/var/lib/dlvr" : shared.data_dir) / to_string(role);
   const auto configure = role == Role::holder    ? configure_holder
                          : role == Role::gateway ? configure_gateway
                                                  : configure_catalog;
