@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 
 
 @contextlib.contextmanager
-def serving(serve: Callable[[socket.socket], None]) -> Iterator[str]:
+def serving(serve: Callable[[socket.socket], None], port: int = 0) -> Iterator[str]:
     """Gives its address. A connection that fails just ends."""
 
     class Handler(socketserver.BaseRequestHandler):
@@ -18,8 +18,10 @@ def serving(serve: Callable[[socket.socket], None]) -> Iterator[str]:
             with contextlib.suppress(OSError):
                 serve(self.request)
 
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
-        server.daemon_threads = True
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Server(("127.0.0.1", port), Handler) as server:
         threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
         try:
             yield f"127.0.0.1:{server.server_address[1]}"

@@ -8,7 +8,9 @@ import json
 import os
 import random
 import shutil
+import signal
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -20,7 +22,8 @@ import pytest
 
 from catalog_records import leads
 from distance import far_from
-from harness import Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
+from harness import DLVR, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
+from loopback_server import serving
 
 
 @pytest.fixture
@@ -199,7 +202,12 @@ def test_old_images_that_look_intact_do_not_outvote_the_one_disk_that_has_a_writ
     for member in others:
         member.restart()
     assert etcdctl(others[0], "get", "test/rare").returncode != 0
+    for member in others:  # Their wait for it then does not depend on how fast a process starts.
+        member.pause()
     witness.restart()
+    wait_for(lambda: socket.create_connection(addresses_of(witness)[1]), "the witness to answer").close()
+    for member in others:
+        member.resume()
     wait_until_whole(cluster, {"rare"})
 
 
@@ -392,3 +400,75 @@ def test_a_backup_restores_a_catalog_that_was_lost(cluster: Cluster, tmp_path: P
     cluster.up()
     wait_until_whole(cluster, {"before"})
     assert cluster.call("GET", block).body == voxels
+
+
+@pytest.mark.parametrize("earlier_restores", [0, 1])
+def test_members_that_missed_a_restore_join_the_restored_catalog(
+    cluster: Cluster, tmp_path: Path, earlier_restores: int
+) -> None:
+    """Their logs are the longest. After an earlier restore they even stem from the same file."""
+    restored, missing = cluster.catalog[:3], cluster.catalog[3:]
+    put(restored[0], "before")
+    cluster.back_up(tmp_path / "catalog.db")
+    for _ in range(earlier_restores):
+        cluster.restore(tmp_path / "catalog.db")
+        for member in cluster.catalog:
+            member.restart()
+    put(restored[0], "after")
+    wait_until_whole(cluster, {"before", "after"})
+    for member in cluster.catalog:
+        member.kill()
+    for member in restored:
+        member.wipe()
+        dlvr("restore", "--config", member.config_file, tmp_path / "catalog.db")
+    for member in missing + restored:
+        member.restart()
+    wait_until_whole(cluster, {"before"})
+    assert all(map(set_aside, missing))
+
+
+def test_a_backup_replaces_the_last_one_only_with_a_whole_file(cluster: Cluster, tmp_path: Path) -> None:
+    """An etcdctl that leaves half a file and exits with 0, as it does when another one writes the same file."""
+    file = tmp_path / "backups/catalog.db"
+    file.parent.mkdir()
+    cluster.back_up(file)
+    good = file.read_bytes()
+    (tmp_path / "etcdctl").write_text(
+        f'#!/bin/bash\n{shutil.which("etcdctl")} "$@" || exit\n[[ $* != *" save "* ]] || truncate -s9K "${{@: -1}}"\n'
+    )
+    (tmp_path / "etcdctl").chmod(0o700)
+    command = DLVR, "backup", "--config", cluster.gateways[0].config_file, file
+    assert subprocess.run(command, env={"PATH": f"{tmp_path}:{os.environ['PATH']}"}, check=False).returncode == 1
+    assert (list(file.parent.iterdir()), file.read_bytes()) == ([file], good)
+
+    def ignore_children() -> None:
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+    cluster.catalog[0].wipe()
+    file.write_bytes(good[:5000])
+    command = DLVR, "restore", "--config", cluster.catalog[0].config_file, file
+    assert subprocess.run(command, preexec_fn=ignore_children, check=False).returncode == 1
+    assert not list(cluster.catalog[0].dir.iterdir())
+
+
+def test_a_member_joins_afresh_whatever_a_stale_member_says(cluster: Cluster) -> None:
+    """A member whose disk hangs still lists the members, from memory."""
+    stale, wiped, other = sorted(cluster.catalog, key=lambda member: str(addresses_of(member)[1][1]))[:3]
+    put(other, "before")
+    seats = json.loads(etcdctl(other, "member", "list", "--write-out=json").stdout)
+    listed = json.dumps([seat | {"id": seat["ID"]} for seat in seats["members"]]).encode()
+    head = f"HTTP/1.1 200 OK\r\nX-Etcd-Cluster-ID: {seats['header']['cluster_id']:x}\r\nContent-Length: {len(listed)}"
+    keys = Path(stale.config["keys_dir"])
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys / "catalog.pem", keys / "catalog.key")
+
+    def answer(connection: socket.socket) -> None:
+        with tls.wrap_socket(connection, server_side=True) as line:
+            if line.recv(4096).startswith(b"GET /members"):
+                line.sendall(f"{head}\r\nConnection: close\r\n\r\n".encode() + listed)
+
+    stale.kill()
+    with serving(answer, addresses_of(stale)[1][1]):
+        wiped.wipe()
+        wiped.restart()
+        assert first_answer(wiped) == {"before"}

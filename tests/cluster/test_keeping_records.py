@@ -54,18 +54,27 @@ def revision_after(cluster: Cluster, *arguments: str) -> int:
     return next((int(line.split()[-1]) for line in fields.splitlines() if "Revision" in line), 0)
 
 
-def forget_history(cluster: Cluster) -> None:
-    revision_after(cluster, "compaction", "--physical", str(revision_after(cluster, "get", "none")))
+def forget_history(cluster: Cluster, before: int) -> None:
+    def is_forgotten() -> bool:
+        etcdctl(cluster.catalog[0], "compaction", "--physical", str(before))
+        return "has been compacted" in etcdctl(cluster.catalog[0], "get", "none", f"--rev={before - 1}").stderr
+
+    wait_for(is_forgotten, "the compaction")
 
 
 def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
-    token = cluster.run("token create", "ada").stdout.strip()
+    token, noise = cluster.run("token create", "ada").stdout.strip(), Noise(cluster)
+    # So that the deletion is the very next revision after the last that the gateway has seen.
+    wait_for(
+        lambda: '"count"' not in etcdctl(cluster.catalog[0], "get", "-wjson", "dlvr/1/stored/in-time").stdout, "calm"
+    )
+    assert is_saved(noise.put(0))
     cluster.gateways[0].pause()
     for member in cluster.catalog:  # Ends the paused gateway's watch.
         member.restart()
-    wait_for(lambda: revision_after(cluster, "del", "--prefix", "dlvr/1/live/directory/token/"), "the catalog")
-    forget_history(cluster)
+    tokens = "dlvr/1/live/directory/token/"
+    forget_history(cluster, wait_for(lambda: revision_after(cluster, "del", "--prefix", tokens), "the catalog"))
     cluster.gateways[0].resume()
     wait_for(lambda: cluster.call("GET", "/v1/datasets", token=token).status == 401, "the token to end", timeout_s=30)
 
@@ -111,7 +120,7 @@ def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> 
         member.restart()
     wait_for(lambda: cluster.call("DELETE", "/v1/datasets/doomed").status in (200, 204, 404), "the catalog")
     noise.put_all()
-    forget_history(cluster)
+    forget_history(cluster, wait_for(lambda: revision_after(cluster, "get", "none"), "the catalog"))
     cluster.gateways[1].resume()
     wait_for(lambda: noise.draws_whole(gateway=1), "the gateway to catch up")
     assert [dataset["name"] for dataset in cluster.call("GET", "/v1/datasets", gateway=1).json()] == ["noise"]
@@ -120,6 +129,7 @@ def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> 
 def test_a_deleted_dataset_leaves_nothing_and_never_comes_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster(gateways=2)
     old = Noise(cluster, seed=1).put_all()
+    old.assert_reads_back(gateway=1)  # Unlike a frame, a read waits until its gateway has caught up.
     assert old.draws_whole(gateway=1)
     assert "noise" in cluster.run("dataset list").stdout
     absent, *present = cluster.holders

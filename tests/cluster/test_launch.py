@@ -5,6 +5,8 @@ from __future__ import annotations
 import contextlib
 import http.client
 import re
+import shutil
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -92,6 +94,50 @@ def test_a_failed_start_says_why_and_leaves_nothing(tmp_path: Path, setting: str
     assert processes_of(cluster) == []
     cluster.up()
     cluster.down()
+
+
+def test_a_copy_of_a_cluster_leaves_the_original_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, copy = start_cluster(holders=3), Cluster(tmp_path / "copy")
+    assert cluster.call("PUT", "/v1/datasets/kept", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}).status < 300
+    shutil.copytree(cluster.dir, copy.dir, ignore=shutil.ignore_patterns("data"))
+    try:
+        assert "another program or cluster has that port" in copy.run("up", check=False).stderr
+        assert "another one answers" in copy.run("dataset delete", "kept", check=False).stderr
+    finally:
+        copy.down()
+    assert cluster.call("GET", "/v1/datasets/kept").status == 200
+
+
+def test_up_fails_if_a_members_port_is_taken(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    member = cluster.catalog[0]
+    member.kill()
+    with socket.create_server(("127.0.0.1", int(member.config["catalog"]["peers"][0].rpartition(":")[2]))):
+        done = cluster.run("up", check=False)
+    assert (done.returncode, "cat0 cannot listen" in done.stderr) == (1, True)
+
+
+def test_up_goes_on_after_nodes_have_been_retired(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=5, gateways=2)
+    retired, last = cluster.node("h1"), cluster.node("h4")
+    cluster.run("retire", "gw1")
+    assert cluster.call("GET", "/v1/gateways").json() == [cluster.gateways[0].url]
+    cluster.run("drain", retired.id)
+    retired.kill()
+    last.kill()
+    retired.config_file.unlink()
+    assert "h1.toml is missing" in cluster.run("up", check=False).stderr
+    shutil.rmtree(retired.dir)
+    cluster.up("--holders", 5)
+    assert [node.id for node in cluster.holders if node.running] == ["h0", "h2", "h3", "h4", "h5"]
+
+
+def test_two_ups_at_once_leave_one_cluster_running(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.down()
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(cluster.run, ["up"] * 2))
+    assert cluster.call("GET", "/v1/datasets").status == 200
 
 
 def test_clusters_can_start_side_by_side(start_cluster: StartCluster) -> None:

@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "catalog/member/wal.h"
+#include "common/base/secret.h"
 #include "common/base/text_file.h"
 
 namespace dlvr {
@@ -47,10 +50,28 @@ bool has_data(const fs::path& folder) {
   return fs::exists(folder / "member/wal") || (fs::exists(folder / "member") && !fs::exists(folder / kFoundingToken));
 }
 
+// A snapshot ends with its SHA-256.
+std::string hash_of_snapshot(const fs::path& file) {
+  std::array<unsigned char, 16> hash{};
+  std::ifstream in(file, std::ios::binary);
+  in.seekg(-std::ssize(hash), std::ios::end).read(reinterpret_cast<char*>(hash.data()), hash.size());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
 }  // namespace
 
 MemberDisk inspect_disk(const fs::path& folder) {
-  if (has_data(folder)) return {is_original(folder) ? MemberDisk::intact : MemberDisk::copy, log_end_in(folder)};
+  if (has_data(folder)) {
+    MemberDisk disk{is_original(folder) ? MemberDisk::intact : MemberDisk::copy, log_end_in(folder)};
+    disk.cluster = cluster_in(folder);
+    const bool has_had_no_leader = disk.kind == MemberDisk::intact && disk.log.term <= 1;
+    if (has_had_no_leader && fs::exists(folder / kFoundingToken)) disk.token = read_text(folder / kFoundingToken);
+    return disk;
+  }
+  if (fs::exists(snapshot_in(folder))) {
+    return {.kind = MemberDisk::restored,
+            .token = fmt::format("{}-{:016x}", hash_of_snapshot(snapshot_in(folder)), random_id())};
+  }
   if (!fs::exists(folder / kFoundingToken) || !is_original(folder)) return {MemberDisk::empty};
   return {.kind = MemberDisk::founding, .token = read_text(folder / kFoundingToken)};
 }

@@ -14,7 +14,10 @@ inline std::filesystem::path etcd_dir(const NodeConfig& config) { return config.
 // What a learner fills.
 inline std::filesystem::path learner_dir(const NodeConfig& config) { return config.data_dir / "learner"; }
 
-// Never says `damaged`: only running etcd shows that.
+// Where a restored disk has its snapshot.
+inline std::filesystem::path snapshot_in(const std::filesystem::path& folder) { return folder / "snapshot.db"; }
+
+// Never says `damaged`: only running etcd shows that. Draws a new token for a restored disk.
 MemberDisk inspect_disk(const std::filesystem::path& folder);
 
 // From now on the folder counts as intact, until someone copies it or puts other files into it.

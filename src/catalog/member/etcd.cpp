@@ -100,14 +100,23 @@ Async<nlohmann::json> call_member(const NodeConfig& config, std::string client_a
   co_return nlohmann::json::parse(answer);
 }
 
-Async<bool> has_quorum(const NodeConfig& config, std::string client_address) {
+uint64_t cluster_of_answer(const nlohmann::json& answer) {
+  return std::stoull(answer.at("header").at("cluster_id").get<std::string>());
+}
+
+Async<std::optional<uint64_t>> cluster_with_quorum(const NodeConfig& config, std::string client_address) {
   const nlohmann::json read_any_key = {{"key", "AA=="}};
   try {
-    co_await call_member(config, client_address, "/v3/kv/range", read_any_key);
-    co_return true;
+    const nlohmann::json answer = co_await call_member(config, client_address, "/v3/kv/range", read_any_key);
+    co_return cluster_of_answer(answer);
   } catch (const Fault&) {
-    co_return false;
+    co_return std::nullopt;
   }
+}
+
+Async<bool> has_quorum(const NodeConfig& config, std::string client_address) {
+  const std::optional<uint64_t> cluster = co_await cluster_with_quorum(config, std::move(client_address));
+  co_return cluster.has_value();
 }
 
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {

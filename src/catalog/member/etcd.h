@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ std::string own_peer_listen(const NodeConfig& config);
 CommandLine identity_flags(const NodeConfig& config, const std::filesystem::path& folder,
                            const std::vector<EtcdMember>& members);
 
-// With a token, an empty folder founds a catalog. Without, it joins one.
+// With a token, an empty folder founds a catalog.
 CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& folder,
                          const std::vector<EtcdMember>& members, const std::string& founding_token = "");
 
@@ -40,7 +41,10 @@ CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& 
 Async<nlohmann::json> call_member(const NodeConfig& config, std::string client_address, std::string path,
                                   nlohmann::json request);
 
-// Whether the member answers a read that needs a quorum.
+uint64_t cluster_of_answer(const nlohmann::json& answer);
+
+// The id of the member's catalog, if it answers a read that needs a quorum.
+Async<std::optional<uint64_t>> cluster_with_quorum(const NodeConfig& config, std::string client_address);
 Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
 
 // Whether etcd has read its files, after which it answers on its peer port.

@@ -6,13 +6,12 @@
 #include <cstdlib>
 #include <thread>
 
+#include "catalog/member/backup.h"
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
 #include "common/base/fault.h"
-#include "common/base/hash.h"
-#include "common/net/credentials.h"
 #include "common/net/resolve.h"
 #include "common/node/process.h"
 
@@ -25,16 +24,6 @@ constexpr Duration kPause = 50ms;
 constexpr Duration kPauseAfterFailure = 300ms;
 constexpr Duration kPortPatience = 10s;
 constexpr int kTriesOfADisk = 3;
-
-// etcdctl refuses to run if a variable and a flag both set something.
-void ignore_etcdctl_variables() {
-  std::vector<std::string> names;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (text.starts_with("ETCDCTL_")) names.emplace_back(text.substr(0, text.find('=')));
-  }
-  for (const std::string& name : names) unsetenv(name.c_str());
-}
 
 // It does not listen, which the others would take for a running etcd.
 bool can_bind(const std::string& address) {
@@ -79,9 +68,16 @@ bool etcd_runs_on_disk(const NodeConfig& config, bool beside_quorum) {
 std::string make_disk_fit_to_vote(const NodeConfig& config) {
   wait_for_own_ports(config);
   for (MemberDisk disk = inspect_disk(etcd_dir(config));;) {
-    const auto quorum = wait_for_quorum_or_turn(config, disk);
+    const auto [quorum, is_unsure] = wait_for_quorum_or_turn(config, disk);
     if (disk.kind == MemberDisk::founding) return disk.token;  // Even if it is late: it has never voted.
-    if (disk.kind == MemberDisk::intact) {
+    if (disk.kind == MemberDisk::restored && !quorum) {
+      unpack_snapshot(config, disk.token);
+      disk = inspect_disk(etcd_dir(config));
+      continue;
+    }
+    if (quorum && disk.cluster != 0 && disk.cluster != quorum->cluster) {
+      spdlog::warn("the others have another catalog than this member's disk, as after a restore");
+    } else if (disk.kind == MemberDisk::intact) {
       if (etcd_runs_on_disk(config, quorum.has_value())) return "";
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};
@@ -90,7 +86,7 @@ std::string make_disk_fit_to_vote(const NodeConfig& config) {
     if (!quorum) continue;
     try {
       spdlog::info("this member has no intact disk, so it joins afresh");
-      rejoin_afresh(config, *quorum);
+      rejoin_afresh(config, quorum->client_address);
       return "";
     } catch (const Fault& fault) {
       spdlog::warn("joining failed, and will be tried again: {}", fault.what());
@@ -104,7 +100,6 @@ std::string make_disk_fit_to_vote(const NodeConfig& config) {
 
 void run_catalog_member(const NodeConfig& config) {
   become_node(config);
-  ignore_etcdctl_variables();
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const std::string token = make_disk_fit_to_vote(config);
   spdlog::info("starting etcd");
@@ -112,43 +107,9 @@ void run_catalog_member(const NodeConfig& config) {
 }
 
 void trust_catalog_disk(const NodeConfig& config) {
-  ignore_etcdctl_variables();
   if (inspect_disk(etcd_dir(config)).kind != MemberDisk::copy) {
     throw Fault(FaultKind::conflict, "no_copy", etcd_dir(config).string() + " is not a copied disk");
   }
-  stamp_disk(etcd_dir(config));
-}
-
-void back_up_catalog(const NodeConfig& config, const std::filesystem::path& file) {
-  ignore_etcdctl_variables();
-  const auto keys = CredentialFiles::of_catalog(config.keys_dir);
-  std::string problem = "none has a quorum";
-  for (const std::string& address : config.catalog.endpoints) {
-    if (!wait_for(has_quorum(config, address))) continue;  // It would give an old snapshot.
-    try {
-      output_of({"etcdctl", "--endpoints=https://" + address, "--cacert=" + keys.authority.string(),
-                 "--cert=" + keys.certificate.string(), "--key=" + keys.key.string(), "--dial-timeout=10s",
-                 "--command-timeout=1h", "snapshot", "save", std::filesystem::absolute(file)});
-      return;
-    } catch (const Fault& fault) {
-      problem = fault.what();
-    }
-  }
-  throw Fault(FaultKind::unavailable, "no_catalog", "no member gave a snapshot: " + problem);
-}
-
-void restore_catalog_member(const NodeConfig& config, const std::filesystem::path& file) {
-  become_node(config);
-  ignore_etcdctl_variables();
-  if (std::filesystem::exists(etcd_dir(config))) {
-    throw Fault(FaultKind::conflict, "not_empty", "move " + etcd_dir(config).string() + " away first");
-  }
-  CommandLine command = {"etcdctl", "snapshot", "restore", std::filesystem::absolute(file)};
-  // The same on every member, and new, so that gateways and members from before notice that this is another cluster.
-  const std::string summary = output_of({"etcdctl", "snapshot", "status", std::filesystem::absolute(file)});
-  command.push_back(fmt::format("--initial-cluster-token={:x}", checksum(std::as_bytes(std::span(summary)))));
-  std::ranges::copy(identity_flags(config, etcd_dir(config), configured_members(config)), std::back_inserter(command));
-  output_of(command);
   stamp_disk(etcd_dir(config));
 }
 

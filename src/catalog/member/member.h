@@ -1,7 +1,5 @@
-// A catalog member's life outside etcd: starting safely, and back-ups.
+// A catalog member's life outside etcd: starting safely.
 #pragma once
-
-#include <filesystem>
 
 #include "common/node/config.h"
 
@@ -12,11 +10,5 @@ namespace dlvr {
 
 // Takes the operator's word that a copied disk has all that the member had when it last ran.
 void trust_catalog_disk(const NodeConfig& config);
-
-// Saves a snapshot from the first member that has a quorum. Needs `catalog.endpoints` and the catalog's keys.
-void back_up_catalog(const NodeConfig& config, const std::filesystem::path& file);
-
-// Fills a stopped member's empty folder from a snapshot.
-void restore_catalog_member(const NodeConfig& config, const std::filesystem::path& file);
 
 }  // namespace dlvr

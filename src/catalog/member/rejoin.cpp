@@ -7,6 +7,7 @@
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
+#include "catalog/member/wal.h"
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
 
@@ -38,7 +39,10 @@ class Rejoin {
     std::filesystem::remove_all(learner_dir(config_));
     wait_until_no_learner();
     const json added = member("add", {{"peerURLs", json::array({own_url_})}, {"isLearner", true}});
-    learn_until_promoted(added.at("member").at("ID"));
+    const std::string id = added.at("member").at("ID");
+    // Left to itself, etcd would look up every member's name, and take its id from any that answers, however stale.
+    begin_log(learner_dir(config_), cluster_of_answer(added), std::stoull(id));
+    learn_until_promoted(id);
     stamp_disk(learner_dir(config_));
     std::filesystem::rename(learner_dir(config_), etcd_dir(config_));
     sync_folder(etcd_dir(config_));
@@ -93,11 +97,7 @@ class Rejoin {
   }
 
   void learn_until_promoted(const std::string& id) {
-    std::vector<EtcdMember> members;
-    for (const Seat& seat : seats()) {
-      members.push_back({seat.peer_url == own_url_ ? config_.name : seat.id, seat.peer_address()});
-    }
-    Child learner(etcd_command(config_, learner_dir(config_), members));
+    Child learner(etcd_command(config_, learner_dir(config_), configured_members(config_)));
     while (!try_promotion(id)) {
       if (!learner.is_running())
         throw Fault(FaultKind::unavailable, "learner_stopped", "etcd stopped while catching up");

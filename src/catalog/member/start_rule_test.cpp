@@ -36,7 +36,7 @@ std::string steps(const std::string& members, Duration waited = {}, Duration ope
     others.erase(others.begin() + i);
     const MemberState& own = all[i];
     const bool decides = own.disk && own.disk->kind != MemberDisk::running;
-    marks += decides ? ".afs"[static_cast<int>(next_start_step(own.name, *own.disk, others, waited))] : '.';
+    marks += decides ? ".afsu"[static_cast<int>(next_start_step(own.name, *own.disk, others, waited))] : '.';
   }
   return marks;
 }
@@ -71,6 +71,36 @@ TEST(StartRule, TheBestDisksMakeUpABareMajority) {
   EXPECT_EQ(steps("r2A91"), "..ss.");
   EXPECT_EQ(steps("ed11r"), "..ss.");
   EXPECT_EQ(steps("1"), "s");
+}
+
+MemberState answering(const std::string& name, const MemberDisk& disk) {
+  return {.name = name, .disk = disk, .intact_log = disk.log, .told = disk};
+}
+
+TEST(StartRule, LogsOfAnotherCatalogDoNotCount) {
+  const MemberDisk old{MemberDisk::intact, {9, 900}, "", 1}, restored{MemberDisk::intact, {2, 10}, "", 2};
+  std::vector others = {answering("1", old), answering("2", restored), answering("3", restored)};
+  others.push_back(answering("4", restored));
+  EXPECT_EQ(next_start_step("5", old, others, 1000h), StartStep::wait);
+  others.back() = answering("4", old);
+  EXPECT_EQ(next_start_step("0", restored, others, {}), StartStep::start);
+}
+
+TEST(StartRule, NoMemberStartsWithoutAPossibleMajority) { EXPECT_EQ(steps("AB---", 1000h), "....."); }
+
+TEST(StartRule, RestoredMembersAgreeOnOneToken) {
+  const auto restored = [](const char* token) { return MemberDisk{.kind = MemberDisk::restored, .token = token}; };
+  std::vector others = {answering("1", restored("s-2")), answering("2", restored("s-3")),
+                        answering("3", restored("other-1")), answering("4", {})};
+  EXPECT_EQ(restoring_token(restored("s-5"), others), "s-2");
+  EXPECT_EQ(next_start_step("0", restored("s-2"), others, {}), StartStep::wait);
+  others[1] = answering("2", restored("s-2"));
+  EXPECT_EQ(next_start_step("0", restored("s-2"), others, {}), StartStep::unpack);
+
+  const MemberDisk unpacked{MemberDisk::intact, {1, 5}, "s-9", 7};
+  EXPECT_EQ(next_start_step("9", unpacked, others, 1000h), StartStep::wait);
+  others[3] = answering("4", unpacked);
+  EXPECT_EQ(restoring_token(restored("s-1"), others), "s-9");
 }
 
 TEST(StartRule, FoundingTakesEveryMembersAgreement) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "common/base/fault.h"
@@ -26,11 +28,15 @@ std::string describe(const std::optional<MemberDisk>& disk) {
     case MemberDisk::founding:
       return "is ready to found a catalog";
     case MemberDisk::intact:
-      return fmt::format("has an intact disk, with a log up to term {}, entry {}", disk->log.term, disk->log.index);
+      return fmt::format("has an intact disk of catalog {:x}, with a log up to term {}, entry {}", disk->cluster,
+                         disk->log.term, disk->log.index);
+    case MemberDisk::restored:
+      return "is restored from snapshot " + disk->token.substr(0, 8);
     case MemberDisk::running:
       return "runs";
     case MemberDisk::copy:
-      return fmt::format("has a copied disk, with a log up to term {}, entry {}", disk->log.term, disk->log.index);
+      return fmt::format("has a copied disk of catalog {:x}, with a log up to term {}, entry {}", disk->cluster,
+                         disk->log.term, disk->log.index);
     default:
       return "has a damaged disk";
   }
@@ -51,22 +57,25 @@ class Survey {
     }
   }
 
-  Async<std::optional<std::string>> run() {
-    for (Time reported = Clock::now(); !quorum_address_; co_await sleep_for(kPause)) {
+  Async<StartTurn> run() {
+    for (Time reported = Clock::now(); !quorum_; co_await sleep_for(kPause)) {
       let_pass(kPause);  // Not the clock's time: while this member stalls, it gives the others no chance to answer.
+      if (disk_.kind == MemberDisk::restored) disk_.token = restoring_token(disk_, others_);
       switch (next_start_step(config_.name, disk_, others_, waited_)) {
         case StartStep::agree_to_found:
           agree_to_found(etcd_dir(config_), founding_token(others_).value_or(fmt::format("{:x}", random_id())));
           disk_ = inspect_disk(etcd_dir(config_));
           continue;
         case StartStep::start:
-          if (disk_.kind == MemberDisk::intact) co_return std::nullopt;
-          spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
-          stamp_disk(etcd_dir(config_));
-          disk_ = {MemberDisk::intact};
-          co_return std::nullopt;
+          if (disk_.kind != MemberDisk::intact) {
+            spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
+            stamp_disk(etcd_dir(config_));
+            disk_.kind = MemberDisk::intact;
+          }
+          co_return StartTurn{.is_unsure = is_unsure()};
         case StartStep::found:
-          co_return std::nullopt;
+        case StartStep::unpack:
+          co_return StartTurn{};
         case StartStep::wait:
           break;
       }
@@ -75,14 +84,19 @@ class Survey {
       report();
       if (disk_.kind != MemberDisk::damaged) continue;
       disk_ = inspect_disk(etcd_dir(config_));  // Whatever stopped etcd may have passed.
-      co_return std::nullopt;
+      co_return StartTurn{};
     }
-    co_return quorum_address_;
+    co_return StartTurn{quorum_};
   }
 
  private:
+  bool is_unsure() const {
+    const auto is_silent = [](const MemberState& other) { return !other.disk; };
+    return disk_.token.empty() && (waited_ >= kHeadStart || std::ranges::any_of(others_, is_silent));
+  }
+
   void let_pass(Duration time) {
-    waited_ += time;
+    if (could_make_majority(disk_, others_)) waited_ += time;
     for (size_t i = 0; i < others_.size(); ++i) {
       MemberState& other = others_[i];
       const bool is_starting = other.disk && is_unopened_[i];
@@ -103,6 +117,7 @@ class Survey {
     reply.message.set_log_term(disk_.log.term);
     reply.message.set_log_index(disk_.log.index);
     reply.message.set_token(disk_.token);
+    reply.message.set_cluster(disk_.cluster);
     co_return reply;
   }
 
@@ -114,7 +129,8 @@ class Survey {
       const auto reply = co_await peer->call<wire::MemberDisk>(ask, Lane::control, kMemberPatience);
       co_return MemberDisk{static_cast<MemberDisk::Kind>(reply.message.kind()),
                            {reply.message.log_term(), reply.message.log_index()},
-                           reply.message.token()};
+                           reply.message.token(),
+                           reply.message.cluster()};
     } catch (const Fault&) {
       co_return std::nullopt;
     }
@@ -131,12 +147,13 @@ class Survey {
           const bool is_open = co_await has_opened(config_, member.peer_address);
           is_unopened_[index] = !is_open;
         }
-        const bool serves = co_await has_quorum(config_, member.client_address);
-        if (serves) quorum_address_ = member.client_address;
+        const std::optional<uint64_t> cluster = co_await cluster_with_quorum(config_, member.client_address);
+        if (cluster) quorum_ = {member.client_address, *cluster};
       } else {
         const std::optional<MemberDisk> disk = co_await ask_disk(member);
         others_[index].disk = disk;
         is_unopened_[index] = true;
+        if (disk) others_[index].told = *disk;
         if (disk) others_[index].intact_log = disk->kind == MemberDisk::intact ? disk->log : LogEnd{};
       }
     }
@@ -148,12 +165,12 @@ class Survey {
   std::vector<MemberState> others_;
   std::vector<bool> is_unopened_;  // For each of the others: its etcd has not been seen to open its files.
   Duration waited_{};
-  std::optional<std::string> quorum_address_;
+  std::optional<ServingMember> quorum_;
 };
 
 }  // namespace
 
-std::optional<std::string> wait_for_quorum_or_turn(const NodeConfig& config, MemberDisk& disk) {
+StartTurn wait_for_quorum_or_turn(const NodeConfig& config, MemberDisk& disk) {
   asio::io_context loop;
   Endpoint endpoint(loop, CredentialFiles::of_catalog(config.keys_dir).load());
   Survey survey(config, endpoint, disk);

@@ -8,8 +8,18 @@
 
 namespace dlvr {
 
-// Watches the others, and tells those who wait too what its disk holds. Returns the
-// client address of a member that has a quorum, or nothing once etcd should be started on `disk`, which it updates.
-std::optional<std::string> wait_for_quorum_or_turn(const NodeConfig& config, MemberDisk& disk);
+// A member that has a quorum.
+struct ServingMember {
+  std::string client_address;
+  uint64_t cluster = 0;
+};
+
+struct StartTurn {
+  std::optional<ServingMember> quorum;  // Without one, it is time to start etcd on the disk, or to unpack its snapshot.
+  bool is_unsure = false;               // It goes on without a member that may have a newer log.
+};
+
+// Watches the others, and tells those who wait too what its disk holds. Updates `disk`.
+StartTurn wait_for_quorum_or_turn(const NodeConfig& config, MemberDisk& disk);
 
 }  // namespace dlvr

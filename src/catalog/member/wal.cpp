@@ -6,11 +6,13 @@
 #include <fstream>
 #include <set>
 
+#include "common/base/text_file.h"
 #include "common/protocol/quorum.pb.h"
 
 namespace dlvr {
 namespace {
 
+constexpr int64_t kMetadataRecord = 1;
 constexpr int64_t kEntryRecord = 2;
 constexpr int64_t kCrcRecord = 4;
 constexpr int64_t kSnapshotRecord = 5;
@@ -42,6 +44,28 @@ bool read_record(std::istream& in, wire::WalRecord& record) {
          (record.type() == kCrcRecord || record.crc() == crc_after(before, record.data()));
 }
 
+std::string framed(int64_t type, const std::string& data, uint32_t& crc) {
+  wire::WalRecord record;
+  record.set_type(type);
+  record.set_crc(crc = crc_after(crc, data));
+  record.set_data(data);
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding = -bytes.size() % 8;
+  const uint64_t header = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header)) + bytes + std::string(padding, '\0');
+}
+
+// The oldest first.
+std::set<std::filesystem::path> last_files(const std::filesystem::path& etcd_dir) {
+  std::set<std::filesystem::path> files;  // Their names sort by age.
+  std::error_code no_folder;
+  for (const auto& file : std::filesystem::directory_iterator(etcd_dir / "member/wal", no_folder)) {
+    if (file.path().extension() == ".wal") files.insert(file.path());
+    if (files.size() > kFilesRead) files.erase(files.begin());
+  }
+  return files;
+}
+
 }  // namespace
 
 LogEnd log_end_after(LogEnd end, std::istream& file) {
@@ -58,18 +82,37 @@ LogEnd log_end_after(LogEnd end, std::istream& file) {
 }
 
 LogEnd log_end_in(const std::filesystem::path& etcd_dir) {
-  std::set<std::filesystem::path> files;  // Their names sort by age.
-  std::error_code no_folder;
-  for (const auto& file : std::filesystem::directory_iterator(etcd_dir / "member/wal", no_folder)) {
-    if (file.path().extension() == ".wal") files.insert(file.path());
-    if (files.size() > kFilesRead) files.erase(files.begin());
-  }
   LogEnd end;
-  for (const auto& file : files) {
+  for (const auto& file : last_files(etcd_dir)) {
     std::ifstream in(file, std::ios::binary);
     end = log_end_after(end, in);
   }
   return end;
+}
+
+uint64_t cluster_in(const std::filesystem::path& etcd_dir) {
+  wire::WalMetadata metadata;
+  for (const auto& file : last_files(etcd_dir)) {
+    std::ifstream in(file, std::ios::binary);
+    for (wire::WalRecord record; read_record(in, record);) {
+      if (record.type() == kMetadataRecord && metadata.ParseFromString(record.data())) return metadata.cluster();
+    }
+  }
+  return 0;
+}
+
+void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member) {
+  wire::WalMetadata metadata;
+  metadata.set_cluster(cluster);
+  metadata.set_member(member);
+  uint32_t crc = 0;
+  std::string log = framed(kCrcRecord, "", crc);
+  log += framed(kMetadataRecord, metadata.SerializeAsString(), crc);
+  log += framed(kSnapshotRecord, "", crc);
+  write_private_text(etcd_dir / "member/wal/0000000000000000-0000000000000000.wal", log);
+  for (const char* folder : {".", "member", "member/wal"}) {
+    std::filesystem::permissions(etcd_dir / folder, std::filesystem::perms::owner_all);
+  }
 }
 
 }  // namespace dlvr

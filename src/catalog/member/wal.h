@@ -1,4 +1,5 @@
-// Reads how far a member's Raft log goes. etcd syncs the log before it acknowledges a write, and its database later.
+// A member's Raft log: whose it is, and how far it goes. etcd syncs it before it acknowledges a write, and its database
+// later.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +11,12 @@ namespace dlvr {
 
 // Of the write-ahead log in etcd's data folder. Whatever follows damage or a torn write in a file does not count.
 LogEnd log_end_in(const std::filesystem::path& etcd_dir);
+
+// The id of the catalog that it belongs to. 0 if that cannot be read.
+uint64_t cluster_in(const std::filesystem::path& etcd_dir);
+
+// Makes the empty log of a member that has just been added. etcd then waits to hear from the leader.
+void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member);
 
 // Where the log ends after one more of its files.
 LogEnd log_end_after(LogEnd end, std::istream& file);

@@ -12,6 +12,21 @@ namespace dlvr {
 constexpr Duration kPauseWhileUp = std::chrono::seconds(1), kPauseOtherwise = std::chrono::milliseconds(200);
 constexpr Duration kAskingPatience = std::chrono::seconds(2);
 
+namespace {
+
+// A member whose disk hangs still tells its status, from memory.
+Async<bool> keeps_up(MemberClient& member) {
+  const auto read_any_key = std::make_shared<const std::string>(R"({"key": "AA=="})");
+  try {
+    co_await member.post("/v3/kv/range", read_any_key, Clock::now() + kAskingPatience);
+    co_return true;
+  } catch (const Fault&) {
+    co_return false;
+  }
+}
+
+}  // namespace
+
 MemberWatch::MemberWatch(asio::io_context& loop, Catalog& catalog, const std::vector<std::string>& addresses,
                          const CredentialFiles& files, Link& link)
     : catalog_(catalog) {
@@ -34,13 +49,13 @@ bool MemberWatch::is_on_record(const std::string& address) const {
   return catalog_.directory().damaged_members.contains(address);
 }
 
-Async<> MemberWatch::note_answer(std::string address, std::string answer) {
+Async<> MemberWatch::note_answer(std::string address, std::string answer, const char* state) {
   const MemberId id = etcd_json::member_of_answer(answer);
   const auto is_reported = [&] {
     return is_on_record(address) && catalog_.directory().damaged_members.at(address) == std::to_string(id);
   };
   const bool is_damaged = is_reported() || (found_damaged_.contains(address) && found_damaged_.at(address) == id);
-  states_[address] = is_damaged ? "damaged" : etcd_json::status_answer(answer) ? "up" : "joining";
+  states_[address] = is_damaged ? "damaged" : state;
   const std::function report = [&](const Directory& /*directory*/, Txn& txn) {
     if (is_damaged && !is_reported()) txn.puts.push_back({keys::kDamaged + address, std::to_string(id)});
     if (is_on_record(address) && !is_reported() && !is_damaged) txn.deletes.push_back({keys::kDamaged + address});
@@ -59,7 +74,10 @@ Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClie
     try {
       const std::string answer =
           co_await member->post("/v3/maintenance/status", request, Clock::now() + kAskingPatience);
-      co_await note_answer(address, answer);
+      const bool votes = etcd_json::status_answer(answer);
+      bool is_up = false;
+      if (votes) is_up = co_await keeps_up(*member);
+      co_await note_answer(address, answer, is_up ? "up" : votes ? "down" : "joining");
     } catch (const Fault&) {
       if (states_[address] != "damaged") states_[address] = is_on_record(address) ? "damaged" : "down";
     }

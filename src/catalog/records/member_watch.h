@@ -22,7 +22,7 @@ class MemberWatch {
  private:
   Async<> keep_asking(std::string address, std::unique_ptr<MemberClient> member);
   bool is_on_record(const std::string& address) const;
-  Async<> note_answer(std::string address, std::string answer);
+  Async<> note_answer(std::string address, std::string answer, const char* state);
 
   Catalog& catalog_;
   std::map<std::string, std::string> states_;

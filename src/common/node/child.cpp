@@ -86,7 +86,9 @@ std::string output_of(const CommandLine& command) {
   const Capture out;
   const Capture errors;
   int status = 0;
-  waitpid(start(command, Life::tied, out.descriptor, errors.descriptor), &status, 0);
+  std::signal(SIGCHLD, SIG_DFL);  // If whoever started this process ignores it, no child's status is kept.
+  const pid_t pid = start(command, Life::tied, out.descriptor, errors.descriptor);
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid) throw cannot_run(command.front(), std::strerror(errno));
   if (status == 0) return out.text();
   if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExec) throw cannot_run(command.front(), "is it installed?");
   std::string text = errors.text();

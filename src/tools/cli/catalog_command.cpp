@@ -1,6 +1,7 @@
 // dlvr catalog, backup and restore.
 #include <memory>
 
+#include "catalog/member/backup.h"
 #include "catalog/member/member.h"
 #include "tools/cli/command.h"
 

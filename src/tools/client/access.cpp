@@ -1,10 +1,15 @@
 #include "tools/client/access.h"
 
 #include <CLI/CLI.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "common/base/fault.h"
+#include "common/http/url.h"
 #include "common/protocol/json.h"
 #include "tools/client/files.h"
 
@@ -13,11 +18,50 @@ namespace {
 
 [[noreturn]] void refuse(const std::string& message) { throw Fault(FaultKind::bad_input, "bad_access", message); }
 
+// A node keeps its pid file locked while it runs.
+bool is_unlocked(const std::filesystem::path& pid_file) {
+  const int descriptor = open(pid_file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const bool is_free = fcntl(descriptor, F_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+  close(descriptor);
+  return is_free;
+}
+
+bool is_listening(const Url& url) {
+  boost::asio::io_context loop;
+  boost::asio::ip::tcp::socket socket(loop);
+  boost::system::error_code failure;
+  const auto found = boost::asio::ip::tcp::resolver(loop).resolve(url.host, url.port, failure);
+  return !failure && !socket.connect(*found.begin(), failure);
+}
+
+// A copy of a cluster's folder has the same URLs and token, so its commands would act on the original.
+void require_own_gateways(const std::filesystem::path& dir, const JsonField& cluster) {
+  const std::optional<JsonField> nodes = cluster.find("nodes");
+  if (!nodes) return;
+  std::vector<std::pair<std::filesystem::path, std::string>> gateways;
+  for (const JsonField& node : nodes->items()) {
+    if (const auto url = node.find("url"))
+      gateways.emplace_back(dir / "run" / (node["id"].text() + ".pid"), url->text());
+  }
+  const auto are_stopped = [&] {
+    return std::ranges::all_of(gateways, [](const auto& gateway) { return is_unlocked(gateway.first); });
+  };
+  for (const auto& [pid_file, url] : gateways) {
+    // Each twice, since one of its own may be starting or stopping.
+    if (are_stopped() && is_listening(Url(url)) && are_stopped() && is_listening(Url(url)) && are_stopped()) {
+      refuse("the cluster in " + dir.string() + " is not running, and another one answers at " + url);
+    }
+  }
+}
+
 Access local_access(const std::filesystem::path& dir) {
   const auto path = dir / "cluster.json";
   if (!exists(path)) refuse("there is no cluster in " + dir.string() + ": start one with `dlvr up`");
   const Json json = parse_json(read_input(path), path.string());
   const JsonField cluster(json);
+  require_own_gateways(dir, cluster);
   Access access{.token = cluster["token"].text()};
   for (const JsonField& url : cluster["gateways"].items(1)) access.gateways.push_back(url.text());
   return access;

@@ -16,7 +16,8 @@ class ClusterFolder {
   Path description() const { return root_ / "cluster.json"; }
   Path configs() const { return root_ / "config"; }
   Path config(const std::string& node) const { return configs() / (node + ".toml"); }
-  Path data(const std::string& node) const { return root_ / "data" / node; }
+  Path all_data() const { return root_ / "data"; }
+  Path data(const std::string& node) const { return all_data() / node; }
   Path all_keys() const { return root_ / "keys"; }
   Path keys(const std::string& node) const { return all_keys() / node; }
   Path authorities() const { return all_keys() / "authorities"; }
@@ -29,6 +30,18 @@ class ClusterFolder {
 
  private:
   Path root_;
+};
+
+// Keeps other `up`s of the folder waiting while it lives.
+class FolderLock {
+ public:
+  explicit FolderLock(const ClusterFolder& folder);
+  FolderLock(const FolderLock&) = delete;
+  FolderLock& operator=(const FolderLock&) = delete;
+  ~FolderLock();
+
+ private:
+  int descriptor_;
 };
 
 }  // namespace dlvr

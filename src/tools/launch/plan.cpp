@@ -34,7 +34,6 @@ int64_t cache_share_mb(int holders) { return std::max<int64_t>(16, machine_memor
 void introduce(std::vector<NodeConfig>& nodes, PortPicker& ports) {
   NodeConfig::Catalog catalog;
   std::vector<std::string> gateways;
-  std::vector<std::string> urls;
   for (NodeConfig& node : nodes) {
     if (node.role == Role::catalog) {
       catalog.endpoints.push_back(node.listen);
@@ -43,16 +42,12 @@ void introduce(std::vector<NodeConfig>& nodes, PortPicker& ports) {
       node.gateway.http_listen = ports.next_address();
       node.gateway.url = "http://" + node.gateway.http_listen;
       gateways.push_back(node.listen);
-      urls.push_back(node.gateway.url);
     }
   }
   for (NodeConfig& node : nodes) {
     if (node.role == Role::catalog) node.catalog = catalog;
     if (node.role == Role::holder) node.holder.gateways = gateways;
-    if (node.role == Role::gateway) {
-      node.catalog.endpoints = catalog.endpoints;
-      node.gateway.urls = urls;
-    }
+    if (node.role == Role::gateway) node.catalog.endpoints = catalog.endpoints;
   }
 }
 
@@ -104,9 +99,39 @@ std::string unused_address(const ClusterFolder& folder, PortPicker& ports) {
   return address;
 }
 
-// It has the settings of the last holder.
+// Of the nodes of this role that have an entry in `dir`.
+std::set<int> numbers_in(const fs::path& dir, Role role) {
+  std::set<int> numbers;
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(dir, absent)) {
+    const std::string name = entry.path().extension() == ".toml" ? entry.path().stem() : entry.path().filename();
+    const int number = std::atoi(name.c_str() + std::min(name.size(), name.find_first_of("0123456789")));
+    if (name == node_name(role, number)) numbers.insert(number);
+  }
+  return numbers;
+}
+
+// A retired holder or gateway may have been removed, with its data. The catalog always has all its members.
+std::set<int> numbers_of(const ClusterFolder& folder, Role role) {
+  std::set<int> numbers = numbers_in(folder.configs(), role);
+  numbers.merge(numbers_in(folder.all_data(), role));
+  for (int number = 0; role == Role::catalog && number < kCatalogMembers; ++number) numbers.insert(number);
+  if (numbers.empty()) numbers.insert(0);
+  for (const int number : numbers) {
+    const std::string name = node_name(role, number);
+    if (fs::exists(folder.config(name))) continue;
+    throw Fault(FaultKind::bad_input, "bad_config",
+                fmt::format("{} is missing: put it back{}", folder.config(name).string(),
+                            role == Role::catalog ? "" : ", or remove the node's data too if it is retired"));
+  }
+  return numbers;
+}
+
+// It has the settings of the last holder, and a name that none has had.
 void add_holder(const ClusterFolder& folder, std::vector<NodeConfig>& nodes, int groups, PortPicker& ports) {
-  const int number = std::ranges::count(nodes, Role::holder, &NodeConfig::role);
+  const std::set<int> issued = numbers_in(folder.all_keys(), Role::holder);
+  int number = std::stoi(nodes.back().name.substr(1)) + 1;
+  if (!issued.empty()) number = std::max(number, *issued.rbegin() + 1);
   NodeConfig node = nodes.back();
   node.name = node_name(Role::holder, number);
   node.group = fmt::format("g{}", number % groups);
@@ -120,9 +145,14 @@ std::vector<NodeConfig> load_nodes(const ClusterFolder& folder, const UpOptions&
   std::vector<NodeConfig> nodes;
   std::set<std::string> groups;
   for (const Role role : {Role::catalog, Role::gateway, Role::holder}) {
-    for (int number = 0; fs::exists(folder.config(node_name(role, number))); ++number) {
+    for (const int number : numbers_of(folder, role)) {
       groups.insert(nodes.emplace_back(NodeConfig::load(folder.config(node_name(role, number)))).group);
     }
+  }
+  // The catalog names them, and stops when one is retired.
+  for (const NodeConfig& gateway : nodes) {
+    if (gateway.role != Role::gateway) continue;
+    for (NodeConfig& node : nodes) std::erase(node.gateway.urls, gateway.gateway.url);
   }
   const auto count = [&](Role role) { return std::ranges::count(nodes, role, &NodeConfig::role); };
   if (options.holders < count(Role::holder)) require_same("--holders", options.holders, count(Role::holder));

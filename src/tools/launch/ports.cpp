@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/base/fault.h"
+#include "common/net/address.h"
 
 namespace dlvr {
 namespace {
@@ -25,6 +26,16 @@ std::optional<tcp::acceptor> try_listen(boost::asio::io_context& loop, int port)
 }
 
 }  // namespace
+
+bool is_free_address(const std::string& address) {
+  const HostPort where = HostPort::parse(address);
+  boost::asio::io_context loop;
+  const tcp::endpoint endpoint = *tcp::resolver(loop).resolve(where.host, std::to_string(where.port)).begin();
+  tcp::acceptor acceptor(loop, endpoint.protocol());
+  acceptor.set_option(tcp::acceptor::reuse_address(true));
+  boost::system::error_code failure;
+  return acceptor.bind(endpoint, failure) != boost::asio::error::address_in_use;
+}
 
 std::string PortPicker::next_address() {
   if (free_.empty()) claim_block();

@@ -8,6 +8,9 @@
 
 namespace dlvr {
 
+// Whether nothing listens on this "host:port".
+bool is_free_address(const std::string& address);
+
 // Hands out free loopback ports that a node can come back to. They lie below the kernel's ephemeral range, so no
 // outgoing connection takes one meanwhile. They come in blocks whose first port this object keeps bound, so clusters
 // that start side by side never pick the same ones.

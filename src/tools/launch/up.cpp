@@ -28,6 +28,8 @@ constexpr Duration kStatusTimeout = 5s;
 // Both count from the last sign of progress.
 constexpr Duration kGiveUpAfter = 120s;
 constexpr Duration kStopExpectingNodesAfter = 20s;
+constexpr Duration kPortPatience = 5s;     // A node that was just killed may still have its ports.
+constexpr Duration kRegistersWithin = 3s;  // For a retired gateway that someone has just restarted.
 constexpr size_t kLogTailBytes = 1500;
 
 struct Progress {
@@ -46,20 +48,48 @@ Progress ask_progress(const NodeConfig& gateway) {
   }
 }
 
+std::vector<std::string> addresses_of(const NodeConfig& node) {
+  std::vector<std::string> addresses = {node.listen, node.status_listen};
+  if (node.role == Role::gateway) addresses.push_back(node.gateway.http_listen);
+  for (const std::string& peer : node.catalog.peers) {
+    if (peer.starts_with(node.name + "=")) addresses.push_back(peer.substr(node.name.size() + 1));
+  }
+  std::erase(addresses, "");
+  return addresses;
+}
+
+// Whoever has a node's port would be taken for that node. It may be the original of which this folder is a copy.
+void require_free_ports(const std::vector<NodeConfig>& nodes) {
+  const Time give_up = Clock::now() + kPortPatience;
+  for (const NodeConfig& node : nodes) {
+    for (const std::string& address : addresses_of(node)) {
+      for (; !running_pid(node.pid_file) && !is_free_address(address); std::this_thread::sleep_for(kPoll)) {
+        if (Clock::now() < give_up) continue;
+        throw Fault(
+            FaultKind::unavailable, "cannot_listen",
+            fmt::format("{} cannot listen on {}: another program or cluster has that port", node.name, address));
+      }
+    }
+  }
+}
+
 class Launch {
  public:
   explicit Launch(const UpOptions& options)
       : folder_(options.dir),
+        lock_(folder_),
         first_start_(!fs::exists(folder_.founded_mark())),
         nodes_(prepare_nodes(folder_, options, ports_)) {}
 
   std::vector<std::string> run() {
+    require_free_ports(nodes_);
     try {
       start_nodes();
       wait_for_catalog_members();
       for (const NodeConfig& node : nodes_) {
         if (node.role == Role::gateway) wait_until_serving(node);
       }
+      require_all_alive();
     } catch (const std::exception&) {
       for (const auto& [pid, name] : started_) kill(pid, SIGKILL);
       for (const auto& [pid, name] : started_) waitpid(pid, nullptr, 0);
@@ -139,7 +169,25 @@ class Launch {
       for (; node.role == Role::catalog && !votes() && Clock::now() < give_up; std::this_thread::sleep_for(kPoll)) {
         require_all_alive();
       }
+      if (node.role == Role::catalog && !votes()) {
+        fmt::print(stderr, "dlvr: {} does not vote yet: see {}\n", node.name, folder_.log(node.name).string());
+      }
     }
+  }
+
+  // It was running already, and a gateway that serves does not name it.
+  bool is_retired(const NodeConfig& gateway) const {
+    if (std::ranges::any_of(started_, [&](const auto& node) { return node.second == gateway.name; })) return false;
+    const StatusRequest request{"/v1/gateways", read_text(folder_.admin_token())};
+    return std::ranges::any_of(nodes_, [&](const NodeConfig& other) {
+      if (other.role != Role::gateway || &other == &gateway || !ask_progress(other).problem.empty()) return false;
+      try {
+        const StatusAnswer listed = ask_status(other.gateway.http_listen, request, kStatusTimeout);
+        return listed.status == 200 && listed.text.find('"' + gateway.gateway.url + '"') == std::string::npos;
+      } catch (const Fault&) {
+        return false;
+      }
+    });
   }
 
   void wait_until_serving(const NodeConfig& gateway) {
@@ -149,6 +197,9 @@ class Launch {
       require_all_alive();
       const auto [problem, ready] = ask_progress(gateway);
       if (problem.empty() && ready >= holders) return;
+      if (!problem.empty() && Clock::now() > progressed + kRegistersWithin && is_retired(gateway)) {
+        return fmt::print(stderr, "dlvr: {} is retired, and serves nobody until it is restarted\n", gateway.name);
+      }
       if (ready > most_ready) progressed = Clock::now();
       most_ready = std::max(most_ready, ready);
       const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
@@ -161,6 +212,7 @@ class Launch {
   }
 
   ClusterFolder folder_;
+  FolderLock lock_;
   bool first_start_;
   PortPicker ports_;  // Keeps other clusters off the new ports until the nodes listen on them.
   std::vector<NodeConfig> nodes_;

@@ -1,0 +1,133 @@
+#include "catalog/member/backup.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "catalog/member/disk.h"
+#include "catalog/member/etcd.h"
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "common/base/text_file.h"
+#include "common/net/credentials.h"
+#include "common/node/process.h"
+
+namespace dlvr {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A new folder beside `target`, which goes with this object. What is renamed out of it appears whole.
+class Draft {
+ public:
+  explicit Draft(const fs::path& target) : folder_(fmt::format("{}.part-{:016x}", target.string(), random_id())) {
+    fs::create_directory(folder_);
+    fs::permissions(folder_, fs::perms::owner_all);
+  }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() {
+    std::error_code ignored;
+    fs::remove_all(folder_, ignored);
+  }
+
+  const fs::path& folder() const { return folder_; }
+
+ private:
+  fs::path folder_;
+};
+
+// etcdctl refuses to run if a variable and a flag both set something.
+void run_etcdctl(const CommandLine& arguments) {
+  std::vector<std::string> names;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (text.starts_with("ETCDCTL_")) names.emplace_back(text.substr(0, text.find('=')));
+  }
+  for (const std::string& name : names) unsetenv(name.c_str());
+  CommandLine command = {"etcdctl"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  output_of(command);
+}
+
+// Makes etcd's folder from a snapshot, and checks the snapshot's hash as it goes.
+void unpack(const fs::path& snapshot, const CommandLine& flags) {
+  CommandLine arguments = {"snapshot", "restore", snapshot};
+  arguments.insert(arguments.end(), flags.begin(), flags.end());
+  run_etcdctl(arguments);
+}
+
+void require_restorable(const fs::path& snapshot, const Draft& draft) {
+  const fs::path trial = draft.folder() / "trial";
+  unpack(snapshot, {"--data-dir=" + trial.string()});
+  fs::remove_all(trial);
+}
+
+// So that root can restore a file that is root's alone, for a member that runs as another user.
+void give_to_owner_of(const fs::path& data_dir, const fs::path& folder) {
+  struct stat owner{};
+  if (geteuid() != 0 || stat(data_dir.c_str(), &owner) != 0) return;
+  std::vector<fs::path> paths(fs::directory_iterator(folder), {});
+  paths.push_back(folder);
+  for (const fs::path& path : paths) {
+    if (chown(path.c_str(), owner.st_uid, owner.st_gid) != 0) {
+      throw std::system_error(errno, std::generic_category(), path.string());
+    }
+  }
+}
+
+}  // namespace
+
+void back_up_catalog(const NodeConfig& config, const fs::path& file) {
+  const auto keys = CredentialFiles::of_catalog(config.keys_dir);
+  const fs::path target = fs::absolute(file);
+  const Draft draft(target);
+  const fs::path snapshot = draft.folder() / "snapshot";
+  std::string problem = "none has a quorum";
+  for (const std::string& address : config.catalog.endpoints) {
+    if (!wait_for(has_quorum(config, address))) continue;  // It would give an old snapshot.
+    try {
+      run_etcdctl({"--endpoints=https://" + address, "--cacert=" + keys.authority.string(),
+                   "--cert=" + keys.certificate.string(), "--key=" + keys.key.string(), "--dial-timeout=10s",
+                   "--command-timeout=1h", "snapshot", "save", snapshot});
+      require_restorable(snapshot, draft);
+    } catch (const Fault& fault) {
+      problem = fault.what();
+      continue;
+    }
+    sync_folder(draft.folder());
+    fs::rename(snapshot, target);
+    sync_folder(draft.folder());  // And so the folder above it.
+    return;
+  }
+  throw Fault(FaultKind::unavailable, "no_catalog", "no member gave a snapshot: " + problem);
+}
+
+void restore_catalog_member(const NodeConfig& config, const fs::path& file) {
+  become_node(config);
+  if (fs::exists(etcd_dir(config))) {
+    throw Fault(FaultKind::conflict, "not_empty", "move " + etcd_dir(config).string() + " away first");
+  }
+  const Draft draft(etcd_dir(config));
+  fs::copy_file(file, snapshot_in(draft.folder()));
+  require_restorable(snapshot_in(draft.folder()), draft);
+  give_to_owner_of(config.data_dir, draft.folder());
+  fs::rename(draft.folder(), etcd_dir(config));
+  sync_folder(etcd_dir(config));
+}
+
+void unpack_snapshot(const NodeConfig& config, const std::string& token) {
+  const fs::path folder = etcd_dir(config);
+  fs::remove_all(learner_dir(config));
+  CommandLine flags = identity_flags(config, learner_dir(config), configured_members(config));
+  flags.push_back("--initial-cluster-token=" + token);
+  unpack(snapshot_in(folder), flags);
+  sync_folder(learner_dir(config));
+  agree_to_found(folder, token);
+  fs::rename(learner_dir(config) / "member", folder / "member");
+  sync_folder(folder);
+  fs::remove(snapshot_in(folder));
+  fs::remove_all(learner_dir(config));
+}
+
+}  // namespace dlvr
