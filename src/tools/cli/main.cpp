@@ -2,6 +2,7 @@
 
 #include "common/base/fault.h"
 #include "tools/cli/command.h"
+#include "tools/cli/whole_numbers.h"
 
 namespace {
 
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   program.require_subcommand(1);
   program.failure_message(describe_mistake);
   dlvr::Command::add_all_to(program);
+  dlvr::read_whole_numbers_as_decimal(program);
   try {
     program.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

@@ -1,0 +1,36 @@
+#include "tools/cli/whole_numbers.h"
+
+#include <regex>
+
+namespace dlvr {
+namespace {
+
+// A word that is no whole number is a mistake only if `must_be_whole`.
+CLI::Validator decimal(bool must_be_whole, bool may_be_negative) {
+  const auto drop_zeros = [=](std::string& word) -> std::string {
+    static const std::regex whole(R"(\s*([-+]?)0*(\d{1,20})\s*)");
+    std::smatch parts;
+    if (word.size() > 100 || !std::regex_match(word, parts, whole)) {
+      const bool is_hexadecimal = word.find_first_of("xX") != std::string::npos;
+      return must_be_whole || is_hexadecimal ? "'" + word + "' is not a whole number in decimal" : "";
+    }
+    if (parts[1] == "-" && !may_be_negative) return "it cannot be negative";
+    word = parts.str(1) + parts.str(2);
+    return "";
+  };
+  return {drop_zeros, ""};
+}
+
+}  // namespace
+
+void read_whole_numbers_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;  // A flag.
+    const std::string described = option->get_type_name(), type = described.substr(0, described.find(':'));
+    const bool is_whole = type == "INT" || type == "UINT";
+    if (is_whole || type.ends_with("X,Y,Z")) option->transform(decimal(is_whole, type != "UINT"));
+  }
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) read_whole_numbers_as_decimal(*subcommand);
+}
+
+}  // namespace dlvr
