@@ -23,12 +23,20 @@ Json merged(Json settings, const JsonField& changes) {
   return settings;
 }
 
-Json changed_style(const JsonField& style, const JsonField& changes) {
+bool has_automatic_unit_length(const JsonField& style, const Quantile& quantile, double depth) {
+  const auto stated = style.find("unit_length");
+  if (!stated) return true;
+  Json without = style.json();
+  without.erase("unit_length");
+  return read_style(JsonField(without, "transfer"), quantile, depth).unit_length == stated->number();
+}
+
+Json changed_style(const JsonField& style, const JsonField& changes, const Quantile& quantile, double depth) {
   Json kept = style.json();
   // A new count of layers takes the place of an automatic curve, as it would in a new request.
   if (changes.find("layers") && has_automatic_curve(style)) {
     kept.erase("curve");
-    kept.erase("unit_length");
+    if (has_automatic_unit_length(style, quantile, depth)) kept.erase("unit_length");
   }
   const auto scale = changes.find("scale"), range = style.find("range");
   if (scale && scale->json() == "log" && range && range->items(2, 2)[0].number() <= 0) kept.erase("range");
@@ -78,8 +86,7 @@ Json changed_points(const JsonField& transfer, const JsonField& changes, const Q
   const PlacedPoints old = placed(points, read_axis(JsonField(settings, "transfer"), quantile));
 
   const bool has_new_opacities = has_any(changes, {"curve", "layers"});
-  if (has_new_opacities) settings.erase("unit_length");
-  settings = changed_style(JsonField(settings, "transfer"), changes);
+  settings = changed_style(JsonField(settings, "transfer"), changes, quantile, depth);
   Style style = read_style(JsonField(settings, "transfer"), quantile, depth);
   const double opacity = std::exchange(style.opacity, 1);
   const PlacedPoints styled = placed(to_transfer(style).points, style.axis);
@@ -96,7 +103,11 @@ Json changed_points(const JsonField& transfer, const JsonField& changes, const Q
 }  // namespace
 
 Json changed_camera(const JsonField& camera, const JsonField& changes, const Box& volume, double aspect) {
-  if (!is_in_full(camera)) return is_in_full(changes) ? changes.json() : merged(camera.json(), changes);
+  if (!is_in_full(camera) && !is_in_full(changes)) return merged(camera.json(), changes);
+  if (!is_in_full(camera)) {
+    const Json in_full = to_json(to_camera(read_orbit(camera, volume), volume, aspect));
+    return is_orbit(changes) ? changes.json() : changed_camera(JsonField(in_full, "camera"), changes, volume, aspect);
+  }
   if (is_orbit(changes)) return to_json(moved_in_orbit(read_camera(camera), changes, volume, aspect));
   Json kept = camera.json();
   if (has_any(changes, {"fov_deg", "ortho_height"})) {
@@ -107,8 +118,14 @@ Json changed_camera(const JsonField& camera, const JsonField& changes, const Box
 }
 
 Json changed_transfer(const JsonField& transfer, const JsonField& changes, const Quantile& quantile, double depth) {
-  if (changes.find("points")) return changes.json();
-  if (!transfer.find("points")) return changed_style(transfer, changes);
+  if (changes.find("points")) {
+    Json kept = Json::object();
+    for (const char* key : {"scale", "unit_length", "linear_width", "opacity"}) {
+      if (const auto setting = transfer.find(key)) kept[key] = setting->json();
+    }
+    return merged(std::move(kept), changes);
+  }
+  if (!transfer.find("points")) return changed_style(transfer, changes, quantile, depth);
   return has_any(changes, {"colormap", "scale", "range", "curve", "layers"})
              ? changed_points(transfer, changes, quantile, depth)
              : merged(transfer.json(), changes);

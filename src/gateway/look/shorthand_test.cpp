@@ -90,6 +90,22 @@ TEST(Changes, OnlyTheNamedSettingOfShorthandChanges) {
   EXPECT_EQ(changed(layered, R"({"transfer": {"layers": 0}})")["transfer"]["curve"], saved["transfer"]["curve"]);
 }
 
+TEST(Changes, TheUsersUnitLengthOutlastsNewLayersAndPoints) {
+  const Json saved = expanded(R"({"transfer": {"unit_length": 100, "layers": 3}})").shorthand;
+  for (const char* change :
+       {R"({"transfer": {"layers": 5}})", R"({"transfer": {"points": [[1, 0, 0, 0, 0], [2, 1, 1, 1, 1]]}})"}) {
+    EXPECT_EQ(expanded(changed(saved, change).dump()).request.view.transfer.unit_length, 100) << change;
+  }
+}
+
+TEST(Changes, AnOrbitTakesASettingOfACameraInFull) {
+  const Expansion saved = expanded(R"({"camera": {"zoom": 3}})");
+  const Json after = changed(saved.shorthand, R"({"camera": {"fov_deg": 20}})");
+  Json expected = to_json(saved.request)["camera"];
+  expected["fov_deg"] = 20;
+  EXPECT_EQ(after["camera"], expected);
+}
+
 TEST(Changes, ACameraInFullMovesAsItsOrbitWould) {
   for (const char* lens : {"perspective", "orthographic"}) {
     const Json orbit = {
