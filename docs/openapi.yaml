@@ -231,6 +231,8 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     put:
       summary: Save a block on three holders in three groups (write rights)
+      parameters:
+        - &crc32 {name: crc32, in: query, description: A body with another CRC-32 is refused., schema: {type: integer}}
       requestBody:
         required: true
         description: Little-endian float32, x fastest, with a margin of 8 voxels cut off at the volume's faces.
@@ -242,6 +244,7 @@ paths:
       summary: Save the box of up to 512 blocks between two corner blocks (write rights)
       parameters:
         - {name: last, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - *crc32
       requestBody:
         required: true
         description: As for one block, with one margin around the whole box.
@@ -512,6 +515,16 @@ components:
         length_units: {type: string}
         time_units: {type: string}
         times: {type: array, items: {type: number}}
+        conversion:
+          description: How a loader made the values from those of its files. Later timesteps are held to it.
+          type: object
+          properties:
+            field: {type: string}
+            units: {type: string}
+            scale: {type: number}
+            offset: {type: number}
+            flipped: {enum: ["", x, y, z, xy, xz, yz, xyz]}
+            transposed: {type: boolean}
         id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
     Histogram:

@@ -96,6 +96,7 @@ def _add_ingest(commands: Any) -> None:
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
     add("--axes", choices=["zyx", "xyz"], help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
+    add("--sparse", action="store_true", help="HDF5: what was never written holds the array's fill value")
     add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
@@ -109,12 +110,18 @@ def _add_ingest(commands: Any) -> None:
     add("--append", action="store_true", help="add to the dataset's end; --times are then those of the new files")
     add("--timesteps", type=int, help="how many the dataset has in all, if more will follow")
     add("--first-timestep", type=int, help="the number of the first one to load")
-    add("--compare-all", action="store_true", help="on resuming, compare every saved block, not a sample")
+    add(
+        "--compare-all",
+        action=argparse.BooleanOptionalAction,
+        default=True,
+        help="on resuming, compare every saved block, not a sample",
+    )
     add("--json", action="store_true", help="print the dataset's description")
 
 
 def _volumes_in(path: Path, args: argparse.Namespace) -> list[Volume]:
-    options = {key: getattr(args, key) for key in ("axes", "scale", "offset", "spacing")} | {"fill_values": args.fill}
+    options = {key: getattr(args, key) for key in ("axes", "scale", "offset", "spacing", "sparse")}
+    options["fill_values"] = args.fill
     if args.first_axis_is_time:
         return open_timesteps(path, args.array, **options)
     return [open_volume(path, args.array, **options)]

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from .errors import DlvrError, Unreachable
+from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted
 from .gateways import Gateways, Timing, dataset_path, to_json
@@ -17,8 +17,9 @@ from .link import LinkGauge
 from .race import Race, complete_request
 from .series import as_volumes, describe, describe_appended
 from .slices import Slice, read_slice
+from .snapshot import Snapshot
 from .stream import Stream
-from .upload import Progress, Upload, make_room
+from .upload import Progress, Upload, call_patiently, find_dataset, make_room
 from .volume import Sliceable, Volume
 from .voxels import READ_TIMEOUT_S, Triple, Voxels, read_voxels, timestep_path, voxels_meeting
 
@@ -31,7 +32,7 @@ def _first_ready(dataset: Json) -> int:
 
 
 class Client:
-    """A user's connection to a cluster. Thread-safe.
+    """A user's connection to a cluster. Threads may share it, and forked processes may inherit it.
 
     What is left out comes from DLVR_URL (URLs with commas between them), DLVR_TOKEN and DLVR_CA_FILE. One gateway is
     enough, as it names the others.
@@ -82,8 +83,10 @@ class Client:
         complete = json.loads(to_json(complete_request(request, options)))
         try:
             (frame,) = Race(self._gateways, complete, self._post, self._gauge.prepare(complete)).start().frames()
-        except DlvrError:
+        except DlvrError as error:
             self._gauge.forget()
+            if isinstance(error, Late):
+                self._gateways.close()  # Its connection may have died in silence, and the idle ones with it.
             raise
         return vetted(frame, request)
 
@@ -161,7 +164,7 @@ class Client:
         *timesteps: Sliceable | Volume,
         first_timestep: int = 0,
         progress: bool | Progress = True,
-        compare_all: bool = False,
+        compare_all: bool = True,
         **description: Any,
     ) -> Json:
         """Saves arrays of shape (nz, ny, nx), one a timestep, without loading them whole. Returns the description.
@@ -170,16 +173,15 @@ class Client:
         more will follow. Wrap an array in a Volume for another axis order, fill values or a change of units. Arrays
         that all state their times are put in that order.
 
-        It returns only once every block is saved. After an interruption, the same call carries on. It first sends a
-        sample of the saved blocks again (all of them with compare_all), and raises Refused if their values differ.
+        It returns only once every block is saved. After an interruption, the same call carries on. It first sends the
+        saved blocks again (only a sample with compare_all=False), and raises Refused if their values differ.
         `progress` is a bar on standard error, or a function of the blocks saved and the blocks in all.
         """
         volumes = as_volumes(timesteps, description)
         dataset = describe(name, volumes, first_timestep, description)
-        for volume in volumes:
-            volume.require_fits_float32()
-        dataset = self._gateways.call("PUT", dataset_path(name), dataset)
-        return Upload(self._gateways, dataset, progress).run(dict(enumerate(volumes, first_timestep)), compare_all)
+        snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        dataset = call_patiently(self._gateways, "PUT", dataset_path(name), dataset)
+        return Upload(self._gateways, dataset, progress).run(dict(enumerate(snapshots, first_timestep)), compare_all)
 
     def append(
         self,
@@ -188,7 +190,7 @@ class Client:
         time: float | None = None,
         first_timestep: int | None = None,
         progress: bool | Progress = True,
-        compare_all: bool = False,
+        compare_all: bool = True,
         **description: Any,
     ) -> Json:
         """As upload(), but adds to the end of a dataset, which it creates if there is none.
@@ -200,14 +202,13 @@ class Client:
         description |= {} if time is None else {"times": [time]}
         volumes = as_volumes(timesteps, description)
         request = describe_appended(volumes, first_timestep, description)
-        for volume in volumes:
-            volume.require_fits_float32()
-
-        def new_dataset() -> Json:
-            return describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
-
-        dataset = make_room(self._gateways, request, new_dataset, name)
-        numbered = dict(enumerate(volumes, dataset["first_timestep"]))
+        known = find_dataset(self._gateways, name, may_be_new=not first_timestep)
+        dataset = known or describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
+        snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        dataset = make_room(self._gateways, request, None if known else dataset, name)
+        if dataset["block"] != snapshots[0].block:  # Another loader has made it.
+            snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
+        numbered = dict(enumerate(snapshots, dataset["first_timestep"]))
         return Upload(self._gateways, dataset, progress).run(numbered, compare_all)
 
     def close(self) -> None:
@@ -236,5 +237,7 @@ class Client:
             race.deliver(Frame(png))
         except Unreachable as failure:
             race.give_up_on(url, failure)
-        except DlvrError as refusal:
-            race.deliver(refusal)
+        except Refused as refusal:
+            race.refuse(url, refusal)
+        except DlvrError as error:
+            race.deliver(error)

@@ -17,6 +17,7 @@ import numpy as np
 import numpy.typing as npt
 from PIL import Image
 
+from .drafts import replacing
 from .errors import DlvrError, MissingBlocksWarning, NotFullDetail, OtherDataWarning
 
 Json = dict[str, Any]
@@ -59,7 +60,8 @@ class Frame:
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the PNG with its manifest, so that it can be drawn again."""
-        Path(path).write_bytes(self.png)
+        with replacing(path) as draft:
+            draft.write_bytes(self.png)
 
     @cached_property
     def image(self) -> npt.NDArray[np.uint8]:

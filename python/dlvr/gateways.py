@@ -19,8 +19,14 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 from .errors import BadSetup, Refused, Unreachable
+from .forking import ForkSafe
 
 USUAL_TIMEOUT_S = 30.0
+
+# Firewalls forget idle connections, and then drop their packets without a word.
+LONGEST_IDLE_S = 60.0
+
+LONGEST_ROUND_TRIP_S = 0.8
 
 
 @dataclass
@@ -89,14 +95,16 @@ def _body_or_raise(url: str, status: int, body: bytes) -> bytes:
     try:
         refusal = dict(json.loads(body))
     except (ValueError, TypeError):
-        raise not_a_gateway(url, status) from None
+        refusal = {}
+    if "reason" not in refusal:
+        raise not_a_gateway(url, status)
     raise Refused(refusal, status)
 
 
-class Hangup:
+class Hangup(ForkSafe):
     """Lets another thread end the calls that were given this. A gateway cancels a frame whose caller hangs up."""
 
-    def __init__(self) -> None:
+    def _start_afresh(self) -> None:
         self._lock = threading.Lock()
         self._sockets: set[socket.socket] = set()
         self._done = False
@@ -121,11 +129,12 @@ class Hangup:
                     sock.shutdown(socket.SHUT_RDWR)
 
 
-class Gateways:
+class Gateways(ForkSafe):
     """The gateways of one cluster, as one user sees them. Thread-safe."""
 
     def __init__(self, urls: Iterable[str], token: str, ca_file: str | os.PathLike[str] | None) -> None:
         self._urls = [url.rstrip("/") for url in urls]
+        self.given = frozenset(self._urls)
         for url in self._urls:
             if not _is_safe(url):
                 raise ValueError(f"{url!r} must look like https://HOST:PORT: a token leaves this machine only in TLS")
@@ -133,9 +142,14 @@ class Gateways:
             raise ValueError("the token must be one word of plain ASCII")
         self.headers = {"Authorization": f"Bearer {token}"}
         self._ca_file = ca_file
+        self.have_answered = False  # So they have named each other.
+        super().__init__()
+
+    def _start_afresh(self) -> None:
         self._tls: ssl.SSLContext | None = None
         self._lock = threading.Lock()
-        self._idle: defaultdict[str, list[http.client.HTTPConnection]] = defaultdict(list)
+        # With the time of each one's last use, the latest last.
+        self._idle: defaultdict[str, list[tuple[http.client.HTTPConnection, float]]] = defaultdict(list)
 
     @property
     def urls(self) -> list[str]:
@@ -160,6 +174,7 @@ class Gateways:
             listed = json.loads(self.exchange(url, "GET", "/v1/gateways", timeout_s=timeout_s))
             with self._lock:
                 self._urls += [other for other in listed if other not in self._urls and _is_safe(other)]
+        self.have_answered = True
 
     def is_silent(self, url: str, timeout_s: float) -> bool:
         try:
@@ -186,14 +201,14 @@ class Gateways:
         timeout_s: float = USUAL_TIMEOUT_S,
     ) -> bytes:
         """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer."""
-        outcomes: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
+        outcomes: queue.SimpleQueue[tuple[str, bytes | Exception]] = queue.SimpleQueue()
         hangup, patience_s = Hangup(), patience_for(limit_s)
 
         def ask(url: str) -> None:
             try:
-                outcomes.put(self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup))
+                outcomes.put((url, self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup)))
             except Exception as error:  # The caller's thread raises it.
-                outcomes.put(error)
+                outcomes.put((url, error))
 
         tried: list[str] = []
         failures: list[Unreachable] = []
@@ -210,10 +225,13 @@ class Gateways:
                     kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
                     raise kind("; ".join(map(str, failures)))
                 try:
-                    outcome = outcomes.get(timeout=patience_s / 2)
+                    url, outcome = outcomes.get(timeout=patience_s / 2)
                 except queue.Empty:
                     is_suspect = bool(untried) and self.is_silent(tried[-1], patience_s)
                     continue
+                if not isinstance(outcome, Unreachable) and not self.have_answered:
+                    with contextlib.suppress(Unreachable):
+                        self.probe(url, max(patience_s, LONGEST_ROUND_TRIP_S))
                 if isinstance(outcome, bytes):
                     return outcome
                 if not isinstance(outcome, Unreachable):
@@ -246,7 +264,7 @@ class Gateways:
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
                 sent = time.monotonic()
-                with (hangup or Hangup()).covering(connection.sock):
+                with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
                     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
                         connection.request(method, target, body, {**self.headers, **(headers or {})})
@@ -257,23 +275,31 @@ class Gateways:
                 connection.close()
                 if was_idle and isinstance(error, ConnectionError | ssl.SSLError | http.client.ImproperConnectionState):
                     continue  # The gateway had closed it while it lay idle.
+                if was_idle and isinstance(error, TimeoutError):
+                    self.close_idle(url)  # The others may have died in the same way.
                 raise unreachable(url, error) from error
             if timing:
                 timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
-                self._idle[url].append(connection)
+                self._idle[url].append((connection, time.monotonic()))
             return _body_or_raise(url, response.status, answer)
 
     def close(self) -> None:
+        for url in self.urls:
+            self.close_idle(url)
+
+    def close_idle(self, url: str) -> None:
         with self._lock:
-            for connections in self._idle.values():
-                while connections:
-                    connections.pop().close()
+            for connection, _ in self._idle.pop(url, []):
+                connection.close()
 
     def _take_connection(self, url: str) -> http.client.HTTPConnection:
         with self._lock:
-            if self._idle[url]:
-                return self._idle[url].pop()
+            while self._idle[url]:
+                connection, last_used = self._idle[url].pop()
+                if time.monotonic() - last_used < LONGEST_IDLE_S:
+                    return connection
+                connection.close()
         parts = urlsplit(url)
         if parts.scheme == "https":
             return http.client.HTTPSConnection(parts.netloc, context=self.tls())

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 _SUPERSCRIPTS = str.maketrans("-0123456789", "⁻⁰¹²³⁴⁵⁶⁷⁸⁹")
 _LONGEST_BAR = 0.3  # Of the panel's width.
+_USUAL_DIGITS, _MOST_DIGITS = 6, 17
 
 
 @cache
@@ -33,12 +34,22 @@ def new_figure(**options: Any) -> Figure:
     return _notebook_figure()(**options)
 
 
-def quantity(number: float, units: str | None) -> str:
-    digits, _, exponent = f"{number:.6g}".partition("e")
+def quantity(number: float, units: str | None, precision: int = _USUAL_DIGITS) -> str:
+    digits, _, exponent = f"{number:.{precision}g}".partition("e")
     if exponent:
         power = "10" + str(int(exponent)).translate(_SUPERSCRIPTS)
         digits = power if digits == "1" else f"{digits} \N{MULTIPLICATION SIGN} {power}"
     return f"{digits} {units or ''}".rstrip()
+
+
+def _digits_for(times: list[float], timestep: int) -> int:
+    """Enough to give that time to a tenth of its distance from the nearest other."""
+    time = times[timestep]
+    step = min((abs(other - time) for other in times if other != time), default=0)
+    if not time or not 0 < step < math.inf:
+        return _USUAL_DIGITS
+    decades = math.floor(math.log10(abs(time))) - math.floor(math.log10(step))
+    return min(max(decades + 2, _USUAL_DIGITS), _MOST_DIGITS)
 
 
 def with_units(name: str, units: str | None) -> str:
@@ -64,8 +75,9 @@ def _ink(on_dark: bool) -> Json:
 
 def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -> None:
     times = dataset.get("times") or []
-    known = timestep < len(times)
-    when = f"t = {quantity(times[timestep], dataset.get('time_units'))}" if known else f"timestep {timestep}"
+    when = f"timestep {timestep}"
+    if timestep < len(times):
+        when = f"t = {quantity(times[timestep], dataset.get('time_units'), _digits_for(times, timestep))}"
     ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, parse_math=False, **_ink(on_dark))
 
 

@@ -7,7 +7,7 @@ import time
 
 from .errors import Refused, Unreachable
 from .frame import Json
-from .gateways import Gateways, Timing, patience_for
+from .gateways import LONGEST_ROUND_TRIP_S, Gateways, Timing, patience_for
 
 _SLOWEST_BYTES_PER_S = 0.95 * 5e6 / 8
 _WIDE_BYTES_PER_S = 1e9 / 8
@@ -48,9 +48,12 @@ class LinkGauge:
         if self._link or _is_small(request):
             return 0.0
         start, limit_s, lost_s = time.monotonic(), request["limit_ms"] / 1000, 0.0
-        for url in self._gateways.urls:
+        urls, patience_s = self._gateways.urls, patience_for(limit_s)
+        for url in urls:
             try:
-                self._measure(url, patience_for(limit_s))
+                if url == urls[-1]:  # They may all be well, and far away.
+                    patience_s = max(patience_s, min(limit_s * 0.75 - lost_s, LONGEST_ROUND_TRIP_S))
+                self._measure(url, patience_s)
                 break
             except Refused:  # The frame's own request will say why.
                 break

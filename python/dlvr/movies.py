@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import io
 import os
+import re
 import shutil
 import subprocess
+import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
@@ -14,6 +16,7 @@ from PIL import Image
 from PIL.PngImagePlugin import PngInfo
 
 from .client import Client
+from .drafts import replacing
 from .errors import DlvrError
 from .figures import labelled
 from .frame import Frame, Json, saved_manifest
@@ -74,23 +77,40 @@ def save_movie(
     """Writes .gif or .webp, .mp4 (which needs ffmpeg), or with no suffix a folder of frames with their manifests.
 
     With Client.dataset()'s description as `labels`, each frame gets a colour bar, the time and a scale bar. Without
-    that, Matplotlib figures, such as those of slices, may stand in for frames.
+    that, Matplotlib figures, such as those of slices, may stand in for frames. An earlier movie of that name stays
+    until the new one is whole.
     """
-    path = Path(path)
+    suffix, path = Path(path).suffix, Path(path)
+    if suffix not in ("", ".mp4", ".gif", ".webp"):
+        raise ValueError(f"a movie is .mp4, .gif, .webp or a folder, not {suffix}")
     pictures: Iterable[Picture] = labelled(cast(Iterable[Frame], frames), labels) if labels else frames
-    if not path.suffix:
-        path.mkdir(parents=True, exist_ok=True)
-        for number, frame in enumerate(pictures):
-            (path / f"{number:05}.png").write_bytes(_png_of(frame))
-    elif path.suffix == ".mp4":
-        _encode_with_ffmpeg(pictures, path, fps)
-    elif path.suffix in (".gif", ".webp"):
-        if shown := list(_timed(pictures, fps, tick_ms=10 if path.suffix == ".gif" else 1)):
+    if not suffix:
+        _save_in_folder(pictures, path)
+        return
+    with replacing(path) as draft:
+        if suffix == ".mp4":
+            _encode_with_ffmpeg(pictures, draft, fps)
+        elif shown := list(_timed(pictures, fps, tick_ms=10 if suffix == ".gif" else 1)):
             (first, *others), delays = zip(*shown, strict=True)
             duration = list(delays) if others else delays[0]
-            first.save(path, save_all=True, append_images=others, duration=duration, loop=0)
-    else:
-        raise ValueError(f"a movie is .mp4, .gif, .webp or a folder, not {path.suffix}")
+            first.save(draft, save_all=True, append_images=others, duration=duration, loop=0)
+        else:
+            raise ValueError("a movie needs at least one frame")
+
+
+def _save_in_folder(pictures: Iterable[Picture], folder: Path) -> None:
+    """Replaces the numbered frames there, and leaves all other files alone."""
+    folder.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as drafts:
+        for number, picture in enumerate(pictures):
+            Path(drafts, f"{number:05}.png").write_bytes(_png_of(picture))
+        if not (names := os.listdir(drafts)):
+            raise ValueError("a movie needs at least one frame")
+        for name in os.listdir(folder):
+            if re.fullmatch(r"\d{5}\.png", name):
+                (folder / name).unlink()
+        for name in sorted(names):
+            Path(drafts, name).rename(folder / name)
 
 
 def _png_of(frame: Picture, **pillow_options: Any) -> bytes:
@@ -134,4 +154,4 @@ def _encode_with_ffmpeg(frames: Iterable[Picture], path: Path, fps: float) -> No
         assert ffmpeg.stdin
         ffmpeg.stdin.writelines(_png_of(frame, compress_level=0) for frame in frames)
     if ffmpeg.returncode:
-        raise DlvrError(f"ffmpeg could not write {path}")
+        raise DlvrError(f"ffmpeg could not write {path.name}")

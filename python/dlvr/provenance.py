@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
+from .drafts import replacing
 from .errors import DlvrError
 from .frame import Frame, Json
 
@@ -43,7 +44,12 @@ def _save_with_manifests(figure: Any, fname: Any, **options: Any) -> None:
         options["metadata"] = metadata | {key: f"{metadata.get(key) or ''} {packed(manifests)}".lstrip()}
     elif manifests:
         warnings.warn(f"a .{kind} file cannot keep the figure's manifests, as .png, .pdf and .svg do", stacklevel=2)
-    type(figure).savefig(figure, fname, **options)
+    # An SVG may keep its pictures in files beside it, and a name with no suffix is given one.
+    if suffix and (kind != "svg" or rcParams["svg.image_inline"]):
+        with replacing(fname) as draft:
+            type(figure).savefig(figure, draft, **options)
+    else:
+        type(figure).savefig(figure, fname, **options)
 
 
 def load_manifests(path: str | os.PathLike[str]) -> list[Json]:

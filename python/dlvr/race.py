@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import math
 import queue
 import threading
 import time
 from collections.abc import Callable, Iterator
 
 from .colormaps import with_listed_colours
-from .errors import BadSetup, DlvrError, Late
+from .errors import BadSetup, DlvrError, Late, Refused
 from .frame import Frame, Json, saved_manifest, shorthand_of
 from .gateways import Gateways, Hangup, patience_for
 
@@ -18,6 +19,15 @@ LONGEST_LIMIT_MS = 600_000
 
 # Of the 200 ms of grace, a quarter is kept for giving up in time: a busy machine is slow to wake a thread.
 _GRACE_S = 0.15
+
+# A gateway that has failed may be restarting, so it is asked again. If none has ever answered, the address is more
+# likely to be wrong, and a long limit is not waited out.
+_PAUSE_S = 0.1
+_LONGEST_SEARCH_S = 10.0
+
+# A refusal for want of time or room may be due to the race itself, so it waits for the gateways that were asked before.
+_LONGEST_WAIT_OF_REFUSAL_S = 2.0
+_PASSING_REASONS = "no_time", "too_many_frames", "too_many_streams"
 
 
 def complete_request(request: str | Json | Frame, options: Json) -> Json:
@@ -39,15 +49,27 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
     return merged
 
 
+def _require_answers(frame: Frame, request: Json) -> None:
+    for key in "dataset", "timestep", "width", "height":
+        if request.get(key) not in (None, frame.request[key]):
+            raise DlvrError(f"the answer is to another request: its {key} is {frame.request[key]}, not {request[key]}")
+
+
 class Race:
     """A gateway that seems stalled may only be slow, so it stays in the race, and the first ending wins.
 
     `ask(race, url, request)` runs on a thread of its own for each gateway. It, or whoever gets the answer, calls
-    deliver() or give_up_on().
+    deliver(), refuse() or give_up_on(). `check(url, patience_s)` runs now and then while a gateway that is well has not
+    answered.
     """
 
     def __init__(
-        self, gateways: Gateways, request: Json, ask: Callable[[Race, str, Json], None], lost_s: float = 0
+        self,
+        gateways: Gateways,
+        request: Json,
+        ask: Callable[[Race, str, Json], None],
+        lost_s: float = 0,
+        check: Callable[[str, float], None] = lambda url, patience_s: None,
     ) -> None:
         """`lost_s` of the limit has gone already."""
         self._gateways, self._request, self._ask, self._lost_s = gateways, request, ask, lost_s
@@ -56,7 +78,10 @@ class Race:
         self._patience_s = patience_for(limit_s)
         self._outcomes: queue.SimpleQueue[Frame | DlvrError | None] = queue.SimpleQueue()
         self._changed = threading.Condition()
-        self._failures: dict[str, object] = {}
+        self._check = check
+        self._failures: dict[str, object] = {}  # Each gateway's last.
+        self._awaited: set[str] = set()
+        self._refusal: Refused | None = None
         self._over = False
         self.hangup = Hangup()
 
@@ -76,22 +101,33 @@ class Race:
             self._over = not isinstance(outcome, Frame) or outcome.final
             self._changed.notify_all()
 
+    def refuse(self, url: str, refusal: Refused) -> None:
+        with self._changed:
+            self._awaited.discard(url)
+            if not self._awaited or refusal.reason not in _PASSING_REASONS:
+                self.deliver(refusal)
+            elif not self._refusal:
+                self._refusal = refusal
+                self._changed.notify_all()
+
     def give_up_on(self, url: str, why: object) -> None:
         with self._changed:
             self._failures[url] = why
+            self._awaited.discard(url)
             self._changed.notify_all()
 
     def frames(self) -> Iterator[Frame]:
         """Previews, and then the final frame. Raises Refused, Late or BadSetup."""
         try:
             while isinstance(outcome := self._outcomes.get(timeout=self.seconds_left()), Frame):
+                _require_answers(outcome, self._request)
                 yield outcome
                 if outcome.final:
                     return
             if outcome is not None:
                 raise outcome
         except queue.Empty:
-            raise self._late() from None
+            raise self._refusal or self._late() from None
         finally:
             self.deliver(None)
             self.hangup()
@@ -107,27 +143,34 @@ class Race:
         return Late(f"late: no frame within {self._request['limit_ms']} ms ({why})")
 
     def _try_gateways(self) -> None:
-        tried: list[str] = []
-        request = self._request
-        if self._lost_s > _GRACE_S / 5:
-            request = request | {"limit_ms": max(self._left_ms(), SHORTEST_LIMIT_MS)}
-        while url := next((url for url in self._gateways.urls if url not in tried), None):
-            tried.append(url)
+        began, asked_at = time.monotonic(), dict[str, float]()
+        while not (asked_at and (self._over or self._refusal)):
+            # The gateway uses part of the grace, so a little less than the shortest limit may still do.
+            if asked_at and self._left_ms() < SHORTEST_LIMIT_MS / 2:
+                break
+            with self._changed:
+                urls = [url for url in self._gateways.urls if not isinstance(self._failures.get(url), BadSetup)]
+                if not urls or (not self._gateways.have_answered and time.monotonic() > began + _LONGEST_SEARCH_S):
+                    break
+                free = [url for url in urls if url not in self._awaited]
+                url = min(free, key=lambda url: asked_at.get(url, -math.inf), default=None)
+                if url is None or time.monotonic() < asked_at.get(url, -math.inf) + _PAUSE_S:
+                    self._changed.wait(_PAUSE_S / 2)
+                    continue
+                self._awaited.add(url)
+            request = self._request
+            if asked_at or self._lost_s > _GRACE_S / 5:
+                request = request | {"limit_ms": max(self._left_ms(), SHORTEST_LIMIT_MS)}
+            asked_at[url] = time.monotonic()
             threading.Thread(target=self._ask, args=(self, url, request), daemon=True).start()
             # In a drag, each request is replaced before its probe fails. The next ones must still go elsewhere.
             if self._fails(url):
                 self._gateways.demote(url)
-            if self._over:
-                return
-            # The gateway uses part of the grace, so a little less than the shortest limit may still do.
-            left_ms = self._left_ms()
-            if left_ms < SHORTEST_LIMIT_MS / 2:
-                break
-            request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
         with self._changed:
-            self._changed.wait_for(lambda: self._over or self._failures.keys() >= set(tried), self.seconds_left())
-            if self._failures.keys() >= set(tried):
-                self.deliver(self._late())
+            self._changed.wait_for(lambda: self._over or self._refusal or not self._awaited, self.seconds_left())
+            self._changed.wait_for(lambda: self._over or not self._awaited, _LONGEST_WAIT_OF_REFUSAL_S)
+            if self._refusal or not self._awaited:
+                self.deliver(self._refusal or self._late())
 
     def _fails(self, url: str) -> bool:
         """Waits until the race is over, or the gateway is dead or stalled. It is silent while it draws, so ask it."""
@@ -135,6 +178,7 @@ class Race:
             if self._gateways.is_silent(url, self._patience_s):
                 return True
             with self._changed:
-                if self._changed.wait_for(lambda: self._over or url in self._failures, self._patience_s / 2):
-                    return url in self._failures
+                if self._changed.wait_for(lambda: self._over or url not in self._awaited, self._patience_s / 2):
+                    return url in self._failures and url not in self._awaited
+            self._check(url, self._patience_s)
         return not self._over

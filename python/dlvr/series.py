@@ -5,6 +5,7 @@ from __future__ import annotations
 import itertools
 import math
 import re
+import warnings
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -12,7 +13,9 @@ from .errors import BadVolume
 from .frame import Json
 from .volume import Sliceable, Volume
 
+_BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
+_LONGEST_LABEL = 256
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
 
 
@@ -52,6 +55,38 @@ def _require_numbered_in_order(paths: Sequence[str]) -> None:
             )
 
 
+def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
+    """Names may count timesteps, as rho_0001 and rho_0002 do. A `stated` field says that any names mean one thing."""
+    named = [volume for volume in volumes if volume.field and "field" not in stated]
+    others = [volume for volume in named if volume.field != named[0].field]
+    for volume in others:
+        is_at_once = volume.time is not None and volume.time == named[0].time
+        if is_at_once or re.sub(r"[0-9]+", "0", volume.field) != re.sub(r"[0-9]+", "0", named[0].field):
+            raise BadVolume(
+                f"one array is {named[0].field!r} and another {volume.field!r}, but a dataset is one field. If they "
+                "are the same, name it with --field, or field=."
+            )
+    if others:
+        warnings.warn(f"{named[0].field!r} and {others[0].field!r} are taken for timesteps of one field", stacklevel=1)
+
+    first = volumes[0]
+    for number, volume in enumerate(volumes):
+        is_scaled_alike = (volume.scale, volume.offset or 0) == (first.scale, first.offset or 0)
+        in_other_units = volume.stored_units and first.stored_units and volume.stored_units != first.stored_units
+        if is_scaled_alike and in_other_units and volume.scale != 1:
+            raise BadVolume(f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}")
+        if not is_scaled_alike and not (in_other_units and stated.get("units", volume.units)):
+            raise BadVolume(f"array {number} has another scale or offset than the first, but a dataset has one unit")
+
+
+def _conversion(volume: Volume) -> Json:
+    """What the dataset records, so that later timesteps are held to it."""
+    labels = {"field": volume.field, "units": volume.stored_units}
+    known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
+    turning = {"flipped": volume.flipped, "transposed": volume.transposed}
+    return known | turning | {"scale": volume.scale, "offset": volume.offset or 0}
+
+
 def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
     """What these timesteps all say of their grid and their units. What is `stated` overrides that."""
     if not volumes:
@@ -67,7 +102,8 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
     for number, volume in enumerate(volumes):
         if facts(volume) != facts(volumes[0]):
             raise BadVolume(f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}")
-    return facts(volumes[0])
+    _require_one_quantity(volumes, stated)
+    return facts(volumes[0]) | {"conversion": _conversion(volumes[0])}
 
 
 def _own_times(volumes: Sequence[Volume]) -> Json:
@@ -85,6 +121,9 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
     block = next(filter(fits, (32, 64, 128)), 256)
     dataset: Json = {"name": name, "block": block, "timesteps": first_timestep + len(volumes), "field": first.field}
     dataset |= facts
+    if dataset["block"] not in _BLOCKS:
+        raise BadVolume(f"block must be one of {_BLOCKS}")
+    dataset["block"] = int(dataset["block"])
     if first_timestep + len(volumes) > dataset["timesteps"]:
         raise BadVolume(f"timesteps={dataset['timesteps']} is too few for these arrays")
     has_every_time = len(volumes) == dataset["timesteps"] and "times" not in stated
@@ -94,6 +133,8 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
 def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:
     """The request that makes room for these timesteps. It has only what they or the user say of the dataset."""
     facts = _shared_facts(volumes, stated)
+    if "field" in stated:
+        facts["conversion"].pop("field", None)
     if first_timestep is not None:
         return facts | {"first_timestep": first_timestep, "count": len(volumes)}
     request = facts if "times" in stated else _own_times(volumes) | facts

@@ -84,7 +84,9 @@ class Slice:
         # On a log scale, Matplotlib would show zero as no data.
         shown = np.where(is_finite & (self.values <= 0), norm.vmin, self.values) if scale == "log" else self.values
         ax = ax or labels.new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
-        image = ax.imshow(shown, cmap=colours, norm=norm, origin="lower", extent=self.extent, interpolation="none")
+        # At its usual stage, Matplotlib rescales the values before the norm, which loses all but eight decades.
+        style = {"cmap": colours, "norm": norm, "interpolation": "none", "interpolation_stage": "rgba"}
+        image = ax.imshow(shown.astype(np.float64), origin="lower", extent=self.extent, **style)
         provenance.attach(image, self.manifest)
 
         # A coarse level's last voxels may reach past the volume.

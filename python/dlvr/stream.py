@@ -5,7 +5,11 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import math
+import selectors
+import ssl
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlsplit
@@ -13,6 +17,7 @@ from urllib.parse import urlsplit
 import websocket
 
 from .errors import DlvrError, Refused
+from .forking import ForkSafe
 from .frame import Frame, Json, vetted
 from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, to_json, unreachable
 from .race import Race, complete_request
@@ -23,22 +28,44 @@ _LONGEST_SILENCE_S = 3600
 _REFUSALS = (401, 403, 429)
 
 
+# A line that has not answered a ping for this many times a race's patience is dead. A large frame may be before it.
+_PATIENCES_FOR_PONG = 2
+
+
 class _Line:
-    """The socket to one gateway, opened when it is needed. Its lock keeps requests in the order of their seq."""
+    """The socket to one gateway, opened when it is needed. Its lock keeps requests in the order of their seq.
+
+    It can die in silence while the gateway is well, as when a firewall forgets it.
+    """
 
     def __init__(self) -> None:
         self.lock = threading.Lock()
         self.socket: Any = None
+        self.seq = 0  # The last that was sent on this socket.
+        self.is_receiving = False
+        self.answer_due = math.inf  # If nothing has come by then, it is dead.
+        self.pong_due = math.inf
+
+    def drop(self) -> None:
+        """Its listener then closes it."""
+        socket, self.socket = self.socket, None
+        self.seq, self.is_receiving, self.answer_due, self.pong_due = 0, False, math.inf, math.inf
+        if socket:
+            with contextlib.suppress(OSError, AttributeError):  # The listener may just have closed it.
+                socket.abort()
 
 
-class Stream:
+class Stream(ForkSafe):
     """One user's sequence of views. Each request cancels the one before it, whose frames are never shown again."""
 
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
+        self._seq = 0
+        super().__init__()
+
+    def _start_afresh(self) -> None:
         self._lines: dict[str, _Line] = {}
         self._lock = threading.Lock()
-        self._seq = 0
         self._race: Race | None = None
 
     def render(self, request: str | Json | Frame, /, **options: Any) -> Iterator[Frame]:
@@ -48,7 +75,8 @@ class Stream:
         """
         complete = complete_request(request, options)
         with self._lock:
-            race = Race(self._gateways, json.loads(to_json(complete | {"seq": self._seq + 1})), self._ask)
+            numbered = json.loads(to_json(complete | {"seq": self._seq + 1}))
+            race = Race(self._gateways, numbered, self._ask, check=self._check)
             self._replace_race(race)
             return self._frames_of(race.start(), request)
 
@@ -56,9 +84,7 @@ class Stream:
         with self._lock:
             self._replace_race(None)
         for line in list(self._lines.values()):
-            if socket := line.socket:
-                with contextlib.suppress(OSError):
-                    socket.abort()
+            line.drop()
 
     def __enter__(self) -> Stream:
         return self
@@ -82,8 +108,12 @@ class Stream:
         line = self._lines.setdefault(url, _Line())
         with line.lock:
             try:
-                if race is self._race:
+                if time.monotonic() > line.answer_due:
+                    line.drop()
+                if race is self._race and request["seq"] > line.seq:
                     socket = line.socket or self._open(url, line)
+                    line.seq = request["seq"]
+                    line.answer_due = min(line.answer_due, time.monotonic() + race.seconds_left())
                     socket.send(to_json(request))
             except websocket.WebSocketBadStatusException as error:
                 if error.status_code in _REFUSALS:
@@ -92,7 +122,27 @@ class Stream:
                 else:
                     race.give_up_on(url, not_a_gateway(url, error.status_code))
             except (OSError, websocket.WebSocketException) as error:
+                line.drop()
                 race.give_up_on(url, unreachable(url, error))
+
+    def _check(self, url: str, patience_s: float) -> None:
+        line = self._lines.get(url)
+        if not line or not line.lock.acquire(blocking=False):
+            return
+        try:
+            if line.socket and line.pong_due == math.inf:
+                line.pong_due = time.monotonic() + _PATIENCES_FOR_PONG * patience_s
+                with contextlib.suppress(OSError, websocket.WebSocketException):  # The listener hears of it too.
+                    line.socket.ping()
+            elif time.monotonic() > line.pong_due and not line.is_receiving:
+                self._break(url, line)
+        finally:
+            line.lock.release()
+
+    def _break(self, url: str, line: _Line) -> None:
+        line.drop()
+        if race := self._race:
+            race.give_up_on(url, f"{url}: the stream broke")
 
     def _open(self, url: str, line: _Line) -> Any:
         line.socket = socket = websocket.create_connection(
@@ -120,23 +170,30 @@ class Stream:
         return connection.sock
 
     def _listen(self, url: str, line: _Line, socket: Any) -> None:
-        with contextlib.suppress(OSError, ValueError, DlvrError, websocket.WebSocketException):
-            while self._race and (message := socket.recv()):
-                self._take(message)
+        failures = OSError, ValueError, DlvrError, websocket.WebSocketException
+        with contextlib.suppress(*failures), selectors.DefaultSelector() as selector:
+            selector.register(socket.sock, selectors.EVENT_READ)
+            while self._race:
+                if not (isinstance(socket.sock, ssl.SSLSocket) and socket.sock.pending()):
+                    selector.select()
+                if line.socket is not socket:
+                    break
+                line.is_receiving = True
+                kind, message = socket.recv_data(control_frame=True)
+                line.is_receiving, line.answer_due, line.pong_due = False, math.inf, math.inf
+                if kind == websocket.ABNF.OPCODE_CLOSE:
+                    break
+                if kind == websocket.ABNF.OPCODE_BINARY:
+                    frame = Frame(message)
+                    self._deliver(url, frame.manifest["seq"], frame)
+                elif kind == websocket.ABNF.OPCODE_TEXT and (notice := json.loads(message))["status"] == "refused":
+                    self._deliver(url, notice["seq"], Refused(notice))
         with line.lock:
-            line.socket = None
+            if line.socket is socket:
+                self._break(url, line)
             socket.shutdown()
-            if race := self._race:
-                race.give_up_on(url, f"{url}: the stream broke")
 
-    def _take(self, message: str | bytes) -> None:
-        if isinstance(message, bytes):
-            frame = Frame(message)
-            self._deliver(frame.manifest["seq"], frame)
-        elif (notice := json.loads(message))["status"] == "refused":
-            self._deliver(notice["seq"], Refused(notice))
-
-    def _deliver(self, seq: int | None, outcome: Frame | Refused) -> None:
+    def _deliver(self, url: str, seq: int | None, outcome: Frame | Refused) -> None:
         with self._lock:
             if self._race and seq in (self._seq, None):
-                self._race.deliver(outcome)
+                self._race.deliver(outcome) if isinstance(outcome, Frame) else self._race.refuse(url, outcome)

@@ -6,25 +6,25 @@ import contextlib
 import itertools
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import zlib
+from collections.abc import Callable, Iterator, Mapping, Set
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import numpy as np
 from tqdm.auto import tqdm
 
-from .errors import Refused, Unreachable
+from .errors import BadSetup, DlvrError, Refused, Unreachable
 from .frame import Json
 from .gateways import USUAL_TIMEOUT_S, Gateways, dataset_path
-from .volume import Box, Volume, boxes
+from .pieces import most_piece_bytes, pieces_of
+from .snapshot import Snapshot
 
 Progress = Callable[[int, int], None]
+_Answer = TypeVar("_Answer")
 
-_MARGIN = 8
 _SAMPLED_PIECES = 16
-
-# In voxels along z, y and x, unless a block is larger. Long rows suit files on disk.
-_PIECE_SHAPE = (64, 64, 256)
+_STRANGERS = 400, 401, 403, 404  # How another cluster, or a gateway under the wrong scheme, refuses.
 
 _MEMORY_BYTES = 512 << 20
 _MOST_CALLS = 24
@@ -39,38 +39,51 @@ _PAUSE_S = 0.25
 _SLOWEST_BYTES_PER_S = 500e3
 
 
-@dataclass(frozen=True)
-class Piece:
-    """A box of blocks that goes in one call."""
-
-    blocks: list[int]  # Rising.
-    voxels: Box  # With the margin.
-
-
-def pieces_of(shape: Sequence[int], block: int) -> list[Piece]:
-    grid = [math.ceil(n / block) for n in shape]
-    ids = np.arange(math.prod(grid)).reshape(grid)
-
-    def with_margin(cut: slice, size: int) -> slice:
-        return slice(max(cut.start * block - _MARGIN, 0), min(cut.stop * block + _MARGIN, size))
-
-    sides = [max(1, side // block) for side in _PIECE_SHAPE]
-    return [Piece(ids[box].ravel().tolist(), tuple(map(with_margin, box, shape))) for box in boxes(grid, sides)]
+def _patiently(call: Callable[[], _Answer], last_success: Callable[[], float] = lambda: -math.inf) -> _Answer:
+    """Outlasts a gateway's restart or a catalog election, and keeps trying for as long as other calls succeed."""
+    first_failure = math.inf
+    while True:
+        try:
+            return call()
+        except (Refused, Unreachable) as error:
+            first_failure = min(first_failure, time.monotonic())
+            may_pass = error.status in (429, 503) if isinstance(error, Refused) else not isinstance(error, BadSetup)
+            if not may_pass or time.monotonic() > max(first_failure, last_success()) + _PATIENCE_S:
+                raise
+        time.sleep(_PAUSE_S)
 
 
-def make_room(gateways: Gateways, request: Json, new_dataset: Callable[[], Json], name: str) -> Json:
-    """Appends timesteps to a dataset, which it first creates if need be. Gives its description and `first_timestep`."""
+def call_patiently(gateways: Gateways, method: str, path: str, body: object = None) -> Json:
+    return dict(_patiently(lambda: gateways.call(method, path, body)))
+
+
+def find_dataset(gateways: Gateways, name: str, *, may_be_new: bool) -> Json | None:
     try:
-        return dict(gateways.call("POST", dataset_path(name) + "/timesteps", request))
+        return call_patiently(gateways, "GET", dataset_path(name))
     except Refused as refusal:
-        if refusal.reason != "no_such_dataset":
+        if refusal.reason != "no_such_dataset" or not may_be_new:
             raise
+    return None
+
+
+def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name: str) -> Json:
+    """Appends timesteps to a dataset, which it first creates if it is new. Gives it, with `first_timestep`."""
     try:
-        gateways.call("PUT", dataset_path(name), new_dataset())
+        if new_dataset:
+            call_patiently(gateways, "PUT", dataset_path(name), new_dataset)
     except Refused as refusal:
         if refusal.reason != "dataset_exists":  # Another loader came first.
             raise
-    return dict(gateways.call("POST", dataset_path(name) + "/timesteps", request))
+    return call_patiently(gateways, "POST", dataset_path(name) + "/timesteps", request)
+
+
+def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
+    """Another loader may be saving another array in this timestep. One block in the middle goes first, which stops the
+    loser before it has saved anything. The last block goes last, so that a mixture can never become ready.
+    """
+    rising = sorted(unsaved)
+    first, last = {rising[len(rising) // 2]} if is_untouched else set(), set(rising[-1:])
+    return [first - last, unsaved - first - last, last]
 
 
 class Upload:
@@ -80,27 +93,36 @@ class Upload:
         self._gateways, self._dataset, self._progress = gateways, dataset, progress
         self._path = dataset_path(dataset["name"])
         self._query = f"?dataset_id={dataset['id']}"  # So that nothing lands in a later dataset of the same name.
+        self._pieces = pieces_of(dataset["shape"][::-1], dataset["block"])
         self._failed_urls: set[str] = set()
         self._turns = itertools.count()
         self._calls_at_once = _FIRST_CALLS
         self._last_saved = -math.inf
 
-    def run(self, volumes: Mapping[int, Volume], compare_all: bool) -> Json:
+    def run(self, snapshots: Mapping[int, Snapshot], compare_all: bool) -> Json:
         """Gives the dataset's description, once every block is saved in it."""
-        self._gateways.probe(self._gateways.urls[0], USUAL_TIMEOUT_S)
-        pieces = pieces_of(self._dataset["shape"][::-1], self._dataset["block"])
-        with self._counter(sum(len(piece.blocks) for piece in pieces) * len(volumes)) as count:
-            for timestep, volume in volumes.items():
-                known = self._gateways.call("GET", f"{self._path}/timesteps/{timestep}{self._query}&check_copies")
-                saved = set(known["saved"])
-                whole = saved.difference(known["lacking_copies"])
-                done = [piece for piece in pieces if whole.issuperset(piece.blocks)]
-                compared = done if compare_all else done[:: math.ceil(len(done) / _SAMPLED_PIECES) or 1]
-                begun = [p for p in pieces if not (whole.issuperset(p.blocks) or saved.isdisjoint(p.blocks))]
-                self._send(timestep, volume, compared + begun, count)
-                count(sum(len(piece.blocks) for piece in done) - sum(len(piece.blocks) for piece in compared))
-                self._send(timestep, volume, [piece for piece in pieces if saved.isdisjoint(piece.blocks)], count)
-        return dict(self._gateways.call("GET", self._path + self._query))
+        blocks = range(self._pieces[0].ids.size)
+        with self._counter(len(blocks) * len(snapshots)) as count:
+            saved = {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}
+            for number, snapshot in snapshots.items():
+                for turn in _in_turns(set(blocks).difference(saved[number].tolist()), not saved[number].size):
+                    self._send(number, snapshot, turn, count)
+        dataset = call_patiently(self._gateways, "GET", self._path + self._query)
+        if unready := sorted(set(snapshots).difference(dataset["ready"])):
+            raise DlvrError(f"every block was sent, but timestep {unready[0]} is not ready. The same call carries on.")
+        return dataset
+
+    def _compare(self, timestep: int, snapshot: Snapshot, compare_all: bool, count: Callable[[int], None]) -> Any:
+        """Gives the saved blocks. It sends them again, which a gateway refuses if they differ, and saves no other."""
+        known = call_patiently(self._gateways, "GET", f"{self._path}/timesteps/{timestep}{self._query}&check_copies")
+        compared = saved = set(known["saved"])
+        if not compare_all:
+            begun = [piece for piece in self._pieces if not saved.isdisjoint(piece.blocks)]
+            sample = begun[:: math.ceil(len(begun) / _SAMPLED_PIECES) or 1]
+            compared = saved & set(known["lacking_copies"]).union(*(piece.blocks for piece in sample))
+        self._send(timestep, snapshot, compared, count)
+        count(len(saved) - len(compared))
+        return np.array(known["saved"], np.uint32)
 
     @contextlib.contextmanager
     def _counter(self, total: int) -> Iterator[Callable[[int], None]]:
@@ -116,42 +138,46 @@ class Upload:
         with tqdm(total=total, desc=self._dataset["name"], unit="block", disable=self._progress is not True) as bar:
             yield count
 
-    def _send(self, timestep: int, volume: Volume, pieces: list[Piece], count: Callable[[int], None]) -> None:
-        piece_bytes = 4 * math.prod(max(side, self._dataset["block"]) + 2 * _MARGIN for side in _PIECE_SHAPE)
-        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // piece_bytes)
-        calls: dict[Future[float], Piece] = {}
+    def _send(self, timestep: int, snapshot: Snapshot, blocks: Set[int], count: Callable[[int], None]) -> None:
+        most_calls = min(_MOST_CALLS, _MEMORY_BYTES // most_piece_bytes(self._dataset["block"]))
+        calls: dict[Future[float], int] = {}  # With the number of blocks.
 
         def wait_until_fewer_than(limit: int) -> None:
             while len(calls) >= min(limit, self._calls_at_once):
                 for call in wait(calls, return_when=FIRST_COMPLETED).done:
                     step = 1 if call.result() < _SLOW_CALL_S else -1
                     self._calls_at_once = min(max(self._calls_at_once + step, 2), most_calls)
-                    count(len(calls.pop(call).blocks))
+                    count(calls.pop(call))
 
         with ThreadPoolExecutor(most_calls) as pool:
-            for piece in pieces:
-                wait_until_fewer_than(most_calls)
-                path = f"{self._path}/timesteps/{timestep}/blocks/{piece.blocks[0]}/to/{piece.blocks[-1]}"
-                body = np.ascontiguousarray(volume.read(piece.voxels)).data.cast("B")
-                calls[pool.submit(self._put, path + self._query, body)] = piece
+            for number, piece in enumerate(self._pieces if blocks else []):
+                if not (parts := list(piece.parts(blocks))):
+                    continue
+                values = snapshot.read(number, piece.voxels)
+                for part in parts:
+                    wait_until_fewer_than(most_calls)
+                    ids, body = part.blocks, np.ascontiguousarray(values[part.within(piece)]).data.cast("B")
+                    path = f"{self._path}/timesteps/{timestep}/blocks/{ids[0]}/to/{ids[-1]}{self._query}"
+                    calls[pool.submit(self._put, f"{path}&crc32={zlib.crc32(body)}", body)] = len(ids)
             wait_until_fewer_than(1)
 
     def _put(self, path: str, body: memoryview) -> float:
-        """Gives the seconds that it took. It keeps trying for as long as other calls succeed."""
-        began, first_failure = time.monotonic(), math.inf
-        while True:
+        """Gives the seconds that it took."""
+
+        def attempt() -> None:
             urls = [url for url in self._gateways.urls if url not in self._failed_urls] or self._gateways.urls
-            url = urls[next(self._turns) % len(urls)]
+            url, timeout_s = urls[next(self._turns) % len(urls)], USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
             try:
-                timeout_s = USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
                 self._gateways.exchange(url, "PUT", path, body, timeout_s=timeout_s)
-                self._last_saved = time.monotonic()
-                return self._last_saved - began
-            except (Refused, Unreachable) as error:
-                first_failure = min(first_failure, time.monotonic())
-                give_up = max(first_failure, self._last_saved) + _PATIENCE_S
-                if (isinstance(error, Refused) and error.status not in (429, 503)) or time.monotonic() > give_up:
+            except (Refused, Unreachable) as failure:
+                # Through a tunnel or a proxy, an address that a gateway has named may be something else's.
+                if isinstance(failure, Refused) and (url in self._gateways.given or failure.status not in _STRANGERS):
                     raise
-                if isinstance(error, Unreachable):
-                    self._failed_urls.add(url)
-            time.sleep(_PAUSE_S)
+                self._failed_urls.add(url)
+                raise Unreachable(str(failure)) from failure  # Another gateway may be set up rightly.
+            self._failed_urls.discard(url)
+
+        began = time.monotonic()
+        _patiently(attempt, lambda: self._last_saved)
+        self._last_saved = time.monotonic()
+        return self._last_saved - began

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-import itertools
+import math
 import warnings
-from collections.abc import Iterator, Sequence
+import zlib
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal
 
@@ -12,22 +13,29 @@ import numpy as np
 import numpy.typing as npt
 
 from . import grid
-from .encoding import Encoding, ValueRange
+from .encoding import ValueRange
 from .errors import BadVolume
 from .metadata import Described, Sliceable, described
+from .pieces import Box, boxes
 
-__all__ = ["Box", "Sliceable", "Volume", "boxes"]
-
-# Along z, y and x.
-Box = tuple[slice, ...]
+__all__ = ["Sliceable", "Volume"]
 
 _PIECE_SHAPE = (64, 128, 512)
 
 
-def boxes(shape: Sequence[int], sides: Sequence[int]) -> Iterator[Box]:
-    """Tiles an array, the last axis fastest."""
-    cuts = [[slice(at, min(at + side, n)) for at in range(0, n, side)] for n, side in zip(shape, sides, strict=True)]
-    return itertools.product(*cuts)
+def _as_numpy(stored: Any) -> Any:
+    """Keeps the mask of NumPy's masked arrays, of Dask's that give those, and of astropy's."""
+    mask = getattr(stored, "mask", None)
+    values = np.asanyarray(stored)
+    if isinstance(mask, np.ndarray | np.bool_ | bool):
+        values = np.asarray(values).view(np.ma.MaskedArray)
+        values.mask = np.broadcast_to(np.asarray(mask, bool), values.shape)
+    return values if isinstance(values, np.ma.MaskedArray) else np.asarray(values)
+
+
+def _as_float32(values: npt.NDArray[Any]) -> npt.NDArray[np.float32]:
+    with np.errstate(over="ignore"):
+        return np.ascontiguousarray(values, dtype="<f4")
 
 
 @dataclass
@@ -51,13 +59,16 @@ class Volume:
     time: float | None = None
     length_units: str = ""
     time_units: str = ""
+    sparse: bool = False  # What an HDF5 array's writer left out is its fill value, and no sign of an unfinished file.
 
     def __post_init__(self) -> None:
+        if not (math.isfinite(self.scale) and self.scale and math.isfinite(self.offset or 0)):
+            raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
         self._source = source = described(self.array, self.axes)
         if np.dtype(source.array.dtype).kind not in "fiub":
             raise BadVolume(f"the array holds {source.array.dtype}, but a dataset is one real field")
         self.path = source.path  # Of its file, if that is known.
-        self._name = source.path or source.field or "the array"
+        self.name = source.path or source.field or "the array"
         self._kept_axes = self._find_axes()
         self._find_place()
         if self.time is None:
@@ -69,6 +80,9 @@ class Volume:
             scale=source.encoding.scale * self.scale,
             offset=source.encoding.offset * self.scale + (self.offset or 0),
         )
+        filling = self._encoding.decode(np.full(1, source.filling, source.array.dtype))
+        self._must_be_written = not self.sparse and bool(np.isfinite(filling[0]))
+        self.stored_units = source.units
         self.units = self.units or (source.units if self.scale == 1 else "")
         self.field = self.field or source.field
 
@@ -79,15 +93,20 @@ class Volume:
 
     def read(self, box: Box) -> npt.NDArray[np.float32]:
         with np.errstate(over="ignore"):
-            return np.asarray(self._encoding.decode(self._stored(box)), dtype="<f4")
+            return _as_float32(self._encoding.decode(self._stored(box)))
 
-    def require_fits_float32(self) -> None:
-        """Raises BadVolume if the field would be lost, and warns if it has no data at all.
+    def survey(self, pieces: Iterable[Box]) -> list[int]:
+        """Reads boxes that cover it, and gives the CRC-32 of each.
 
-        Reads everything, unless the type rules a loss out.
+        Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
         is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
-        found = self._range(self._encoding, until_data=is_exact)
+        found, checksums = ValueRange(), []
+        for box in pieces:
+            values = self._encoding.decode(self._stored(box))
+            checksums.append(zlib.crc32(_as_float32(values).data))
+            if found.is_empty or not is_exact:
+                found.add(values)
         try:
             if found.is_empty:
                 self._report_no_data()
@@ -96,21 +115,15 @@ class Volume:
                 if self.offset is None:
                     found.require_variation_fits_float32()
         except BadVolume as error:
-            raise BadVolume(f"{self._name}: {error}") from None
-
-    def _range(self, encoding: Encoding, *, until_data: bool) -> ValueRange:
-        found = ValueRange()
-        for box in boxes(self.shape, _PIECE_SHAPE):
-            found.add(encoding.decode(self._stored(box)))
-            if until_data and not found.is_empty:
-                break
-        return found
+            raise BadVolume(f"{self.name}: {error}") from None
+        return checksums
 
     def _report_no_data(self) -> None:
         unlimited = self._encoding.without_range()
-        if unlimited != self._encoding and not self._range(unlimited, until_data=True).is_empty:
+        pieces = (unlimited.decode(self._stored(box)) for box in boxes(self.shape, _PIECE_SHAPE))
+        if unlimited != self._encoding and any(np.isfinite(values).any() for values in pieces):
             raise BadVolume("every value is outside its valid_range, valid_min or valid_max. Correct or remove those.")
-        warnings.warn(f"{self._name}{'' if self.at is None else f' at {self.at}'} has no data at all", stacklevel=1)
+        warnings.warn(f"{self.name}{'' if self.at is None else f' at {self.at}'} has no data at all", stacklevel=1)
 
     def _find_axes(self) -> list[int]:
         """The array's axes for z, y and x. Further axes of length 1 are dropped."""
@@ -137,6 +150,13 @@ class Volume:
         if len(stated) != 3:
             raise BadVolume("the spacing is three numbers: x, y, z")
         self._flips = [axis.descends or step < 0 for axis, step in zip(axes, stated, strict=True)][::-1]
+        # How the user has turned it, beyond what it says of itself.
+        self.flipped = "".join(
+            n for n, axis, step in zip("xyz", axes, stated, strict=True) if step < 0 and not axis.descends
+        )
+        roles = self._source.own_roles or [axis.role for axis in self._source.axes]
+        is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
+        self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
 
         irregularity = self._source.irregularity
         if self.axes is None and any(axis.role == "angle" for axis in axes):
@@ -164,9 +184,13 @@ class Volume:
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
-            stored = array[tuple(key)]
-            stored = stored if isinstance(stored, np.ma.MaskedArray) else np.asarray(stored)
+            if self._must_be_written and self._source.is_unwritten(tuple(key)):
+                raise BadVolume(
+                    "it is incomplete: all or part of its array was never written. If the writer left that out on "
+                    "purpose, give --sparse, or sparse=True."
+                )
+            stored = _as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.
-            raise BadVolume(f"{self._name} cannot be read: {error}") from error
+            raise BadVolume(f"{self.name} cannot be read: {error}") from error
         stored = stored.transpose([sorted(self._kept_axes).index(axis) for axis in self._kept_axes])
         return stored[tuple(slice(None, None, -1 if is_flipped else 1) for is_flipped in self._flips)]

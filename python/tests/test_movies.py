@@ -22,3 +22,32 @@ def test_a_movie_has_the_right_length(tmp_path: Path, suffix: str, count: int, f
     if count > 1:
         assert min(delays) >= 20
         assert sum(delays) == pytest.approx(1000 * count / fps, abs=20)
+
+
+def greys(*levels: int, failure: Exception | None = None) -> Any:
+    for level in levels:
+        picture = Image.new("RGB", (8, 8), (level,) * 3)
+        picture.info["manifest"] = {}
+        yield picture
+    if failure:
+        raise failure
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("suffix", ["", ".gif", ".webp", ".mp4"])
+def test_a_failed_movie_leaves_the_earlier_one(tmp_path: Path, suffix: str) -> None:
+    dlvr.save_movie(greys(10, 20, 30), path := tmp_path / f"movie{suffix}")
+    before = contents(tmp_path)
+    with pytest.raises(dlvr.Late):
+        dlvr.save_movie(greys(200, 100, failure=dlvr.Late()), path)
+    assert contents(tmp_path) == before
+
+
+def test_a_shorter_movie_leaves_no_frame_of_the_earlier_one(tmp_path: Path) -> None:
+    dlvr.save_movie(greys(10, 20, 30), tmp_path / "movie")
+    (tmp_path / "movie/notes.txt").write_text("mine")
+    dlvr.save_movie(greys(200), tmp_path / "movie")
+    assert sorted(path.name for path in (tmp_path / "movie").iterdir()) == ["00000.png", "notes.txt"]

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import gc
+import locale
 import os
 import subprocess
 from pathlib import Path
@@ -24,6 +26,14 @@ NEWER_PYTHON = ROOT / "build-python/bin/python"
 needs_newer_libraries = pytest.mark.skipif(
     not NEWER_PYTHON.exists(), reason="Debian 12 has neither zarr 3 nor pynrrd: scripts/install-python-tools adds them"
 )
+
+
+@pytest.fixture(autouse=True)
+def _restore_the_locale() -> Any:
+    """VTK's legacy writer leaves the process in "C", in which later tests could decode only ASCII."""
+    before = locale.setlocale(locale.LC_ALL)
+    yield
+    locale.setlocale(locale.LC_ALL, before)
 
 
 def cut_in_half(path: Path) -> Path:
@@ -137,7 +147,9 @@ def test_legacy_vtk_with_descending_coordinates_hidden_cells_and_a_time_in_its_t
         "DIMENSIONS 4 2 2\nX_COORDINATES 4 float\n6 4 2 0\nY_COORDINATES 2 float\n0 1\nZ_COORDINATES 2 float\n0 1\n"
         "CELL_DATA 3\nFIELD f 2\nrho 1 3 float\n9999 3 1\nvtkGhostType 1 3 unsigned_char\n32 1 0\n"
     )
+    locale.setlocale(locale.LC_CTYPE, "C.UTF-8")
     volume = open_volume(tmp_path / "a")
+    assert locale.setlocale(locale.LC_CTYPE) == "C.UTF-8"
     np.testing.assert_array_equal(whole(volume), [[[1, 3, np.nan]]])
     assert (volume.origin, volume.spacing, volume.time) == ([0, 0, 0], [2, 1, 1], 300)
 
@@ -293,3 +305,126 @@ def test_an_unknown_file_is_refused(tmp_path: Path) -> None:
     (tmp_path / "rho.dbl").write_bytes(RAMP.tobytes())
     with pytest.raises(BadVolume, match="use `dlvr ingest`"):
         open_volume(tmp_path / "rho.dbl")
+
+
+def test_one_flipped_bit_in_fits_is_caught_by_its_checksum(tmp_path: Path) -> None:
+    values = np.random.default_rng(1).random((20, 20, 20), "f4")
+    for name, has_datasum in ("a.fits.gz", False), ("a.fits", True):
+        fits.writeto(path := tmp_path / name, values, checksum=has_datasum)
+        np.testing.assert_array_equal(whole(open_volume(path)), values)
+        damaged = bytearray(path.read_bytes())
+        damaged[len(damaged) // 2] ^= 16
+        path.write_bytes(damaged)
+        with pytest.raises(BadVolume, match="Copy it again"):
+            open_volume(path)
+
+
+def test_fits_in_tiles_with_a_checksum(tmp_path: Path) -> None:
+    fits.CompImageHDU(RAMP.astype("i4")).writeto(tmp_path / "a.fits", checksum=True)
+    np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
+
+
+def test_fits_extensions_that_share_a_name_must_be_chosen_by_number(tmp_path: Path) -> None:
+    cubes = [fits.ImageHDU(sign * RAMP, name="SCI") for sign in (1, -1)]
+    fits.HDUList([fits.PrimaryHDU(), *cubes]).writeto(path := tmp_path / "a.fits")
+    with pytest.raises(BadVolume, match="not the name of just one array"):
+        open_volume(path, "SCI")
+    np.testing.assert_array_equal(whole(open_volume(path, "2")), -RAMP)
+
+
+def test_a_falling_spectrum_is_made_to_rise(tmp_path: Path) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP[::-1], fits.Header({"CTYPE3": "VRAD", "CDELT3": -1000.0}))
+    with pytest.warns(UserWarning, match="no common unit"):
+        np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
+
+
+def test_zarr_with_no_fill_value_needs_every_chunk(tmp_path: Path) -> None:
+    zarr.open_array(str(tmp_path), mode="w", shape=RAMP.shape, chunks=(3, 4, 3), fill_value=None)[:] = RAMP
+    np.testing.assert_array_equal(whole(open_volume(tmp_path)), RAMP)
+    (tmp_path / "1.0.0").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        open_volume(tmp_path)
+
+
+def write_raw_vti(path: Path, values: Any) -> Path:
+    image, writer = vtkCommonDataModel.vtkImageData(), vtkIOXML.vtkXMLImageDataWriter()
+    image.SetDimensions(*values.shape[::-1])
+    array = numpy_to_vtk(values.ravel(), deep=True)
+    array.SetName("rho")
+    image.GetPointData().AddArray(array)
+    writer.SetCompressorTypeToNone()
+    writer.EncodeAppendedDataOff()
+    writer.SetFileName(str(path))
+    writer.SetInputData(image)
+    writer.Write()
+    return path
+
+
+def test_vtk_with_raw_appended_values_must_be_whole_and_so_must_its_pieces(tmp_path: Path) -> None:
+    values = np.random.default_rng(1).random((20, 20, 20), "f4")
+    (listing := tmp_path / "a.pvti").write_text(
+        '<VTKFile type="PImageData"><PImageData WholeExtent="0 19 0 19 0 19" Origin="0 0 0" Spacing="1 1 1">'
+        '<PPointData><PDataArray type="Float32" Name="rho"/></PPointData>'
+        '<Piece Extent="0 19 0 19 0 19" Source="a.vti"/></PImageData></VTKFile>'
+    )
+    piece = write_raw_vti(tmp_path / "a.vti", values)
+    for path in piece, listing:
+        np.testing.assert_array_equal(whole(open_volume(path)), values)
+    for path in cut_in_half(piece), listing:
+        with pytest.raises(BadVolume, match="incomplete"):
+            open_volume(path)
+    write_raw_vti(piece, values.astype("f8"))
+    with pytest.raises(BadVolume, match="has no rho of type Float32"):
+        open_volume(listing)
+
+
+def write_classic_netcdf(path: Path, values: Any) -> None:
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC") as file:
+        for name, size in zip("zyx", values.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("rho", "f4", tuple("zyx"))[:] = values
+
+
+def write_hdf5(path: Path, values: Any) -> None:
+    with h5py.File(path, "w") as file:
+        file["rho"] = values
+
+
+@pytest.mark.parametrize("write", [np.save, fits.writeto, write_classic_netcdf, write_hdf5])
+def test_a_series_keeps_one_file_open(tmp_path: Path, write: Any) -> None:
+    paths = [tmp_path / f"{step}.npy" for step in range(20)]
+    for step, path in enumerate(paths):
+        write(path, RAMP + step)
+    gc.disable()
+    try:
+        volumes = [open_volume(path) for path in paths]
+        for step, volume in enumerate(volumes):
+            np.testing.assert_array_equal(whole(volume), RAMP + step)
+        open_files = {entry.resolve() for entry in Path("/proc/self/fd").iterdir()}
+    finally:
+        gc.enable()
+    assert len(open_files.intersection(paths)) <= 1
+
+
+def test_a_file_that_is_written_again_is_refused(tmp_path: Path) -> None:
+    np.save(path := tmp_path / "a.npy", RAMP)
+    os.utime(path, (0, 0))
+    volume = open_volume(path)
+    np.save(path, -RAMP)
+    with pytest.raises(BadVolume, match="has changed"):
+        whole(volume)
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize(
+    "writing",
+    [
+        'nrrd.write("volume", ramp.T, {"axis mins": [0, 0, 0], "spacings": [2, 1, 4]})',
+        'nrrd.write("volume", ramp.T[None], {"space dimension": 3, "space origin": [1, 0.5, 2], '
+        '"space directions": [[np.nan] * 3, [2, 0, 0], [0, 1, 0], [0, 0, 4]]})',
+    ],
+    ids=["mins and spacings", "one component"],
+)
+def test_nrrd_keeps_its_place(tmp_path: Path, writing: str) -> None:
+    read = read_with_newer_libraries(tmp_path, writing)
+    assert (list(read["origin"]), list(read["spacing"])) == ([0, 0, 0], [2, 1, 4])

@@ -9,10 +9,14 @@ import h5py
 import numpy as np
 import pytest
 import xarray
+from astropy import units
+from astropy.nddata import CCDData, NDDataArray
+from astropy.utils.masked import Masked
 
 from dlvr import BadVolume, Volume
+from dlvr.pieces import pieces_of
 from dlvr.series import describe
-from dlvr.upload import pieces_of
+from dlvr.snapshot import Snapshot
 
 RAMP: Any = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3))
 NAN = float("nan")
@@ -61,23 +65,23 @@ def test_missing_and_packed_values(tmp_path: Path) -> None:
 @pytest.mark.parametrize(("factor", "cure"), [(1e45, "1e-45"), (1e-50, "1e50")])
 def test_what_float32_would_lose_is_refused_with_a_cure_that_works(factor: float, cure: str) -> None:
     with pytest.raises(BadVolume, match=f"scale={cure}"):
-        Volume(row(2, 3) * factor).require_fits_float32()
+        Snapshot(Volume(row(2, 3) * factor), 16)
     cured = Volume(row(2, 3) * factor, scale=float(cure))
-    cured.require_fits_float32()
+    Snapshot(cured, 16)
     np.testing.assert_array_equal(whole(cured), row(2, 3))
 
 
 def test_small_fields_and_vanishing_tails_fit() -> None:
     for values in row(1e-30, 0), row(1, 1e-200):
-        Volume(values).require_fits_float32()
+        Snapshot(Volume(values), 16)
     with pytest.warns(UserWarning, match="no data at all"):
-        Volume(row(NAN, float("inf"))).require_fits_float32()
+        Snapshot(Volume(row(NAN, float("inf"))), 16)
 
 
 def test_axes_with_no_common_unit_give_cubic_voxels_and_say_so() -> None:
-    units = {"lev": "hPa", "lat": "degrees_north", "lon": "degrees_east"}
+    names = {"lev": "hPa", "lat": "degrees_north", "lon": "degrees_east"}
     coordinates = {
-        name: (name, np.arange(n), {"units": units[name]}) for name, n in zip(units, RAMP.shape, strict=True)
+        name: (name, np.arange(n), {"units": names[name]}) for name, n in zip(names, RAMP.shape, strict=True)
     }
     with pytest.warns(UserWarning, match="no common unit"):
         assert Volume(xarray.DataArray(RAMP, coordinates)).spacing is None
@@ -97,3 +101,29 @@ def test_timesteps_must_agree() -> None:
     assert describe("d", [Volume(RAMP, time=1), Volume(RAMP, time=2)], 0, {})["times"] == [1, 2]
     with pytest.raises(BadVolume, match="array 1"):
         describe("d", [Volume(RAMP), Volume(RAMP.T)], 0, {})
+
+
+def test_astropys_masks_and_units() -> None:
+    mask = RAMP > 300
+    in_kelvin = Masked(RAMP * units.K, mask=mask), CCDData(RAMP, unit="K", mask=mask)
+    for array in Masked(RAMP, mask=mask), NDDataArray(RAMP, mask=mask), *in_kelvin:
+        np.testing.assert_array_equal(whole(Volume(array)), np.where(mask, NAN, RAMP))
+    assert [Volume(array).units for array in (RAMP * units.K, *in_kelvin)] == ["K"] * 3
+
+
+def test_a_coordinate_named_mask_is_no_mask() -> None:
+    array = xarray.DataArray(RAMP, dims=tuple("zyx"), coords={"mask": ("x", [True, False, True])})
+    np.testing.assert_array_equal(whole(Volume(array)), RAMP)
+
+
+def test_a_pieces_parts_have_just_the_wanted_blocks() -> None:
+    (piece,) = pieces_of((40, 33, 70), 16)
+    for wanted in set(), {0}, set(range(44)), set(range(0, 45, 7)):
+        assert sorted(block for part in piece.parts(wanted) for block in part.blocks) == sorted(wanted)
+
+
+def test_timesteps_have_one_scale_unless_it_brings_them_to_one_unit() -> None:
+    with pytest.raises(BadVolume, match="another scale"):
+        describe("d", [Volume(RAMP, scale=1e-44), Volume(RAMP, scale=1e-45)], 0, {})
+    mixed = [Volume(RAMP * units.g), Volume(RAMP * units.kg, scale=1000, units="g")]
+    assert describe("d", mixed, 0, {})["units"] == "g"

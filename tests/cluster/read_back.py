@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from dlvr.volume import boxes
+from dlvr.pieces import boxes
 from harness import Cluster
 
 

@@ -67,6 +67,9 @@ def test_the_command_line_appends(cluster, client, tmp_path):
 
     described = [f"--{key.replace('_', '-')}={text}" for key, text in LABELS.items()]
     append("typed", 0, "--time", 9, "--block", 16, "--origin", "1,2,3", "--spacing", "2,2,0.5", *described)
+    assert "append the first two together" in append("typed", 1, "--time", 8).stderr
+    np.save(tmp_path / "first.npy", STEPS[0])
+    assert append("typed", 1, "--times", "9,8", tmp_path / "first.npy").returncode == 0
     assert [append("typed", step, "--time", 9 - step).returncode for step in (1, 2, 2)] == [0, 0, 0]
     assert "--time" in append("typed", 3).stderr
     assert "origin: the dataset has" in append("typed", 3, "--time", 1, "--origin", "0,0,0").stderr
@@ -76,6 +79,20 @@ def test_the_command_line_appends(cluster, client, tmp_path):
     assert "first_timestep: the dataset's next is 2" in append("timeless", 3, "--first-timestep", 3).stderr
     assert "times: the dataset has none" in append("timeless", 2, "--time", 3).stderr
     assert client.append("timeless", STEPS[2], first_timestep=2)["ready"] == [0, 1, 2]
+
+
+def test_an_append_that_came_too_soon_spoils_nothing(cluster, client, tmp_path):
+    client.append("overtaken", STEPS[0], time=0.5, **LABELS, **GRID)
+    with pytest.raises(dlvr.Refused, match="does not come after"):
+        client.append("overtaken", STEPS[2], time=0.25)
+    client.append("overtaken", STEPS[1], time=0.75)
+    assert_has(client, "overtaken", [0.5, 0.75])
+
+    np.save(step := tmp_path / "step.npy", STEPS[3])
+    assert cluster.run("ingest", "--dataset", "unborn", "--append", "--first-timestep", 3, step, check=False).returncode
+    with pytest.raises(dlvr.Refused):
+        client.append("unborn", STEPS[3], first_timestep=3)
+    assert cluster.call("GET", "/v1/datasets/unborn").status == 404
 
 
 def test_a_put_may_repeat_any_description_that_the_dataset_has_had(cluster):

@@ -384,3 +384,83 @@ def test_float16_and_negative_options(routes):
     for path in "a.npy", hdf5("a.h5", {"rho": np.load("a.npy")}):
         for result in routes.commands("--origin", "-1,-.5,-1e3", "--fill", "-1e0", "--times", "-2.5e3", path):
             result.check(np.where(RAMP == 0, np.nan, RAMP - 1), origin=[-1, -0.5, -1000], times=[-2500])
+
+
+def test_an_array_that_was_not_wholly_written_is_refused(routes):
+    with h5py.File("a.h5", "w") as file:
+        file.create_dataset("empty", RAMP.shape, "f4")
+        file.create_dataset("begun", RAMP.shape, "f4", chunks=(2, 4, 3))[:4] = RAMP[:4]
+        file.create_dataset("marked", RAMP.shape, "f4", chunks=(2, 4, 3), fillvalue=np.nan)[:4] = RAMP[:4]
+        file.create_dataset("run", (2, *RAMP.shape), "f4", chunks=(1, 2, 4, 3))[0] = RAMP
+        layout = h5py.VirtualLayout(RAMP.shape, "f4")
+        layout[:] = h5py.VirtualSource(file["begun"])
+        file.create_virtual_dataset("virtual", layout)
+    for name in "empty", "begun":
+        for result in routes.commands("--array", name, "a.h5"):
+            result.check_refused("never written", "--sparse")
+    for result in routes.commands("--array", "begun", "--sparse", "a.h5"):
+        result.check(np.where(RAMP < 400, RAMP, 0))
+    for result in routes.commands("--array", "marked", "a.h5"):
+        result.check(np.where(RAMP < 400, RAMP, np.nan))
+    with h5py.File("a.h5") as file:
+        routes.upload(dlvr.Volume(file["run"], at=0)).check(RAMP)
+        for array in dlvr.Volume(file["run"], at=1), file["virtual"]:
+            routes.upload(array).check_refused("never written")
+
+
+@pytest.mark.parametrize("link", [h5py.SoftLink("/last/density"), h5py.ExternalLink("other.h5", "/density")])
+def test_a_link_is_followed_and_no_other_array_takes_its_place(routes, link):
+    hdf5("other.h5", {"density": RAMP})
+    hdf5("a.h5", {"initial/rho": -RAMP, "last/density": RAMP, "rho": link, "last/again": h5py.SoftLink("/")})
+    for result in routes.native("--array", "rho", "a.h5"), routes.python("--array", "rho", "a.h5"):
+        result.check(RAMP)
+    hdf5("b.h5", {"initial/rho": -RAMP, "now/rho": link})
+    for options in [], ["--array", "rho"]:
+        for result in routes.commands(*options, "b.h5"):
+            result.check_refused("choose one", "now/rho")
+    hdf5("c.h5", {"initial/rho": -RAMP, "rho": h5py.ExternalLink("absent.h5", "/density")})
+    for result in routes.commands("--array", "rho", "c.h5"):
+        result.check_refused("not there")
+    for result in routes.commands(hdf5("d.h5", {"a/rho": RAMP, "b/rho": h5py.SoftLink("/a/rho")})):
+        result.check(RAMP)
+
+
+def test_a_series_is_of_one_field_in_one_unit(routes):
+    files = hdf5("a.h5", {"density": RAMP}), hdf5("b.h5", {"pressure": -RAMP})
+    for result in routes.commands(*files):
+        result.check_refused("density", "pressure", "--field")
+    for result in routes.commands("--field", "both", *files):
+        result.check(RAMP, -RAMP)
+    for result in routes.commands(hdf5("a.h5", {"rho_9": RAMP}), hdf5("b.h5", {"rho_10": -RAMP})):
+        result.check(RAMP, -RAMP)
+    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}, time=2), hdf5("b.h5", {"B2": -RAMP}, time=2)):
+        result.check_refused("B1", "B2")
+
+    for path, units in ("a.nc", "g/cm^3"), ("b.nc", "kg/m^3"):
+        field().assign_attrs(units=units).to_netcdf(path)
+    for result in routes.commands("--scale", 1000, "a.nc", "b.nc"):
+        result.check_refused()
+
+
+def test_netcdf_4_under_any_name_and_hdf5_after_a_user_block(routes):
+    write_packed("NETCDF4", "f4", {})
+    for result in routes.commands(Path("a.nc").rename("wrfout_d01")):
+        result.check(np.where(RAMP == 1, np.nan, RAMP))
+    with h5py.File("a.mat", "w", userblock_size=512) as file:
+        file["rho"] = RAMP
+    for result in routes.commands("a.mat"):
+        result.check(RAMP)
+
+
+def test_packed_values_are_checked_unpacked_and_filled_as_stored(routes):
+    for scale in 1e40, 1e-50:
+        with h5py.File(hdf5("a.h5", {"rho": RAMP.astype("i2")}), "a") as file:
+            file["rho"].attrs["scale_factor"] = scale
+        for result in routes.commands("a.h5"):
+            result.check_refused("--scale")
+    write_packed("NETCDF4", "i2", {"scale_factor": 0.5})
+    for result in routes.commands("--fill", 20, "a.nc"):
+        result.check(np.where((RAMP == 1) | (RAMP == 10), np.nan, RAMP))
+    for scale in 0, np.nan, np.inf:
+        with pytest.raises(dlvr.BadVolume, match="scale"):
+            dlvr.Volume(RAMP, scale=scale)

@@ -2,11 +2,18 @@
 
 from __future__ import annotations
 
+import select
+import socket
 import time
+from urllib.parse import urlsplit
+
+import pytest
 
 import dlvr
 from dlvr.gateways import USUAL_TIMEOUT_S
-from harness import StartCluster
+from harness import StartCluster, wait_for
+from loopback_server import serving
+from read_back import noise
 
 
 def test_figures_and_movies_do_not_wait_out_a_paused_gateway(start_cluster: StartCluster) -> None:
@@ -24,3 +31,36 @@ def test_figures_and_movies_do_not_wait_out_a_paused_gateway(start_cluster: Star
             began = time.monotonic()
             assert call(client) is not None
             assert time.monotonic() - began < USUAL_TIMEOUT_S, name
+
+
+def test_one_url_is_enough_after_any_call(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    with dlvr.Client(cluster.gateways[0].url, cluster.token) as client:
+        assert client.datasets() == []
+        cluster.gateways[0].kill()
+        assert client.upload("d", noise(8, 8, 8), progress=False)["ready"] == [0]
+
+
+@pytest.mark.parametrize("is_dragged", [False, True])
+def test_a_stream_outlives_a_connection_that_dies_in_silence(start_cluster: StartCluster, is_dragged: bool) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    gateway = urlsplit(cluster.gateways[0].url)
+    streams, forgotten = [], set()
+
+    def relay(near: socket.socket) -> None:
+        with socket.create_connection((gateway.hostname, gateway.port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if data.startswith(b"GET /v1/stream"):
+                    streams.append(near)
+                if near not in forgotten:
+                    (far if end is near else near).sendall(data)
+
+    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
+        stream = client.stream()
+        assert list(stream.render("nova", width=32, limit_ms=60_000))[-1].final
+        forgotten.update(streams)
+        if is_dragged:
+            wait_for(lambda: stream.render("nova", width=32, limit_ms=2000) and len(streams) > 1, "a new connection")
+        assert list(stream.render("nova", width=32, limit_ms=60_000))[-1].final
+        stream.close()

@@ -32,5 +32,5 @@ def described(array: Sliceable | Described, order: str | None = None) -> Describ
         Encoding.of(attributes, np.dtype(array.dtype)),
         [Axis(role_of(str(name))) for name in names] if isinstance(names, tuple) else [],
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
-        units=text_of(attributes.get("units", getattr(array, "units", ""))),
+        units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
     )

@@ -30,6 +30,8 @@ class Variable:
     find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
     group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
     path: str = ""
+    is_unwritten: Callable[[Any], bool] = lambda key: False  # This and the next are those of Described.
+    filling: Any = 0
 
     @property
     def units(self) -> str:
@@ -61,10 +63,12 @@ def interpret(variable: Variable, order: str | None) -> Described:
     found = Described(
         variable.array, variable.encoding(), axes, field=variable.name, units=variable.units, path=variable.path
     )
+    found.is_unwritten, found.filling = variable.is_unwritten, variable.filling
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _open_pmd, _carpet, _ome:
             convention(variable, found)
         if not any(axis.extent for axis in axes[-3:]):
+            found.own_roles = [axis.role for axis in found.axes]
             _coordinate_arrays(variable, found, order)
     found.time, found.time_units = next(_times(variable), (None, ""))
     return found

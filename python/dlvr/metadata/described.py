@@ -45,6 +45,9 @@ class Described:
     time: float | None = None
     time_units: str = ""
     path: str = ""
+    own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
+    is_unwritten: Callable[[Any], bool] = lambda key: False  # Whether some of array[key] has no storage.
+    filling: Any = 0  # The stored number that such parts read as.
 
     def __post_init__(self) -> None:
         self.axes = self.axes or [Axis() for _ in self.array.shape]

@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import functools
+import itertools
 import math
 import os
+from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +32,69 @@ def hdf5_variable(array: Any) -> Variable:
     if "VTKHDF" in array.file:
         raise BadVolume("it is part of a VTKHDF file. Open that with dlvr.open_volume(FILE).")
     _require_whole(array)
-    return _variable(array)
+    return replace(_variable(array), is_unwritten=_finder_of_unwritten(array), filling=_filling(array))
+
+
+def _filling(array: Any) -> Any:
+    import h5py
+
+    properties = array.id.get_create_plist()
+    is_filled = properties.get_fill_time() != h5py.h5d.FILL_TIME_NEVER
+    return array.fillvalue if is_filled and properties.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED else 0
+
+
+def _finder_of_unwritten(array: Any) -> Callable[[Any], bool]:
+    """HDF5 gives an array, or a chunk of it, storage when it is first written."""
+    if array.is_virtual:
+        return _finder_of_unmapped(array)
+    if array.chunks is None:
+        return lambda key: not array.external and array.id.get_storage_size() == 0
+    if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
+        return lambda key: False
+
+    @functools.cache
+    def is_absent(corner: tuple[int, ...]) -> bool:
+        try:
+            array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
+        except (OSError, RuntimeError, ValueError):
+            return True
+        return False
+
+    def is_unwritten(key: Any) -> bool:
+        cuts = zip(_as_slices(key), array.chunks, strict=True)
+        return any(map(is_absent, itertools.product(*(range(c.start // n * n, c.stop, n) for c, n in cuts))))
+
+    return is_unwritten
+
+
+def _as_slices(key: Any) -> list[slice]:
+    return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
+
+
+def _finder_of_unmapped(array: Any) -> Callable[[Any], bool]:
+    """Judges a virtual array as a whole."""
+    import h5py
+
+    @functools.cache
+    def has_gaps() -> bool:
+        if sum(part.vspace.get_select_npoints() for part in array.virtual_sources()) < array.size:
+            return True
+        for part in array.virtual_sources():
+            with h5py.File(_file_of(array, part), "r") as file:
+                source = file[part.dset_name]
+                if _finder_of_unwritten(source)([slice(0, n) for n in source.shape]):
+                    return True
+        return False
+
+    return lambda key: has_gaps()
+
+
+def _file_of(array: Any, part: Any) -> Path:
+    own = Path(array.file.filename)
+    places = [own] if part.file_name == "." else [own.parent / part.file_name, Path(part.file_name)]
+    if found := next((place for place in places if place.exists()), None):
+        return found
+    raise BadVolume(f"it is incomplete: a part of it is in {part.file_name}, which is not there")
 
 
 def _last_part(array: Any) -> str:
@@ -75,12 +141,7 @@ def _require_whole(array: Any) -> None:
             raise BadVolume(f"it is incomplete: {path} needs {offset + needed} bytes. Copy that file again.")
 
     for part in array.virtual_sources() if array.is_virtual else []:
-        own = Path(array.file.filename)
-        places = [own] if part.file_name == "." else [own.parent / part.file_name, Path(part.file_name)]
-        found = next((place for place in places if place.exists()), None)
-        if found is None:
-            raise BadVolume(f"it is incomplete: a part of it is in {part.file_name}, which is not there")
-        with h5py.File(found, "r") as file:
+        with h5py.File(found := _file_of(array, part), "r") as file:
             if part.dset_name not in file or file[part.dset_name].size < part.vspace.get_select_npoints():
                 raise BadVolume(f"it is incomplete: {found} lacks all or some of {part.dset_name}")
             _require_whole(file[part.dset_name])

@@ -9,6 +9,7 @@ from pathlib import PurePosixPath
 from typing import Any
 
 from ..encoding import Encoding
+from ..errors import BadVolume
 from .conventions import Variable
 
 
@@ -23,6 +24,12 @@ def _groups_above(array: Any) -> list[Any]:
 
 
 def zarr_variable(array: Any) -> Variable:
+    if array.fill_value is None and array.nchunks_initialized < array.nchunks:
+        raise BadVolume("it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again.")
+    return _variable(array)
+
+
+def _variable(array: Any) -> Variable:
     import zarr
 
     groups, attributes = _groups_above(array), dict(array.attrs)
@@ -31,7 +38,7 @@ def zarr_variable(array: Any) -> Variable:
 
     def find(name: str) -> Variable | None:
         others = (group[name] for group in groups if name in group)
-        return next((zarr_variable(other) for other in others if isinstance(other, zarr.Array)), None)
+        return next((_variable(other) for other in others if isinstance(other, zarr.Array)), None)
 
     def encoding() -> Encoding:
         marks = dict(attributes)

@@ -4,35 +4,37 @@ from __future__ import annotations
 
 import contextlib
 import os
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume
-from .arrays import is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
-from .fits_cubes import read_fits
+from .arrays import OpenArrays, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
+from .reopening import FileArray
 from .vtk_grids import read_legacy_vtk, read_xml_vtk
 
 # Gives a file's arrays by name.
 _Reader = Callable[[Path], Mapping[str, Sliceable | Described]]
 
 _MOST_ARRAYS_LISTED = 60
-_GZIP_BZIP2_OR_XZ = b"\x1f\x8b", b"BZh", b"\xfd7zXZ"
 
 _BY_FIRST_BYTES: dict[tuple[bytes, ...], _Reader] = {
     (b"\x93NUMPY",): read_npy,
-    (b"SIMPLE  =", *_GZIP_BZIP2_OR_XZ): read_fits,
+    (b"SIMPLE  =", *UNPACKERS): read_fits,
     classic_netcdf.MAGIC: read_netcdf,
     (b"NRRD",): read_nrrd,
     (b"# vtk",): read_legacy_vtk,
 }
 
 
-def _reader_of(path: Path) -> _Reader:
+def _reader_of(path: Path, wanted: str | None) -> _Reader:
     if path.is_dir():
         return read_zarr
     with path.open("rb") as file:
@@ -44,7 +46,7 @@ def _reader_of(path: Path) -> _Reader:
     if b"<VTKFile" in start:
         return read_xml_vtk
     if is_hdf5(path):
-        return read_hdf5
+        return partial(read_hdf5, wanted=wanted)
     raise BadVolume("it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For raw and BOV, use `dlvr ingest`.")
 
 
@@ -54,7 +56,7 @@ def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> 
         return arrays[wanted.lstrip("/")]
     volumes = {name: array for name, array in arrays.items() if len(array.shape) >= 3}
     matches = [array for name, array in volumes.items() if not wanted or name.endswith(f"/{wanted}")]
-    if len(matches) == 1:
+    if len({id(array) for array in matches}) == 1:
         return matches[0]
     if not volumes:
         raise BadVolume("it holds no array with three axes")
@@ -68,8 +70,16 @@ def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> 
 @contextlib.contextmanager
 def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
     """Whatever goes wrong within is a BadVolume that names the file."""
+
+    def open_file(path: Path) -> Described:
+        arrays = _reader_of(path, array)(path)
+        found = described(_choose(arrays, array), order)
+        if isinstance(arrays, OpenArrays):
+            weakref.finalize(found, arrays.close)
+        return found
+
     try:
-        yield replace(described(_choose(_reader_of(Path(path))(Path(path)), array), order), path=str(path))
+        yield replace(FileArray(Path(path), open_file).described(), path=str(path))
     except ImportError as error:
         raise BadVolume(
             f"{path}: reading it needs a library ({error}). `pip install 'dlvr[files]'` adds it."

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -10,6 +10,7 @@ import numpy as np
 
 from ..errors import BadVolume
 from ..metadata import classic_netcdf
+from ..metadata.described import Described, LazyArray
 from ..metadata.hdf5 import require_no_mesh_blocks
 from .vtk_grids import read_hdf5_vtk
 
@@ -27,17 +28,54 @@ def is_hdf5(path: Path) -> bool:
     return bool(h5py.is_hdf5(path))
 
 
-def read_hdf5(path: Path) -> dict[str, Any]:
-    """NetCDF-4 too."""
+def _broken_link(name: str) -> Described:
+    """It may have been meant to lead to a volume, so no other array is taken in its place."""
+
+    def fail(key: Any) -> None:
+        raise BadVolume(f"{name} is a link to a file or an array that is not there")
+
+    return Described(LazyArray((1, 1, 1), np.dtype("f4"), fail))
+
+
+def _hdf5_array(file: Any, name: str) -> Any:
     import h5py
 
-    file, names = h5py.File(path, "r"), list[str]()
+    found = file.get(name)
+    if found is None and file.get(name, getlink=True) is not None:
+        return _broken_link(name)
+    return found if isinstance(found, h5py.Dataset) and found.shape else None
+
+
+def _hdf5_names(group: Any, prefix: str, seen: set[Any]) -> Iterator[str]:
+    """Goes into each group once. h5py's own visit passes over links."""
+    import h5py
+
+    for name in group:
+        found = group.get(name)
+        if not isinstance(found, h5py.Group):
+            yield prefix + name
+        elif found.id not in seen:
+            seen.add(found.id)
+            yield from _hdf5_names(found, f"{prefix}{name}/", seen)
+
+
+def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
+    """NetCDF-4 too. An array with several names is the same object under each."""
+    import h5py
+
+    file = h5py.File(path, "r")
     if "VTKHDF" in file:
         file.close()
         return read_hdf5_vtk(path)
     require_no_mesh_blocks(file)
-    file.visit(names.append)
-    return {name: file[name] for name in names if isinstance(file[name], h5py.Dataset) and file[name].shape}
+    if wanted and (array := _hdf5_array(file, wanted)) is not None:
+        return {wanted.lstrip("/"): array}
+    arrays: dict[str, Any] = {}
+    by_id: dict[Any, Any] = {}
+    for name in _hdf5_names(file, "", {file["/"].id}):
+        if (array := _hdf5_array(file, name)) is not None:
+            arrays[name] = by_id.setdefault(getattr(array, "id", name), array)
+    return arrays
 
 
 def read_zarr(path: Path) -> dict[str, Any]:
@@ -61,8 +99,17 @@ def read_zarr(path: Path) -> dict[str, Any]:
     return dict(walk("", zarr.open(str(root), mode="r", path="/".join(path.relative_to(root).parts))))
 
 
-def read_netcdf(path: Path) -> dict[str, Any]:
+class OpenArrays(dict[str, Any]):
+    """Of a file that stays open until it is closed, even when nothing uses it any more."""
+
+    def __init__(self, arrays: dict[str, Any], close: Callable[[], None]) -> None:
+        super().__init__(arrays)
+        self.close = close
+
+
+def read_netcdf(path: Path) -> OpenArrays:
     import netCDF4
 
     classic_netcdf.require_whole(path)
-    return dict(netCDF4.Dataset(path).variables)
+    file = netCDF4.Dataset(path)
+    return OpenArrays(file.variables, file.close)

@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+import bz2
+import gzip
+import lzma
 import warnings
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +19,36 @@ from ..metadata.described import Described, LazyArray
 
 _SIGN_BIT = 1 << 63
 
+_SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV", "VELO", "BETA", "FELO"
+
+UNPACKERS: dict[bytes, Any] = {b"\x1f\x8b": gzip.open, b"BZh": bz2.open, b"\xfd7zXZ": lzma.open}
+
+
+def _require_sound_packing(path: Path) -> None:
+    """The checksum comes at the end, where astropy does not look."""
+    with path.open("rb") as file:
+        start = file.read(8)
+    for unpack in (unpack for magic, unpack in UNPACKERS.items() if start.startswith(magic)):
+        try:
+            with unpack(path) as file:
+                while file.read(1 << 20):
+                    pass
+        except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+            raise BadVolume(f"it is damaged or incomplete ({error}). Copy it again.") from error
+
+
+def _require_sound_values(path: Path) -> None:
+    """By the DATASUM that a unit may have. That of a unit in tiles is of its table."""
+    from astropy.io import fits
+
+    with fits.open(path, do_not_scale_image_data=True, disable_image_compression=True) as hdus:
+        for number, hdu in enumerate(hdus):
+            is_cube = hdu.header.get("ZNAXIS", hdu.header.get("NAXIS", 0)) >= 3
+            if is_cube and "DATASUM" in hdu.header and hdu.verify_datasum() == 0:
+                raise BadVolume(
+                    f"unit {number} does not match its DATASUM. Copy it again, or remove DATASUM if it is out of date."
+                )
+
 
 def _values(hdu: Any, header: Any) -> Described:
     stored, scale, offset = hdu.data, header.get("BSCALE", 1.0), header.get("BZERO", 0.0)
@@ -26,20 +60,23 @@ def _values(hdu: Any, header: Any) -> Described:
 
 
 def _place(found: Described, header: Any) -> None:
-    """Only linear axes place a cube in space. One of the sky, or of a spectrum, stays as it is stored."""
+    """Only linear axes place a cube in space. The sky stays as it is stored, and a spectrum is made to rise."""
     from astropy.wcs import WCS
 
     count = len(found.shape)
     kinds = [str(header.get(f"CTYPE{n}", "")).strip() for n in (1, 2, 3)]
-    if not any(key in header for key in ("CDELT1", "CD1_1", "CTYPE1")):
+    if not any(key in header for n in (1, 2, 3) for key in (f"CDELT{n}", f"CD{n}_{n}", f"CTYPE{n}")):
         return
     if any(kind.upper() not in ("", "LINEAR") and role_of(kind) not in ("x", "y", "z") for kind in kinds):
         if any(role_of(kind) == "angle" for kind in kinds):
             found.axes[-1] = Axis("angle")
         else:
-            found.axes[-1] = Axis(
-                extent=Extent(0, 1)
-            )  # The others have none, so the user hears that there is no scale.
+            found.axes[-1] = Axis(extent=Extent(0, 1))  # Not all have one, so the user hears that there is no scale.
+            for n, kind in enumerate(kinds, 1):
+                step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
+                if step < 0 and kind.upper().startswith(_SPECTRAL_KINDS):
+                    found.axes[-n] = Axis(extent=Extent(0, -1))
+                    break
         return
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
@@ -58,6 +95,7 @@ def _place(found: Described, header: Any) -> None:
 def read_fits(path: Path) -> dict[str, Described]:
     from astropy.io import fits
 
+    _require_sound_packing(path)
     cubes = {}
     with warnings.catch_warnings():
         warnings.filterwarnings("error", "File may have been truncated")
@@ -66,6 +104,7 @@ def read_fits(path: Path) -> dict[str, Described]:
             hdus = list(fits.open(path, do_not_scale_image_data=True))
         except OSError as error:
             raise BadVolume(f"it is no whole FITS file ({error}). Unpack any other compressed format first.") from error
+        _require_sound_values(path)
         for number, hdu in enumerate(hdus):
             header = hdu.header.copy()
             if hdu.is_image and header["NAXIS"] >= 3:
@@ -73,6 +112,6 @@ def read_fits(path: Path) -> dict[str, Described]:
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
                 found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
-                name = header.get("EXTNAME", str(number))
-                cubes[str(number) if name in cubes else name] = found
-    return cubes
+                cubes[number] = str(header.get("EXTNAME", number)), found
+    names = [name for name, _ in cubes.values()]
+    return {name if names.count(name) == 1 else str(number): found for number, (name, found) in cubes.items()}

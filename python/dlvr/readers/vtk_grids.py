@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import locale
 import re
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
+from .vtk_xml import require_whole_xml
 
 _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
@@ -33,6 +35,7 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
 def read_xml_vtk(path: Path) -> dict[str, Described]:
     from vtkmodules.vtkIOXML import vtkXMLGenericDataObjectReader
 
+    require_whole_xml(path)
     return _arrays_of(_read_grid(vtkXMLGenericDataObjectReader(), path))
 
 
@@ -49,9 +52,11 @@ def _read_grid(reader: Any, path: Path) -> Any:
     # VTK reports a damaged file only by printing, and then hands over whatever it has.
     window, complaints = vtkCommonCore.vtkOutputWindow.GetInstance(), vtkCommonCore.vtkStringOutputWindow()
     vtkCommonCore.vtkOutputWindow.SetInstance(complaints)
+    users_locale = locale.setlocale(locale.LC_ALL)  # The legacy reader leaves the whole process in "C".
     try:
         reader.Update()
     finally:
+        locale.setlocale(locale.LC_ALL, users_locale)
         vtkCommonCore.vtkOutputWindow.SetInstance(window)
     if complaints.GetOutput():
         raise BadVolume("VTK cannot read it: " + " ".join(complaints.GetOutput().split()))

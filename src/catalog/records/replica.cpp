@@ -24,6 +24,10 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       {record.times().begin(), record.times().end()},
                       record.length_units(),
                       record.time_units()};
+  if (record.has_conversion()) {
+    const record::Conversion& how = record.conversion();
+    description.conversion = {how.field(), how.units(), how.scale(), how.offset(), how.flipped(), how.transposed()};
+  }
   return std::make_shared<DatasetEntry>(
       DatasetEntry{std::move(description), record.id(), record.cluster_edge(), entry.value, record.appended()});
 }
@@ -73,6 +77,15 @@ std::string DatasetEntry::encode() const {
   record.mutable_times()->Add(description.times.begin(), description.times.end());
   record.set_length_units(description.length_units);
   record.set_time_units(description.time_units);
+  if (const auto& conversion = description.conversion) {
+    record::Conversion& how = *record.mutable_conversion();
+    how.set_field(conversion->field);
+    how.set_units(conversion->units);
+    how.set_scale(conversion->scale);
+    how.set_offset(conversion->offset);
+    how.set_flipped(conversion->flipped);
+    how.set_transposed(conversion->transposed);
+  }
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
   return record.SerializeAsString();

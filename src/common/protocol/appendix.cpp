@@ -17,9 +17,10 @@ void require_same_time(const std::vector<double>& times, size_t timestep, double
   clash(fmt::format("times: the dataset has {} for timestep {}, not {}", times[timestep], timestep, wanted));
 }
 
-// There may be 100,000 times, which are too many to write out for a comparison.
-Json without_times(Dataset dataset) {
+// There may be 100,000 times, which are too many to write out for a comparison. A conversion has rules of its own.
+Json plain_fields(Dataset dataset) {
   dataset.times.clear();
+  dataset.conversion.reset();
   return to_json(dataset);
 }
 
@@ -34,12 +35,47 @@ void require_same_fields(const Json& has, const Json& wanted) {
   if (!differences.empty()) clash(differences);
 }
 
+// Files in other units may be brought to the dataset's by another scale, if the loader `names_units`.
+void require_same_conversion(const Dataset& dataset, const std::optional<Conversion>& wanted, bool names_units) {
+  if (!dataset.conversion || !wanted) return;
+  const Conversion& has = *dataset.conversion;
+  if (has.flipped != wanted->flipped) {
+    clash(fmt::format(
+        "conversion: the dataset was loaded with a negative spacing along {}, and this with one along {}. "
+        "Give the same spacing for every timestep.",
+        has.flipped.empty() ? "no axis" : has.flipped, wanted->flipped.empty() ? "no axis" : wanted->flipped));
+  }
+  // Otherwise the shape tells.
+  if (has.transposed != wanted->transposed && dataset.geometry.shape[0] == dataset.geometry.shape[2]) {
+    clash("conversion: the dataset was loaded with its axes in another order. State the same for every timestep.");
+  }
+  const bool in_other_units = !has.units.empty() && !wanted->units.empty() && has.units != wanted->units;
+  if (has.scale != wanted->scale || has.offset != wanted->offset) {
+    if (in_other_units && names_units && !dataset.units.empty()) return;
+    clash(
+        fmt::format("conversion: the dataset was loaded with the scale {} and the offset {}, not {} and {}. Give "
+                    "the same for every timestep.",
+                    has.scale, has.offset, wanted->scale, wanted->offset));
+  }
+  if (in_other_units && has.scale != 1) {
+    clash(fmt::format("conversion: the dataset was loaded from values in {}, not {}", has.units, wanted->units));
+  }
+}
+
+void require_same_quantity(const Dataset& dataset, const std::optional<Conversion>& wanted) {
+  if (!dataset.conversion || !wanted || wanted->field == dataset.field) return;
+  const std::string& has = dataset.conversion->field.empty() ? dataset.field : dataset.conversion->field;
+  if (may_name_one_field(has, wanted->field)) return;
+  clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
+                    wanted->field));
+}
+
 }  // namespace
 
 Appendix::Appendix(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
-                    "length_units", "time_units"});
+                    "length_units", "time_units", "conversion"});
   const auto times = field.find("times"), first = field.find("first_timestep"), count = field.find("count");
   if (times && (first || count)) times->refuse("cannot be given with first_timestep or count");
   if (first) {
@@ -52,12 +88,15 @@ Appendix::Appendix(Json request) : stated_(std::move(request)) {
 }
 
 uint32_t Appendix::add_to(Dataset& dataset) const {
-  const Json has = without_times(dataset);
+  const Json has = plain_fields(dataset);
   Json wanted = has;
   for (const auto& [key, value] : stated_.items()) {
     if (!value.is_null()) wanted[key] = value;
   }
-  require_same_fields(has, to_json(dataset_from_json(dataset.name, wanted)));
+  const Dataset described = dataset_from_json(dataset.name, wanted);
+  require_same_fields(has, plain_fields(described));
+  require_same_quantity(dataset, described.conversion);
+  require_same_conversion(dataset, described.conversion, JsonField(stated_).find("units").has_value());
 
   if (times_.empty() != dataset.times.empty()) {
     clash(times_.empty() ? "times: the dataset has them, so give a new timestep's time instead of its number"
@@ -76,7 +115,14 @@ uint32_t Appendix::add_times_to(std::vector<double>& times) const {
   const size_t first = std::ranges::find(times, times_.front()) - times.begin();
   for (size_t timestep = first; const double time : times_) {
     if (timestep == times.size()) {
-      // Times may fall, as redshifts do, but they keep their direction.
+      // Times may fall, as redshifts do, but they keep their direction. Only two that come together can show that they
+      // fall: one alone may just have been overtaken.
+      if (timestep == 1 && first == 1 && time < times.back()) {
+        clash(
+            fmt::format("times: {} does not come after the dataset's last, {}. If times fall, append the first two "
+                        "together.",
+                        time, times.back()));
+      }
       const bool turns_back = timestep > 1 && (time > times.back()) != (times.back() >= times.front());
       if (turns_back || time == times.back()) {
         clash(fmt::format("times: {} does not come after the dataset's last, {}", time, times.back()));
@@ -92,7 +138,8 @@ void require_same_description(Dataset dataset, uint32_t appended, const Dataset&
   if (wanted.timesteps < dataset.timesteps && wanted.timesteps + appended >= dataset.timesteps) {
     dataset.timesteps = wanted.timesteps;
   }
-  require_same_fields(without_times(dataset), without_times(wanted));
+  require_same_fields(plain_fields(dataset), plain_fields(wanted));
+  require_same_conversion(dataset, wanted.conversion, /*names_units=*/true);
   if (dataset.times.empty() != wanted.times.empty()) {
     clash(wanted.times.empty() ? "times: the dataset has them, and none were given" : "times: the dataset has none");
   }

@@ -12,7 +12,6 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kMaxNameLength = 128;
-constexpr size_t kMaxLabelLength = 256;
 
 void require(bool holds, const std::string& message) {
   if (!holds) throw Fault(FaultKind::bad_input, "bad_input", message);
@@ -42,6 +41,11 @@ void validate(const Dataset& dataset) {
   require_short(dataset.units, "units");
   require_short(dataset.length_units, "length_units");
   require_short(dataset.time_units, "time_units");
+  if (const auto& conversion = dataset.conversion) {
+    require_short(conversion->field, "conversion.field");
+    require_short(conversion->units, "conversion.units");
+    require(std::isfinite(conversion->scale) && std::isfinite(conversion->offset), "conversion: must be finite");
+  }
   require(dataset.times.empty() || dataset.times.size() == dataset.timesteps, "times: must have one for each timestep");
   require(std::ranges::all_of(dataset.times, [](double time) { return std::isfinite(time); }), "times: must be finite");
 }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/protocol/conversion.h"
 #include "common/volume/geometry.h"
 
 namespace dlvr {
@@ -17,6 +19,7 @@ struct Dataset {
   std::string units;                     // May be empty.
   std::vector<double> times;             // Each timestep's simulation time, or none.
   std::string length_units, time_units;  // May be empty.
+  std::optional<Conversion> conversion;  // If a loader has stated it.
   bool operator==(const Dataset&) const = default;
 };
 
@@ -27,6 +30,7 @@ struct DatasetState {
 };
 
 constexpr uint32_t kMaxTimesteps = 100'000;
+constexpr size_t kMaxLabelLength = 256;
 
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);

@@ -5,11 +5,29 @@
 #include <charconv>
 
 namespace dlvr {
+namespace {
+
+Conversion conversion_from_json(const JsonField& field) {
+  field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed"});
+  Conversion conversion;
+  if (const auto name = field.find("field")) conversion.field = name->text();
+  if (const auto units = field.find("units")) conversion.units = units->text();
+  if (const auto scale = field.find("scale")) conversion.scale = scale->number();
+  if (const auto offset = field.find("offset")) conversion.offset = offset->number();
+  if (const auto flipped = field.find("flipped")) {
+    flipped->one_of({"", "x", "y", "z", "xy", "xz", "yz", "xyz"});
+    conversion.flipped = flipped->text();
+  }
+  if (const auto transposed = field.find("transposed")) conversion.transposed = transposed->boolean();
+  return conversion;
+}
+
+}  // namespace
 
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
   field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "id", "ready"});
+                    "time_units", "times", "conversion", "id", "ready"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -27,23 +45,30 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
   if (const auto times = field.find("times")) {
     for (const JsonField& time : times->items()) dataset.times.push_back(time.number());
   }
+  if (const auto conversion = field.find("conversion")) dataset.conversion = conversion_from_json(*conversion);
   validate(dataset);
   return dataset;
 }
 
 Json to_json(const Dataset& dataset) {
   const Geometry& geometry = dataset.geometry;
-  return {{"name", dataset.name},
-          {"shape", geometry.shape},
-          {"block", geometry.block},
-          {"timesteps", dataset.timesteps},
-          {"origin", to_json(geometry.origin)},
-          {"spacing", to_json(geometry.spacing)},
-          {"field", dataset.field},
-          {"units", dataset.units},
-          {"length_units", dataset.length_units},
-          {"time_units", dataset.time_units},
-          {"times", dataset.times}};
+  Json json = {{"name", dataset.name},
+               {"shape", geometry.shape},
+               {"block", geometry.block},
+               {"timesteps", dataset.timesteps},
+               {"origin", to_json(geometry.origin)},
+               {"spacing", to_json(geometry.spacing)},
+               {"field", dataset.field},
+               {"units", dataset.units},
+               {"length_units", dataset.length_units},
+               {"time_units", dataset.time_units},
+               {"times", dataset.times}};
+  if (const auto& conversion = dataset.conversion) {
+    json["conversion"] = {{"field", conversion->field},     {"units", conversion->units},
+                          {"scale", conversion->scale},     {"offset", conversion->offset},
+                          {"flipped", conversion->flipped}, {"transposed", conversion->transposed}};
+  }
+  return json;
 }
 
 std::string id_text(DatasetId id) { return fmt::format("{:016x}", id); }

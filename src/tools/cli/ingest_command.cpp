@@ -37,6 +37,7 @@ void add_read_options(CLI::App& command, IngestOptions& options) {
   ReadOptions& read = options.read;
   command.add_option("--array", read.array, "HDF5 and NetCDF-4: which array to load");
   command.add_flag("--first-axis-is-time", read.first_axis_is_time, "HDF5 and NetCDF-4: the array is (t, z, y, x)");
+  command.add_flag("--sparse", read.is_sparse, "HDF5: what was never written holds the array's fill value");
   auto* shape = add_triple(command, "--shape", options.shape, "Raw: the number of voxels along x, y and z");
   auto* type =
       command.add_option("--type", options.type, "Raw: float32, float64, int16, uint8...; '>f4' is big-endian");
@@ -60,11 +61,15 @@ void ingest(IngestOptions& options) {
     options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
     options.read.raw_type = *parse_number_type(options.type);
   }
-  const FileSeries series(options.files, options.read, options.upload.threads(), options.upload.has_times());
+  const FileSeries series(options.files, options.read, options.upload.threads(),
+                          {.times = options.upload.has_times(), .field = options.upload.has_field()});
   for (const std::string& warning : series.warnings()) fmt::print(stderr, "dlvr: warning: {}\n", warning);
   const VolumeFile& first = series.first();
-  Dataset found{
-      .geometry = {.shape = series.shape()}, .field = first.field, .units = first.units, .times = series.times()};
+  Dataset found{.geometry = {.shape = series.shape()}, .field = first.field, .times = series.times()};
+  if (options.read.scale == 1) found.units = first.units;
+  const auto if_short = [](const std::string& label) { return label.size() <= kMaxLabelLength ? label : ""; };
+  found.conversion = {if_short(first.field),           if_short(first.units), options.read.scale,
+                      options.read.offset.value_or(0), first.flipped,         first.transposed};
   found.geometry.origin = first.origin.value_or(found.geometry.origin);
   found.geometry.spacing = first.spacing.value_or(found.geometry.spacing);
   if (!found.times.empty()) found.time_units = first.time_units;

@@ -109,9 +109,11 @@ Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::strin
   if (!appended.length_units.empty()) known.emplace_back("length_units");
   if (!appended.time_units.empty()) known.emplace_back("time_units");
   if (!appended.times.empty()) known.emplace_back("times");
+  if (appended.conversion) known.emplace_back("conversion");
   const Json described = to_json(appended);
   Json request = {{"shape", described["shape"]}};
   for (const std::string& key : known) request[key] = described[key];
+  if (field_ && appended.conversion) request["conversion"].erase("field");
   if (first_timestep_) request.update({{"first_timestep", *first_timestep_}, {"count", appended.timesteps}});
   return request;
 }

@@ -47,6 +47,7 @@ class UploadOptions {
   void hand_over_place(std::optional<Vec3>& origin, std::optional<Vec3>& spacing);
 
   bool has_times() const { return !times_.empty(); }
+  bool has_field() const { return field_.has_value(); }
   uint32_t first_timestep() const { return first_timestep_.value_or(0); }
   std::optional<uint32_t> timesteps() const { return timesteps_; }
 

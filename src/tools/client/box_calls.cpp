@@ -47,11 +47,12 @@ std::string RemoteTimestep::path(const std::string& call) const {
 void read_box(const Access& access, const RemoteTimestep& from, const LevelBox& box, std::span<float> values) {
   std::vector<LevelBox> parts;
   add_parts(from.geometry, box, parts);
+  const Access all = Client(access).learn_gateways();
   for_each_in_parallel(parts.size(), kCallsAtOnce, [&](size_t n) {
     const IndexBox& part = parts[n].voxels;
     const std::string path = fmt::format("{}&level={}&min={}&max={}", from.path("voxels"), int{box.level},
                                          fmt::join(part.low, ","), fmt::join(part.high, ","));
-    const std::string bytes = body_or_throw(Client(access).call({"GET", path}, kReadTimeout));
+    const std::string bytes = body_or_throw(Client(all).call({"GET", path}, kReadTimeout));
     if (bytes.size() != parts[n].bytes()) throw Fault(FaultKind::unavailable, "bad_answer", "a box has the wrong size");
     copy_overlap(part, {reinterpret_cast<const float*>(bytes.data()), bytes.size() / sizeof(float)}, box.voxels,
                  values);

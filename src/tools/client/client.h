@@ -25,6 +25,9 @@ class Client {
   Json call_json(const std::string& method, const std::string& path, const Json& body = nullptr,
                  Duration timeout = kUsualTimeout);
 
+  // Asks a gateway for the others, which later calls then use too. Gives all, with the one that answered first.
+  Access learn_gateways();
+
   // Returns a final frame's PNG. If its gateway dies or stalls, asks another for what the remaining time allows.
   // Throws a refusal as its Fault, or an unavailable Fault, "late", by limit_ms + kGraceMs. That time begins once the
   // link has been measured, which the first large frame needs.

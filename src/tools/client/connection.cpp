@@ -16,6 +16,7 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 
 constexpr uint64_t kMaxAnswerBytes = uint64_t{1} << 30;
+constexpr int kTlsRoundTrips = 2;
 
 std::string body_or_throw(HttpAnswer answer) {
   if (answer.status / 100 == 2) return std::move(answer.body);
@@ -30,7 +31,7 @@ std::string body_or_throw(HttpAnswer answer) {
 
 struct GatewayConnection::State {
   asio::awaitable<void> exchange(const HttpCall& call, bool connect, HttpAnswer& answer) {
-    if (connect) co_await line->open();
+    if (connect) co_await line->secure();
     http::request<http::span_body<const char>> request(http::string_to_verb(call.method), url.prefix + call.path, 11);
     request.set(http::field::host, url.authority);
     request.set(http::field::authorization, "Bearer " + access.token);
@@ -58,19 +59,47 @@ struct GatewayConnection::State {
               Clock::now() - begun};
   }
 
-  HttpAnswer call(const HttpCall& call, Time deadline, const std::stop_token& stop) {
+  // `deadline` is asked for once the round trip is known, with whether the connection is new.
+  using Deadline = std::function<Time(bool is_new)>;
+
+  HttpAnswer call_once(const HttpCall& call, Time open_by, const Deadline& deadline, const std::stop_token& stop) {
     const bool connect = !std::exchange(reusable, false);
     if (connect) line.emplace(access, url);
     const std::stop_callback on_stop(stop, [this] { asio::post(line->io(), [this] { line->close(); }); });
+    if (connect) {
+      const Time began = Clock::now();
+      line->run(line->connect(), open_by);
+      round_trip = Clock::now() - began;
+    }
     HttpAnswer answer;
-    line->run(exchange(call, connect, answer), deadline);
+    line->run(exchange(call, connect, answer), deadline(connect));
+    if (answer.status >= 502 && answer.status <= 504 && !is_refusal(answer.body)) {
+      throw Fault(FaultKind::unavailable, "no_answer",
+                  fmt::format("no answer from {}: a proxy gave the status {}", url.authority, answer.status));
+    }
     return answer;
   }
+
+  HttpAnswer call(const HttpCall& call, Time open_by, const Deadline& deadline, const std::stop_token& stop) {
+    if (reusable) {
+      const Time give_up = deadline(false);
+      try {
+        return call_once(call, open_by, deadline, stop);
+      } catch (const Fault&) {
+        // The gateway may have closed the connection while it lay idle.
+        if (stop.stop_requested() || Clock::now() >= give_up) throw;
+      }
+    }
+    return call_once(call, open_by, deadline, stop);
+  }
+
+  static bool is_refusal(const std::string& body) { return Json::parse(body, nullptr, false).contains("reason"); }
 
   Access access;
   Url url;
   std::optional<Line> line;
   bool reusable = false;
+  Duration round_trip{};
 };
 
 GatewayConnection::GatewayConnection(const Access& access, const std::string& url)
@@ -79,15 +108,15 @@ GatewayConnection::GatewayConnection(const Access& access, const std::string& ur
 GatewayConnection::~GatewayConnection() = default;
 
 HttpAnswer GatewayConnection::call(const HttpCall& call, Time deadline, const std::stop_token& stop) {
-  if (state_->reusable) {
-    try {
-      return state_->call(call, deadline, stop);
-    } catch (const Fault&) {
-      // The gateway may have closed the connection while it lay idle.
-      if (stop.stop_requested() || Clock::now() >= deadline) throw;
-    }
-  }
-  return state_->call(call, deadline, stop);
+  return state_->call(call, deadline, [deadline](bool) { return deadline; }, stop);
+}
+
+HttpAnswer GatewayConnection::call(const HttpCall& call, Patience patience, const std::stop_token& stop) {
+  const auto deadline = [&](bool is_new) {
+    const int round_trips = patience.round_trips + (is_new && state_->url.secure ? kTlsRoundTrips : 0);
+    return Clock::now() + patience.answer + round_trips * state_->round_trip;
+  };
+  return state_->call(call, Clock::now() + patience.opening, deadline, stop);
 }
 
 }  // namespace dlvr

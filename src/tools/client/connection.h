@@ -30,6 +30,13 @@ struct HttpAnswer {
   Duration header_time{}, body_time{};  // From sending the call to the header, and from there to the last byte.
 };
 
+// How long to wait for a gateway that may be far away.
+struct Patience {
+  Duration opening{};   // For TCP's connection, which shows the round trip.
+  Duration answer{};    // Beyond the round trips.
+  int round_trips = 1;  // That the call takes on an open connection.
+};
+
 // Returns the body of a 2xx, and throws the Fault that any other answer describes.
 std::string body_or_throw(HttpAnswer answer);
 
@@ -40,8 +47,9 @@ class GatewayConnection {
   ~GatewayConnection();
 
   // Throws an unavailable Fault with the reason "no_answer" unless a whole answer has come by the deadline, or
-  // before `stop` is raised.
+  // before `stop` is raised. So it does if a proxy answers that its gateway is down.
   HttpAnswer call(const HttpCall& call, Time deadline, const std::stop_token& stop = {});
+  HttpAnswer call(const HttpCall& call, Patience patience, const std::stop_token& stop = {});
 
  private:
   struct State;

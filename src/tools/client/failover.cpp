@@ -16,7 +16,19 @@ std::optional<int> remaining_limit_ms(Duration left) {
   return std::max<int>(left_ms, kMinLimitMs);
 }
 
-Duration patience_for(Duration limit) { return std::clamp<Duration>(limit / 5, milliseconds(100), milliseconds(3000)); }
+Patience patience_for(Duration limit) {
+  constexpr Duration kLongestRoundTrip = milliseconds(400);
+  const Duration answer = std::clamp<Duration>(limit / 5, milliseconds(100), kLongestPatience);
+  return {.opening = std::max(answer, std::min(limit / 2, kLongestRoundTrip)), .answer = answer};
+}
+
+void add_gateways(Access& access, const std::vector<std::string>& listed) {
+  for (const std::string& text : listed) {
+    const Url url(text);
+    const bool is_new = std::ranges::find(access.gateways, text) == access.gateways.end();
+    if (is_new && (url.secure || url.is_loopback())) access.gateways.push_back(text);
+  }
+}
 
 GatewayWatch::GatewayWatch(Access access, std::string url, Handlers handlers)
     : access_(std::move(access)),
@@ -34,19 +46,19 @@ void GatewayWatch::await_frame(Duration limit) {
 void GatewayWatch::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (awaited_.wait(lock, stop, [this] { return Clock::now() < until_; }) && !stop.stop_requested()) {
-    const Duration patience = patience_;
+    const Patience patience = patience_;
     lock.unlock();
     ask(patience, stop);
     lock.lock();
-    awaited_.wait_for(lock, stop, patience / 2, [] { return false; });
+    awaited_.wait_for(lock, stop, patience.answer / 2, [] { return false; });
   }
 }
 
-void GatewayWatch::ask(Duration patience, const std::stop_token& stop) {
+void GatewayWatch::ask(Patience patience, const std::stop_token& stop) {
   const Time asked = Clock::now();
   try {
     if (!connection_) connection_.emplace(access_, url_);
-    const Json listed = Json::parse(connection_->call({"GET", "/v1/gateways"}, asked + patience, stop).body);
+    const Json listed = Json::parse(connection_->call({"GET", "/v1/gateways"}, patience, stop).body);
     if (listed.is_array() && handlers_.listed) handlers_.listed(listed.get<std::vector<std::string>>());
   } catch (const std::exception&) {
     if (!stop.stop_requested()) handlers_.silent(asked);

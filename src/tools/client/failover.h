@@ -11,11 +11,18 @@
 
 namespace dlvr {
 
+// `late` too must come within the grace, and a busy machine is slow to wake a thread.
+constexpr Duration kTimeToGiveUp = std::chrono::milliseconds(50);
+constexpr Duration kLongestPatience = std::chrono::seconds(3);
+
 // The limit with which a request that is due in `left` is sent again. None if that is no use any more.
 std::optional<int> remaining_limit_ms(Duration left);
 
 // How long a gateway may be silent before a frame with this limit goes to another.
-Duration patience_for(Duration limit);
+Patience patience_for(Duration limit);
+
+// Adds those that are new, and that a token may be sent to.
+void add_gateways(Access& access, const std::vector<std::string>& listed);
 
 // A gateway that is drawing is as silent as one that is stalled or cut off. So while a frame is awaited, a second
 // connection asks it for signs of life.
@@ -34,7 +41,7 @@ class GatewayWatch {
 
  private:
   void run(const std::stop_token& stop);
-  void ask(Duration patience, const std::stop_token& stop);
+  void ask(Patience patience, const std::stop_token& stop);
 
   const Access access_;
   const std::string url_;
@@ -42,7 +49,7 @@ class GatewayWatch {
   std::optional<GatewayConnection> connection_;
   std::mutex mutex_;  // Guards the next two.
   Time until_;
-  Duration patience_{};
+  Patience patience_;
   std::condition_variable_any awaited_;
   std::jthread thread_;  // Last, so that it ends before what it uses.
 };

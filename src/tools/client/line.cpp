@@ -73,9 +73,17 @@ asio::awaitable<tcp::resolver::results_type> Line::look_up_host() {
 }
 
 asio::awaitable<void> Line::open() {
+  co_await connect();
+  co_await secure();
+}
+
+asio::awaitable<void> Line::connect() {
   const auto endpoints = co_await look_up_host();
   co_await asio::async_connect(stream_.next_layer(), endpoints, asio::use_awaitable);
   stream_.next_layer().set_option(tcp::no_delay(true));
+}
+
+asio::awaitable<void> Line::secure() {
   if (auto* tls = stream_.tls()) {
     // The name that a client asks for may not be an address (RFC 6066).
     if (!is_address(url_.host)) SSL_set_tlsext_host_name(tls->native_handle(), url_.host.c_str());

@@ -24,6 +24,9 @@ class Line {
 
   // Connects, and checks the gateway's certificate.
   boost::asio::awaitable<void> open();
+  // The same in two steps.
+  boost::asio::awaitable<void> connect();
+  boost::asio::awaitable<void> secure();
   void close();
 
   // Runs `task` to its end. If it fails or is not done by the deadline, closes the line and throws "no_answer".

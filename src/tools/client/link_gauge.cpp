@@ -39,13 +39,14 @@ bool LinkGauge::needs_measuring(const Json& request) const {
   return !link_ && side("width", side("height", HUGE_VAL)) * side("height", side("width", HUGE_VAL)) > kSmallPixels;
 }
 
-void LinkGauge::measure(GatewayConnection& connection, Duration patience) {
+void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
   // The first call pays for the connection.
-  connection.call({"GET", "/v1/filler/0"}, Clock::now() + patience);
+  connection.call({"GET", "/v1/filler/0"}, patience);
   StatedLink link{kSlowestBytesPerS, Duration::max()};
   for (size_t bytes = kFirstFillerBytes; bytes <= kMostFillerBytes; bytes *= 3) {
-    const Time give_up = Clock::now() + patience + from_seconds(bytes / kSlowestBytesPerS);
-    const HttpAnswer answer = connection.call({"GET", fmt::format("/v1/filler/{}", bytes)}, give_up);
+    const Patience with_body{patience.opening, patience.answer + from_seconds(bytes / kSlowestBytesPerS),
+                             /*round_trips=*/1 + static_cast<int>(kSlowStartRoundTrips)};
+    const HttpAnswer answer = connection.call({"GET", fmt::format("/v1/filler/{}", bytes)}, with_body);
     if (answer.body.size() != bytes) return;
     link = {std::max(link.bytes_per_s, rate_of(answer)), std::min(link.round_trip, answer.header_time)};
     if (has_timed_the_link(answer, link.round_trip) || link.bytes_per_s > kWideBytesPerS) break;

@@ -11,7 +11,7 @@ class LinkGauge {
   // Whether this frame's PNG could be late on the slowest link, unless the link is known.
   bool needs_measuring(const Json& request) const;
   // Throws an unavailable Fault if the gateway is silent for `patience`.
-  void measure(GatewayConnection& connection, Duration patience);
+  void measure(GatewayConnection& connection, Patience patience);
 
   void note_frame(const HttpAnswer& answer);
   // After a refusal or a late frame, which a wrong figure may have caused.

@@ -1,1 +1,1 @@
-dlvr_folder(formats USES source LINKS static_hdf5)
+dlvr_folder(formats USES source protocol LINKS static_hdf5)

@@ -148,6 +148,7 @@ VolumeFile open_bov(const std::filesystem::path& path) {
   const bool is_record = (offset == 4 || offset == 8) && length == layout.bytes() + 2.0 * static_cast<double>(offset);
 
   VolumeFile file{.array = open_raw(values, layout, offset, is_record ? offset : 0)};
+  file.array->watch(FileStamp(values));
   if (header.has("VARIABLE")) file.field = header.text("VARIABLE");
   if (header.has("TIME")) file.time = header.numbers<double, 1>("TIME")[0];
   place(header, file);

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "tools/formats/hdf5_encoding.h"
 #include "tools/formats/hdf5_grid.h"
+#include "tools/formats/hdf5_storage.h"
 #include "tools/source/npy.h"
 #include "tools/source/raw.h"
 
@@ -61,14 +63,28 @@ std::string choose_array(hid_t file, const std::string& wanted) {
       H5Iget_type(Handle(H5Oopen(file, wanted.c_str(), H5P_DEFAULT))) == H5I_DATASET) {
     return wanted;
   }
-  std::vector<std::string> matches, listing;
-  for (const std::string& name : h5::list_arrays(file)) {
-    const std::vector<uint64_t> sizes = h5::sizes_of(Handle(H5Dopen2(file, name.c_str(), H5P_DEFAULT)));
-    if (sizes.size() < 3) continue;
-    listing.push_back(fmt::format("  {}  ({})", name, fmt::join(sizes, ", ")));
-    if (wanted.empty() || name.ends_with("/" + wanted)) matches.push_back(name);
+  // A broken link may have been meant to lead to a volume, so no other array is taken in its place.
+  const auto broken = [](const std::string& name) {
+    return h5::Error(name + " is a link to a file or an array that is not there");
+  };
+  if (!wanted.empty() && H5Lexists(file, wanted.c_str(), H5P_DEFAULT) > 0 && !h5::try_to_open(file, wanted)) {
+    throw broken(wanted);
   }
-  if (matches.size() == 1) return matches[0];
+  std::vector<std::string> listing;
+  std::map<std::string, std::string> matches;  // By identity, since an array may have several names.
+  for (const std::string& name : h5::list_arrays(file)) {
+    const std::optional<Handle> array = h5::try_to_open(file, name);
+    const std::vector<uint64_t> sizes = array ? h5::sizes_of(*array) : std::vector<uint64_t>{};
+    if (array && sizes.size() < 3) continue;
+    listing.push_back(array ? fmt::format("  {}  ({})", name, fmt::join(sizes, ", "))
+                            : "  " + name + "  (a broken link)");
+    if (wanted.empty() || name.ends_with("/" + wanted)) matches.emplace(array ? h5::identity_of(*array) : name, name);
+  }
+  if (matches.size() == 1) {
+    const std::string name = matches.begin()->second;
+    if (!h5::try_to_open(file, name)) throw broken(name);
+    return name;
+  }
   if (listing.empty()) throw h5::Error("it holds no array with three axes");
   const size_t shown = std::min(listing.size(), kMostArraysListed);
   throw h5::Error(fmt::format("{}choose one of its {} arrays with --array NAME:\n{}{}",
@@ -144,6 +160,8 @@ VolumeFile open_array(const std::filesystem::path& path, const ReadOptions& opti
   }
   const ArrayLayout layout{.shape = volume_shape(path, {sizes.begin() + std::ptrdiff_t(first_axis), sizes.end()}),
                            .encoding = h5::encoding_of(array)};
+  h5::require_written(array, layout.encoding, options);
+  FileStamp stamp(h5::file_of(array));
   VolumeFile volume{.array = open_contiguous(path, file, array, layout, timestep),
                     .timesteps = first_axis == 1 ? static_cast<uint32_t>(sizes[0]) : 1,
                     .field = name.substr(name.rfind('/') + 1),
@@ -151,6 +169,7 @@ VolumeFile open_array(const std::filesystem::path& path, const ReadOptions& opti
   const Selection selection = select(sizes, layout.shape, first_axis, timestep);
   h5::read_grid(array, selection, options, volume);
   if (!volume.array) volume.array = std::make_unique<Hdf5Array>(path, layout, std::move(array), selection);
+  volume.array->watch(std::move(stamp));
   return volume;
 }
 

@@ -263,6 +263,7 @@ void read_grid(hid_t array, const Selection& selection, const ReadOptions& optio
     has_coordinates |= coordinates.has_value();
   }
   std::string order = boost::join(names, "");
+  const bool is_named_xyz = order == "xyz";
   if (options.x_is_first_axis) order = *options.x_is_first_axis ? "xyz" : "zyx";
   if (!order.empty() && order != "zyx" && order != "xyz") {
     throw for_python(fmt::format("its axes are named ({})", fmt::join(names, ", ")),
@@ -272,8 +273,8 @@ void read_grid(hid_t array, const Selection& selection, const ReadOptions& optio
     extents = extents_from_arrays(groups, sizes,
                                   order.empty() ? std::vector<std::string>{"zyx", "xyz"} : std::vector{order}, order);
   }
-  volume.x_is_first_axis = order == "xyz";
-  if (!volume.x_is_first_axis) {
+  volume.x_is_first_axis = options.x_is_first_axis ? is_named_xyz : order == "xyz";
+  if (order != "xyz") {
     std::ranges::reverse(extents);
     std::ranges::reverse(sizes);
   }

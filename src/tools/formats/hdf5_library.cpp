@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 namespace dlvr::h5 {
 
@@ -42,16 +44,42 @@ std::filesystem::path path_of(hid_t object) {
   return path;
 }
 
+std::filesystem::path file_of(hid_t object) {
+  std::string path(check(H5Fget_name(object, nullptr, 0)), '\0');
+  check(H5Fget_name(object, path.data(), path.size() + 1));
+  return path;
+}
+
+std::string identity_of(hid_t object) {
+  H5G_stat_t status{};
+  check(H5Gget_objinfo(object, ".", true, &status));
+  std::error_code ignored;
+  return fmt::format("{}:{}", std::filesystem::weakly_canonical(file_of(object), ignored).string(), status.objno[0]);
+}
+
+std::optional<Handle> try_to_open(hid_t group, const std::string& name) {
+  const hid_t object = H5Oopen(group, name.c_str(), H5P_DEFAULT);
+  return object < 0 ? std::nullopt : std::optional(Handle(object));
+}
+
 std::vector<std::string> list_arrays(hid_t file) {
-  std::vector<std::string> links, arrays;
-  const auto note = [](hid_t, const char* name, const H5L_info_t* link, void* names) -> herr_t {
-    if (link->type == H5L_TYPE_HARD) static_cast<std::vector<std::string>*>(names)->emplace_back(name);
+  const auto note = [](hid_t, const char* name, const H5L_info_t*, void* names) -> herr_t {
+    static_cast<std::vector<std::string>*>(names)->emplace_back(name);
     return 0;
   };
-  check(H5Lvisit(file, H5_INDEX_NAME, H5_ITER_INC, note, &links));
-  for (const std::string& name : links) {
-    if (H5Iget_type(Handle(H5Oopen(file, name.c_str(), H5P_DEFAULT))) == H5I_DATASET) arrays.push_back(name);
-  }
+  std::vector<std::string> arrays;
+  std::set<std::string> seen;
+  const std::function<void(hid_t, const std::string&)> walk = [&](hid_t group, const std::string& prefix) {
+    if (!seen.insert(identity_of(group)).second) return;
+    std::vector<std::string> links;
+    check(H5Literate(group, H5_INDEX_NAME, H5_ITER_INC, nullptr, note, &links));
+    for (const std::string& name : links) {
+      const std::optional<Handle> object = try_to_open(group, name);
+      if (!object || H5Iget_type(*object) == H5I_DATASET) arrays.push_back(prefix + name);
+      if (object && H5Iget_type(*object) == H5I_GROUP) walk(*object, prefix + name + "/");
+    }
+  };
+  walk(file, "");
   return arrays;
 }
 

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -47,7 +48,16 @@ std::vector<uint64_t> sizes_of(hid_t array);
 // Within its file.
 std::filesystem::path path_of(hid_t object);
 
-// The paths of all arrays in a file.
+// The file that holds it, which a link may have led to.
+std::filesystem::path file_of(hid_t object);
+
+// The same by whatever name it was opened.
+std::string identity_of(hid_t object);
+
+// Nothing if the name leads nowhere.
+std::optional<Handle> try_to_open(hid_t group, const std::string& name);
+
+// The paths of all arrays and broken links in a file. It follows links, and goes into each group once.
 std::vector<std::string> list_arrays(hid_t file);
 
 Handle attribute_type(hid_t object, const char* name);

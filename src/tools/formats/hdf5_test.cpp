@@ -73,13 +73,13 @@ TEST_F(Hdf5Test, ManyThreadsReadAtOnce) {
 TEST_F(Hdf5Test, ListsTheArraysWhenTheChoiceIsUnclear) {
   add("x", H5T_IEEE_F32LE, {3}, {});
   add("vars/rho", H5T_IEEE_F32LE, {5, 4, 3}, ramp<double>());
-  add("vars/vx", H5T_IEEE_F32LE, {2, 2, 2}, {});
+  add("vars/vx", H5T_IEEE_F32LE, {2, 2, 2}, std::vector<double>(8, 7));
   EXPECT_THAT([&] { open(); }, refused_with("--array NAME:\n  vars/rho  (5, 4, 3)\n  vars/vx  (2, 2, 2)"));
   EXPECT_THAT([&] { open("vars/nothing/here"); }, refused_with("vars/rho"));
   EXPECT_THAT([&] { open("x"); }, refused_with("shape (3) is no volume"));
   expect_ramp(*open("/vars/rho"));
   expect_ramp(*open("rho"));
-  EXPECT_THAT(read_all(*open("vx")), testing::Each(0));
+  EXPECT_THAT(read_all(*open("vx")), testing::Each(7));
 }
 
 TEST_F(Hdf5Test, FollowsTheAttributesForPackedAndMissingValues) {
@@ -110,7 +110,9 @@ TEST_F(Hdf5Test, UnwrittenValuesAreMissingOnlyUnderNetcdfsDefaultFill) {
     add(name, H5T_IEEE_F32LE, {1, 1, 2}, {}, creation);
   }
   EXPECT_THAT(read_all(*open("netcdf")), testing::Each(IsNan()));
-  EXPECT_THAT(read_all(*open("plain")), testing::Each(2));
+  EXPECT_THAT([&] { open("plain"); }, refused_with("never written"));
+  EXPECT_THAT(read_all(*open_volume_file(path, {.array = "plain", .is_sparse = true}).array), testing::Each(2));
+  EXPECT_THAT(read_all(*open_volume_file(path, {.array = "plain", .fill_values = {2}}).array), testing::Each(IsNan()));
 }
 
 TEST_F(Hdf5Test, AFourthAxisIsTimeOnlyIfTheUserSaysSo) {

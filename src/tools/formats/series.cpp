@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "common/protocol/conversion.h"
 #include "tools/source/raw.h"
 
 namespace dlvr {
@@ -34,7 +35,7 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
 }  // namespace
 
 FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads,
-                       bool times_are_stated)
+                       StatedByUser stated)
     : options_(std::move(options)), first_(open_volume_file(paths.front(), options_)) {
   shape_ = first_.array->shape();
   first_.array.reset();
@@ -47,17 +48,32 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
     if (file.origin != first_.origin || file.spacing != first_.spacing || file.units != first_.units) {
       throw bad_file(path, fmt::format("its origin, spacing or units are not those of {}", paths.front().string()));
     }
-    timesteps_.push_back({path, 0, file.time, file.time_units});
+    if (!stated.field) require_one_field(path, file);
+    timesteps_.push_back({path, 0, file.time, file.time_units, file.array->files()});
     for (uint32_t timestep = 1; timestep < file.timesteps; ++timestep) {
-      timesteps_.push_back({path, timestep, open_volume_file(path, options_, timestep).time, file.time_units});
+      timesteps_.push_back(
+          {path, timestep, open_volume_file(path, options_, timestep).time, file.time_units, file.array->files()});
     }
   }
-  put_in_order(paths, times_are_stated);
+  put_in_order(paths, stated.times);
   for (const Place& place : timesteps_) {
     if (check_values(*open_volume_file(place.path, options_, place.timestep).array, place.path, options_, threads))
       continue;
     warnings_.push_back(fmt::format("{}{} has no data at all", place.path.string(),
                                     options_.first_axis_is_time ? fmt::format(" at {}", place.timestep) : ""));
+  }
+}
+
+void FileSeries::require_one_field(const std::filesystem::path& path, const VolumeFile& file) {
+  if (first_.field.empty()) first_.field = file.field;
+  if (file.field.empty() || file.field == first_.field) return;
+  if ((file.time && file.time == first_.time) || !may_name_one_field(file.field, first_.field)) {
+    throw bad_file(path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If they are "
+                                     "the same, name it with --field.",
+                                     file.field, first_.field));
+  }
+  if (warnings_.empty()) {
+    warnings_.push_back(fmt::format("'{}' and '{}' are taken for timesteps of one field", first_.field, file.field));
   }
 }
 
@@ -86,7 +102,7 @@ void FileSeries::put_in_order(const std::vector<std::filesystem::path>& paths, b
 std::unique_ptr<VolumeSource> FileSeries::open(size_t timestep) const {
   const Place& place = timesteps_.at(timestep);
   auto array = open_volume_file(place.path, options_, place.timestep).array;
-  if (array->shape() != shape_) throw bad_file(place.path, "it has changed since the upload began");
+  for (const FileStamp& file : place.files) file.require_unchanged();
   return array;
 }
 

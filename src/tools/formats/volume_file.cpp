@@ -22,7 +22,7 @@ constexpr size_t kBytesToRecognise = 4096;
 
 enum class Format { npy, hdf5, bov, unknown };
 
-Format format_of(const std::filesystem::path& path) {
+Format format_of(const std::filesystem::path& path, const ReadOptions& options) {
   std::error_code error;
   if (std::filesystem::is_directory(path, error)) return Format::unknown;
   std::ifstream file(path, std::ios::binary);
@@ -31,12 +31,13 @@ Format format_of(const std::filesystem::path& path) {
   file.read(start.data(), std::ssize(start));
   if (start.starts_with(kNpyMagic)) return Format::npy;
   if (is_hdf5(path)) return Format::hdf5;
-  const bool is_bov = boost::icontains(start, "DATA_FORMAT") || boost::iequals(path.extension().string(), ".bov");
-  return is_bov ? Format::bov : Format::unknown;
+  // Raw values are sometimes named .bov too.
+  const bool is_named_bov = !options.raw_shape && boost::iequals(path.extension().string(), ".bov");
+  return is_named_bov || boost::icontains(start, "DATA_FORMAT") ? Format::bov : Format::unknown;
 }
 
 VolumeFile open_as_stored(const std::filesystem::path& path, const ReadOptions& options, uint32_t timestep) {
-  const Format format = format_of(path);
+  const Format format = format_of(path, options);
   if (!options.raw_shape && format == Format::unknown) {
     throw bad_file(path,
                    "it is not .npy, HDF5, NetCDF-4 or a BOV header. For raw values, give --shape NX,NY,NZ and --type. "
@@ -82,19 +83,22 @@ FiniteRange measure(const StoredArray& array, const Encoding& encoding, bool unt
 }  // namespace
 
 VolumeFile open_volume_file(const std::filesystem::path& path, const ReadOptions& options, uint32_t timestep) {
+  FileStamp stamp(path);
   VolumeFile file = open_as_stored(path, options, timestep);
+  file.array->watch(std::move(stamp));
   if (options.x_is_first_axis.value_or(file.x_is_first_axis)) file.array->swap_x_and_z();
+  file.transposed = options.x_is_first_axis.value_or(file.x_is_first_axis) != file.x_is_first_axis;
   if (options.origin) file.origin = options.origin;
   if (options.spacing) file.spacing = options.spacing;
   for (int axis = 0; axis < 3; ++axis) {
     if (file.descends[axis] || (file.spacing && (*file.spacing)[axis] < 0)) file.array->flip(axis);
+    if (!file.descends[axis] && file.spacing && (*file.spacing)[axis] < 0) file.flipped += "xyz"[axis];
     if (file.spacing) (*file.spacing)[axis] = std::abs((*file.spacing)[axis]);
   }
   Encoding& encoding = file.array->encoding();
   encoding.fill_values.insert(encoding.fill_values.end(), options.fill_values.begin(), options.fill_values.end());
   encoding.scale *= options.scale;
   encoding.offset = encoding.offset * options.scale + options.offset.value_or(0);
-  if (options.scale != 1) file.units.clear();
   return file;
 }
 

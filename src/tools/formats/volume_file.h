@@ -14,6 +14,7 @@ namespace dlvr {
 struct ReadOptions {
   std::string array;                // HDF5: which one. May be empty if only one is a volume.
   bool first_axis_is_time = false;  // HDF5: the array has the shape (timesteps, nz, ny, nx).
+  bool is_sparse = false;           // HDF5: what was never written is meant to hold the fill value.
 
   std::optional<Index3> raw_shape;  // nx, ny, nz. Makes the file raw, whatever its name.
   NumberType raw_type;
@@ -29,8 +30,8 @@ struct ReadOptions {
 // One timestep in a file, and what the file says about it.
 struct VolumeFile {
   std::unique_ptr<StoredArray> array;
-  uint32_t timesteps = 1;  // In the whole file.
-  std::string field, units;
+  uint32_t timesteps = 1;    // In the whole file.
+  std::string field, units;  // Before any scale.
   std::optional<Vec3> origin, spacing;
   std::optional<double> time;
   std::string time_units;
@@ -38,6 +39,10 @@ struct VolumeFile {
   // How the file holds the array. open_volume_file() turns it the right way round.
   bool x_is_first_axis = false;
   std::array<bool, 3> descends{};
+
+  // What the options have changed of that, as in a Conversion.
+  std::string flipped;
+  bool transposed = false;
 };
 
 // Opens .npy, BOV, HDF5, NetCDF-4 or raw. Throws a bad_input Fault that names the file, the cause and the cure.

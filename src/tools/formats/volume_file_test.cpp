@@ -108,5 +108,23 @@ TEST_F(BovTest, ASeriesHasOneShapeAndCollectsItsTimes) {
   EXPECT_THAT([&] { FileSeries({early, turned}, {}, 1); }, refused_with("2.bov: it has 5 x 4 x 3 voxels"));
 }
 
+TEST_F(RawFileTest, AFileThatChangesAfterItsCheckIsRefused) {
+  const auto values = write("values", bytes_of(ramp<float>()));
+  const auto header = write("a.bov", "DATA_FILE: values\nDATA_SIZE: 3 4 5\nDATA_FORMAT: FLOAT\n");
+  const auto long_ago = std::filesystem::last_write_time(values) - std::chrono::hours(1);
+  std::filesystem::last_write_time(values, long_ago);
+  const FileSeries series({header}, {}, 1);
+  const auto source = series.open(0);
+  expect_ramp(*source);
+  write("values", bytes_of(ramp<float>(FastestAxis::z)));
+  EXPECT_THAT([&] { read_all(*source); }, refused_with("values: it has changed"));
+  EXPECT_THAT([&] { series.open(0); }, refused_with("values: it has changed"));
+}
+
+TEST_F(RawFileTest, RawValuesMayBeNamedBov) {
+  const auto path = write("brick.bov", bytes_of(ramp<float>()));
+  expect_ramp(*open_volume_file(path, {.raw_shape = kShape}).array);
+}
+
 }  // namespace
 }  // namespace dlvr

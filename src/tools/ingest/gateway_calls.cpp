@@ -26,7 +26,12 @@ std::string GatewayCalls::call_patiently(const HttpCall& call) {
   std::optional<Time> give_up;
   while (true) {
     try {
-      return body_or_throw(client_->call(call));
+      std::string answer = body_or_throw(client_->call(call));
+      if (!std::exchange(knows_all_gateways_, true)) {
+        access_ = client_->learn_gateways();
+        gateway_ = 0;
+      }
+      return answer;
     } catch (const Fault& fault) {
       give_up = give_up.value_or(Clock::now() + kPatience);
       const bool may_pass = fault.kind == FaultKind::unavailable || fault.kind == FaultKind::over_limit;
@@ -50,7 +55,7 @@ uint32_t GatewayCalls::append(const Json& request) {
   try {
     answer = call_patiently(call);
   } catch (const Fault& absent) {
-    if (absent.reason != "no_such_dataset") throw;
+    if (absent.reason != "no_such_dataset" || request.value("first_timestep", 0) > 0) throw;
     try {
       create_dataset();
     } catch (const Fault& clash) {
@@ -91,6 +96,11 @@ wire::IngestReceipt GatewayCalls::commit(uint32_t timestep, std::span<const wire
   request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
   const std::string body = request.SerializeAsString();
   return parse_wire<wire::IngestReceipt>(call_patiently({"POST", "/v1/ingest/commit", body, kProtobuf}), "answer");
+}
+
+std::vector<BlockId> GatewayCalls::saved_blocks(uint32_t timestep) {
+  const std::string path = dataset_path() + "/timesteps/" + std::to_string(timestep) + "?dataset_id=" + id_text(id_);
+  return parse_json(call_patiently({"GET", path}), "the list of saved blocks").at("saved");
 }
 
 std::vector<uint32_t> GatewayCalls::ready_timesteps() {

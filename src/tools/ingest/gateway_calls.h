@@ -32,6 +32,7 @@ class GatewayCalls {
 
   wire::IngestReceipt commit(uint32_t timestep, std::span<const wire::StoredBlock> blocks);
 
+  std::vector<BlockId> saved_blocks(uint32_t timestep);  // Rising.
   std::vector<uint32_t> ready_timesteps();
 
  private:
@@ -42,6 +43,7 @@ class GatewayCalls {
   Dataset dataset_;
   DatasetId id_ = 0;
   size_t gateway_;
+  bool knows_all_gateways_ = false;
   std::unique_ptr<Client> client_;
 };
 

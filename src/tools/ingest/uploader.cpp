@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "common/base/parallel.h"
 #include "common/protocol/convert.h"
-#include "tools/ingest/packing.h"
 
 namespace dlvr {
 namespace {
@@ -22,12 +20,6 @@ constexpr int kMostFruitlessRounds = 4;
 // The next timestep keeps the other holders busy while the last one finishes.
 constexpr size_t kMostOpenTimesteps = 2;
 
-// Comparing one block holds its voxels as read, as decoded, as levels and as bytes.
-unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits) {
-  const uint64_t side = geometry.block + 2 * kUploadMargin;
-  return std::clamp<uint64_t>(limits.memory_bytes / (4 * sizeof(float) * side * side * side), 1, limits.threads);
-}
-
 bool needs_comparing(const wire::BlockPlacement& placement, const std::set<BlockId>& compared) {
   return placement.saved() && !(placement.lacks_copies() && compared.contains(placement.block()));
 }
@@ -37,6 +29,15 @@ bool needs_comparing(const wire::BlockPlacement& placement, const std::set<Block
 void Uploader::upload(uint32_t first, uint32_t end, const Open& open) {
   const int cube_edge = std::max<int>(1, static_cast<int>(gateway_.terms(first).cluster_edge()));
   blocks_ = blocks_of_share(geometry(), cube_edge, share_);
+  // A writer shows the others which array it has by the blocks that it saves before its last.
+  if (blocks_.size() == 1 && blocks_[0] != 0) blocks_.insert(blocks_.begin(), 0);
+  comparer_.emplace(gateway_, share_, blocks_, limits_, [this](uint32_t timestep, size_t alike) {
+    observer_.on_progress({.timestep = timestep, .total = blocks_.size(), .found = alike});
+  });
+  for (uint32_t number = first; number < end; ++number) {
+    std::unique_ptr<VolumeSource> source;
+    comparer_->compare_saved(number, [&]() -> const VolumeSource& { return *(source = open(number)); });
+  }
   for (uint32_t next = first; next < end || !open_.empty();) {
     if (!open_.empty() && open_.front().unsaved.empty()) {
       observer_.on_finished(open_.front().progress);
@@ -91,29 +92,13 @@ void Uploader::begin_round(Timestep& timestep) {
 }
 
 void Uploader::compare_saved(Timestep& timestep, const wire::IngestPlan& plan) {
-  std::map<BlockId, Fingerprint> saved;
-  std::vector<BlockId> blocks;
+  comparer_->compare(timestep.progress.timestep, *timestep.source, plan);
   for (const wire::BlockPlacement& placement : plan.blocks()) {
     if (!needs_comparing(placement, timestep.compared)) continue;
     require_wire(timestep.unsaved.contains(placement.block()), "plan");
     timestep.compared.insert(placement.block());
-    if (!placement.lacks_copies()) timestep.unsaved.erase(placement.block());
-    saved[placement.block()] = placement.fingerprint();
-    blocks.push_back(placement.block());
+    if (!placement.lacks_copies()) timestep.progress.found += timestep.unsaved.erase(placement.block());
   }
-  const std::vector<Clump> clumps = clump(geometry(), blocks);
-  std::mutex reporting;
-  for_each_in_parallel(clumps.size(), threads_to_compare(geometry(), limits_), [&](size_t index) {
-    const Clump& members = clumps[index];
-    const std::vector<Fingerprint> found = fingerprints_of(*timestep.source, geometry(), members);
-    for (size_t n = 0; n < members.size(); ++n) {
-      if (found[n] != saved.at(members[n])) throw differs(timestep, members[n]);
-    }
-    const std::scoped_lock lock(reporting);
-    timestep.progress.found +=
-        std::ranges::count_if(members, [&](BlockId block) { return !timestep.unsaved.contains(block); });
-    observer_.on_progress(timestep.progress);
-  });
 }
 
 void Uploader::take_news() {
@@ -125,11 +110,17 @@ void Uploader::take_news() {
   }
   for (Timestep& timestep : open_) {
     const uint32_t number = timestep.progress.timestep;
-    const std::span stored(news.stored[number]);
+    std::vector<wire::StoredBlock>& arrived = news.stored[number];
+    const auto last = std::ranges::find(arrived, blocks_.back(), &wire::StoredBlock::block);
+    if (last != arrived.end()) {
+      timestep.last = std::move(*last);
+      arrived.erase(last);
+    }
+    const std::span stored(arrived);
     for (size_t done = 0; done < stored.size(); done += kMostBlocksPerCommit) {
       commit(timestep, stored.subspan(done, std::min(kMostBlocksPerCommit, stored.size() - done)));
     }
-    if (news.ended.contains(number)) timestep.is_sending = false;
+    if (news.ended.contains(number)) end_round(timestep);
     if (timestep.is_sending && Clock::now() > timestep.renew_grant_at) {
       timestep.renew_grant_at = Clock::now() + timestep.grant_half_life;
       sender_.renew_grant(number, gateway_.terms(number).grant());
@@ -138,9 +129,24 @@ void Uploader::take_news() {
   observer_.on_progress(open_.front().progress);
 }
 
+// The share's last block is recorded only when all its others are, and agree with the other shares. So a timestep in
+// which two writers' arrays have met never becomes ready.
+void Uploader::end_round(Timestep& timestep) {
+  timestep.is_sending = false;
+  const std::optional<wire::StoredBlock> last = std::exchange(timestep.last, std::nullopt);
+  if (!last) return;
+  const uint32_t number = timestep.progress.timestep;
+  if (timestep.unsaved.size() > 1) {
+    for (const HolderId holder : last->replicas()) sender_.note_early_copy(number, last->block(), holder);
+    return;
+  }
+  if (share_.count > 1) comparer_->compare_others(number, *timestep.source);
+  commit(timestep, {&*last, 1});
+}
+
 void Uploader::commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks) {
   const wire::IngestReceipt receipt = gateway_.commit(timestep.progress.timestep, blocks);
-  if (!receipt.conflicts().empty()) throw differs(timestep, receipt.conflicts(0));
+  if (!receipt.conflicts().empty()) throw comparer_->differs(timestep.progress.timestep, receipt.conflicts(0));
   std::map<BlockId, std::set<HolderId>> unconfirmed;
   for (const wire::UnconfirmedBlock& block : receipt.unconfirmed()) {
     unconfirmed[block.block()].insert(block.holders().begin(), block.holders().end());
@@ -156,13 +162,6 @@ void Uploader::commit(Timestep& timestep, std::span<const wire::StoredBlock> blo
       if (!lacking->second.contains(holder)) sender_.note_early_copy(timestep.progress.timestep, block.block(), holder);
     }
   }
-}
-
-Fault Uploader::differs(const Timestep& timestep, BlockId block) const {
-  return {FaultKind::conflict, "other_content",
-          fmt::format("timestep {} of '{}' is already saved with other values (block {} differs). Saved blocks never "
-                      "change: choose another name, or delete the dataset first.",
-                      timestep.progress.timestep, gateway_.dataset().name, block)};
 }
 
 }  // namespace dlvr

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "tools/ingest/comparer.h"
 #include "tools/ingest/gateway_calls.h"
 #include "tools/ingest/sender.h"
 
@@ -38,8 +39,8 @@ class Uploader {
         sender_(geometry(), limits) {}
 
   // Loads timesteps `first` up to `end`. Returns only when every block of the share is saved, and otherwise throws a
-  // Fault. A timestep's saved blocks are compared with the source before any of it is sent, so that two files never mix
-  // in one timestep. Those of them that have lost a copy are sent again.
+  // Fault. The saved blocks of all these timesteps are compared with their sources before anything is sent. Those of
+  // them that have lost a copy are sent again.
   void upload(uint32_t first, uint32_t end, const Open& open);
 
   uint64_t bytes_sent() const { return sender_.bytes_sent(); }
@@ -51,6 +52,7 @@ class Uploader {
     std::set<BlockId> unsaved;   // Or short of copies.
     std::set<BlockId> compared;  // With the source.
     std::set<HolderId> avoid;
+    std::optional<wire::StoredBlock> last;  // The share's last block, from when it is stored until its round ends.
     size_t unsaved_at_last_round = SIZE_MAX, avoided_at_last_round = 0;
     int fruitless_rounds = 0;
     bool is_sending = false;
@@ -64,8 +66,8 @@ class Uploader {
   void begin_round(Timestep& timestep);
   void compare_saved(Timestep& timestep, const wire::IngestPlan& plan);
   void take_news();
+  void end_round(Timestep& timestep);
   void commit(Timestep& timestep, std::span<const wire::StoredBlock> blocks);
-  Fault differs(const Timestep& timestep, BlockId block) const;
 
   GatewayCalls& gateway_;
   JobShare share_;
@@ -73,6 +75,7 @@ class Uploader {
   UploadObserver observer_;
   std::vector<BlockId> blocks_;  // Of the share.
   std::list<Timestep> open_;     // In order.
+  std::optional<Comparer> comparer_;
   BatchSender sender_;
 };
 

@@ -14,6 +14,9 @@ class VolumeSource {
 
   virtual Index3 shape() const = 0;
 
+  // Two formulas that differ do so nearly everywhere, so a sample tells them apart.
+  virtual bool is_formula() const { return false; }
+
   // Fills `values` with `box`, which lies inside the volume, x fastest. Throws a Fault if a file cannot be read.
   virtual void read(const IndexBox& box, std::span<float> values) const = 0;
 };

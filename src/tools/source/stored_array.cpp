@@ -48,10 +48,16 @@ void StoredArray::swap_x_and_z() {
   layout_.fastest = layout_.fastest == FastestAxis::x ? FastestAxis::z : FastestAxis::x;
 }
 
+std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
+  std::vector<std::byte> stored(box.count() * encoding().type.bytes);
+  read_stored(in_file_order(box), stored);
+  for (const FileStamp& file : files_) file.require_unchanged();
+  return stored;
+}
+
 void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
-  std::vector<std::byte> stored(values.size() * encoding().type.bytes);
-  read_stored(in_file_order(box), stored);
+  const std::vector<std::byte> stored = stored_bytes_of(box);
   if (layout_.fastest == FastestAxis::x) {
     decode(encoding(), stored, values);
   } else {
@@ -65,9 +71,7 @@ void StoredArray::read(const IndexBox& box, std::span<float> values) const {
 }
 
 FiniteRange StoredArray::measure(const IndexBox& box, const Encoding& encoding) const {
-  std::vector<std::byte> stored(box.count() * encoding.type.bytes);
-  read_stored(in_file_order(box), stored);
-  return dlvr::measure(encoding, stored);
+  return dlvr::measure(encoding, stored_bytes_of(box));
 }
 
 }  // namespace dlvr

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/source/encoding.h"
+#include "tools/source/file_stamp.h"
 #include "tools/source/source.h"
 
 namespace dlvr {
@@ -33,6 +34,10 @@ class StoredArray : public VolumeSource {
   Encoding& encoding() { return layout_.encoding; }
   const Encoding& encoding() const { return layout_.encoding; }
 
+  // From now on, reading throws a Fault once that file has changed.
+  void watch(FileStamp file) { files_.push_back(std::move(file)); }
+  const std::vector<FileStamp>& files() const { return files_; }
+
  protected:
   // The whole array, with its axes in the file's order, fastest first.
   IndexBox stored_extent() const { return in_file_order({{}, layout_.shape}); }
@@ -42,8 +47,10 @@ class StoredArray : public VolumeSource {
   virtual void read_stored(const IndexBox& box, std::span<std::byte> bytes) const = 0;
 
   IndexBox in_file_order(IndexBox box) const;
+  std::vector<std::byte> stored_bytes_of(const IndexBox& box) const;
 
   ArrayLayout layout_;
+  std::vector<FileStamp> files_;
   std::array<bool, 3> flipped_{};
 };
 

@@ -14,6 +14,7 @@ class SyntheticVolume : public VolumeSource {
       : shape_(shape), timestep_(timestep), seed_(seed) {}
 
   Index3 shape() const override { return shape_; }
+  bool is_formula() const final { return true; }
 
  protected:
   Index3 shape_;

@@ -1,0 +1,39 @@
+"""What a figure shows, with no cluster behind it."""
+
+import matplotlib
+import numpy as np
+import pytest
+from PIL import Image
+
+import dlvr
+
+
+def plane(row, timestep=0, **description):
+    values = np.tile(np.float32(row), (1, len(row), 1))
+    grid = {"shape": values.shape[::-1], "origin": [0, 0, 0], "spacing": [1, 1, 1]}
+    return dlvr.Slice(dlvr.Voxels(values, {"name": "d"} | grid | description, timestep, 0, (0, 0, 0)), "z", 0.5)
+
+
+@pytest.mark.parametrize("times", [[2460000.5, 2460001.5], [86400.1, 86400.2], [0, 0.25]])
+def test_labels_tell_times_apart(times):
+    labels = [plane([1, 2], step, times=times).figure().axes[0].texts[0].get_text() for step in (0, 1)]
+    assert labels == [f"t = {time}" for time in times]
+
+
+def test_a_log_slice_has_the_colours_of_its_bar_in_every_decade(tmp_path):
+    figure = plane(np.logspace(-10, 14, 32)).figure(time=False)
+    figure.savefig(tmp_path / "a.png")
+    picture = np.array(Image.open(tmp_path / "a.png").convert("RGB"), int)
+    x, y = figure.axes[0].transData.transform([(column + 0.5, 16) for column in range(32)]).T.astype(int)
+    wanted = 255 * matplotlib.colormaps["inferno"](np.linspace(0, 1, 32))[:, :3]
+    np.testing.assert_allclose(picture[len(picture) - y, x], wanted, atol=5)
+
+
+def test_a_figure_that_fails_to_save_leaves_the_earlier_one(tmp_path):
+    figure = plane([1, 2]).figure()
+    figure.savefig(path := tmp_path / "a.pdf")
+    before = path.read_bytes()
+    figure.suptitle(r"$\nonsense$")
+    with pytest.raises(ValueError):
+        figure.savefig(path)
+    assert [file.read_bytes() for file in tmp_path.iterdir()] == [before]

@@ -1,0 +1,95 @@
+#include "tools/ingest/comparer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/base/parallel.h"
+#include "common/protocol/convert.h"
+#include "tools/ingest/packing.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kMostBlocksPerPlan = 65536;
+
+// A sample of other shares has as many blocks as the writer's own, and at least this many voxels.
+constexpr size_t kLeastSampledVoxels = size_t{1} << 28;
+
+// Comparing one block holds its voxels as read, as decoded, as levels and as bytes.
+unsigned threads_to_compare(const Geometry& geometry, const WriterLimits& limits) {
+  const uint64_t side = geometry.block + 2 * kUploadMargin;
+  return std::clamp<uint64_t>(limits.memory_bytes / (4 * sizeof(float) * side * side * side), 1, limits.threads);
+}
+
+}  // namespace
+
+std::vector<bool>& Comparer::alike(uint32_t timestep) {
+  return alike_.try_emplace(timestep, geometry().block_count()).first->second;
+}
+
+void Comparer::compare_saved(uint32_t timestep, const std::function<const VolumeSource&()>& open) {
+  const std::vector<BlockId> saved = gateway_.saved_blocks(timestep);
+  if (saved.empty()) return;
+  const VolumeSource& source = open();
+  std::vector<BlockId> blocks = to_compare_of_others(saved, source);
+  std::ranges::set_intersection(saved, own_, std::back_inserter(blocks));
+  compare(timestep, source, std::move(blocks));
+}
+
+void Comparer::compare_others(uint32_t timestep, const VolumeSource& source) {
+  compare(timestep, source, to_compare_of_others(gateway_.saved_blocks(timestep), source));
+}
+
+std::vector<BlockId> Comparer::to_compare_of_others(std::vector<BlockId> saved, const VolumeSource& source) const {
+  std::erase_if(saved, [this](BlockId block) { return is_own(block); });
+  const bool is_last_writer = std::cmp_less(geometry().block_count() - own_.size() - saved.size(), share_.count);
+  const size_t edge = geometry().block, count = std::max(own_.size(), kLeastSampledVoxels / (edge * edge * edge));
+  if (saved.size() <= count || (is_last_writer && !source.is_formula())) return saved;
+  std::vector<BlockId> sample(count);
+  for (size_t n = 0; n < count; ++n) sample[n] = saved[n * saved.size() / count];
+  return sample;
+}
+
+void Comparer::compare(uint32_t timestep, const VolumeSource& source, std::vector<BlockId> blocks) {
+  std::erase_if(blocks, [&known = alike(timestep)](BlockId block) { return known.at(block); });
+  for (size_t done = 0; done < blocks.size(); done += kMostBlocksPerPlan) {
+    const auto some = std::span(blocks).subspan(done, std::min(kMostBlocksPerPlan, blocks.size() - done));
+    compare(timestep, source, gateway_.plan(timestep, some));
+  }
+}
+
+void Comparer::compare(uint32_t timestep, const VolumeSource& source, const wire::IngestPlan& plan) {
+  std::vector<bool>& known = alike(timestep);
+  std::map<BlockId, Fingerprint> saved;
+  std::vector<BlockId> blocks;
+  for (const wire::BlockPlacement& placement : plan.blocks()) {
+    require_wire(placement.block() < known.size(), "plan");
+    if (!placement.saved() || known[placement.block()]) continue;
+    saved[placement.block()] = placement.fingerprint();
+    blocks.push_back(placement.block());
+  }
+  size_t own_alike = std::ranges::count_if(own_, [&](BlockId block) { return known[block]; });
+  const std::vector<Clump> clumps = clump(geometry(), blocks);
+  std::mutex reporting;
+  for_each_in_parallel(clumps.size(), threads_to_compare(geometry(), limits_), [&](size_t index) {
+    const Clump& members = clumps[index];
+    const std::vector<Fingerprint> found = fingerprints_of(source, geometry(), members);
+    const std::scoped_lock lock(reporting);
+    for (size_t n = 0; n < members.size(); ++n) {
+      if (found[n] != saved.at(members[n])) throw differs(timestep, members[n]);
+      known[members[n]] = true;
+      own_alike += is_own(members[n]) ? 1 : 0;
+    }
+    on_progress_(timestep, own_alike);
+  });
+}
+
+Fault Comparer::differs(uint32_t timestep, BlockId block) const {
+  return {FaultKind::conflict, "other_content",
+          fmt::format("timestep {} of '{}' is already saved with other values (block {} differs). Saved blocks never "
+                      "change: choose another name, or delete the dataset first.",
+                      timestep, gateway_.dataset().name, block)};
+}
+
+}  // namespace dlvr

@@ -1,0 +1,186 @@
+"""A timestep holds one array, the one that was meant, and a dataset one quantity."""
+
+import multiprocessing
+import os
+import subprocess
+import sys
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+
+import dlvr
+from harness import DLVR
+from read_back import noise, read_back, saved_blocks
+
+COMMANDS = {"native": [DLVR, "ingest", "--wait", "0"], "python": [sys.executable, "-m", "dlvr", "ingest"]}
+PYTHON_FOLDER = Path(__file__).parents[2] / "python"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--set", "cluster_edge=1", holders=3, gateways=2)
+
+
+@pytest.fixture
+def client(cluster):
+    with dlvr.Client.local(cluster.dir) as client:
+        yield client
+
+
+@pytest.fixture
+def name(request):
+    return f"d{zlib.crc32(request.node.name.encode())}"
+
+
+@pytest.fixture(params=COMMANDS)
+def ingest(request, cluster, name, tmp_path):
+    def run(*arguments):
+        """Arrays among the arguments become files."""
+        words = []
+        for argument in arguments:
+            if isinstance(argument, np.ndarray):
+                np.save(path := tmp_path / f"{zlib.crc32(argument.tobytes()):010}.npy", argument)
+            words.append(str(path if isinstance(argument, np.ndarray) else argument))
+        command = [*COMMANDS[request.param], "--dir", cluster.dir, "--dataset", name, "--block", "16", *words]
+        environment = os.environ | {"PYTHONPATH": str(PYTHON_FOLDER)}
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+    return run
+
+
+def ready(cluster, name):
+    return cluster.call("GET", f"/v1/datasets/{name}").json()["ready"]
+
+
+def test_numbers_with_leading_zeros_are_decimal(cluster, name, ingest):
+    assert ingest("--timesteps", "020", "--first-timestep", "0010", noise(4, 4, 4)).returncode == 0
+    assert ready(cluster, name) == [10]
+    for mistake in "0x11", "":
+        assert ingest("--timesteps", 20, "--first-timestep", mistake, noise(4, 4, 4)).returncode == 2
+    assert ready(cluster, name) == [10]
+
+
+def test_other_commands_read_decimal_too(cluster, name):
+    cluster.run("synth", "--dataset", name, "--shape", "016,010,09", "--timesteps", "011", "--wait", 0)
+    assert cluster.call("GET", f"/v1/datasets/{name}").json()["shape"] == [16, 10, 9]
+    assert '"timestep": 10' in cluster.run("render", "--dataset", name, "--timestep", "010", "--resolve").stdout
+
+
+def test_every_timestep_is_compared_before_any_is_sent(cluster, name, ingest):
+    first, second = noise(20, 20, 20, seed=1), noise(20, 20, 20, seed=2)
+    assert ingest("--timesteps", 2, "--first-timestep", 1, second).returncode == 0
+    assert ingest(first + 1, second + 1).returncode == 1
+    assert saved_blocks(cluster, name) == []
+    assert ingest(first, second).returncode == 0
+
+
+def test_one_voxel_of_a_long_array_stops_a_resumed_upload(client, name):
+    values = noise(64 * 40, 4, 4)
+    client.upload(name, values, progress=False)
+    values[64 + 30, 0, 0] += 1
+    with pytest.raises(dlvr.Refused, match="other content"):
+        client.upload(name, values, progress=False)
+
+
+@pytest.mark.parametrize("ingest", ["native"], indirect=True)
+def test_a_part_of_another_array_is_refused(cluster, name, ingest):
+    values = noise(96, 16, 16)
+    other = values.copy()
+    other[3, 3, 3] += 1
+    assert ingest("--part", "0/3", values).returncode == 0
+    before = saved_blocks(cluster, name)
+    assert "other values" in ingest("--part", "2/3", other).stderr
+    assert saved_blocks(cluster, name) == before
+    assert [ingest("--part", part, values).returncode for part in ("2/3", "1/3")] == [0, 0]
+    np.testing.assert_array_equal(read_back(cluster, name), values)
+
+
+@pytest.mark.parametrize("ingest", ["native"], indirect=True)
+@pytest.mark.parametrize("sides", [(32, 16, 16), (64, 64, 64)])
+def test_parts_of_two_arrays_at_once_never_make_a_ready_mixture(cluster, name, ingest, sides):
+    with ThreadPoolExecutor() as pool:
+        runs = [pool.submit(ingest, "--part", f"{n}/2", noise(*sides, seed=n)) for n in (0, 1)]
+    assert 1 in [run.result().returncode for run in runs]
+    if ready(cluster, name):
+        assert any(np.array_equal(read_back(cluster, name), noise(*sides, seed=n)) for n in (0, 1))
+
+
+def test_of_two_uploads_that_cross_one_is_saved_whole(cluster, client, name):
+    values, other = noise(200, 20, 20, seed=1), noise(200, 20, 20, seed=2)
+
+    def cross(saved, total):
+        if saved:
+            with pytest.raises(dlvr.Refused):
+                client.upload(name, other, progress=False)
+
+    client.upload(name, values, progress=cross)
+    np.testing.assert_array_equal(read_back(cluster, name), values)
+
+
+def test_an_array_that_changes_during_its_upload_is_refused(cluster, client, name):
+    values = noise(64 * 12, 8, 8)
+    original = values.copy()
+
+    def change(saved, total):
+        if saved:
+            values[...] = original + 10
+
+    with pytest.raises(dlvr.BadVolume, match="has changed"):
+        client.upload(name, values, progress=change)
+    assert ready(cluster, name) == []
+    client.upload(name, original, progress=False)
+
+
+@pytest.mark.parametrize("later", [["--timesteps", 2, "--first-timestep", 1], ["--append", "--first-timestep", 1]])
+def test_a_later_timestep_must_have_the_same_scale_and_turning(cluster, name, ingest, later):
+    values, first = noise(4, 4, 4).astype("f8") * 1e45, [] if "--append" in later else later[:2]
+    options = {"--scale": "1e-44", "--offset": 2, "--spacing": "1,1,-1", "--axes": "xyz"}
+
+    def words(**changes):
+        return [f"{key}={changes.get(key[2:], value)}" for key, value in options.items()]
+
+    assert ingest(*first, *words(), values).returncode == 0
+    for change in {"scale": "1e-45"}, {"offset": 0}, {"spacing": "1,1,1"}, {"axes": "zyx"}:
+        assert "conversion: the dataset was loaded" in ingest(*later, *words(**change), values).stderr
+    assert ready(cluster, name) == [0]
+    assert ingest(*later, *words(), values).returncode == 0
+    np.testing.assert_array_equal(read_back(cluster, name, 1), read_back(cluster, name, 0))
+
+
+def test_another_field_cannot_be_appended(cluster, name, ingest, tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.update(rho=noise(4, 4, 4), pressure=noise(4, 4, 4))
+    assert ingest("--append", "--time", 0, "--array", "rho", "--field", "density", path).returncode == 0
+    assert "the dataset holds 'rho'" in ingest("--append", "--time", 1, "--array", "pressure", path).stderr
+    assert ingest("--append", "--time", 1, "--array", "rho", path).returncode == 0
+    assert ingest("--append", "--time", 2, "--array", "pressure", "--field", "density", path).returncode == 0
+
+
+def test_forked_workers_share_no_connection(cluster, client, name):
+    steps = [noise(70, 70, 70, seed=step) for step in range(4)]
+    client.upload(name, steps[0], timesteps=4, progress=False)
+    options = {"width": 32, "limit_ms": 60_000}
+
+    def work(step):
+        client.upload(name, steps[step], first_timestep=step, timesteps=4, progress=False)
+        for _ in range(3):
+            assert client.render(name, timestep=step, **options).request["timestep"] == step
+            assert list(stream.render(name, timestep=step, **options))[-1].request["timestep"] == step
+        stream.close()
+
+    with client.stream() as stream:
+        list(stream.render(name, **options))
+        workers = [multiprocessing.get_context("fork").Process(target=work, args=(step,)) for step in (1, 2, 3)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join(120)
+            worker.kill()
+        assert [worker.exitcode for worker in workers] == [0, 0, 0]
+        assert list(stream.render(name, timestep=0, **options))[-1].request["timestep"] == 0
+    for step, values in enumerate(steps):
+        np.testing.assert_array_equal(read_back(cluster, name, step), values)
