@@ -8,7 +8,7 @@ import yt
 from test_volume import RAMP
 
 from dlvr import BadVolume, from_yt
-from dlvr.volume import boxes
+from dlvr.pieces import boxes
 
 yt.set_log_level("error")
 RANDOM = np.random.default_rng(1)
