@@ -9,7 +9,7 @@ export async function showCluster(gateways) {
   try {
     /** @type {ClusterStatus} */
     const status = await gateways.call("/v1/status");
-    status.holders = status.holders.filter((holder) => !isRetired(holder));
+    if (status.blocks_counted) status.holders = status.holders.filter((holder) => !isRetired(holder));
     const { alarms, silent, unchecked } = await findAlarms(status, gateways);
     byId("alarms").replaceChildren(...alarms.map((alarm) => make("li", "", alarm)));
     byId("cluster-cards").replaceChildren(...cards(status, silent, unchecked));
@@ -25,8 +25,14 @@ function isRetired({ state, draining, copies }) {
   return state === "down" && draining && copies === 0;
 }
 
+/** @param {number} count @param {boolean} exact */
+function countOrLeast(count, exact) {
+  return exact ? formatCount(count) : count > 0 ? `${formatCount(count)}+` : "?";
+}
+
 /** @param {ClusterStatus} status @param {number} silent @param {number} unchecked */
-function cards({ holders, repair, catalog_up, catalog_members, datasets, blocks, gateways }, silent, unchecked) {
+function cards(status, silent, unchecked) {
+  const { holders, repair, catalog_up, catalog_members, datasets, blocks, blocks_counted, gateways } = status;
   /** @type {(figure: string, label: string, bad?: boolean) => HTMLElement} */
   const card = (figure, label, bad) => make("div", bad ? "bad" : "", make("strong", "", figure), label);
   const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
@@ -35,9 +41,9 @@ function cards({ holders, repair, catalog_up, catalog_members, datasets, blocks,
   const voting = members.filter((state) => state === "up").length;
   return [
     card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, down > 0),
-    card(formatCount(blocks), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
-    card(formatCount(repair.blocks_short), `short of copies${repairing}`, repair.blocks_short > 0),
-    card(formatCount(repair.blocks_unreadable), "with no live copy", repair.blocks_unreadable > 0),
+    card(countOrLeast(blocks, blocks_counted), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
+    card(countOrLeast(repair.blocks_short, repair.current), `short of copies${repairing}`, repair.blocks_short > 0),
+    card(countOrLeast(repair.blocks_unreadable, repair.current), "with no live copy", repair.blocks_unreadable > 0),
     card(`${voting} of ${members.length}`, "catalog members vote", !catalog_up || voting < members.length),
     unchecked > 0
       ? card(String(gateways.length), `gateways; ${unchecked} cannot be checked from this address`, silent > 0)

@@ -137,12 +137,15 @@ interface ClusterStatus {
   gateways_by_name: Record<string, string>;
   policy: object;
   certificates_expire: Record<string, number>;
+  blocks_counted: boolean;
   holders: HolderStatus[];
   repair: {
     blocks_short: number;
     blocks_unreadable: number;
     copies_to_make: number;
+    copies_stuck: number;
     copies_unrecorded: number;
+    current: boolean;
     seconds_left: number;
   };
 }

@@ -2,6 +2,9 @@
 
 from __future__ import annotations
 
+import re
+import time
+
 import pytest
 
 from harness import Cluster, Node, StartCluster, wait_for
@@ -49,6 +52,18 @@ def test_refills_a_disk_that_was_rolled_back(start_cluster: StartCluster) -> Non
     noise.assert_reads_back()
 
 
+def test_copies_that_an_upload_has_put_back_count_again(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    for holder in cluster.holders:
+        holder.wipe()
+    for holder in cluster.holders:
+        holder.restart()
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_lost_copies"] == 3, "the loss to be found")
+    noise.put_all()
+    wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the copies to count again")
+
+
 def test_a_whole_group_goes(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=1", holders=8, gateways=2, groups=4)
     noise = Noise(cluster, side=5).put_all()
@@ -88,6 +103,19 @@ def test_uses_a_copy_that_comes_back_after_it_was_replaced(start_cluster: StartC
     noise.wait_until_whole()
 
 
+def start_drain_that_cannot_record(cluster: Cluster, leaver: Node, target: Node) -> None:
+    """Pauses the catalog after the drain is on record, and before the target can have taken any copy."""
+    for holder in leaver, target:
+        holder.pause()
+    wait_for(lambda: all(node.metrics()['dlvr_holders{state="failed"}'] == 2 for node in cluster.gateways), "2 down")
+    cluster.run("drain", leaver.id, "--no-wait")
+    leaver.resume()
+    wait_for(lambda: status_of(cluster)["repair"]["copies_stuck"], "the director to want the target")
+    for member in cluster.catalog:
+        member.pause()
+    target.resume()
+
+
 @pytest.mark.parametrize("victim", ["director", "source", "target", "all"])
 @pytest.mark.parametrize("stage", ["copying", "copied", "recorded"])
 def test_a_kill_during_a_move_loses_nothing(start_cluster: StartCluster, stage: str, victim: str) -> None:
@@ -96,14 +124,12 @@ def test_a_kill_during_a_move_loses_nothing(start_cluster: StartCluster, stage: 
     leaver, source, _, target = cluster.holders
     noise = Noise(cluster, side=3, block=32).put_all()
     director, target_bytes = director_of(cluster), block_bytes_on(target)
-    cluster.run("drain", leaver.id, "--no-wait")
-    wait_for(lambda: block_bytes_on(target) > target_bytes, "the first copy")
     if stage == "copied":
-        for member in cluster.catalog:
-            member.pause()
-        target_bytes = block_bytes_on(target)
-        wait_for(lambda: block_bytes_on(target) > target_bytes, "a copy that cannot be recorded")
-    elif stage == "recorded":
+        start_drain_that_cannot_record(cluster, leaver, target)
+    else:
+        cluster.run("drain", leaver.id, "--no-wait")
+    wait_for(lambda: block_bytes_on(target) > target_bytes, "the first copy")
+    if stage == "recorded":
         wait_until_unused(cluster, leaver)
 
     killed = {"director": [director], "source": [leaver, source], "target": [target], "all": cluster.nodes}[victim]
@@ -139,6 +165,38 @@ def test_a_deposed_director_drops_nothing_that_is_needed(start_cluster: StartClu
     deposed.resume()
     wait_for(lambda: block_bytes_on(second) == 0, "the spare copies to be dropped")
     assert block_bytes_on(first) == needed_bytes
+    noise.wait_until_whole()
+
+
+def test_a_director_gives_way_to_a_gateway_that_reaches_more_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    noise = Noise(cluster).put_all()
+    (cut_off, other), hidden = cluster.gateways, cluster.holders[0]
+    other.kill()
+    config = re.sub(r"^revoked = .*\n", "", cut_off.config_file.read_text(), flags=re.M)
+    cut_off.config_file.write_text(f'revoked = ["{hidden.id}"]\n{config}')
+    cut_off.restart()
+    wait_for(lambda: f"directed by {cut_off.id}" in cluster.run("status", check=False).stdout, "it to direct")
+    hidden.wipe()
+    for node in hidden, other:
+        node.restart()
+    noise.wait_until_whole(gateway=1)
+
+
+def test_the_grace_period_outlasts_directors(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=8")
+    noise = Noise(cluster, side=1).put_all()
+    absent = noise.holders(0)[0]
+    absent.kill()
+
+    def repair_begins() -> bool:
+        """Gives one director just long enough to report."""
+        cluster.gateways[0].restart()
+        wait_for(lambda: cluster.gateways[0].metrics()["dlvr_copies_stuck"] == 0, "a report")
+        time.sleep(1)
+        return bool(status_of(cluster)["repair"]["copies_to_make"] or copies_on(cluster, absent) == 0)
+
+    wait_for(repair_begins, "the grace period to end")
     noise.wait_until_whole()
 
 

@@ -1,14 +1,15 @@
-"""What `dlvr status` tells of datasets, the policy and certificates."""
+"""What `dlvr status` tells of blocks, datasets, the policy and certificates."""
 
 from __future__ import annotations
 
+import math
 import re
 import time
 from pathlib import Path
 
 from harness import Cluster, Node, StartCluster, wait_for
 from test_certificates import DAY_S, sign_again
-from uploads import status_of
+from uploads import Noise, status_of
 
 
 def shown(cluster: Cluster, pattern: str) -> None:
@@ -56,3 +57,17 @@ def test_status_tells_the_policy_and_warns_of_certificates_until_they_are_renewe
     cluster.down()
     cluster.up()
     assert "WARNING" not in cluster.run("status").stdout
+
+
+def test_without_the_catalog_no_figure_claims_that_all_is_well(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    gateway, homes = cluster.gateways[0], Noise(cluster, side=1).put_all().holders(0)
+    wait_for(lambda: gateway.metrics()["dlvr_blocks_unreadable"] == 0, "the director's report")
+    for member in cluster.catalog:
+        member.kill()
+    wait_for(lambda: math.isnan(gateway.metrics()["dlvr_blocks_unreadable"]), "the figure to be withheld")
+    shown(cluster, r"\? short of copies, \? with no live copy\nrepair +waiting for the catalog")
+    for holder in homes:
+        holder.kill()
+    wait_for(lambda: gateway.metrics()["dlvr_blocks_unreadable"] == 1, "the gateway's own count")
+    shown(cluster, "1 or more with no live copy")

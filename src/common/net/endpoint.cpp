@@ -94,13 +94,13 @@ struct Endpoint::State {
   }
 
   Async<> accept(tcp::socket socket, Roles allowed, ConnectionLimits limits) {
-    if (connections.size() - dialled_connections >= limits.total) co_return;
+    if (!in_service || connections.size() - dialled_connections >= limits.total) co_return;
     tune_socket(socket, shared.link.settings());
     const auto stream = wrap(std::move(socket));
     co_await shake_hands(stream, limits.handshakes);
     try {
       Identity peer = verified_peer(*stream);
-      if (!allowed.contains(peer.role)) co_return;
+      if (!in_service || !allowed.contains(peer.role)) co_return;
       if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous) co_return;
       const auto connection = adopt(stream, std::move(peer), false, nullptr);
       connection->start_reading();
@@ -194,7 +194,7 @@ struct Endpoint::State {
   std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes;  // Oldest first.
   uint64_t last_handshake = 0;
   std::map<std::tuple<std::string, Role, std::string>, std::shared_ptr<Dial>> shared_dials;
-  bool sweeping = false;
+  bool sweeping = false, in_service = true;
 };
 
 Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
@@ -232,6 +232,12 @@ std::string Endpoint::listen(const std::string& address, Roles allowed, Connecti
 
 void Endpoint::on_accept(std::function<void(const ConnectionPtr&)> observer) {
   state_->accept_observers.push_back(std::move(observer));
+}
+
+void Endpoint::set_in_service(bool in_service) {
+  state_->in_service = in_service;
+  if (in_service) return;
+  for (const auto& connection : state_->connections) connection->close();
 }
 
 Async<ConnectionPtr> Endpoint::dial(std::string address, Role role, std::string name, Duration timeout) {

@@ -46,6 +46,9 @@ class Endpoint {
   // Adds an observer of accepted connections. It runs before the connection's first message is handled.
   void on_accept(std::function<void(const ConnectionPtr&)> observer);
 
+  // Out of service, it has no connections and accepts none, so that its peers take it for down. It can still dial.
+  void set_in_service(bool in_service);
+
   // Connects to the node with this role and name (any name, if it is empty). Throws an unavailable Fault,
   // "unreachable".
   Async<ConnectionPtr> dial(std::string address, Role role, std::string name,

@@ -77,6 +77,10 @@ struct Fleet::State {
     try {
       const ConnectionPtr connection =
           co_await endpoint.dial(member->address, Role::holder, member->name, kDialTimeout);
+      if (connection->peer().group != member->group) {
+        connection->close();
+        throw Fault(FaultKind::conflict, "other_group", member->name + " has keys of another group than its record");
+      }
       attach(member, connection);
     } catch (const Fault& fault) {
       spdlog::debug("{}", fault.what());
@@ -226,7 +230,8 @@ void Fleet::set_member(HolderId id, const std::string& name, const std::string& 
   MemberPtr& member = state_->members[id];
   const bool is_new = !member;
   if (is_new) member = std::make_shared<Member>();
-  if (member->connection && (member->address != address || member->name != name)) member->connection->close();
+  if (member->connection && (member->address != address || member->name != name || member->group != group))
+    member->connection->close();
   member->name = name;
   member->group = group;
   member->address = address;

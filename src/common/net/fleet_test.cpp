@@ -94,6 +94,14 @@ TEST_F(FleetTest, AStalledThreadOfTheGatewayIsNotBlamedOnItsHolders) {
   EXPECT_TRUE(changes_.empty());
 }
 
+TEST_F(FleetTest, AHolderWithKeysOfAnotherGroupIsDown) {
+  record_changes();
+  Endpoint& moved = add(Identity{"h1", Role::holder, "g2"});
+  fleet_.set_member(1, "h1", "g1", moved.listen("127.0.0.1:0", Role::gateway));
+  run_until([&] { return changes_[1].size() > 1; });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, failed));
+}
+
 TEST_F(FleetTest, MoreHoldersThanAreDialledAtOnceAreAllMet) {
   Endpoint& holder = join(0);
   const std::string address = holder.listen("127.0.0.1:0", Role::gateway);

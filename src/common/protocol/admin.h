@@ -38,7 +38,7 @@ struct HolderStatus {
   bool draining = false;
   double speed = 0, usual_speed = 0;  // In effort a second.
   uint64_t free_bytes = 0, used_bytes = 0;
-  uint64_t copies = 0;  // On record. A draining holder with none can be switched off.
+  uint64_t copies = 0;  // On record.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, speed, usual_speed, free_bytes,
                                    used_bytes, copies)
@@ -50,10 +50,19 @@ struct RepairStatus {
   uint64_t copies_to_make = 0;
   double seconds_left = 0;
   uint64_t copies_unrecorded = 0;  // On holders, of blocks that the catalog lacks. `dlvr recover` records them.
+  uint64_t copies_stuck = 0;       // To be made, but no holder can take them.
+  bool current = true;             // If not, there may be more than these figures say.
   bool operator==(const RepairStatus&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
-                                   seconds_left, copies_unrecorded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
+                                                seconds_left, copies_unrecorded, copies_stuck, current)
+
+struct DrainProgress {
+  bool done = false;         // The holder can be switched off.
+  uint64_t copies_left = 0;  // To move, or to check.
+  std::string remark;        // For a person: what holds the drain up, or what could not be checked.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainProgress, done, copies_left, remark)
 
 struct CatalogRoomStatus {
   uint64_t used_bytes = 0, limit_bytes = 0;
@@ -73,6 +82,7 @@ struct ClusterStatus {
   bool catalog_up = false;
   std::map<std::string, std::string> catalog_members;  // By address: "up", "joining", "damaged" or "down".
   uint64_t datasets = 0, blocks = 0;
+  bool blocks_counted = true;  // If not, the gateway has read only part of the catalog, so its counts are too low.
   std::vector<std::string> gateways;  // Their URLs.
   std::map<std::string, std::string> gateways_by_name;
   std::vector<HolderStatus> holders;
@@ -83,8 +93,8 @@ struct ClusterStatus {
   nlohmann::json policy = nlohmann::json::object();    // The gateway's `policy` keys.
   std::map<std::string, int64_t> certificates_expire;  // See gateway/cluster/certificates.h.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks, gateways,
-                                                gateways_by_name, holders, repair, regions, catalog_room,
-                                                datasets_by_name, policy, certificates_expire)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks,
+                                                blocks_counted, gateways, gateways_by_name, holders, repair, regions,
+                                                catalog_room, datasets_by_name, policy, certificates_expire)
 
 }  // namespace dlvr

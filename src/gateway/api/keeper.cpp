@@ -17,6 +17,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/recovery.h"
 #include "gateway/repair/director.h"
+#include "gateway/repair/drain.h"
 #include "gateway/repair/region_director.h"
 
 namespace dlvr {
@@ -318,7 +319,11 @@ void Keeper::start_recovery(Permit permit) { parts_->recovery.start(std::move(pe
 const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(); }
 
 Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
+  if (draining) require_successors(parts_->context, holder);
   return set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
+}
+Async<DrainProgress> Keeper::check_drain(std::string holder) {
+  return dlvr::check_drain(parts_->context, std::move(holder));
 }
 Async<void> Keeper::revoke_holder(std::string holder, Permit permit) {
   return dlvr::revoke_holder(parts_->revocations, std::move(holder), std::move(permit));

@@ -106,8 +106,9 @@ class Keeper {
   void start_recovery(Permit permit);
   const RecoveryReport& recovery() const;
 
-  // Starts moving every copy off the holder, or calls that off. status() shows how many are left.
+  // Starts moving every copy off the holder, or calls that off.
   Async<void> drain(std::string holder, bool draining, Permit permit);
+  Async<DrainProgress> check_drain(std::string holder);
   // Makes every gateway shut the holder out, for good. Its copies are made again from the others.
   Async<void> revoke_holder(std::string holder, Permit permit);
   // Stops naming the gateway to clients, and waiting for it. If it runs, it serves nobody until it is restarted.

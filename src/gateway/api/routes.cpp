@@ -218,6 +218,11 @@ Async<Answer> set_draining(Call& call) {
   co_return done();
 }
 
+Async<Answer> check_drain(Call& call) {
+  const DrainProgress progress = co_await call.api.keeper.check_drain(call.names[0]);
+  co_return co_await answer_with(call, progress);
+}
+
 Async<Answer> revoke_holder(Call& call) {
   co_await call.api.keeper.revoke_holder(call.names[0], call.permit);
   co_return done();
@@ -271,6 +276,7 @@ constexpr Route kRoutes[] = {
     {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
     {"DELETE", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<false>>},
+    {"POST", "/v1/holders/*/drain/check", Rights::admin, Body::none, check_drain},
     {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
 };

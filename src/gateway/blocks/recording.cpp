@@ -50,6 +50,17 @@ Async<> confirm(Context& context, const DatasetEntry& dataset, uint32_t timestep
   co_await for_each_index(questions.size(), questions.size(), ask);
 }
 
+void refuse_draining(const Roster& roster, const std::vector<BlockChange>& changes, const Indices& indices,
+                     std::vector<Recorded>& results) {
+  for (const size_t index : indices) {
+    for (const HolderId holder : changes[index].replicas) {
+      const Roster::Member* member = roster.find(holder);
+      if (member && member->draining && !is_home(changes[index].from, holder))
+        results[index].unconfirmed.push_back(holder);
+    }
+  }
+}
+
 // `upload` is null for repair.
 Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset, uint32_t timestep,
                                             const UploadTarget* upload, std::vector<BlockChange> changes,
@@ -58,6 +69,7 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
     const uint64_t round = confirmed_in.value_or(context.catalog.directory().fence.round());
     if (!confirmed_in) co_await confirm(context, *dataset, timestep, upload != nullptr, changes, open, results);
     confirmed_in.reset();
+    refuse_draining(context.roster, changes, open, results);
     std::erase_if(open, [&](size_t index) { return !results[index].unconfirmed.empty(); });
     if (upload) upload->require_standing(context.catalog.directory());
 

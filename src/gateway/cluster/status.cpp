@@ -1,5 +1,7 @@
 #include "gateway/cluster/status.h"
 
+#include <cmath>
+
 #include "gateway/cluster/certificates.h"
 #include "gateway/placement/census.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 // Of a holder's usual speed.
 constexpr double kSlowShare = 1.0 / 3;
+
+constexpr Duration kCountInterval = std::chrono::seconds(2);
 
 const char* state_of(const Roster::Member& member) {
   if (member.has_failed()) return "down";
@@ -36,22 +40,64 @@ nlohmann::json policy_of(const NodeConfig& config) {
   return policy;
 }
 
+Async<Shortage> own_shortage(Context& context) {
+  std::vector<HolderId> down;
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.has_failed()) down.push_back(id);
+  }
+  if (down.empty()) co_return Shortage();
+  const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  const auto count = [&] { return count_shortage(block_tables, down); };
+  co_return co_await run_on(context.workers, count);
+}
+
+Async<> count_forever(Context& context, std::shared_ptr<Shortage> shortage) {
+  while (true) {
+    co_await sleep_for(kCountInterval);
+    *shortage = co_await own_shortage(context);
+  }
+}
+
+RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) {
+  const Directory& directory = catalog.directory();
+  const record::Repair& repair = directory.repair;
+  return {.director = directory.director,
+          .blocks_short = std::max(repair.blocks_short(), own.blocks_short),
+          .blocks_unreadable = std::max(repair.blocks_unreadable(), own.blocks_unreadable),
+          .copies_to_make = repair.copies_to_make(),
+          .seconds_left = repair.seconds_left(),
+          .copies_unrecorded = repair.copies_unrecorded(),
+          .copies_stuck = repair.copies_stuck(),
+          .current = catalog.is_up() && has_fresh_report(directory) && repair.holders_unchecked() == 0};
+}
+
 }  // namespace
+
+bool has_fresh_report(const Directory& directory) {
+  return !directory.director.empty() && directory.repair.director() == directory.director &&
+         directory.repair_revision > directory.director_revision;
+}
+
+Async<RepairStatus> repair_status(Context& context) {
+  const Shortage own = co_await own_shortage(context);
+  co_return with_directors_report(context.catalog, own);
+}
 
 Async<ClusterStatus> cluster_status(Context& context) {
   co_await context.catalog.try_catch_up();
   if (context.catalog.is_up()) co_await context.catalog.load_all();
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  const bool has_all_blocks = context.catalog.replica().unloaded().empty();
   const auto count = [&] { return count_holdings(block_tables); };
   const std::map<HolderId, Holding> holdings = co_await run_on(context.workers, count);
+  const RepairStatus repair = co_await repair_status(context);
 
   const Directory& directory = context.catalog.directory();
-  const record::Repair& repair = directory.repair;
   ClusterStatus status{.catalog_up = context.catalog.is_up(),
                        .catalog_members = context.members.states(),
                        .datasets = directory.datasets.size(),
-                       .repair = {directory.director, repair.blocks_short(), repair.blocks_unreadable(),
-                                  repair.copies_to_make(), repair.seconds_left(), repair.copies_unrecorded()}};
+                       .blocks_counted = has_all_blocks,
+                       .repair = repair};
   for (const BlockTable& block_table : block_tables) status.blocks += block_table.saved_count();
   status.catalog_room = {context.room.used_bytes(), context.room.limit_bytes(), context.room.is_full()};
   status.datasets_by_name = datasets_by_name(context);
@@ -81,14 +127,25 @@ void add_status_metrics(Context& context) {
   metrics.gauge("dlvr_catalog_limit_bytes", "The use at which uploads are refused.",
                 [&] { return context.room.limit_bytes(); });
   watch_certificates(context);
+  const auto own = std::make_shared<Shortage>();
+  spawn(context.node.loop(), count_forever(context, own));
+  // A figure that may be out of date is never 0.
+  const auto of_repair = [&catalog, own](auto field) {
+    return [&catalog, own, field] {
+      const RepairStatus repair = with_directors_report(catalog, *own);
+      return repair.current || repair.*field > 0 ? static_cast<double>(repair.*field) : std::nan("");
+    };
+  };
   metrics.gauge("dlvr_blocks_short", "Saved blocks with fewer than three live copies.",
-                [&] { return catalog.directory().repair.blocks_short(); });
+                of_repair(&RepairStatus::blocks_short));
   metrics.gauge("dlvr_blocks_unreadable", "Saved blocks with no live copy.",
-                [&] { return catalog.directory().repair.blocks_unreadable(); });
+                of_repair(&RepairStatus::blocks_unreadable));
+  metrics.gauge("dlvr_copies_stuck", "Copies that are to be made, but that no holder can take.",
+                of_repair(&RepairStatus::copies_stuck));
   metrics.gauge("dlvr_copies_unrecorded", "Copies on holders whose blocks the catalog lacks.",
-                [&] { return catalog.directory().repair.copies_unrecorded(); });
+                of_repair(&RepairStatus::copies_unrecorded));
   metrics.gauge("dlvr_repair_seconds_left", "How long repair will take, at its present rate.",
-                [&] { return catalog.directory().repair.seconds_left(); });
+                of_repair(&RepairStatus::seconds_left));
 }
 
 }  // namespace dlvr

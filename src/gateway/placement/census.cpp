@@ -25,6 +25,22 @@ std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tab
   return holdings;
 }
 
+Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<const HolderId> down) {
+  if (down.empty()) return {};
+  std::vector<char> is_down(UINT16_MAX + 1);
+  for (const HolderId holder : down) is_down[holder] = true;
+  Shortage shortage;
+  for (const BlockTable& block_table : block_tables) {
+    for (const Replicas& replicas : block_table.replicas()) {
+      if (!is_saved(replicas)) continue;
+      const auto missing = std::ranges::count_if(replicas, [&](HolderId home) { return is_down[home]; });
+      shortage.blocks_short += missing > 0;
+      shortage.blocks_unreadable += missing == kCopies;
+    }
+  }
+  return shortage;
+}
+
 std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders) {
   std::vector<uint64_t> by_id(UINT16_MAX + 1);
   for (BlockId block = 0; block < block_table.replicas().size(); ++block) {

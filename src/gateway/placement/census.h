@@ -15,6 +15,13 @@ struct Holding {
 
 std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tables);
 
+struct Shortage {
+  uint64_t blocks_short = 0, blocks_unreadable = 0;
+};
+
+// The saved blocks that have some of their copies, and all of them, on these holders.
+Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<const HolderId> down);
+
 // The digest that each of these holders would report for the timestep if its disk matched the record.
 std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders);
 

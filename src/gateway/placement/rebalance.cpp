@@ -88,9 +88,8 @@ std::vector<CopyJob> plan_rebalance(const RepairView& view, std::set<HolderId>& 
   for (const auto& [id, fill] : fills) {
     if (view.holder(id).settled && fill.bytes < kStartBelow * fill.share) filling.insert(id);
   }
-  std::erase_if(filling, [&](HolderId id) {
-    return !fills.contains(id) || !view.holder(id).settled || fills[id].bytes >= kStopAbove * fills[id].share;
-  });
+  std::erase_if(filling,
+                [&](HolderId id) { return !fills.contains(id) || fills[id].bytes >= kStopAbove * fills[id].share; });
   std::mt19937_64 random(view.seed);
   std::vector<HolderId> targets(filling.begin(), filling.end());
   std::ranges::shuffle(targets, random);
@@ -98,7 +97,7 @@ std::vector<CopyJob> plan_rebalance(const RepairView& view, std::set<HolderId>& 
   std::vector<CopyJob> jobs = view.running;
   for (const HolderId target : targets) {
     if (jobs.size() >= kMaxJobs) break;
-    if (std::ranges::count(jobs, target, &CopyJob::target) > 0) continue;
+    if (!view.holder(target).settled || std::ranges::count(jobs, target, &CopyJob::target) > 0) continue;
     if (std::optional<CopyJob> job = choose_move(view, fills, target, jobs, random)) jobs.push_back(std::move(*job));
   }
   return {jobs.begin() + std::ssize(view.running), jobs.end()};

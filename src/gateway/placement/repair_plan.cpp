@@ -14,7 +14,7 @@ constexpr int kMaxJobs = 8;
 constexpr uint64_t kMaxBytes = 3 << 20;
 // Targets are drawn by speed, but an idle link gets the work done sooner.
 constexpr double kBusyHandicap = 20;
-// Of each urgency. The next plan sees the rest.
+// Of each urgency, among those that can be met. The next plan begins at another timestep.
 constexpr size_t kMaxNeeds = 4096;
 
 struct Traffic {
@@ -37,20 +37,31 @@ struct Need {
   auto operator<=>(const Need&) const = default;
 };
 
+// Of one block's places that need another holder.
+struct Places {
+  int to_fill = 0, stuck = 0;
+};
+
 class Planner {
  public:
   explicit Planner(const RepairView& view)
       : view_(view), troubled_(UINT16_MAX + 1, true), sending_(view.holders.size()), receiving_(view.holders.size()) {
     for (size_t id = 0; id < view.holders.size(); ++id) {
       troubled_[id] = view.holders[id].presence != HolderView::live || view.holders[id].draining;
-      if (view.holders[id].can_take(1)) takers_[view.holders[id].group] = id;
+      if (!view.holders[id].can_take(1)) continue;
+      HolderId& taker = takers_.try_emplace(view.holders[id].group, id).first->second;
+      if (view.holders[id].room_bytes > view.holders[taker].room_bytes) taker = id;
     }
     for (const Copy& copy : view.findings.lost) troubled_[copy.holder] = true;
     for (const CopyJob& job : view.running) book(job);
+    for (const auto& [cube, failure] : view.failed) {
+      if (failure.resting) busy_cubes_.insert(cube);
+    }
   }
 
   RepairPlan plan() && {
-    for (const BlockTable& block_table : view_.block_tables) survey(block_table);
+    const size_t count = view_.block_tables.size();
+    for (size_t n = 0; n < count; ++n) survey(view_.block_tables[(view_.seed % count + n) % count]);
     for (const auto& needs : needs_) {
       for (const auto& [need, blocks] : needs) try_to_start(need, blocks);
     }
@@ -72,39 +83,57 @@ class Planner {
       if (!is_saved(replicas) || !(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]]))
         continue;
       Need need{&block_table, cubes.of(block), replicas};
-      const int to_replace = examine(block, need);
+      add_spares(block, need);
+      const std::vector<HolderId> spares = std::exchange(need.sources, {});
+      const Places places = examine(block, bytes, spares, need);
       const size_t copies = need.sources.size();
       plan_.blocks_short += copies < kCopies;
       plan_.blocks_unreadable += copies == 0;
-      add_spares(block, need);
-      if (to_replace == 0 || need.sources.empty()) continue;
-      plan_.copies_to_make += to_replace;
-      plan_.bytes_to_copy += to_replace * bytes;
+      need.sources.insert(need.sources.end(), spares.begin(), spares.end());
+      if (need.sources.empty()) continue;
+      plan_.copies_stuck += places.stuck;
+      plan_.copies_to_make += places.to_fill;
+      plan_.bytes_to_copy += places.to_fill * bytes;
+      if (places.to_fill == 0 || busy_cubes_.contains({block_table.key(), need.cube})) continue;
       auto& needs = needs_[copies];
       if (needs.size() < kMaxNeeds || needs.contains(need)) needs[need].push_back(block);
     }
   }
 
-  // Fills in the sources on record, and the place to fill first. Gives the number of places to fill.
-  int examine(BlockId block, Need& need) const {
-    int to_replace = 0, worst = 0;
-    for (int place = 0; place < kCopies; ++place) {
+  // Fills in the sources on record, and the place to fill first.
+  Places examine(BlockId block, uint64_t bytes, const std::vector<HolderId>& spares, Need& need) const {
+    Places places;
+    for (int place = 0, worst = 0; place < kCopies; ++place) {
       const HolderId id = need.replicas[place];
       const HolderView& holder = view_.holder(id);
       const bool lost = view_.findings.lost.contains({need.block_table->key(), block, id});
       if (holder.presence == HolderView::live && !lost) need.sources.push_back(id);
-      const int urgency = lost ? 3 : holder.presence == HolderView::gone ? 2 : int{holder.draining};
-      to_replace += urgency > 0;
-      if (urgency > worst && has_successor(need.replicas, place)) {
+      // No grace where a spare copy can take the place, which moves no bytes, or where one holds up a drain.
+      const auto ends_grace = [&](HolderId spare) {
+        const HolderView& its = view_.holder(spare);
+        return its.draining || (its.can_take(bytes) && fits_place(view_, need.replicas, place, spare));
+      };
+      const bool gone = holder.presence == HolderView::gone ||
+                        (holder.presence == HolderView::absent && std::ranges::any_of(spares, ends_grace));
+      const int urgency = lost ? 3 : gone ? 2 : int{holder.draining};
+      if (urgency == 0) continue;
+      const bool can_be_filled = most_room(need.replicas, place) >= bytes;
+      ++(can_be_filled ? places.to_fill : places.stuck);
+      if (can_be_filled && urgency > worst) {
         worst = urgency;
         need.place = place;
       }
     }
-    return worst > 0 ? to_replace : 0;
+    return places;
   }
 
-  bool has_successor(const Replicas& replicas, int place) const {
-    return std::ranges::any_of(takers_, [&](auto& taker) { return fits_place(view_, replicas, place, taker.second); });
+  // Among the holders that could take this place.
+  uint64_t most_room(const Replicas& replicas, int place) const {
+    uint64_t most = 0;
+    for (const auto& [group, taker] : takers_) {
+      if (fits_place(view_, replicas, place, taker)) most = std::max(most, view_.holder(taker).room_bytes);
+    }
+    return most;
   }
 
   void add_spares(BlockId block, Need& need) const {
@@ -120,7 +149,9 @@ class Planner {
     const BlockTable& block_table = *need.block_table;
     if (busy_cubes_.contains({block_table.key(), need.cube})) return;
     CopyJob job{block_table.key(), need.cube, blocks, need.replicas, need.place, 0, need.sources};
-    job.bytes = blocks.size() * block_bytes(block_table.geometry());
+    const uint64_t bytes = block_bytes(block_table.geometry());
+    job.blocks.resize(std::min<uint64_t>(blocks.size(), most_room(need.replicas, need.place) / bytes));
+    job.bytes = job.blocks.size() * bytes;
     std::ranges::stable_sort(job.sources, {},
                              [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
     if (sending_[job.sources[0]].is_full()) return;
@@ -132,9 +163,12 @@ class Planner {
   }
 
   std::optional<HolderId> choose_target(const BlockTable& block_table, const CopyJob& job) const {
-    const auto may_take = [&](HolderId id) {
+    const auto fits = [&](HolderId id) {
       return view_.holder(id).can_take(job.bytes) && fits_place(view_, job.replicas, job.place, id);
     };
+    const auto failed = view_.failed.find({job.of, job.cube});
+    const auto has_failed = [&](HolderId id) { return failed != view_.failed.end() && failed->second.target == id; };
+    const auto may_take = [&](HolderId id) { return fits(id) && !has_failed(id); };
     // A holder that came back with a copy, or that has the rest of the cube.
     if (const auto spare = std::ranges::find_if(job.sources, may_take); spare != job.sources.end()) return *spare;
     const HolderId old_home = job.replicas[job.place];
@@ -152,14 +186,15 @@ class Planner {
           lot_of(candidate, view_.seed + seed_of(job.of, job.cube)) / (1 + kBusyHandicap * receiving_[id].jobs);
       if (lot > best_lot) std::tie(best, best_lot) = std::pair(candidate.id, lot);
     }
+    if (!best && failed != view_.failed.end() && fits(failed->second.target)) return failed->second.target;
     return best;
   }
 
   const RepairView& view_;
   std::vector<char> troubled_;      // By id. A block on three untroubled holders needs no look.
-  std::map<int, HolderId> takers_;  // One from each group that can take copies.
+  std::map<int, HolderId> takers_;  // Of each group, the one that can take the most.
   std::vector<Traffic> sending_, receiving_;
-  std::set<std::pair<TimestepKey, CubeId>> busy_cubes_;
+  std::set<CubeKey> busy_cubes_;
   std::array<std::map<Need, std::vector<BlockId>>, kCopies + 1> needs_;  // By live copies on record.
   RepairPlan plan_;
 };

@@ -22,8 +22,9 @@ struct HolderView {
   int group = 0;
   double speed = 1;
   uint64_t room_bytes = UINT64_MAX;
+  bool shunned = false;  // It has just failed to take a copy.
 
-  bool can_take(uint64_t bytes) const { return presence == live && !draining && room_bytes >= bytes; }
+  bool can_take(uint64_t bytes) const { return presence == live && !draining && !shunned && room_bytes >= bytes; }
 };
 
 // One holder's copy of one block.
@@ -52,6 +53,14 @@ struct CopyJob {
   uint64_t bytes = 0;
 };
 
+using CubeKey = std::pair<TimestepKey, CubeId>;
+
+// A cube whose last job failed.
+struct FailedCube {
+  bool resting = false;  // It is not to be tried yet.
+  HolderId target = 0;   // Of that job. The next goes to another, if there is one.
+};
+
 struct RepairView {
   const HolderView& holder(HolderId id) const;
 
@@ -59,6 +68,7 @@ struct RepairView {
   std::vector<HolderView> holders;  // By id.
   Findings findings;
   std::vector<CopyJob> running;
+  std::map<CubeKey, FailedCube> failed;
   uint64_t seed = 0;
 };
 
@@ -66,6 +76,7 @@ struct RepairPlan {
   std::vector<CopyJob> jobs;  // To start now.
   uint64_t blocks_short = 0, blocks_unreadable = 0;
   uint64_t copies_to_make = 0, bytes_to_copy = 0;  // Those of running jobs included.
+  uint64_t copies_stuck = 0;                       // Besides those: no holder can take them.
 };
 
 // Replaces copies that are lost, on a holder that is gone, or on a draining one: blocks with the fewest copies first,

@@ -112,10 +112,71 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyEvenIfItIsTheLast) {
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 33);
 }
 
+TEST_F(RepairPlanTest, ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain) {
+  start(9, 3, 1, first_three);
+  view.holders[0].presence = HolderView::absent;
+  view.findings.spare = {{kKey, 0, 4}};
+  EXPECT_THAT(plan_repair(view).jobs, IsEmpty());
+  view.findings.spare = {{kKey, 0, 3}};
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 3);
+  view.holders[3].draining = true;
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 6);
+}
+
 TEST_F(RepairPlanTest, FillsThePlaceThatCanBeFilled) {
   start(5, 3, 1, [](CubeId) { return Replicas{2, 0, 1}; });
   view.holders[2].presence = view.holders[0].presence = HolderView::gone;
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 3);
+}
+
+TEST_F(RepairPlanTest, AGroupWithAFewBytesLeftHoldsUpNoOther) {
+  start(6, 3, 2, first_three);
+  view.holders[0].presence = view.holders[1].presence = HolderView::gone;
+  view.holders[3].room_bytes = 1000;
+  const RepairPlan plan = plan_repair(view);
+  EXPECT_EQ(plan.jobs.at(0).target, 4);
+  EXPECT_EQ(plan.copies_to_make, 8);
+  EXPECT_EQ(plan.copies_stuck, 8);
+}
+
+TEST_F(RepairPlanTest, MovesAsMuchOfACubeAsFits) {
+  start(6, 3, 2, first_three);
+  view.holders[0].presence = HolderView::gone;
+  view.holders[3].room_bytes = 3 * block_bytes(block_table().geometry());
+  EXPECT_EQ(plan_repair(view).jobs.at(0).blocks.size(), 3);
+}
+
+TEST_F(RepairPlanTest, CubesThatAreStuckOrRestingHideNoOthers) {
+  constexpr CubeId kLast = 17 * 17 * 17 - 1;
+  start(9, 3, 34, [](CubeId cube) { return cube == kLast ? Replicas{6, 4, 2} : Replicas{0, 1, 2}; });
+  view.holders[0].presence = view.holders[4].presence = HolderView::gone;
+  for (CubeId cube = 0; cube < kLast; ++cube) view.failed[{kKey, cube}] = {.resting = true};
+  EXPECT_EQ(plan_repair(view).jobs.at(0).cube, kLast);
+  view.failed.clear();
+  view.holders[3].room_bytes = view.holders[6].room_bytes = 1000;
+  EXPECT_EQ(plan_repair(view).jobs.at(0).cube, kLast);
+}
+
+TEST_F(RepairPlanTest, TriesAnotherTargetAfterAFailureIfThereIsOne) {
+  start(6, 3, 2, first_three);
+  view.findings.lost = {{kKey, 3, 2}};
+  view.holders[2].shunned = true;
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 5);
+  view.holders[2].shunned = false;
+  view.failed[{kKey, 0}] = {.target = 2};
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 5);
+  view.holders[5].presence = HolderView::absent;
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 2);
+}
+
+TEST_F(RepairPlanTest, FillingGoesOnOnceTheHolderHasSettledAgain) {
+  start_spread(25, 24);
+  std::set<HolderId> filling;
+  while (copies_on(24) < 0.6 * 4096 * 3 / 25) finish(plan_rebalance(view, filling));
+  view.holders[24].settled = false;
+  EXPECT_THAT(plan_rebalance(view, filling), IsEmpty());
+  view.holders[24].settled = true;
+  EXPECT_EQ(plan_rebalance(view, filling).size(), 1);
 }
 
 TEST_F(RepairPlanTest, SkipsTargetsThatAreFullDrainingOrAbsent) {

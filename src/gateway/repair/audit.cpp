@@ -6,6 +6,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
+#include "gateway/repair/homes.h"
 
 namespace dlvr {
 namespace {
@@ -13,28 +14,10 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kFenceTimeout = std::chrono::seconds(20);
 constexpr Duration kDropTimeout = std::chrono::seconds(30);
+// For one holder's spare copies. The rest wait for its next audit.
+constexpr Duration kReadBackTime = std::chrono::seconds(20);
 
 using Digests = std::map<TimestepKey, std::map<HolderId, uint64_t>>;
-
-// On return the replica has every block that was recorded before the fence.
-Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders) {
-  const Time deadline = Clock::now() + kFenceTimeout;
-  for (int attempt = 0;; ++attempt) {
-    record::Fence fence = catalog.directory().fence;
-    fence.set_round(fence.round() + 1);
-    for (const HolderId holder : holders) {
-      if (holder >= fence.raised_in_size()) fence.mutable_raised_in()->Resize(holder + 1, 0);
-      fence.set_raised_in(holder, fence.round());
-    }
-    Txn txn{.unchanged = {{keys::kFence, catalog.directory().fence_revision}},
-            .puts = {{keys::kFence, fence.SerializeAsString()}}};
-    const std::optional<Revision> raised = co_await catalog.commit(std::move(txn));
-    if (raised) break;
-    co_await back_off(attempt, deadline);
-    co_await catalog.catch_up();
-  }
-  co_await catalog.load_all();
-}
 
 Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& recorded) {
   wire::TakeInventory request;
@@ -79,24 +62,6 @@ void compare(const BlockTable& block_table, HolderId holder, Audit& audit) {
   }
 }
 
-// Takes out the copies whose saved block one of its replicas does not confirm, and gives them.
-Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block_table, std::vector<BlockKey>& spare) {
-  std::map<HolderId, wire::BlockSet> by_home;
-  for (const BlockKey& key : spare) {
-    for (const HolderId home : block_table.replicas()[key.block]) add_key(by_home[home], block_table.key_of(key.block));
-  }
-  const std::vector<std::pair<HolderId, wire::BlockSet>> questions(by_home.begin(), by_home.end());
-  std::set<BlockId> lacking;
-  const std::function ask = [&](size_t i) -> Async<> {
-    lacking.merge(co_await context.roster.lacking(questions[i].first, block_table.geometry(), questions[i].second));
-  };
-  co_await for_each_index(questions.size(), kHoldersAtOnce, ask);
-  const auto needed = std::ranges::partition(spare, [&](const BlockKey& key) { return !lacking.contains(key.block); });
-  std::vector<BlockKey> unconfirmed(needed.begin(), needed.end());
-  spare.erase(needed.begin(), needed.end());
-  co_return unconfirmed;
-}
-
 // Runs after the fence. Gives what to set aside.
 Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit) {
   wire::DropData drop;
@@ -104,6 +69,7 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
   wire::SetAside aside;
   aside.set_drop_expired(true);
   std::vector<Copy> kept;
+  const Time read_until = Clock::now() + kReadBackTime;
   for (const auto& [timestep, listed] : audit.listed) {
     const Replica& replica = context.catalog.replica();
     const DatasetPtr dataset = replica.directory().find(timestep.dataset);
@@ -113,7 +79,10 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
     const BlockTable block_table = replica.block_table(*dataset, timestep.timestep);
     std::map<CopyStanding, std::vector<BlockKey>> sorted;
     for (const BlockKey& key : listed) sorted[standing_of(&block_table, holder, key)].push_back(key);
-    const std::vector<BlockKey> needed = co_await take_unconfirmed(context, block_table, sorted[CopyStanding::spare]);
+    std::vector<BlockKey> needed = co_await take_unconfirmed(context, block_table, sorted[CopyStanding::spare]);
+    const std::vector<BlockKey> unread =
+        co_await take_unread(context, block_table, sorted[CopyStanding::spare], read_until);
+    needed.insert(needed.end(), unread.begin(), unread.end());
     const std::vector<BlockKey> doubtful =
         co_await take_unconfirmed(context, block_table, sorted[CopyStanding::other_content]);
     for (const BlockKey& key : needed) kept.push_back({key.of, key.block, holder});
@@ -155,6 +124,25 @@ Async<> sweep_holder(Context& context, HolderId holder, Audit& audit) {
 }
 
 }  // namespace
+
+Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders) {
+  const Time deadline = Clock::now() + kFenceTimeout;
+  for (int attempt = 0;; ++attempt) {
+    record::Fence fence = catalog.directory().fence;
+    fence.set_round(fence.round() + 1);
+    for (const HolderId holder : holders) {
+      if (holder >= fence.raised_in_size()) fence.mutable_raised_in()->Resize(holder + 1, 0);
+      fence.set_raised_in(holder, fence.round());
+    }
+    Txn txn{.unchanged = {{keys::kFence, catalog.directory().fence_revision}},
+            .puts = {{keys::kFence, fence.SerializeAsString()}}};
+    const std::optional<Revision> raised = co_await catalog.commit(std::move(txn));
+    if (raised) break;
+    co_await back_off(attempt, deadline);
+    co_await catalog.catch_up();
+  }
+  co_await catalog.load_all();
+}
 
 Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<HolderId> holders) {
   co_await raise_fence(context.catalog, holders);

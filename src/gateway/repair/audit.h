@@ -1,7 +1,7 @@
 // Checks holders' disks against the catalog, and clears away what is not needed.
 //
 // No record that is missing, old or wrong destroys a copy. Dropping one takes positive evidence: a record of its
-// dataset's deletion, or the word of three other holders that they have the saved block. Anything else is set aside.
+// dataset's deletion, or three other holders that have just read the saved block back. Anything else is set aside.
 //
 // Neither step can race a commit, however long any message or process is held up. A copy is recorded only if its holder
 // confirmed it after the latest fence that names that holder (gateway/blocks/recording.h). So:
@@ -28,10 +28,13 @@ struct Audit {
   bool swept = false;                                   // sweep() got through.
 };
 
+// On return the replica has every block that was recorded before the fence.
+Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders);
+
 // Leaves out the holders that do not answer.
 Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<HolderId> holders);
 
-// Drops deleted datasets, and spare copies of blocks whose three replicas confirm theirs. Sets aside the copies of
+// Drops deleted datasets, and spare copies of blocks whose three homes read theirs back. Sets aside the copies of
 // unsaved blocks and the losers of racing uploads, and takes back those that have come on record. Leaves in each
 // audit's `spare` those that stay.
 Async<> sweep(Context& context, std::map<HolderId, Audit>& audits);

@@ -8,18 +8,19 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTurn = 250ms;  // Holders that connect together share a fence and a pass over the record.
-constexpr Duration kRetryPause = 2s;
+constexpr Duration kRetryPause = 2s, kLongestRetryPause = 30s;
 constexpr Duration kKeepMovedCopies = 15s;
+constexpr Duration kRecheckLosses = 5s;  // An upload that puts a lost copy back changes no record.
 constexpr double kLongestIntervalSeconds = 600;
 
 }  // namespace
 
 Auditor::Auditor(Context& context, std::function<void()> on_findings)
-    : context_(context), on_findings_(std::move(on_findings)) {
-  context.node.fleet().on_connect([this](const FleetMember& member) { due_.erase(member.id); });
+    : context_(context), on_findings_(std::move(on_findings)), failed_(kRetryPause, kLongestRetryPause) {
+  context.node.fleet().on_connect([this](const FleetMember& member) { check_now(member.id); });
   context.node.fleet().on_liveness([this](const FleetMember&) { wake_.notify_all(); });
   context.node.router().on<wire::CopiesLost>(Role::holder, [this](const Incoming<wire::CopiesLost>& report) {
-    if (const FleetMember* member = context_.node.fleet().find(*report.from)) due_.erase(member->id);
+    if (const FleetMember* member = context_.node.fleet().find(*report.from)) check_now(member->id);
     wake_.notify_all();
   });
   context.catalog.on_edition([this] {
@@ -37,6 +38,18 @@ uint64_t Auditor::copies_unrecorded() const {
   uint64_t copies = 0;
   for (const auto& [holder, count] : unrecorded_) copies += count;
   return copies;
+}
+
+uint32_t Auditor::holders_unchecked() const {
+  return std::ranges::count_if(context_.roster.members(), [&](const auto& entry) {
+    return !entry.second.has_failed() && !checked_.contains(entry.first);
+  });
+}
+
+void Auditor::check_now(HolderId holder) {
+  due_.erase(holder);
+  checked_.erase(holder);
+  failed_.forget(holder);
 }
 
 void Auditor::check_by(HolderId holder, Time time) {
@@ -64,6 +77,7 @@ Async<> Auditor::run() {
       due_.clear();
       findings_ = {};
       unrecorded_.clear();
+      checked_.clear();
       continue;
     }
     const Time now = Clock::now();
@@ -83,10 +97,14 @@ Async<> Auditor::run() {
 
 Async<> Auditor::check(std::vector<HolderId> holders) {
   std::map<HolderId, Audit> audits;
+  std::set<HolderId> kept;
   try {
     audits = co_await audit_holders(context_, holders);
     replace_findings(audits);
-    std::erase_if(audits, [&](const auto& entry) { return keep_until_[entry.first] > Clock::now(); });
+    for (const auto& [holder, audit] : audits) {
+      if (keep_until_[holder] > Clock::now()) kept.insert(holder);
+    }
+    for (const HolderId holder : kept) audits.erase(holder);
     co_await sweep(context_, audits);
   } catch (const Fault& fault) {
     spdlog::warn("checking holders' disks: {}", fault.what());
@@ -99,22 +117,30 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   for (const HolderId holder : holders) {
     checking_.erase(holder);
     const auto audit = audits.find(holder);
-    if (audit == audits.end() || !audit->second.swept) {
+    if (audit != audits.end() && audit->second.swept) {
+      failed_.forget(holder);
+      if (!audit->second.spare.empty()) check_by(holder, Clock::now() + kKeepMovedCopies);
+    } else if (kept.contains(holder)) {
       check_by(holder, std::max(keep_until_[holder], Clock::now() + kRetryPause));
-    } else if (!audit->second.spare.empty()) {
-      check_by(holder, Clock::now() + kKeepMovedCopies);
+    } else {
+      check_by(holder, failed_.note_failure(holder, Clock::now()));
     }
   }
 }
 
 void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
   const auto is_replaced = [&](const Copy& copy) { return audits.contains(copy.holder); };
+  std::map<HolderId, size_t> known_losses;
+  for (const Copy& copy : findings_.lost) ++known_losses[copy.holder];
   std::erase_if(findings_.lost, is_replaced);
   std::erase_if(findings_.spare, is_replaced);
   for (const auto& [holder, audit] : audits) {
     findings_.lost.insert(audit.lost.begin(), audit.lost.end());
     findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    if (due_.contains(holder)) checked_.insert(holder);  // Unless it has reported more meanwhile.
     if (audit.lost.empty()) continue;
+    check_by(holder, Clock::now() + kRecheckLosses);
+    if (audit.lost.size() <= known_losses[holder]) continue;
     spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
   }
   on_findings_();

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/repair/audit.h"
+#include "gateway/repair/setbacks.h"
 
 namespace dlvr {
 
@@ -16,6 +17,8 @@ class Auditor {
   const Findings& findings() const { return findings_; }
   // Copies of blocks that are on no record, other than those of uploads that may still be under way.
   uint64_t copies_unrecorded() const;
+  // Those that are not down, and may have lost copies that the findings do not show yet.
+  uint32_t holders_unchecked() const;
 
   // The job's target has these blocks now, and is their home.
   void note_copied(const CopyJob& job, std::span<const BlockId> blocks);
@@ -25,6 +28,7 @@ class Auditor {
   Async<> run();
   Async<> check(std::vector<HolderId> holders);
   void replace_findings(const std::map<HolderId, Audit>& audits);
+  void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
 
   Context& context_;
@@ -33,7 +37,8 @@ class Auditor {
   std::map<HolderId, Time> due_;         // A holder without an entry is due now.
   std::map<HolderId, Time> keep_until_;  // Frames under way may still ask it for copies that have moved away.
   std::map<HolderId, uint64_t> unrecorded_;
-  std::set<HolderId> checking_;
+  std::set<HolderId> checking_, checked_;
+  Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   size_t deleted_datasets_ = 0;
   Revision recovered_ = 0;
   Signal wake_;

@@ -7,6 +7,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/recording.h"
+#include "gateway/cluster/status.h"
 #include "gateway/placement/rebalance.h"
 #include "gateway/repair/election.h"
 
@@ -20,16 +21,30 @@ constexpr Duration kBusyTurn = 20ms;
 constexpr int kRestsForEachPlan = 4;  // So that planning takes at most a fifth of a core.
 constexpr Duration kLongestRest = 3s;
 constexpr Duration kPauseAfterFailure = 2s;
+constexpr Duration kFirstRest = 2 * kPauseAfterFailure, kLongestRestAfterFailure = 30s, kFailureMemory = 10min;
+constexpr Duration kLongestSilence = 3s;
 constexpr Duration kPublishInterval = 500ms;
 constexpr double kGuessedBytesPerSecond = 10e6;  // For each job, until one has ended.
+
+// Not by their liveness, which a gateway that hears nobody holds against nobody.
+uint32_t holders_reached(const Roster& roster) {
+  return std::ranges::count_if(roster.members(), [now = Clock::now()](const auto& entry) {
+    const ConnectionPtr& connection = entry.second.link->connection;
+    return connection && now - connection->last_heard() < kLongestSilence;
+  });
+}
 
 }  // namespace
 
 Director::Director(Context& context)
     : context_(context),
       auditor_(context, [this] { note_news(); }),
-      copied_bytes_(context.node.metrics().counter("dlvr_repair_bytes_total", "Bytes that repair has had copied.")) {
-  spawn(context.node.loop(), stand_for_director(context.catalog, context.node.config().name));
+      copied_bytes_(context.node.metrics().counter("dlvr_repair_bytes_total", "Bytes that repair has had copied.")),
+      failed_targets_(kFirstRest, kLongestRestAfterFailure),
+      failed_cubes_(kFirstRest, kLongestRestAfterFailure) {
+  context.node.fleet().on_connect([this](const FleetMember& member) { failed_targets_.forget(member.id); });
+  spawn(context.node.loop(),
+        stand_for_director(context.catalog, context.node.config().name, [this] { return would_do_better(); }));
   spawn(context.node.loop(), run());
 }
 
@@ -48,29 +63,50 @@ void Director::note_news() {
   news_.notify_all();
 }
 
+bool Director::would_do_better() const {
+  const Directory& directory = context_.catalog.directory();
+  return context_.catalog.is_up() && context_.catalog.replica().unloaded().empty() && has_fresh_report(directory) &&
+         holders_reached(context_.roster) > directory.repair.holders_reached();
+}
+
+void Director::take_over() {
+  const Directory& directory = context_.catalog.directory();
+  if (std::exchange(office_, directory.director_revision) == directory.director_revision) return;
+  filling_ = {directory.repair.filling().begin(), directory.repair.filling().end()};
+  absences_.take_over(directory.repair);
+}
+
 RepairView Director::view() const {
   RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
                   .findings = auditor_.findings(),
                   .running = {running_.begin(), running_.end()},
                   .seed = random_id()};
   const PlacementWeights weight = context_.roster.weights();
-  const Time grace_began = Clock::now() - context_.repair_grace();
+  const Time now = Clock::now(), grace_began = now - context_.repair_grace();
+  for (const auto& [cube, target] : last_targets_) view.failed[cube] = {failed_cubes_.is_resting(cube, now), target};
   for (const auto& [id, member] : context_.roster.members()) {
     view.holders.resize(id + 1);
-    view.holders[id] = {.presence = !member.has_failed()                   ? HolderView::live
-                                    : member.has_failed_since(grace_began) ? HolderView::gone
-                                                                           : HolderView::absent,
+    const bool is_gone = member.has_failed_since(grace_began) || absences_.length(id) > context_.repair_grace();
+    view.holders[id] = {.presence = !member.has_failed() ? HolderView::live
+                                    : is_gone            ? HolderView::gone
+                                                         : HolderView::absent,
                         .draining = member.draining,
                         .settled = member.has_been_up_since(grace_began),
                         .group = member.group,
                         .speed = weight.of(member.speed()),
-                        .room_bytes = member.room_bytes.value_or(0)};
+                        .room_bytes = member.room_bytes.value_or(0),
+                        .shunned = failed_targets_.is_resting(id, now)};
   }
   return view;
 }
 
 Async<> Director::take_turn() {
+  take_over();
+  absences_.update(context_.roster);
+  failed_cubes_.forget_rested_before(Clock::now() - kFailureMemory);
+  std::erase_if(last_targets_, [&](const auto& entry) { return !failed_cubes_.remembers(entry.first); });
   const RepairView now = view();
+  const uint32_t unchecked = auditor_.holders_unchecked();
   const auto make_plan = [&] {
     RepairPlan plan = plan_repair(now);
     if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(now, filling_);
@@ -78,7 +114,9 @@ Async<> Director::take_turn() {
   };
   RepairPlan plan = co_await run_on(context_.workers, make_plan);
   for (CopyJob& job : plan.jobs) spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
-  spawn(context_.node.loop(), publish(report(plan)));
+  record::Repair repair = report(plan);
+  repair.set_holders_unchecked(unchecked);
+  spawn(context_.node.loop(), publish(std::move(repair)));
 }
 
 Async<> Director::run_job(std::list<CopyJob>::iterator job) {
@@ -86,12 +124,16 @@ Async<> Director::run_job(std::list<CopyJob>::iterator job) {
   try {
     copied = co_await copy(*job);
   } catch (const Fault& fault) {
-    if (fault.reason == "disk_full") context_.roster.note_room(job->target, 0);
     spdlog::info("copying to {}: {}", context_.roster.find(job->target)->link->name, fault.what());
   }
   auditor_.note_copied(*job, copied);
   copied_bytes_.add(static_cast<double>(job->bytes) * copied.size() / job->blocks.size());
-  if (copied.size() < job->blocks.size()) {
+  if (const CubeKey cube(job->of, job->cube); copied.size() == job->blocks.size()) {
+    failed_targets_.forget(job->target);
+    failed_cubes_.forget(cube);
+  } else {
+    if (context_.catalog.is_up()) failed_cubes_.note_failure(cube, Clock::now());
+    last_targets_[cube] = job->target;
     auditor_.check_soon(job->target);
     for (const HolderId source : job->sources) auditor_.check_soon(source);
     co_await sleep_for(kPauseAfterFailure);
@@ -117,9 +159,8 @@ Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
     changes.back().replicas[job.place] = job.target;
   }
   const uint64_t round = context_.catalog.directory().fence.round();
-  const auto reply =
-      co_await context_.roster.call<wire::Lacking>(job.target, std::move(fetch), Lane::bulk, transfer_time(job.bytes));
-  std::erase_if(changes, [&](auto& change) { return std::ranges::count(reply.message.blocks(), change.block) > 0; });
+  const wire::Lacking lacking = co_await order_fetch(job, std::move(fetch));
+  std::erase_if(changes, [&](auto& change) { return std::ranges::count(lacking.blocks(), change.block) > 0; });
 
   const std::vector<Recorded> results = co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round);
   std::vector<BlockId> copied;
@@ -127,6 +168,19 @@ Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
     if (results[i].done()) copied.push_back(changes[i].block);
   }
   co_return copied;
+}
+
+// The target may have to wait out each source in turn.
+Async<wire::Lacking> Director::order_fetch(const CopyJob& job, wire::FetchBlocks fetch) {
+  const Duration timeout = transfer_time(job.bytes) * std::ssize(job.sources);
+  try {
+    auto reply = co_await context_.roster.call<wire::Lacking>(job.target, std::move(fetch), Lane::bulk, timeout);
+    co_return std::move(reply.message);
+  } catch (const Fault& fault) {
+    if (fault.reason == "disk_full") context_.roster.note_room(job.target, 0);
+    failed_targets_.note_failure(job.target, Clock::now());
+    throw;
+  }
 }
 
 record::Repair Director::report(const RepairPlan& plan) {
@@ -142,6 +196,11 @@ record::Repair Director::report(const RepairPlan& plan) {
   repair.set_blocks_short(plan.blocks_short);
   repair.set_blocks_unreadable(plan.blocks_unreadable);
   repair.set_copies_to_make(plan.copies_to_make);
+  repair.set_copies_stuck(plan.copies_stuck);
+  repair.set_director(context_.node.config().name);
+  repair.set_holders_reached(holders_reached(context_.roster));
+  repair.mutable_filling()->Add(filling_.begin(), filling_.end());
+  absences_.add_to(repair);
   repair.set_copies_unrecorded(auditor_.copies_unrecorded());
   repair.set_seconds_left(std::ceil(static_cast<double>(plan.bytes_to_copy) / bytes_per_second));
   return repair;
@@ -150,7 +209,8 @@ record::Repair Director::report(const RepairPlan& plan) {
 Async<> Director::publish(record::Repair repair) {
   const Directory& directory = context_.catalog.directory();
   const std::string bytes = repair.SerializeAsString();
-  if (Clock::now() < next_publication_ || bytes == directory.repair.SerializeAsString()) co_return;
+  const bool is_news = !has_fresh_report(directory) || bytes != directory.repair.SerializeAsString();
+  if (Clock::now() < next_publication_ || !is_news || !context_.directs()) co_return;
   next_publication_ = Clock::now() + kPublishInterval;
   Txn txn{.unchanged = {{keys::kRepair, directory.repair_revision}}, .puts = {{keys::kRepair, bytes}}};
   co_await context_.catalog.commit(std::move(txn));

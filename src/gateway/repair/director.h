@@ -3,7 +3,9 @@
 #include <list>
 #include <set>
 
+#include "gateway/repair/absences.h"
 #include "gateway/repair/auditor.h"
+#include "gateway/repair/setbacks.h"
 
 namespace dlvr {
 
@@ -17,9 +19,12 @@ class Director {
   Async<> run();
   void note_news();
   Async<> take_turn();
+  bool would_do_better() const;
+  void take_over();
   RepairView view() const;
   Async<> run_job(std::list<CopyJob>::iterator job);
   Async<std::vector<BlockId>> copy(const CopyJob& job);
+  Async<wire::Lacking> order_fetch(const CopyJob& job, wire::FetchBlocks fetch);
   Async<> publish(record::Repair repair);
   record::Repair report(const RepairPlan& plan);
 
@@ -28,7 +33,12 @@ class Director {
   Counter& copied_bytes_;
   std::list<CopyJob> running_;
   std::set<HolderId> filling_;
-  bool has_news_ = false;  // Since the last plan began.
+  Absences absences_;
+  Revision office_ = 0;  // The director_revision for which those two were taken over.
+  Setbacks<HolderId> failed_targets_;
+  Setbacks<CubeKey> failed_cubes_;
+  std::map<CubeKey, HolderId> last_targets_;  // Of failed_cubes_.
+  bool has_news_ = false;                     // Since the last plan began.
   Signal news_;
   Time next_publication_;
   // When the present stretch of repair began, and copied_bytes_ then.

@@ -50,6 +50,22 @@ wire::Lacking confirm_blocks(Store& store, const wire::ConfirmBlocks& request) {
   return lacking;
 }
 
+wire::Lacking read_back_blocks(Store& store, const wire::ReadBackBlocks& request, const Pace& pace) {
+  const Geometry geometry = from_wire(request.confirm().geometry());
+  const auto reads_back = [&](const BlockKey& key) {
+    try {
+      return store.confirm(key, geometry, Clock::now()) && store.verify(key, pace);
+    } catch (const Fault&) {
+      return false;
+    }
+  };
+  wire::Lacking lacking;
+  for (const BlockKey& key : from_wire(request.confirm().blocks())) {
+    if (!reads_back(key)) lacking.add_blocks(key.block);
+  }
+  return lacking;
+}
+
 void put_blocks(Store& store, const wire::PutBlocks& request, std::span<const std::byte> voxels, const Pace& pace) {
   const Geometry geometry = from_wire(request.geometry());
   const size_t total_bytes = voxels.size();

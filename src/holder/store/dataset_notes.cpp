@@ -8,9 +8,7 @@
 namespace dlvr {
 namespace {
 
-constexpr std::string_view kSuffix = ".dataset";
-
-std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset, kSuffix); }
+std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset, DatasetNotes::kSuffix); }
 
 constexpr uint32_t kDeletion = UINT32_MAX;
 

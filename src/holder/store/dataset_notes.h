@@ -12,6 +12,8 @@ namespace dlvr {
 // A holder's copy of each dataset's description, or of the fact that it was deleted. Thread-safe.
 class DatasetNotes {
  public:
+  static constexpr std::string_view kSuffix = ".dataset";
+
   // Leaves out damaged files, so that a gateway sends those notes again.
   explicit DatasetNotes(Disk& disk);
 

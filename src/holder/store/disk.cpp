@@ -1,9 +1,13 @@
 #include "holder/store/disk.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <list>
 #include <mutex>
 #include <system_error>
 #include <utility>
@@ -13,19 +17,47 @@ namespace {
 
 namespace fs = std::filesystem;
 
-template <class Call>
-auto checked(const char* what, Call call) {
-  while (true) {
-    const auto result = call();
-    if (result >= 0) return result;
-    if (errno != EINTR) throw std::system_error(errno, std::generic_category(), what);
+// Makes one disk's calls to the system, and knows which have not returned.
+class SystemCalls {
+ public:
+  // `call` gives a negative number if it fails.
+  template <class Call>
+  auto checked(const char* what, Call call) {
+    const auto entry = begin();
+    auto result = call();
+    while (result < 0 && errno == EINTR) result = call();
+    const int error = errno;
+    end(entry);
+    if (result < 0) throw std::system_error(error, std::generic_category(), what);
+    return result;
   }
-}
+
+  uint64_t oldest() const {
+    const std::lock_guard lock(mutex_);
+    return under_way_.empty() ? 0 : under_way_.front();
+  }
+
+ private:
+  std::list<uint64_t>::iterator begin() {
+    const std::lock_guard lock(mutex_);
+    return under_way_.insert(under_way_.end(), ++count_);
+  }
+
+  void end(std::list<uint64_t>::iterator entry) {
+    const std::lock_guard lock(mutex_);
+    under_way_.erase(entry);
+  }
+
+  mutable std::mutex mutex_;
+  std::list<uint64_t> under_way_;
+  uint64_t count_ = 0;
+};
 
 class PosixFile final : public File {
  public:
-  PosixFile(const fs::path& path, int flags)
-      : fd_(checked(path.c_str(), [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0600); })) {}
+  PosixFile(SystemCalls& calls, int folder, const fs::path& path, int flags)
+      : calls_(calls),
+        fd_(calls.checked(path.c_str(), [&] { return ::openat(folder, path.c_str(), flags | O_CLOEXEC, 0600); })) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
   ~PosixFile() override { ::close(fd_); }
@@ -33,7 +65,7 @@ class PosixFile final : public File {
   bool read(uint64_t offset, std::span<std::byte> bytes) override {
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t got =
-          checked("read", [&] { return ::pread(fd_, &bytes[done], bytes.size() - done, offset + done); });
+          calls_.checked("read", [&] { return ::pread(fd_, &bytes[done], bytes.size() - done, offset + done); });
       if (got == 0) return false;
       done += got;
     }
@@ -42,56 +74,94 @@ class PosixFile final : public File {
 
   void write(uint64_t offset, std::span<const std::byte> bytes) override {
     for (size_t done = 0; done < bytes.size();) {
-      done += checked("write", [&] { return ::pwrite(fd_, &bytes[done], bytes.size() - done, offset + done); });
+      done += calls_.checked("write", [&] { return ::pwrite(fd_, &bytes[done], bytes.size() - done, offset + done); });
     }
   }
 
   void punch_hole(uint64_t offset, uint64_t size) override {
-    checked("punch a hole", [&] { return ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size); });
+    calls_.checked("punch a hole",
+                   [&] { return ::fallocate(fd_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size); });
   }
 
   void sync() override {
-    checked("sync", [&] { return ::fsync(fd_); });
+    calls_.checked("sync", [&] { return ::fsync(fd_); });
   }
 
+  uint64_t size() override { return status().st_size; }
+
   void lock() {
-    checked("lock the data folder, which another process may be using",
-            [&] { return ::flock(fd_, LOCK_EX | LOCK_NB); });
+    calls_.checked("lock the data folder, which another process may be using",
+                   [&] { return ::flock(fd_, LOCK_EX | LOCK_NB); });
+  }
+
+  int descriptor() const { return fd_; }
+
+  // Of this file, or of a path from this folder.
+  struct stat status(const fs::path& path = {}) const {
+    struct stat found{};
+    calls_.checked("look at a file", [&] { return ::fstatat(fd_, path.c_str(), &found, AT_EMPTY_PATH); });
+    return found;
   }
 
  private:
+  SystemCalls& calls_;
   int fd_;
 };
 
 // A folder's name is in its parent, which whoever made the folder may not have synced.
-fs::path create_synced(const fs::path& dir) {
-  if (!fs::exists(dir.parent_path())) create_synced(dir.parent_path());
+fs::path create_synced(SystemCalls& calls, const fs::path& dir) {
+  if (!fs::exists(dir.parent_path())) create_synced(calls, dir.parent_path());
   fs::create_directory(dir);
-  PosixFile(dir / "..", O_RDONLY | O_DIRECTORY).sync();
+  PosixFile(calls, AT_FDCWD, dir / "..", O_RDONLY | O_DIRECTORY).sync();
   return dir;
 }
 
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(const fs::path& dir)
-      : dir_(create_synced(fs::absolute(dir))), folder_(dir_, O_RDONLY | O_DIRECTORY) {
+      : dir_(create_synced(calls_, fs::absolute(dir))),
+        folder_(calls_, AT_FDCWD, dir_, O_RDONLY | O_DIRECTORY),
+        opened_(folder_.status()),
+        was_mount_point_(is_mount_point()) {
     folder_.lock();
   }
 
   std::unique_ptr<File> open(const std::string& name, OpenMode mode) override {
     const int creation = mode == OpenMode::create ? O_CREAT | O_TRUNC : 0;
-    return std::make_unique<PosixFile>(dir_ / name, mode == OpenMode::read ? O_RDONLY : O_RDWR | creation);
+    return std::make_unique<PosixFile>(calls_, folder_.descriptor(), name,
+                                       mode == OpenMode::read ? O_RDONLY : O_RDWR | creation);
   }
 
   std::vector<std::string> list() override {
+    const PosixFile folder(calls_, folder_.descriptor(), ".", O_RDONLY | O_DIRECTORY);
     std::vector<std::string> names;
-    for (const auto& entry : fs::directory_iterator(dir_)) names.push_back(entry.path().filename());
+    std::vector<char> entries(64 << 10);
+    const auto read_some = [&] { return ::getdents64(folder.descriptor(), entries.data(), entries.size()); };
+    while (const ssize_t size = calls_.checked("list the data folder", read_some)) {
+      for (ssize_t at = 0; at < size;) {
+        const auto* entry = reinterpret_cast<const dirent64*>(&entries[at]);
+        if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
+        at += entry->d_reclen;
+      }
+    }
     return names;
   }
 
-  void rename(const std::string& from, const std::string& to) override { fs::rename(dir_ / from, dir_ / to); }
-  void remove(const std::string& name) override { fs::remove(dir_ / name); }
-  uint64_t free_bytes() override { return fs::space(dir_).available; }
+  void rename(const std::string& from, const std::string& to) override {
+    const int folder = folder_.descriptor();
+    calls_.checked(from.c_str(), [&] { return ::renameat(folder, from.c_str(), folder, to.c_str()); });
+  }
+
+  void remove(const std::string& name) override {
+    calls_.checked(name.c_str(),
+                   [&] { return ::unlinkat(folder_.descriptor(), name.c_str(), 0) < 0 && errno != ENOENT ? -1 : 0; });
+  }
+
+  uint64_t free_bytes() override {
+    struct statvfs space{};
+    calls_.checked("measure the free space", [&] { return ::fstatvfs(folder_.descriptor(), &space); });
+    return uint64_t{space.f_bavail} * space.f_frsize;
+  }
 
   // The kernel reports a failure only once, though it may have lost other threads' names too. So it is kept.
   void sync_names() override {
@@ -99,11 +169,30 @@ class PosixDisk final : public Disk {
     if (std::exchange(sync_failed_, true)) throw std::system_error(EIO, std::generic_category(), "an earlier sync");
     folder_.sync();
     sync_failed_ = false;
+    if (whereabouts() != Whereabouts::in_place) throw std::system_error(ESTALE, std::generic_category(), dir_.string());
   }
 
+  Whereabouts whereabouts() override {
+    try {
+      const struct stat now = folder_.status(dir_ / ".");
+      if (now.st_dev == opened_.st_dev && now.st_ino == opened_.st_ino) return Whereabouts::in_place;
+      return was_mount_point_ && !is_mount_point() ? Whereabouts::unmounted : Whereabouts::replaced;
+    } catch (const std::system_error& error) {
+      if (error.code().value() == ENOENT || error.code().value() == ENOTDIR) return Whereabouts::gone;
+      throw;
+    }
+  }
+
+  uint64_t oldest_call() const override { return calls_.oldest(); }
+
  private:
-  fs::path dir_;
+  bool is_mount_point() const { return folder_.status(dir_).st_dev != folder_.status(dir_ / "..").st_dev; }
+
+  SystemCalls calls_;
+  const fs::path dir_;
   PosixFile folder_;
+  const struct stat opened_;
+  const bool was_mount_point_;
   std::mutex sync_mutex_;
   bool sync_failed_ = false;
 };

@@ -12,7 +12,7 @@
 
 namespace dlvr {
 
-// Every call here and on Disk throws std::system_error when the system refuses.
+// Every call here and on Disk throws std::system_error when the system refuses. A file must not outlive its Disk.
 class File {
  public:
   virtual ~File() = default;
@@ -20,6 +20,8 @@ class File {
   // False if the file ends first.
   [[nodiscard]] virtual bool read(uint64_t offset, std::span<std::byte> bytes) = 0;
   virtual void write(uint64_t offset, std::span<const std::byte> bytes) = 0;
+
+  virtual uint64_t size() = 0;
 
   // Gives the space back. The range then reads as zeros.
   virtual void punch_hole(uint64_t offset, uint64_t size) = 0;
@@ -30,7 +32,16 @@ class File {
 
 enum class OpenMode { read, update, create };
 
-// Thread-safe. A change of names survives a power cut only after sync_names().
+// What the path that a folder was opened by leads to now.
+enum class Whereabouts {
+  in_place,
+  gone,       // No folder.
+  unmounted,  // The folder underneath the disk's mount point.
+  replaced,   // Any other folder, such as that of a disk that has been mounted over it.
+};
+
+// Thread-safe. It stays the folder that was opened, whatever becomes of its path. A change of names survives a power
+// cut only after sync_names(), which fails unless the folder is in place.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -41,9 +52,19 @@ class Disk {
   virtual void remove(const std::string& name) = 0;  // No error if it is not there.
   virtual void sync_names() = 0;
   virtual uint64_t free_bytes() = 0;
+
+  virtual Whereabouts whereabouts() = 0;
+  // Calls to the system are numbered from 1. This is the first that has not returned, or 0. It never blocks.
+  virtual uint64_t oldest_call() const = 0;
 };
 
-// Whether the error may be that of a bad sector. Others, such as a lack of descriptors, say nothing of any file.
+// Whether the process is short of something, which says nothing of any file or of the disk.
+inline bool is_shortage(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == EMFILE || code == ENFILE || code == ENOMEM || code == EAGAIN;
+}
+
+// Whether the error may be that of a bad sector.
 inline bool is_media_error(const std::system_error& error) {
   const int code = error.code().value();
   return code == EIO || code == EBADMSG || code == EUCLEAN;

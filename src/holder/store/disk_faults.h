@@ -8,7 +8,7 @@ namespace dlvr {
 
 inline Fault disk_full() { return {FaultKind::unavailable, "disk_full", "the holder has no room"}; }
 
-// The disk's error may be that of a bad sector.
+// The error is the file's or the disk's own, and no shortage.
 struct MediaFault : Fault {
   using Fault::Fault;
 };
@@ -20,7 +20,7 @@ auto on_disk(Work work) {
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) throw disk_full();
     const std::string message = std::string("the holder's disk failed: ") + error.what();
-    if (is_media_error(error)) throw MediaFault(FaultKind::unavailable, "disk_failed", message);
+    if (!is_shortage(error)) throw MediaFault(FaultKind::unavailable, "disk_failed", message);
     throw Fault(FaultKind::unavailable, "disk_failed", message);
   }
 }

@@ -85,6 +85,8 @@ class FaultyDisk final : public Disk {
   }
 
   uint64_t free_bytes() override { return reported_free_bytes; }
+  Whereabouts whereabouts() override { return Whereabouts::in_place; }
+  uint64_t oldest_call() const override { return 0; }
 
  private:
   class Handle final : public File {
@@ -107,6 +109,8 @@ class FaultyDisk final : public Disk {
       disk_.step();
       change(offset, bytes);
     }
+
+    uint64_t size() override { return inode_->seen.size(); }
 
     void punch_hole(uint64_t offset, uint64_t size) override {
       disk_.step();

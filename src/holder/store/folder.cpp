@@ -8,6 +8,7 @@
 
 #include "common/base/fault.h"
 #include "common/base/secret.h"
+#include "holder/store/dataset_notes.h"
 #include "holder/store/listing.h"
 
 namespace dlvr {
@@ -45,6 +46,66 @@ bool readable(Read read) {
   }
 }
 
+std::optional<Identity> read_identity(Disk& disk) {
+  return with_second_try([&] {
+    Identity found;
+    const auto bytes = std::as_writable_bytes(std::span(&found, 1));
+    const bool is_there = readable([&] { return disk.open(kIdentityName, OpenMode::read)->read(0, bytes); });
+    return is_there && found.sum == found.right_sum() ? std::optional(found) : std::nullopt;
+  });
+}
+
+// After a crash the file is either whole or not there.
+void create_file(Disk& disk, const std::string& name, const std::function<void(File&)>& fill) {
+  const std::string unfinished = name + kUnfinishedSuffix;
+  try {
+    const auto file = disk.open(unfinished, OpenMode::create);
+    fill(*file);
+    file->sync();
+    disk.rename(unfinished, name);
+    disk.sync_names();
+  } catch (const std::system_error&) {
+    // A failed sync cannot be tried again, so the file is given up.
+    disk.remove(unfinished);
+    throw;
+  }
+}
+
+void write_file(Disk& disk, const std::string& name, std::span<const std::span<const std::byte>> pieces,
+                const Pace& pace) {
+  create_file(disk, name, [&](File& file) {
+    uint64_t offset = 0, paced = 0;
+    for (auto piece : pieces) {
+      while (!piece.empty()) {
+        const auto step = piece.first(std::min(piece.size(), kWriteStepBytes));
+        file.write(offset, step);
+        offset += step.size();
+        piece = piece.subspan(step.size());
+        if (offset - paced < kWriteStepBytes) continue;
+        paced = offset;
+        pace();
+      }
+    }
+  });
+}
+
+void try_to_remove(Disk& disk, const std::string& name) {
+  try {
+    disk.remove(name);
+  } catch (const std::system_error& error) {
+    spdlog::warn("could not clear away {}", error.what());
+  }
+}
+
+void copy_bytes(File& from, File& to) {
+  std::vector<std::byte> buffer(kWriteStepBytes);
+  for (uint64_t offset = 0, size = from.size(); offset < size; offset += buffer.size()) {
+    const auto step = std::span(buffer).first(std::min<uint64_t>(buffer.size(), size - offset));
+    if (!from.read(offset, step)) throw std::system_error(EIO, std::generic_category(), "a file has shrunk");
+    to.write(offset, step);
+  }
+}
+
 }  // namespace
 
 Pack::Pack(std::string name, PackTable from)
@@ -52,33 +113,60 @@ Pack::Pack(std::string name, PackTable from)
   for (const PackItem& item : table.items) offsets.push_back(offsets.back() + table.bytes(item));
 }
 
-Folder::Folder(std::shared_ptr<Disk> disk)
-    : disk_(std::move(disk)), boot_id_(random_id()), store_id_(load_identity()) {}
-
-uint64_t Folder::load_identity() {
-  Identity found;
-  const auto read = [&] {
-    const auto bytes = std::as_writable_bytes(std::span(&found, 1));
-    return readable([&] { return disk_->open(kIdentityName, OpenMode::read)->read(0, bytes); }) &&
-           found.sum == found.right_sum();
-  };
-  const bool whole = with_second_try(read);
-  if (whole && found.version == kStoreVersion) return found.store_id;
-  if (whole && found.version != kOldestStoreVersion) {
+Folder::Folder(std::shared_ptr<Disk> disk) : disk_(std::move(disk)), boot_id_(random_id()) {
+  const std::optional<Identity> found = read_identity(*disk_);
+  if (found && found->version != kStoreVersion && found->version != kOldestStoreVersion) {
     throw Fault(FaultKind::conflict, "store_version",
-                fmt::format("the data folder has format {}, and this program reads {}", found.version, kStoreVersion));
+                fmt::format("the data folder has format {}, and this program reads {}", found->version, kStoreVersion));
   }
-  Identity identity{.store_id = whole ? found.store_id : random_id()};
+  store_id_ = found ? found->store_id : random_id();
+  identity_is_saved_ = found && found->version == kStoreVersion;
+  try {
+    save_identity();
+  } catch (const std::system_error& error) {
+    // A disk that is full or read-only can still be read.
+    if (const int code = error.code().value(); code != ENOSPC && code != EDQUOT && code != EROFS) throw;
+    spdlog::warn("the data folder takes no writes: {}", error.what());
+  }
+}
+
+void Folder::save_identity() {
+  if (identity_is_saved_) return;
+  const std::lock_guard lock(identity_mutex_);
+  Identity identity{.store_id = store_id_};
   identity.sum = identity.right_sum();
-  write_file(kIdentityName, std::array{std::span<const std::byte>(std::as_bytes(std::span(&identity, 1)))}, [] {});
-  return identity.store_id;
+  write_file(*disk_, kIdentityName, std::array{std::span<const std::byte>(std::as_bytes(std::span(&identity, 1)))},
+             [] {});
+  identity_is_saved_ = true;
+}
+
+bool Folder::has_its_identity() const {
+  if (!identity_is_saved_) return true;
+  const std::optional<Identity> found = read_identity(*disk_);
+  return found && found->store_id == store_id_;
+}
+
+void Folder::copy_to(Disk& other) const {
+  const std::vector<std::string> its_names = other.list();
+  const std::set<std::string> present(its_names.begin(), its_names.end());
+  std::vector<std::string> names = disk_->list();
+  std::erase_if(names, [&](const std::string& name) {
+    return present.contains(name) ||
+           !(is_pack_name(name) || name.ends_with(kDamagedSuffix) || name.ends_with(DatasetNotes::kSuffix));
+  });
+  uint64_t bytes = 0;
+  for (const std::string& name : names) bytes += disk_->open(name, OpenMode::read)->size();
+  if (bytes > other.free_bytes()) throw std::system_error(ENOSPC, std::generic_category());
+  for (const std::string& name : names) {
+    create_file(other, name, [&](File& copy) { copy_bytes(*disk_->open(name, OpenMode::read), copy); });
+  }
 }
 
 std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {
   const std::vector<std::string> names = disk_->list();
   std::set<std::string> marks;
   for (const std::string& name : names) {
-    if (name.ends_with(kUnfinishedSuffix)) disk_->remove(name);
+    if (name.ends_with(kUnfinishedSuffix)) try_to_remove(*disk_, name);
     if (name.ends_with(kDamagedSuffix)) marks.insert(name);
   }
   std::unordered_map<std::string, std::shared_ptr<Pack>> listed;
@@ -140,6 +228,7 @@ std::shared_ptr<Pack> Folder::load_pack(const std::string& name) const {
 }
 
 std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes> voxels, const Pace& pace) {
+  save_identity();
   std::string name = pack_name(fmt::format("{:016x}-{}", boot_id_, packs_written_++), table);
   auto pack = std::make_shared<Pack>(std::move(name), std::move(table));
   std::vector<std::byte> start = encode(pack->table);
@@ -147,7 +236,7 @@ std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes>
   std::vector<std::span<const std::byte>> pieces{start};
   for (const LevelBytes& levels : voxels) pieces.insert(pieces.end(), levels.begin(), levels.end());
   try {
-    write_file(pack->name, pieces, pace);
+    write_file(*disk_, pack->name, pieces, pace);
   } catch (const std::system_error&) {
     disk_->remove(pack->name);
     throw;
@@ -158,38 +247,13 @@ std::shared_ptr<Pack> Folder::write(PackTable table, std::span<const LevelBytes>
 
 void Folder::write_listing(const std::function<std::vector<std::shared_ptr<Pack>>()>& packs) {
   const std::lock_guard lock(release_mutex_);
+  save_identity();
   const uint64_t missing = packs_not_in_listing_;
   const std::vector<std::shared_ptr<Pack>> all = packs();
   const std::string listing = encode_listing(all);
-  write_file(kListingName, std::array{std::as_bytes(std::span(listing))}, [] {});
+  write_file(*disk_, kListingName, std::array{std::as_bytes(std::span(listing))}, [] {});
   packs_in_listing_ = all.size();
   packs_not_in_listing_ -= missing;
-}
-
-void Folder::write_file(const std::string& name, std::span<const std::span<const std::byte>> pieces, const Pace& pace) {
-  const std::string unfinished = name + kUnfinishedSuffix;
-  try {
-    const auto file = disk_->open(unfinished, OpenMode::create);
-    uint64_t offset = 0, paced = 0;
-    for (auto piece : pieces) {
-      while (!piece.empty()) {
-        const auto step = piece.first(std::min(piece.size(), kWriteStepBytes));
-        file->write(offset, step);
-        offset += step.size();
-        piece = piece.subspan(step.size());
-        if (offset - paced < kWriteStepBytes) continue;
-        paced = offset;
-        pace();
-      }
-    }
-    file->sync();
-    disk_->rename(unfinished, name);
-    disk_->sync_names();
-  } catch (const std::system_error&) {
-    // A failed sync cannot be tried again, so the file is given up.
-    disk_->remove(unfinished);
-    throw;
-  }
 }
 
 std::unique_ptr<File> Folder::open(const Pack& pack) const {

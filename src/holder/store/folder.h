@@ -42,6 +42,12 @@ class Folder {
   Disk& disk() const { return *disk_; }
   uint64_t free_bytes() const { return disk_->free_bytes(); }
 
+  // Whether it still has the identity that it was opened with. If not, it has been emptied or overwritten.
+  [[nodiscard]] bool has_its_identity() const;
+
+  // Gives `other` the packs and notes that it lacks. Safe to interrupt. Throws ENOSPC at once if they do not fit.
+  void copy_to(Disk& other) const;
+
   // Call once, first. Clears away what a crash left. Packs whose table it cannot read are counted, and left alone.
   std::vector<std::shared_ptr<Pack>> load(uint64_t& damaged);
 
@@ -67,18 +73,19 @@ class Folder {
   void sync_names() { disk_->sync_names(); }
 
  private:
-  uint64_t load_identity();
+  void save_identity();
   std::shared_ptr<Pack> load_pack(const std::string& name) const;
   std::shared_ptr<Pack> try_to_load_pack(const std::string& name) const;
   void punch_out_dropped(const Pack& pack);
-  void write_file(const std::string& name, std::span<const std::span<const std::byte>> pieces, const Pace& pace);
 
   const std::shared_ptr<Disk> disk_;
-  const uint64_t boot_id_, store_id_;
+  const uint64_t boot_id_;
+  uint64_t store_id_ = 0;
+  std::atomic<bool> identity_is_saved_ = false;  // In today's version. No pack is written before.
   std::atomic<uint64_t> packs_written_ = 0, packs_not_in_listing_ = 0;
   uint64_t packs_in_listing_ = 0;
   bool listing_is_stale_ = false;  // It has old flags, so no hole may be punched until it is gone.
-  std::mutex release_mutex_;
+  std::mutex identity_mutex_, release_mutex_;
 };
 
 }  // namespace dlvr

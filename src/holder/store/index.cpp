@@ -135,6 +135,13 @@ std::vector<std::shared_ptr<Pack>> StoreIndex::packs_of_several_items() const {
   return packs;
 }
 
+std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> StoreIndex::items_by_pack() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> packs;
+  for (const auto& [key, place] : index_) packs[place.pack].push_back(key);
+  return packs;
+}
+
 std::vector<std::vector<ItemKey>> StoreIndex::raw_items() const {
   const std::lock_guard lock(mutex_);
   std::map<const Pack*, size_t> numbers;

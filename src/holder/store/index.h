@@ -62,6 +62,7 @@ class StoreIndex {
   std::vector<RegionKey> regions() const;
   std::vector<ItemKey> items_of(DatasetId dataset) const;
   std::vector<std::shared_ptr<Pack>> packs_of_several_items() const;
+  std::map<std::shared_ptr<Pack>, std::vector<ItemKey>> items_by_pack() const;
   // The listed items that are not tiled, pack by pack.
   std::vector<std::vector<ItemKey>> raw_items() const;
   StoreUsage usage() const;

@@ -28,6 +28,7 @@ Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(s
     });
   });
   node.router().on<wire::JoinAgain>(Role::gateway, [this](const auto& /*notice*/) { must_join_ = true; });
+  node.add_health_check([this] { return refusal_; });
   if (!node.config().holder.gateways.empty()) spawn(node.loop(), run());
 }
 
@@ -58,9 +59,11 @@ Async<bool> Joiner::try_join(std::string gateway) {
     co_await connection->call<wire::Joined>(join, Lane::control, kJoinTimeout);
     spdlog::info("joined through {}", gateway);
     joined = true;
+    refusal_.clear();
   } catch (const Fault& fault) {
-    spdlog::log(connection ? spdlog::level::info : spdlog::level::debug, "could not join through {}: {}", gateway,
-                fault.what());
+    if (fault.reason == "other_group") refusal_ = fault.what();
+    const auto level = !connection ? spdlog::level::debug : refusal_.empty() ? spdlog::level::info : spdlog::level::err;
+    spdlog::log(level, "could not join through {}: {}", gateway, fault.what());
   }
   if (connection) connection->close();
   co_return joined;

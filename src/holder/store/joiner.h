@@ -23,6 +23,7 @@ class Joiner {
   int gateways_connected_ = 0;
   Time forgotten_at_;  // If no gateway is connected then.
   bool must_join_ = false;
+  std::string refusal_;  // One that lasts until the operator acts.
 };
 
 }  // namespace dlvr

@@ -1,13 +1,16 @@
 #pragma once
 
+#include "holder/store/disk_watch.h"
 #include "holder/store/workers.h"
 
 namespace dlvr {
 
-// Reads everything once a period, at an even rate, so that damage is found while other copies are still good. The
-// order is random, so a holder that restarts often still gets to all of it. What the disk has failed to read is
-// tried again every few seconds.
-Async<> scrub_forever(StorageWorkers& workers, Duration period);
+// Reads every item once a period, at an even rate, so that damage is found while other copies are still good. An
+// item's turn depends on its key alone. The place is kept on disk, and turns that were missed are made up for.
+Async<> scrub_forever(StorageWorkers& workers, const DiskWatch& watch, Duration period);
+
+// Tries again, every few seconds, what the disk has failed to read.
+Async<> settle_doubts_forever(StorageWorkers& workers, const DiskWatch& watch, Duration scrub_period);
 
 // Stores as tiles what an earlier release stored as floats, the pack with the coarsest levels first.
 Async<> convert_raw_packs(StorageWorkers& workers);

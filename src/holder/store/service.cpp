@@ -33,7 +33,7 @@ wire::CopiesLost lost_notice(std::span<const BlockKey> keys) {
 
 class StorageService::Parts {
  public:
-  Parts(Node& node, Store& store, Pace pace)
+  Parts(Node& node, Store& store, Pace pace, std::function<void()> start_again)
       : node_(node),
         store_(store),
         grants_(node.endpoint()),
@@ -41,11 +41,13 @@ class StorageService::Parts {
         pulse_(node.endpoint()),
         workers_(store, std::move(pace)),
         copier_(node.endpoint(), workers_),
-        evidence_(node, workers_) {
+        evidence_(node, workers_),
+        watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read);
     serve({Role::gateway, Role::holder}, &Parts::read_region);
     serve(Role::gateway, &Parts::confirm);
+    serve(Role::gateway, &Parts::read_back);
     serve(Role::gateway, &Parts::inventory);
     serve(Role::gateway, &Parts::drop);
     serve(Role::gateway, &Parts::fetch);
@@ -57,7 +59,9 @@ class StorageService::Parts {
     spawn(node.loop(), workers_.trim_heaps_forever());
     spawn(node.loop(), update_listing_forever(workers_));
     spawn(node.loop(), convert_raw_packs(workers_));
-    spawn(node.loop(), scrub_forever(workers_, from_seconds(node.config().policy.scrub_period_s)));
+    const Duration scrub_period = from_seconds(node.config().policy.scrub_period_s);
+    spawn(node.loop(), scrub_forever(workers_, watch_, scrub_period));
+    spawn(node.loop(), settle_doubts_forever(workers_, watch_, scrub_period));
   }
 
  private:
@@ -108,6 +112,11 @@ class StorageService::Parts {
 
   Async<Parcel<wire::Lacking>> confirm(Incoming<wire::ConfirmBlocks> call) {
     co_return Parcel<wire::Lacking>{confirm_blocks(store_, call.message)};
+  }
+
+  Async<Parcel<wire::Lacking>> read_back(Incoming<wire::ReadBackBlocks> call) {
+    const auto work = [&] { return Parcel<wire::Lacking>{read_back_blocks(store_, call.message, workers_.pace)}; };
+    co_return co_await workers_.read(work);
   }
 
   Async<Parcel<wire::Inventory>> inventory(Incoming<wire::TakeInventory> call) {
@@ -185,13 +194,14 @@ class StorageService::Parts {
   StorageWorkers workers_;
   Copier copier_;
   EvidenceService evidence_;
+  DiskWatch watch_;
   RevocationBoard revocations_{Clock::now()};
   std::set<ConnectionPtr> gateways_;
   size_t queued_put_bytes_ = 0;
 };
 
-StorageService::StorageService(Node& node, Store& store, Pace pace)
-    : parts_(std::make_unique<Parts>(node, store, std::move(pace))) {}
+StorageService::StorageService(Node& node, Store& store, Pace pace, std::function<void()> start_again)
+    : parts_(std::make_unique<Parts>(node, store, std::move(pace), std::move(start_again))) {}
 
 StorageService::~StorageService() = default;
 

@@ -7,11 +7,12 @@
 
 namespace dlvr {
 
-// Serves the calls of common/protocol/storage.proto, tells gateways of lost copies, and scrubs the disk.
+// Serves the calls of common/protocol/storage.proto, tells gateways of lost copies, and watches the disk.
 class StorageService {
  public:
-  // Its worker threads call `pace` between small pieces of work. The loop must have stopped before this goes.
-  StorageService(Node& node, Store& store, Pace pace);
+  // Its worker threads call `pace` between small pieces of work. See DiskWatch for `start_again`. The loop must have
+  // stopped before this goes.
+  StorageService(Node& node, Store& store, Pace pace, std::function<void()> start_again);
   ~StorageService();
 
  private:

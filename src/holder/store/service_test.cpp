@@ -9,6 +9,7 @@
 #include "common/net/authority.h"
 #include "common/net/grant.h"
 #include "common/tiles/tile_index.h"
+#include "holder/store/note_file.h"
 #include "holder/store/sample_blocks.h"
 
 namespace dlvr {
@@ -39,15 +40,16 @@ struct TestHolder {
   }
   ~TestHolder() { node.loop().stop(); }
 
-  void spoil_last_byte_of_each_pack() const {
-    for (const auto& entry : fs::directory_iterator(node.config().data_dir)) {
+  void spoil_last_byte_of_each_pack() const { spoil_last_byte_of_each_pack(node.config().data_dir); }
+  static void spoil_last_byte_of_each_pack(const fs::path& dir) {
+    for (const auto& entry : fs::directory_iterator(dir)) {
       if (is_pack_name(entry.path().string())) std::fstream(entry.path()).seekp(-1, std::ios::end).put('\x7f');
     }
   }
 
   Node node;
   Store store;
-  StorageService service{node, store, [] {}};
+  StorageService service{node, store, [] {}, [] {}};
   wire::Source source;
   std::jthread thread;
 };
@@ -230,6 +232,28 @@ TEST_F(StorageServiceTest, BuildsNoRegionWithABlockMissing) {
   *build.add_parts() = sourced(batch, {a.source});
   EXPECT_THAT([&] { call(gateway, b, build); }, fails_as(FaultKind::unavailable));
   EXPECT_THAT(b.store.regions(), IsEmpty());
+}
+
+// With the usual period of two weeks, only a scrub that knows its place has anything to do.
+TEST_F(StorageServiceTest, TheScrubMakesUpForTheTurnsThatItMissed) {
+  const NodeConfig config = holder_config(authority, dir, "sleeper");
+  const BlockId blocks = kSampleGeometry.block_count();
+  {
+    Store store(StoreOptions{config.data_dir});
+    for (BlockId block = 0; block < blocks; ++block) SampleBatch({block}).put_in(store);
+    wire::ScrubPlace long_ago;
+    long_ago.set_slice(100);
+    write_note(store.disk(), "scrub", long_ago);
+  }
+  TestHolder::spoil_last_byte_of_each_pack(config.data_dir);
+  const TestHolder sleeper(config);
+  for (const Time give_up = Clock::now() + 60s; !sleeper.store.blocks().empty() && Clock::now() < give_up;) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(sleeper.store.usage().damaged_copies, blocks);
+  wire::ScrubPlace place;
+  ASSERT_TRUE(read_note(sleeper.store.disk(), "scrub", place));
+  EXPECT_GT(place.began_unix_s(), 0);
 }
 
 }  // namespace

@@ -65,7 +65,10 @@ Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
     : folder_(std::move(disk)), limit_bytes_(limit_bytes ? limit_bytes : UINT64_MAX) {
   const Time now = Clock::now();
   uint64_t damaged_packs = 0;
-  for (const auto& pack : folder_.load(damaged_packs)) release(index_.admit(pack, now));
+  for (const auto& pack : folder_.load(damaged_packs)) {
+    check_twins(pack);
+    release(index_.admit(pack, now));
+  }
   index_.count_damaged(damaged_packs);
 }
 
@@ -75,9 +78,13 @@ std::optional<Geometry> Store::geometry_of(const ItemKey& key) const {
 }
 
 uint64_t Store::room_bytes() const {
-  const uint64_t free_bytes = on_disk([&] { return folder_.free_bytes(); });
-  const StoreUsage used = usage();
-  return minus_or_zero(room_given(free_bytes, used), reserved_bytes_) + used.region_bytes;
+  try {
+    const uint64_t free_bytes = folder_.free_bytes();
+    const StoreUsage used = usage();
+    return minus_or_zero(room_given(free_bytes, used), reserved_bytes_) + used.region_bytes;
+  } catch (const std::system_error&) {
+    return 0;
+  }
 }
 
 void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now,
@@ -171,7 +178,7 @@ void Store::reserve(uint64_t bytes, bool for_region) {
   reserved_bytes_ += bytes;
 }
 
-// A failure only costs space: the items come back at the next start, and are dropped again.
+// After a failure the items come back at the next start, as spare copies or as twins.
 void Store::release(std::span<const Place> places) {
   std::map<Pack*, std::vector<size_t>> slots;
   for (const Place& place : places) slots[place.pack.get()].push_back(place.slot);

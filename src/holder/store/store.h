@@ -44,6 +44,7 @@ class Store {
   uint64_t boot_id() const { return folder_.boot_id(); }
   // For small files beside the packs.
   Disk& disk() const { return folder_.disk(); }
+  const Folder& folder() const { return folder_; }
 
   // Whether it has the block, cut from this geometry. If so, the block counts as recent.
   bool confirm(const BlockKey& key, const Geometry& geometry, Time now) { return index_.confirm(key, geometry, now); }
@@ -51,7 +52,7 @@ class Store {
   // `listener` hears of every later change, in order, on the thread that made it. It must not call the store.
   void listen(std::function<void(const StoreChange&)> listener) { index_.listen(std::move(listener)); }
 
-  // For blocks, which push regions out if they must.
+  // For blocks, which push regions out if they must. 0 if the disk does not tell.
   uint64_t room_bytes() const;
 
   // One level with its border, checked. These four throw a not_found Fault, with the reason "absent" or "damaged".
@@ -78,6 +79,11 @@ class Store {
   bool verify(const ItemKey& key, const Pace& pace);
   // Those for which the disk has failed a read, and that have not been verified since.
   std::vector<ItemKey> doubtful() const;
+  // How often a read has met an error, or has found its file gone.
+  uint64_t failed_reads() const { return failed_reads_; }
+  // Verifies the items whose files are gone or cannot be opened. If most files cannot be opened, the fault is the
+  // disk's: it leaves the items as they are, and throws one such std::system_error.
+  void check_files();
 
   // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
   void put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now, const Pace& pace);
@@ -106,6 +112,8 @@ class Store {
   bool read_floats(const Place& place, File& file, Level level, std::span<float> values);
   bool read_coded(const Place& place, File& file, Level level, std::string& bytes);
   bool read_pieces(const Place& place, File& file, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
+  bool is_whole(const Place& place, File& file);
+  void check_twins(const std::shared_ptr<Pack>& pack);
   void discard(const ItemKey& key, const Place& place);
   void evict_regions_for(uint64_t bytes);
   void reserve(uint64_t bytes, bool for_region);
@@ -117,7 +125,7 @@ class Store {
   const uint64_t limit_bytes_;
   mutable std::mutex doubting_;
   std::map<ItemKey, int> failed_verifications_;
-  std::atomic<uint64_t> bytes_read_ = 0;
+  std::atomic<uint64_t> bytes_read_ = 0, failed_reads_ = 0;
   std::mutex reserving_;
   std::atomic<uint64_t> reserved_bytes_ = 0;  // For packs that are being written.
 };

@@ -139,6 +139,36 @@ TEST_F(StoreTest, ADamagedCopyStaysUnlistedUntilAGoodOneReplacesIt) {
   expect_whole(*store, batch.keys[0]);
 }
 
+// A disk that had turned read-only took no mark of the damage, and did not delete the damaged copy.
+TEST_F(StoreTest, OfTwinsAStartKeepsOneThatIsWhole) {
+  const SampleBatch batch({1, 2});
+  for (const char* twins_start : {"0", "z"}) {
+    disk = std::make_shared<FaultyDisk>();
+    restart();
+    batch.put_in(*store);
+    const std::string name =
+        std::ranges::find_if(disk->names, [](auto& file) { return is_pack_name(file.first); })->first;
+    const auto twin = std::make_shared<FaultyDisk::Inode>(*disk->names[name]);
+    twin->seen.back() ^= std::byte{1};
+    disk->names[twins_start + ("000000000000000-9" + name.substr(name.find('.')))] = twin;
+    for (int start = 0; start < 2; ++start) {
+      restart();
+      for (const BlockKey& key : batch.keys) expect_whole(*store, key);
+    }
+  }
+}
+
+TEST_F(StoreTest, FindsFilesThatHaveGoneWithoutReadingTheOthers) {
+  const SampleBatch gone({1, 2}), kept({3});
+  gone.put_in(*store);
+  std::erase_if(disk->names, [](auto& file) { return is_pack_name(file.first); });
+  kept.put_in(*store);
+  store->check_files();
+  EXPECT_EQ(store->blocks(), kept.keys);
+  EXPECT_EQ(store->usage().damaged_copies, 2);
+  EXPECT_EQ(store->bytes_read(), 0);
+}
+
 // Random puts and drops, cut short by power cuts, kills and disk errors. Whatever was acknowledged or listed must stay
 // until it is dropped, and whatever is listed must be whole.
 TEST_F(StoreTest, FollowsItsModelThroughCrashesAndErrors) {

@@ -60,11 +60,13 @@ void Store::read_copy(const ItemKey& key, Level level, const std::function<bool(
   for (Place place = place_of(key, level);;) {
     const auto open_and_read = [&] {
       const std::unique_ptr<File> file = folder_.open(*place.pack);
+      failed_reads_ += !file;
       return file && read(place, *file);
     };
     try {
       if (on_disk([&] { return with_second_try(open_and_read); })) return;
     } catch (const MediaFault&) {
+      ++failed_reads_;
       const std::lock_guard lock(doubting_);
       failed_verifications_.try_emplace(key);
       throw;
@@ -216,16 +218,18 @@ uint64_t Store::bytes_of(const ItemKey& key, Level finest, Level coarsest) const
   return place ? place->pack->offset_of(place->slot, coarsest + 1) - place->pack->offset_of(place->slot, finest) : 0;
 }
 
+bool Store::is_whole(const Place& place, File& file) {
+  bool whole = folder_.is_listed_on_disk(*place.pack, place.slot);
+  for (Level level = place.item().finest; whole && level < kLevels; ++level) {
+    std::string bytes;
+    std::vector<float> values(place.pack->table.tiled ? 0 : place.box(level).count());
+    whole = values.empty() ? read_coded(place, file, level, bytes) : read_floats(place, file, level, values);
+  }
+  return whole;
+}
+
 bool Store::verify(const ItemKey& key, const Pace& pace) {
-  const auto check = [&](const Place& place, File& file) {
-    bool whole = folder_.is_listed_on_disk(*place.pack, place.slot);
-    for (Level level = key.finest; whole && level < kLevels; ++level) {
-      std::string bytes;
-      std::vector<float> values(place.pack->table.tiled ? 0 : place.box(level).count());
-      whole = values.empty() ? read_coded(place, file, level, bytes) : read_floats(place, file, level, values);
-    }
-    return whole;
-  };
+  const auto check = [&](const Place& place, File& file) { return is_whole(place, file); };
   bool whole = false;
   try {
     read_copy(key, kCoarsest, check);

@@ -73,6 +73,39 @@ TEST_F(RealDiskTest, AReadThatAConversionOvertakesFindsTheNewCopy) {
   EXPECT_EQ(old.usage().damaged_copies, 0);
 }
 
+TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOverWhatItHas) {
+  const SampleBatch before({1, 2}), after({3});
+  Store hidden(StoreOptions{dir / "data"});
+  before.put_in(hidden);
+  std::filesystem::rename(dir / "data", dir / "hidden");
+  EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::gone);
+  std::filesystem::create_directory(dir / "data");
+  EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::replaced);
+  EXPECT_THAT([&] { after.put_in(hidden); }, fails_with("disk_failed"));
+
+  hidden.folder().copy_to(*open_disk(dir / "data"));
+  Store successor(StoreOptions{dir / "data"});
+  EXPECT_EQ(successor.blocks(), before.keys);
+  for (const BlockKey& key : before.keys) expect_whole(successor, key);
+}
+
+TEST_F(RealDiskTest, BlamesTheDiskOnlyIfMostFilesCannotBeOpened) {
+  for (const BlockId block : {1, 2, 3}) SampleBatch({block}).put_in(store);
+  std::vector<std::string> packs = store.disk().list();
+  std::erase_if(packs, [](const std::string& name) { return !is_pack_name(name); });
+  const auto spoil = [&](const std::string& name) {
+    std::filesystem::remove(dir / name);
+    std::filesystem::create_symlink(name, dir / name);  // A loop, which not even root can open.
+  };
+  spoil(packs[0]);
+  for (int turn = 0; turn < 3; ++turn) store.check_files();
+  EXPECT_EQ(store.blocks().size(), 2);
+  spoil(packs[1]);
+  spoil(packs[2]);
+  EXPECT_THROW(store.check_files(), std::system_error);
+  EXPECT_EQ(store.blocks().size(), 2);
+}
+
 TEST_F(RealDiskTest, IsLockedAgainstASecondStore) { EXPECT_THROW(Store{StoreOptions{dir}}, std::system_error); }
 
 TEST_F(RealDiskTest, ThreadsThatPutDropAndReadTheSameBlocksSeeNoDamage) {

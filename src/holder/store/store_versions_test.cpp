@@ -84,5 +84,16 @@ TEST_F(StoreTest, GivesTheSameCodedBytesBeforeAndAfterAConversion) {
   EXPECT_EQ(after.size(), store->bytes_of(key, 0, kCoarsest));
 }
 
+TEST_F(StoreTest, AnOldFolderOnAFullDiskIsServedAndRaisedBeforeItsFirstNewPack) {
+  const std::vector<BlockKey> keys = write_raw_pack(*disk, {1});
+  set_store_version(1);
+  disk->fail_after(0, ENOSPC);
+  restart();
+  expect_whole(*store, keys[0]);
+  EXPECT_EQ(disk->names["identity"]->seen[4], std::byte{1});
+  SampleBatch({2}).put_in(*store);
+  EXPECT_EQ(disk->names["identity"]->seen[4], std::byte{2});
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -1,16 +1,18 @@
 // dlvr drain and retire.
 #include <fmt/core.h>
 
-#include <algorithm>
 #include <thread>
 
+#include "common/base/fault.h"
 #include "common/protocol/admin.h"
 #include "common/protocol/dataset.h"
 #include "tools/cli/command.h"
-#include "tools/client/client.h"
+#include "tools/client/change.h"
 
 namespace dlvr {
 namespace {
+
+constexpr Duration kTurn = std::chrono::seconds(1);
 
 struct DrainOptions {
   AccessOptions access;
@@ -18,23 +20,33 @@ struct DrainOptions {
   bool cancel = false, no_wait = false;
 };
 
-uint64_t copies_left(Client& client, const std::string& name) {
-  const ClusterStatus status = nlohmann::json(client.call_json("GET", "/v1/status"));
-  const auto holder = std::ranges::find(status.holders, name, &HolderStatus::name);
-  if (holder == status.holders.end() || !holder->draining) throw std::runtime_error(name + " is no longer draining");
-  return holder->copies;
+// Waits out gateways that restart, and a catalog that is down for a while.
+DrainProgress progress_of(Client& client, const std::string& holder) {
+  constexpr Duration kCallTimeout = std::chrono::minutes(1), kPatience = std::chrono::minutes(2);
+  std::string shown;
+  for (const Time give_up = Clock::now() + kPatience;; std::this_thread::sleep_for(kTurn)) {
+    try {
+      return nlohmann::json(client.call_json("POST", "/v1/holders/" + holder + "/drain/check", nullptr, kCallTimeout));
+    } catch (const Fault& fault) {
+      if (fault.kind != FaultKind::unavailable || Clock::now() > give_up) throw;
+      if (std::exchange(shown, fault.what()) != fault.what())
+        fmt::print(stderr, "{}: cannot tell yet: {}\n", holder, shown);
+    }
+  }
 }
 
 void drain(const DrainOptions& options) {
   validate_name(options.holder);
   Client client(options.access.access());
-  client.call_json(options.cancel ? "DELETE" : "PUT", "/v1/holders/" + options.holder + "/drain");
+  call_for_change(client, options.cancel ? "DELETE" : "PUT", "/v1/holders/" + options.holder + "/drain");
   if (options.cancel || options.no_wait) return;
-  for (uint64_t shown = 0;;) {
-    const uint64_t left = copies_left(client, options.holder);
-    if (left == 0) break;
-    if (std::exchange(shown, left) != left) fmt::print(stderr, "{}: {} copies left to move\n", options.holder, left);
-    std::this_thread::sleep_for(std::chrono::seconds(1));
+  for (std::string shown;; std::this_thread::sleep_for(kTurn)) {
+    const DrainProgress progress = progress_of(client, options.holder);
+    std::string news = progress.remark;
+    if (progress.copies_left > 0)
+      news = fmt::format("{} copies left to move{}{}", progress.copies_left, news.empty() ? "" : "; ", news);
+    if (std::exchange(shown, news) != news && !news.empty()) fmt::print(stderr, "{}: {}\n", options.holder, news);
+    if (progress.done) break;
   }
   fmt::print("{} holds nothing that is needed, and can be switched off\n", options.holder);
 }
@@ -44,7 +56,7 @@ const Command kDrain(Topic::operating, [](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("drain", "Move every copy off a holder, so that it can be retired");
   options->access.add_to(command);
   command.add_option("holder", options->holder, "Its name")->required();
-  command.add_flag("--no-wait", options->no_wait, "Return at once; `dlvr status` shows the progress");
+  command.add_flag("--no-wait", options->no_wait, "Return at once. Run it again without this before switching off");
   command.add_flag("--cancel", options->cancel, "Take the holder back into use");
   command.footer("Example:\n  dlvr drain --dir demo h17");
   command.callback([options] { drain(*options); });
@@ -59,7 +71,8 @@ const Command kRetire(Topic::operating, [](CLI::App& program) {
   command.footer("Example:\n  dlvr retire --dir demo gw1");
   command.callback([access, gateway] {
     validate_name(*gateway);
-    Client(access->access()).call_json("DELETE", "/v1/gateways/" + *gateway);
+    Client client(access->access());
+    call_for_change(client, "DELETE", "/v1/gateways/" + *gateway);
     fmt::print("{} is retired, and can be switched off. Starting it again brings it back\n", *gateway);
   });
 });

@@ -104,24 +104,38 @@ void print_datasets(const std::map<std::string, DatasetStatus>& datasets) {
   }
 }
 
+std::string figure(uint64_t count, bool is_exact) {
+  return is_exact ? std::to_string(count) : count > 0 ? fmt::format("{} or more", count) : "?";
+}
+
+std::string work_of(const ClusterStatus& status) {
+  const RepairStatus& repair = status.repair;
+  if (!status.catalog_up) return "waiting for the catalog";
+  if (repair.copies_to_make > 0)
+    return fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left);
+  if (repair.blocks_short > 0 || repair.copies_stuck > 0) return "waiting for holders to come back or to join";
+  return repair.current ? "nothing to do" : "checking the holders' disks";
+}
+
 void print_repair(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
-  fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n", status.blocks,
-             status.datasets, repair.blocks_short, repair.blocks_unreadable);
+  fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n",
+             figure(status.blocks, status.blocks_counted), status.datasets, figure(repair.blocks_short, repair.current),
+             figure(repair.blocks_unreadable, repair.current));
   if (repair.copies_unrecorded > 0) {
     fmt::print("          holders have {} copies of blocks that are on no record: `dlvr recover` takes them back\n",
                repair.copies_unrecorded);
   }
-  const std::string work = repair.copies_to_make > 0 ? fmt::format("{} copies to make, about {:.0f} s left",
-                                                                   repair.copies_to_make, repair.seconds_left)
-                           : repair.blocks_short > 0 ? "waiting for holders to come back or to join"
-                                                     : "nothing to do";
-  fmt::print("repair    {} ({})\n", work, repair.director.empty() ? "no director" : "directed by " + repair.director);
+  fmt::print("repair    {} ({})\n", work_of(status),
+             repair.director.empty() ? "no director" : "directed by " + repair.director);
+  if (repair.copies_stuck > 0) {
+    fmt::print("          STUCK: no holder can take {} copies. Add one, or make room\n", repair.copies_stuck);
+  }
   fmt::print("regions   {} copies, {} wanted, {:.0f}% on top of the blocks' bytes\n", status.regions.copies,
              status.regions.wanted, 100 * status.regions.share_of_block_bytes);
 }
 
-void print_holders(std::vector<HolderStatus> holders, bool all) {
+void print_holders(std::vector<HolderStatus> holders, bool all, bool counted) {
   if (!all && holders.size() > kMaxHoldersShownUnasked) {
     std::erase_if(holders, [](const HolderStatus& holder) { return holder.state == "up" && !holder.draining; });
   }
@@ -133,7 +147,8 @@ void print_holders(std::vector<HolderStatus> holders, bool all) {
   for (const HolderStatus& holder : holders) {
     fmt::print("{:<12} {:<8} {:<14} {:>10.1f} {:>10.1f} {:>8} {:>9.2f} {:>9.1f}\n", holder.name, holder.group,
                holder.state + (holder.draining ? ", draining" : ""), holder.speed / 1e6, holder.usual_speed / 1e6,
-               holder.copies, holder.used_bytes / kGigabyte, holder.free_bytes / kGigabyte);
+               counted ? std::to_string(holder.copies) : "?", holder.used_bytes / kGigabyte,
+               holder.free_bytes / kGigabyte);
   }
 }
 
@@ -142,7 +157,7 @@ void show_status(const StatusOptions& options) {
   const Json answer = Client(access).call_json("GET", "/v1/status");
   if (options.json) return fmt::print("{}\n", dump(answer, 2));
   ClusterStatus status = nlohmann::json(answer);
-  const size_t retired = std::erase_if(status.holders, is_retired);
+  const size_t retired = status.blocks_counted ? std::erase_if(status.holders, is_retired) : 0;
   const auto count = [&](const char* state) { return std::ranges::count(status.holders, state, &HolderStatus::state); };
   print_catalog(status);
   print_gateways(status, access);
@@ -152,7 +167,7 @@ void show_status(const StatusOptions& options) {
   fmt::print("policy    {}\n", settings_in(status.policy));
   print_certificates(status.certificates_expire);
   print_datasets(status.datasets_by_name);
-  print_holders(status.holders, options.all);
+  print_holders(status.holders, options.all, status.blocks_counted);
 }
 
 const Command kStatus(Topic::operating, [](CLI::App& program) {

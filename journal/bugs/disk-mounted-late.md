@@ -1,0 +1,13 @@
+# A disk that is mounted after its holder starts loses acknowledged blocks
+
+**Found by** the tester of data losses, a model, in 0.2.0.
+
+**How it showed.** After a power cut, blocks that had been acknowledged since the mount were gone. Those from before it were hidden by it.
+
+**Cause.** The holder synced the folder that it had opened, but made files by path.
+
+**Fix.** Every call goes through the open folder. A sync fails once the path leads elsewhere, so nothing more is acknowledged. The holder then copies its packs into the new folder, and starts again there.
+
+**Cost.** One `stat` for each put. The hidden copies keep their space until an operator removes them.
+
+**Tests.** `test_failing_disks.py`: `test_blocks_saved_before_the_disks_were_mounted_move_onto_them`; `RealDiskTest.AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOverWhatItHas`.

@@ -1,0 +1,197 @@
+#include "gateway/repair/drain.h"
+
+#include <fmt/format.h>
+
+#include "common/base/hash.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/protocol/evidence.pb.h"
+#include "gateway/cluster/status.h"
+#include "gateway/repair/audit.h"
+#include "gateway/repair/homes.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWorkTime = 5s;
+constexpr Duration kCallTimeout = 30s;
+constexpr Duration kRestartTime = 10s;  // A holder that is down for less may only be restarting.
+
+const Roster::Member& draining_member(const Context& context, const std::string& name) {
+  const auto found = context.catalog.directory().holders.find(name);
+  if (found == context.catalog.directory().holders.end()) {
+    throw Fault(FaultKind::not_found, "no_such_holder", "no holder has that name");
+  }
+  if (!found->second.draining()) throw Fault(FaultKind::conflict, "not_draining", name + " is not draining");
+  return *context.roster.find(found->second.id());
+}
+
+// The catalog may have been read again since the last wait.
+const Replica& whole_replica(const Context& context) {
+  if (context.catalog.replica().unloaded().empty()) return context.catalog.replica();
+  throw Fault(FaultKind::unavailable, "catalog_changed", "the catalog has changed meanwhile");
+}
+
+Async<uint64_t> copies_on_record(Context& context, HolderId holder) {
+  const std::vector<BlockTable> block_tables = whole_replica(context).all_block_tables();
+  const auto count = [&] { return count_holdings(block_tables)[holder].copies; };
+  co_return co_await run_on(context.workers, count);
+}
+
+std::string obstacle(const Context& context) {
+  const record::Repair& repair = context.catalog.directory().repair;
+  if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
+  if (repair.copies_to_make() == 0 && repair.blocks_short() > 0) return "waiting for holders that are down";
+  return {};
+}
+
+// Its disk cannot be listed, so any block that is short of copies may have one there.
+Async<DrainProgress> check_absent(Context& context, const Roster::Member& member) {
+  const RepairStatus repair = co_await repair_status(context);
+  if (!member.has_failed_since(Clock::now() - kRestartTime) || !repair.current)
+    co_return DrainProgress{.remark = "it is down"};
+  if (repair.blocks_short > 0) {
+    co_return DrainProgress{
+        .remark =
+            fmt::format("it is down, and may have one of the {} blocks that are short of copies", repair.blocks_short)};
+  }
+  co_return DrainProgress{.done = true,
+                          .remark = "it is down, so its disk was not searched for blocks that are on no record"};
+}
+
+Async<wire::Inventory> list_disk(Context& context, HolderId holder) {
+  wire::TakeInventory request;
+  const wire::Inventory totals = co_await context.roster.take_inventory(holder, request);
+  for (const wire::TimestepDigest& digest : totals.digests()) *request.add_list() = digest.of();
+  co_return co_await context.roster.take_inventory(holder, request);
+}
+
+// The same one at each call, and in the leaver's group if possible.
+HolderId choose_heir(const Roster& roster, const Roster::Member& leaver, const TimestepKey& of, uint64_t bytes) {
+  const std::vector<Candidate> candidates = roster.candidates(bytes);
+  if (candidates.empty()) throw too_few_holders();
+  const auto rank = [&](const Candidate& holder) {
+    return std::pair(holder.group == leaver.group, scramble(seed_of(of, 0) + holder.id));
+  };
+  return std::ranges::max(candidates, {}, rank).id;
+}
+
+// Without it, `dlvr recover` could not name the dataset.
+Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId dataset) {
+  wire::ReadDatasetNote question;
+  question.set_id(dataset);
+  wire::KeepDatasetNotes notes;
+  try {
+    const auto note = co_await context.roster.call<wire::DatasetNote>(leaver, question, Lane::bulk, kCallTimeout);
+    *notes.add_notes() = note.message;
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found) throw;
+  }
+  co_await context.roster.call<wire::NotedDatasets>(heir, notes, Lane::bulk, kCallTimeout);
+}
+
+// Has another holder keep these copies of one timestep, off the record. Gives how many it still lacks.
+Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
+  if (copies.empty()) co_return 0;
+  Roster& roster = context.roster;
+  const TimestepKey of = copies.front().of;
+  wire::AskGeometry question;
+  question.set_dataset(of.dataset);
+  const auto answer = co_await roster.call<wire::Geometry>(leaver.id(), question, Lane::bulk, kCallTimeout);
+  const Geometry geometry = from_wire(answer.message);
+  const size_t batch_size = std::min(copies.size(), blocks_for_each_call(geometry));
+  const uint64_t batch_bytes = batch_size * block_bytes(geometry);
+  const HolderId heir = choose_heir(roster, leaver, of, batch_bytes);
+  if (!context.catalog.directory().find(of.dataset)) co_await hand_on_note(context, leaver.id(), heir, of.dataset);
+
+  wire::BlockSet all;
+  for (const BlockKey& key : copies) add_key(all, key);
+  const std::set<BlockId> lacking = co_await roster.lacking(heir, geometry, all);
+  std::erase_if(copies, [&](const BlockKey& key) { return !lacking.contains(key.block); });
+  size_t failed = 0;
+  while (!copies.empty() && Clock::now() < until) {
+    wire::FetchBlocks fetch;
+    *fetch.mutable_geometry() = answer.message;
+    fetch.set_grant(context.grant(of, wire::StorageGrant::READ));
+    wire::SourcedBlocks& wanted = *fetch.add_wanted();
+    *wanted.add_sources() = roster.source(leaver.id());
+    // One call cannot bring two contents of a block.
+    for (std::set<BlockId> taken;
+         !copies.empty() && taken.size() < batch_size && taken.insert(copies.back().block).second; copies.pop_back()) {
+      add_key(*wanted.mutable_blocks(), copies.back());
+    }
+    const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, transfer_time(batch_bytes));
+    failed += reply.message.blocks_size();
+  }
+  co_return failed + copies.size();
+}
+
+Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) {
+  const wire::Inventory inventory = co_await list_disk(context, member.id());
+  const Time until = Clock::now() + kWorkTime;
+  uint64_t short_of_homes = 0, unchecked = 0;
+  for (const wire::BlockSet& listed : inventory.listed()) {
+    const TimestepKey of = from_wire(listed.of());
+    if (context.catalog.directory().deleted.contains(of.dataset)) continue;
+    const BlockTable* known = whole_replica(context).find(of);
+    std::map<CopyStanding, std::vector<BlockKey>> sorted;
+    for (const BlockKey& key : from_wire(listed)) sorted[standing_of(known, member.id(), key)].push_back(key);
+    unchecked += sorted[CopyStanding::recorded].size();
+    if (known != nullptr) {
+      const BlockTable block_table = *known;
+      const std::vector<BlockKey> needed = co_await take_unconfirmed(context, block_table, sorted[CopyStanding::spare]);
+      const std::vector<BlockKey> unread =
+          co_await take_unread(context, block_table, sorted[CopyStanding::spare], until);
+      short_of_homes += needed.size();
+      unchecked += unread.size();
+    }
+    unchecked += co_await hand_on(context, member, sorted[CopyStanding::unsaved], until);
+  }
+  DrainProgress progress{.done = short_of_homes + unchecked == 0, .copies_left = short_of_homes + unchecked};
+  if (short_of_homes > 0) progress.remark = obstacle(context);
+  co_return progress;
+}
+
+}  // namespace
+
+void require_successors(const Context& context, const std::string& holder) {
+  std::set<int> groups_left;
+  bool is_in_use = false;
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.has_failed() || member.draining) continue;
+    is_in_use = is_in_use || member.link->name == holder;
+    if (member.link->name != holder) groups_left.insert(member.group);
+  }
+  if (is_in_use && groups_left.size() < kCopies) {
+    throw Fault(FaultKind::conflict, "too_few_groups",
+                "that would leave holders up in fewer than three groups: add or start a holder first");
+  }
+}
+
+Async<DrainProgress> check_drain(Context& context, std::string holder) {
+  co_await context.catalog.catch_up();
+  co_await context.catalog.load_all();
+  const Roster::Member& member = draining_member(context, holder);
+  DrainProgress progress;
+  progress.copies_left = co_await copies_on_record(context, member.id());
+  if (progress.copies_left == 0) {
+    // Whoever records a copy after this has seen that the holder is draining. See gateway/blocks/recording.h.
+    const std::vector holders{member.id()};
+    co_await raise_fence(context.catalog, holders);
+    progress.copies_left = co_await copies_on_record(context, member.id());
+  }
+  if (progress.copies_left > 0) {
+    progress.remark = obstacle(context);
+  } else if (member.has_failed()) {
+    progress = co_await check_absent(context, member);
+  } else {
+    progress = co_await check_disk(context, member);
+  }
+  co_await context.catalog.catch_up();
+  draining_member(context, holder);
+  co_return progress;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,16 @@
+// Whether a holder can be spared. The director moves its copies, and any gateway can check the result.
+#pragma once
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// Throws a conflict Fault if the holder is one without which those that are up would not span three groups.
+void require_successors(const Context& context, const std::string& holder);
+
+// Says `done` only on evidence: nothing is on record for the holder or can come on record, and each saved block on its
+// disk has just been read back by three others. It hands on the copies that are on no record, since the catalog may
+// have forgotten them. Each call does a few seconds of that work. Throws a Fault if it cannot know.
+Async<DrainProgress> check_drain(Context& context, std::string holder);
+
+}  // namespace dlvr

@@ -1,0 +1,84 @@
+#include "gateway/repair/homes.h"
+
+#include "common/net/parallel.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kHomesAtOnce = 64;
+constexpr uint64_t kBytesForEachCall = 32 << 20;
+
+using Blocks = std::set<BlockId>;
+// Gives those that the holder lacks.
+using Question = std::function<Async<Blocks>(HolderId, wire::BlockSet)>;
+
+Async<Blocks> ask_homes(const BlockTable& block_table, std::span<const BlockKey> copies, const Question& question) {
+  std::map<HolderId, wire::BlockSet> by_home;
+  for (const BlockKey& key : copies) {
+    for (const HolderId home : block_table.replicas()[key.block]) add_key(by_home[home], block_table.key_of(key.block));
+  }
+  const std::vector<std::pair<HolderId, wire::BlockSet>> homes(by_home.begin(), by_home.end());
+  Blocks lacking;
+  const std::function ask = [&](size_t i) -> Async<> {
+    Blocks answer = co_await question(homes[i].first, homes[i].second);
+    lacking.merge(answer);
+  };
+  co_await for_each_index(homes.size(), kHomesAtOnce, ask);
+  co_return lacking;
+}
+
+Async<Blocks> read_back(Roster& roster, HolderId home, Geometry geometry, wire::BlockSet blocks) {
+  wire::ReadBackBlocks request;
+  *request.mutable_confirm()->mutable_geometry() = to_wire(geometry);
+  *request.mutable_confirm()->mutable_blocks() = blocks;
+  const Duration timeout = transfer_time(blocks.blocks_size() * block_bytes(geometry));
+  try {
+    const auto reply = co_await roster.call<wire::Lacking>(home, std::move(request), Lane::bulk, timeout);
+    co_return Blocks(reply.message.blocks().begin(), reply.message.blocks().end());
+  } catch (const Fault&) {
+    co_return Blocks(blocks.blocks().begin(), blocks.blocks().end());
+  }
+}
+
+std::vector<BlockKey> take(std::vector<BlockKey>& copies, const Blocks& blocks) {
+  const auto tail =
+      std::ranges::stable_partition(copies, [&](const BlockKey& key) { return !blocks.contains(key.block); });
+  std::vector<BlockKey> taken(tail.begin(), tail.end());
+  copies.erase(tail.begin(), tail.end());
+  return taken;
+}
+
+}  // namespace
+
+size_t blocks_for_each_call(const Geometry& geometry) {
+  return std::max<size_t>(kBytesForEachCall / block_bytes(geometry), 1);
+}
+
+Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block_table, std::vector<BlockKey>& copies) {
+  const Question lists = [&](HolderId home, wire::BlockSet blocks) {
+    return context.roster.lacking(home, block_table.geometry(), std::move(blocks));
+  };
+  const Blocks lacking = co_await ask_homes(block_table, copies, lists);
+  co_return take(copies, lacking);
+}
+
+Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
+                                         Time until) {
+  const Question reads = [&](HolderId home, wire::BlockSet blocks) {
+    return read_back(context.roster, home, block_table.geometry(), std::move(blocks));
+  };
+  Blocks unread;
+  std::span<const BlockKey> rest = copies;
+  while (!rest.empty() && Clock::now() < until) {
+    const auto batch = rest.first(std::min(rest.size(), blocks_for_each_call(block_table.geometry())));
+    Blocks lacking = co_await ask_homes(block_table, batch, reads);
+    unread.merge(lacking);
+    rest = rest.subspan(batch.size());
+  }
+  for (const BlockKey& key : rest) unread.insert(key.block);
+  co_return take(copies, unread);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,20 @@
+// Asks the three homes of saved blocks for their copies, before a copy elsewhere is given up.
+#pragma once
+
+#include <vector>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// Takes out the copies whose saved block one of its homes does not list, and gives them. No disk is read.
+Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block_table, std::vector<BlockKey>& copies);
+
+// The same, but each home reads its copy and checks it. Also takes out those that it has not begun by `until`.
+Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
+                                         Time until);
+
+// How many blocks make a call that takes a few seconds at most.
+size_t blocks_for_each_call(const Geometry& geometry);
+
+}  // namespace dlvr

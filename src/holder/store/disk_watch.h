@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "common/node/node.h"
+#include "holder/store/store.h"
+
+namespace dlvr {
+
+// A store answers from memory, so this looks at its folder every second. While that has gone, cannot be read or hangs,
+// the holder accepts no connection. Gateways then take it for down, and repair around it. Its files are left alone.
+class DiskWatch {
+ public:
+  // `start_again` must start the holder afresh, and not return. It is called, on another thread, once the folder has
+  // been emptied or another has taken its place. That one then has all that the old one had.
+  DiskWatch(Node& node, Store& store, std::function<void()> start_again);
+
+  bool is_sound() const { return trouble().empty(); }
+
+ private:
+  std::string trouble() const;
+  void announce();
+  Async<> examine_forever();
+  Async<> time_calls_forever();
+
+  // These run on thread_, and give the trouble.
+  std::string examine();
+  std::string examine_files();
+  std::string take_up_folder(Whereabouts whereabouts);
+
+  Node& node_;
+  Store& store_;
+  const std::function<void()> start_again_;
+  std::string found_, announced_;
+  int turns_stuck_ = 0;
+
+  // Of thread_.
+  Time files_due_;
+  uint64_t failed_reads_ = 0;
+  std::optional<std::filesystem::file_time_type> last_change_;
+  asio::thread_pool thread_{1};
+};
+
+}  // namespace dlvr

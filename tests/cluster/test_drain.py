@@ -1,0 +1,111 @@
+"""Once `dlvr drain` has returned, the holder can be destroyed. If it cannot get there, it says why."""
+
+from __future__ import annotations
+
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+
+from harness import DLVR, Cluster, Node, StartCluster, wait_for
+from test_disks import files
+from uploads import Noise, copies_on, status_of
+
+
+def retire(cluster: Cluster, holder: Node) -> None:
+    cluster.run("drain", holder.id)
+    holder.wipe()
+
+
+def start_from(cluster: Cluster, backup: Path) -> None:
+    restarted = cluster.catalog + cluster.gateways
+    for node in restarted:
+        node.kill()
+    cluster.restore(backup)
+    for node in restarted:
+        node.restart()
+    cluster.wait_until_serving()
+
+
+def test_a_loader_with_an_old_plan_saves_nothing_on_a_drained_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--link-mbit", 40, "--set", "region_copies=0,0,0")
+    volume, leavers = cluster.dir / "volume.npy", cluster.holders[:3]
+    np.save(volume, np.random.default_rng(1).random((128,) * 3, dtype=np.float32))
+    command = DLVR, "ingest", "--dir", cluster.dir, "--dataset", "v", "--block", 32, "--wait", 0, volume
+    with subprocess.Popen(list(map(str, command))) as loader:
+        try:
+            wait_for(lambda: files(cluster.holders, ".blocks"), "the first copy", pause_s=0.002)
+            loader.send_signal(signal.SIGSTOP)
+            for holder in leavers:
+                cluster.run("drain", holder.id)
+        finally:
+            loader.send_signal(signal.SIGCONT)
+    assert loader.returncode == 0
+    assert [copies_on(cluster, holder) for holder in leavers] == [0, 0, 0]
+
+
+def test_copies_that_a_restored_catalog_has_elsewhere_are_moved_first(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=9)
+    noise = Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in noise.holders(0):
+        retire(cluster, holder)
+    heirs = noise.holders(0)
+    start_from(cluster, cluster.dir / "old.db")
+    for holder in heirs:
+        retire(cluster, holder)
+    noise.wait_until_whole()
+
+
+def test_blocks_that_a_restored_catalog_has_forgotten_can_still_be_recovered(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    known = Noise(cluster, side=1, name="known")
+    cluster.back_up(cluster.dir / "old.db")
+    forgotten = Noise(cluster, side=2, name="forgotten").put_all()
+    leavers = known.put_all().holders(0)
+    start_from(cluster, cluster.dir / "old.db")
+    for holder in leavers:
+        retire(cluster, holder)
+    assert cluster.run("recover", check=False).returncode in (0, 3)
+    known.wait_until_whole()
+    forgotten.wait_until_whole()
+
+
+def test_gives_no_answer_without_the_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    assert cluster.call("POST", "/v1/holders/h0/drain/check").status == 409
+    cluster.run("drain", "h0")
+    for member in cluster.catalog:
+        member.kill()
+    assert cluster.call("POST", "/v1/holders/h0/drain/check").status == 503
+
+
+def test_a_holder_that_is_down_is_no_successor(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    Noise(cluster).put_all()
+    cluster.node("h3").kill()
+    cluster.wait_until_serving()
+    wait_for(lambda: "1 down" in cluster.run("status").stdout, "the holder to be missed")
+    refused = cluster.run("drain", "h0", "--no-wait", check=False)
+    assert refused.returncode != 0 and "three groups" in refused.stderr
+    assert "it is down" in cluster.run("drain", "h3").stderr
+
+
+def test_a_drain_that_is_stuck_says_so(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    noise = Noise(cluster, side=1).put_all()
+    leaver = next(holder for holder in noise.holders(0) if holder.group == "g0")
+    heir = cluster.node("h3" if leaver.id == "h0" else "h0")
+    for holder in leaver, heir:
+        holder.kill()
+    wait_for(lambda: "2 down" in cluster.run("status").stdout, "the holders to be missed")
+    cluster.run("drain", leaver.id, "--no-wait")
+    leaver.restart()
+    wait_for(lambda: status_of(cluster)["repair"]["copies_stuck"] == 1, "the status to show it")
+    assert "STUCK" in cluster.run("status").stdout
+    progress = cluster.call("POST", f"/v1/holders/{leaver.id}/drain/check").json()
+    assert not progress["done"] and "add one" in progress["remark"]
+    heir.restart()
+    retire(cluster, leaver)
+    noise.wait_until_whole()
