@@ -356,6 +356,44 @@ def test_a_catalog_opens_after_all_its_folders_were_copied(cluster: Cluster) -> 
     wait_until_whole(cluster, {"before"})
 
 
+def test_copied_folders_open_though_the_newest_is_a_learners(cluster: Cluster) -> None:
+    """As when 0.2.0 is stopped for the upgrade while a member rejoins."""
+    *others, learner = cluster.catalog
+    put(others[0], "before")
+    seat = f"{voters(others[0])[learner.id]:x}"
+    learner.wipe()
+    wait_for(lambda: etcdctl(others[0], "member", "remove", seat) and learner.id not in voters(others[0]), "removal")
+    config, url = learner.config, f"https://127.0.0.1:{addresses_of(learner)[1][1]}"
+    add = "member", "add", learner.id, "--learner", f"--peer-urls={url}"
+    wait_for(lambda: etcdctl(others[0], *add) and url in etcdctl(others[0], "member", "list").stdout, "the seat")
+    for member in others:
+        first_answer(member)  # Each now knows of the seat.
+    keys = Path(config["keys_dir"])
+    files = {"trusted-ca-file": "catalog-ca.pem", "cert-file": "catalog.pem", "key-file": "catalog.key"}
+    command = [
+        *("etcd", f"--name={learner.id}", f"--data-dir={learner.dir}/etcd", "--initial-cluster-state=existing"),
+        "--initial-cluster=" + ",".join(config["catalog"]["peers"]).replace("=", "=https://"),
+        *(f"--{flag}-peer-urls={url}" for flag in ("listen", "initial-advertise")),
+        *(f"--{flag}-client-urls=https://{config['listen']}" for flag in ("listen", "advertise")),
+        *(f"--{side}{flag}={keys / file}" for side in ("", "peer-") for flag, file in files.items()),
+    ]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
+        try:
+            for node in cluster.gateways:
+                node.kill()
+            put(others[0], "last")
+            wait_for(lambda: etcdctl(learner, "get", "--consistency=s", "test/last").stdout, "it to catch up")
+        finally:
+            for member in others:
+                member.kill()
+            etcd.kill()
+    for member in others:
+        (member.dir / "etcd/stamp").unlink()
+    for member in cluster.catalog:
+        member.restart()
+    wait_until_whole(cluster, {"before", "last"})
+
+
 def test_only_five_empty_members_found_a_new_catalog(cluster: Cluster) -> None:
     def identity() -> int:
         return int(json.loads(etcdctl(last, "get", "x", "--write-out=json").stdout)["header"]["cluster_id"])

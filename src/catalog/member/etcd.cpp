@@ -128,6 +128,19 @@ Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {
   }
 }
 
+Async<bool> denies_its_vote(const NodeConfig& config, EtcdMember member) {
+  try {
+    const std::string answer = co_await ask(config, member.peer_address, "/members", nullptr);
+    const nlohmann::json seats = nlohmann::json::parse(answer, nullptr, false);
+    const auto is_its_vote = [&](const nlohmann::json& seat) {
+      return seat.at("peerURLs").at(0) == member.peer_url() && !seat.value("isLearner", false);
+    };
+    co_return !seats.is_discarded() && std::none_of(seats.begin(), seats.end(), is_its_vote);
+  } catch (const Fault&) {
+    co_return false;
+  }
+}
+
 Async<bool> is_listening(std::string address) {
   asio::ip::tcp::socket socket(co_await asio::this_coro::executor);
   using namespace asio::experimental::awaitable_operators;

@@ -12,6 +12,7 @@
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
 #include "common/base/fault.h"
+#include "common/base/text_file.h"
 #include "common/net/resolve.h"
 #include "common/node/process.h"
 
@@ -50,26 +51,31 @@ void wait_for_own_ports(const NodeConfig& config) {
 // Tries etcd as a child. It stops by itself if its files are damaged, if they contradict the leader's log, or if the
 // others have removed it. Beside a quorum the try lasts until it has caught up, however long that takes. Otherwise it
 // only opens its files, since it would be elected and then stopped.
-bool etcd_runs_on_disk(const NodeConfig& config, bool beside_quorum) {
+bool etcd_runs_on_disk(const NodeConfig& config, const std::optional<ServingMember>& quorum) {
   const EtcdMember own = own_member(config);
   for (int attempt = 0; attempt < kTriesOfADisk; ++attempt) {
     wait_for_own_ports(config);
     for (Child etcd(etcd_command(config, etcd_dir(config), configured_members(config))); etcd.is_running();) {
-      if (wait_for(beside_quorum ? has_quorum(config, own.client_address) : has_opened(config, own.peer_address))) {
+      if (wait_for(quorum ? has_quorum(config, own.client_address) : has_opened(config, own.peer_address))) {
         return true;
       }
+      if (quorum) promote_if_learner(config, quorum->client_address);
       std::this_thread::sleep_for(kPause);
     }
   }
   return false;
 }
 
-// Gives a token if the member is to found a catalog.
-std::string make_disk_fit_to_vote(const NodeConfig& config) {
+struct Start {
+  std::string founding_token;
+  bool needs_aftercare = false;
+};
+
+Start make_disk_fit_to_vote(const NodeConfig& config) {
   wait_for_own_ports(config);
   for (MemberDisk disk = inspect_disk(etcd_dir(config));;) {
     const auto [quorum, is_unsure] = wait_for_quorum_or_turn(config, disk);
-    if (disk.kind == MemberDisk::founding) return disk.token;  // Even if it is late: it has never voted.
+    if (disk.kind == MemberDisk::founding) return {disk.token};  // Even if it is late: it has never voted.
     if (disk.kind == MemberDisk::restored && !quorum) {
       unpack_snapshot(config, disk.token);
       disk = inspect_disk(etcd_dir(config));
@@ -78,7 +84,13 @@ std::string make_disk_fit_to_vote(const NodeConfig& config) {
     if (quorum && disk.cluster != 0 && disk.cluster != quorum->cluster) {
       spdlog::warn("the others have another catalog than this member's disk, as after a restore");
     } else if (disk.kind == MemberDisk::intact) {
-      if (etcd_runs_on_disk(config, quorum.has_value())) return "";
+      if (is_unsure) {
+        write_private_text(unsure_mark(config), "");
+        sync_folder(etcd_dir(config));
+      }
+      if (etcd_runs_on_disk(config, quorum)) {
+        return {.needs_aftercare = !quorum || std::filesystem::exists(unsure_mark(config))};
+      }
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};
       continue;
@@ -87,7 +99,7 @@ std::string make_disk_fit_to_vote(const NodeConfig& config) {
     try {
       spdlog::info("this member has no intact disk, so it joins afresh");
       rejoin_afresh(config, quorum->client_address);
-      return "";
+      return {};
     } catch (const Fault& fault) {
       spdlog::warn("joining failed, and will be tried again: {}", fault.what());
       if (!std::filesystem::exists(etcd_dir(config))) disk = {MemberDisk::empty};
@@ -98,12 +110,14 @@ std::string make_disk_fit_to_vote(const NodeConfig& config) {
 
 }  // namespace
 
-void run_catalog_member(const NodeConfig& config) {
+void run_catalog_member(const NodeConfig& config, const CommandLine& aftercare) {
   become_node(config);
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
-  const std::string token = make_disk_fit_to_vote(config);
+  const Start start = make_disk_fit_to_vote(config);
+  std::optional<Child> carer;  // It lasts through the exec, and no longer than etcd.
+  if (start.needs_aftercare) carer.emplace(aftercare);
   spdlog::info("starting etcd");
-  replace_process(etcd_command(config, etcd_dir(config), configured_members(config), token));
+  replace_process(etcd_command(config, etcd_dir(config), configured_members(config), start.founding_token));
 }
 
 void trust_catalog_disk(const NodeConfig& config) {

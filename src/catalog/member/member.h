@@ -1,12 +1,14 @@
 // A catalog member's life outside etcd: starting safely.
 #pragma once
 
+#include "common/node/child.h"
 #include "common/node/config.h"
 
 namespace dlvr {
 
 // Makes sure that the member's disk is fit to vote with (catalog/member/start_rule.h), and then becomes etcd.
-[[noreturn]] void run_catalog_member(const NodeConfig& config);
+// `aftercare` is the command that runs care_for_started_member().
+[[noreturn]] void run_catalog_member(const NodeConfig& config, const CommandLine& aftercare);
 
 // Takes the operator's word that a copied disk has all that the member had when it last ran.
 void trust_catalog_disk(const NodeConfig& config);

@@ -48,6 +48,16 @@ class Rejoin {
     sync_folder(etcd_dir(config_));
   }
 
+  bool promote_if_learner() const {
+    try {
+      const std::optional<Seat> own = own_seat(seats());
+      if (own && own->learner) member("promote", {{"ID", own->id}});
+      return true;
+    } catch (const Fault&) {
+      return false;
+    }
+  }
+
  private:
   json member(const std::string& verb, json request = json::object()) const {
     return wait_for(call_member(config_, address_, "/v3/cluster/member/" + verb, std::move(request)));
@@ -131,6 +141,10 @@ class Rejoin {
 
 void rejoin_afresh(const NodeConfig& config, const std::string& client_address) {
   Rejoin(config, client_address).run();
+}
+
+bool promote_if_learner(const NodeConfig& config, const std::string& client_address) {
+  return Rejoin(config, client_address).promote_if_learner();
 }
 
 }  // namespace dlvr

@@ -11,4 +11,7 @@ namespace dlvr {
 // again.
 void rejoin_afresh(const NodeConfig& config, const std::string& client_address);
 
+// A disk of 0.2.0 may be a learner's. Gives whether the member now is none.
+bool promote_if_learner(const NodeConfig& config, const std::string& client_address);
+
 }  // namespace dlvr

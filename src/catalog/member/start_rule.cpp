@@ -76,7 +76,8 @@ StartStep next_start_step(const std::string& name, const MemberDisk& disk, const
   const bool is_intact = disk.kind == MemberDisk::intact;
   if (is_intact && head_start_is_over(disk, others, waited)) return StartStep::start;
   const auto is_ahead = [&](const MemberState& other) {
-    return other.disk && !is_foreign(other, disk) && rank(other.name, *other.disk) > rank(name, disk);
+    return other.disk && !is_foreign(other, disk) && other.without_vote < kLongestReplay &&
+           rank(other.name, *other.disk) > rank(name, disk);
   };
   const bool is_settled = std::ranges::all_of(
       others, [&](const MemberState& other) { return other.disk || (is_intact && other.silent >= kHeadStart); });

@@ -50,6 +50,7 @@ struct MemberState {
   LogEnd intact_log;               // If it last told of an intact disk. It stays while the member runs or is silent.
   Duration since_starting{};       // How long ago it was last seen to wait its turn, or to open its files.
   MemberDisk told;                 // What it last told of its disk. That too stays.
+  Duration without_vote{};         // For how long its etcd has been saying that it is no voter.
 };
 
 constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
@@ -67,6 +68,9 @@ enum class StartStep {
 constexpr Duration kHeadStart = std::chrono::seconds(10);
 // A member that is slow to open its files looks just like one that has stalled for good.
 constexpr Duration kLongestHeadStart = std::chrono::minutes(2);
+
+// A member that runs as a learner takes none of the majority's places, once it has said so for this long.
+constexpr Duration kLongestReplay = std::chrono::seconds(5);
 
 // Whether enough members answer that could be of this disk's catalog.
 bool could_make_majority(const MemberDisk& disk, const std::vector<MemberState>& others);

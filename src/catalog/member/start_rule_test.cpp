@@ -86,6 +86,15 @@ TEST(StartRule, LogsOfAnotherCatalogDoNotCount) {
   EXPECT_EQ(next_start_step("0", restored, others, {}), StartStep::start);
 }
 
+TEST(StartRule, ALearnerTakesNoneOfTheMajoritysPlaces) {
+  const MemberDisk copy{MemberDisk::copy, {2, 10}};
+  std::vector<MemberState> others(3, {.name = "9", .disk = MemberDisk{MemberDisk::running}});
+  others.push_back(answering("0", copy));
+  EXPECT_EQ(next_start_step("1", copy, others, 1000h), StartStep::wait);
+  others[0].without_vote = kLongestReplay;
+  EXPECT_EQ(next_start_step("1", copy, others, {}), StartStep::start);
+}
+
 TEST(StartRule, NoMemberStartsWithoutAPossibleMajority) { EXPECT_EQ(steps("AB---", 1000h), "....."); }
 
 TEST(StartRule, RestoredMembersAgreeOnOneToken) {

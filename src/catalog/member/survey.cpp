@@ -18,6 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPause = 50ms;
+constexpr Duration kVotePause = 500ms;
 constexpr Duration kReportEvery = 10s;
 
 std::string describe(const std::optional<MemberDisk>& disk) {
@@ -53,7 +54,9 @@ class Survey {
       if (member.name == config.name) continue;
       others_.push_back({member.name});
       is_unopened_.push_back(true);
+      denies_vote_.push_back(false);
       spawn(endpoint.loop(), keep_asking(member, others_.size() - 1));
+      spawn(endpoint.loop(), keep_asking_for_vote(member, others_.size() - 1));
     }
   }
 
@@ -101,6 +104,7 @@ class Survey {
       MemberState& other = others_[i];
       const bool is_starting = other.disk && is_unopened_[i];
       other.silent = other.disk ? Duration{} : other.silent + time;
+      other.without_vote = denies_vote_[i] ? other.without_vote + time : Duration{};
       other.since_starting = is_starting ? Duration{} : other.since_starting + time;
     }
   }
@@ -159,11 +163,21 @@ class Survey {
     }
   }
 
+  Async<> keep_asking_for_vote(EtcdMember member, size_t index) {
+    for (;; co_await sleep_for(kVotePause)) {
+      bool denies = false;
+      const std::optional<MemberDisk>& disk = others_[index].disk;
+      if (disk && disk->kind == MemberDisk::running) denies = co_await denies_its_vote(config_, member);
+      denies_vote_[index] = denies;
+    }
+  }
+
   const NodeConfig& config_;
   Endpoint& endpoint_;
   MemberDisk& disk_;
   std::vector<MemberState> others_;
   std::vector<bool> is_unopened_;  // For each of the others: its etcd has not been seen to open its files.
+  std::vector<bool> denies_vote_;
   Duration waited_{};
   std::optional<ServingMember> quorum_;
 };

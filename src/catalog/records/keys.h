@@ -27,6 +27,7 @@ inline const std::string kGateways = kDirectory + "gateway/";    // + name: its 
 inline const std::string kRevocations = kDirectory + "recall/";  // + "SUBJECT/ID": record::Revocation
 inline const std::string kDamaged = kDirectory + "damaged/";     // + a member's address: its id in etcd, in decimal
 inline const std::string kRecovered = kDirectory + "recovered";  // Empty. Touching it has every holder audited.
+inline const std::string kUnsure = kDirectory + "unsure";        // Empty. A write may have been outvoted: recover.
 inline const std::string kFence = kDirectory + "fence";          // record::Fence
 inline const std::string kDirector = kDirectory + "director";    // A gateway's name, under a lease.
 inline const std::string kRepair = kDirectory + "repair";        // record::Repair

@@ -1,6 +1,7 @@
 // dlvr catalog, backup and restore.
 #include <memory>
 
+#include "catalog/member/aftercare.h"
 #include "catalog/member/backup.h"
 #include "catalog/member/member.h"
 #include "tools/cli/command.h"
@@ -10,7 +11,7 @@ namespace {
 
 struct Options {
   std::filesystem::path config, snapshot;
-  bool trust_disk = false;
+  bool trust_disk = false, aftercare = false;
 };
 
 void add_commands(CLI::App& program) {
@@ -21,9 +22,12 @@ void add_commands(CLI::App& program) {
   catalog.add_flag("--trust-disk", options->trust_disk,
                    "Mark a copied data folder as all that the member had when it last ran, and exit");
   catalog.add_flag("--new")->group("");  // It has no effect: empty members found a catalog by themselves.
+  catalog.add_flag("--aftercare", options->aftercare)->group("");
   catalog.callback([options] {
     const NodeConfig config = NodeConfig::load(options->config, Role::catalog);
-    options->trust_disk ? trust_catalog_disk(config) : run_catalog_member(config);
+    if (options->aftercare) return care_for_started_member(config);
+    if (options->trust_disk) return trust_catalog_disk(config);
+    run_catalog_member(config, {"/proc/self/exe", "catalog", "--aftercare", "--config", options->config});
   });
 
   CLI::App& backup = *program.add_subcommand("backup", "Save a snapshot of the catalog");

@@ -1,0 +1,46 @@
+#include "catalog/member/aftercare.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "catalog/member/disk.h"
+#include "catalog/member/etcd.h"
+#include "catalog/member/rejoin.h"
+#include "catalog/records/checksum.h"
+#include "catalog/records/etcd_json.h"
+#include "catalog/records/keys.h"
+#include "common/base/fault.h"
+#include "common/base/secret.h"
+
+namespace dlvr {
+namespace {
+
+constexpr Duration kPause = std::chrono::milliseconds(100);
+
+void ask_for_recovery(const NodeConfig& config, const std::string& address) {
+  Txn txn{.puts = {{keys::kUnsure}, {keys::kBeacon, fmt::format("{:016x}", random_id())}}};
+  for (Txn::Put& put : txn.puts) append_checksum(put.key, put.value);
+  wait_for(call_member(config, address, "/v3/kv/txn", nlohmann::json::parse(etcd_json::txn_request(txn))));
+}
+
+}  // namespace
+
+void care_for_started_member(const NodeConfig& config) {
+  std::vector<std::string> addresses = config.catalog.endpoints;
+  std::ranges::iter_swap(addresses.begin(), std::ranges::find(addresses, own_member(config).client_address));
+  for (size_t turn = 0;; ++turn) {
+    std::this_thread::sleep_for(kPause);
+    const std::string& address = addresses[turn % addresses.size()];
+    try {
+      if (!wait_for(has_quorum(config, address))) continue;
+      if (std::filesystem::exists(unsure_mark(config))) ask_for_recovery(config, address);
+      std::filesystem::remove(unsure_mark(config));
+      if (promote_if_learner(config, address)) return;
+    } catch (const Fault&) {
+      continue;
+    }
+  }
+}
+
+}  // namespace dlvr

@@ -1,0 +1,12 @@
+// What is left to do for a member that has become etcd while there was no quorum.
+#pragma once
+
+#include "common/node/config.h"
+
+namespace dlvr {
+
+// Waits for a quorum. Then has the member promoted if it is a learner, and asks the gateways for a recovery if its
+// start was unsure (catalog/member/disk.h). It runs in a process of its own, beside etcd.
+void care_for_started_member(const NodeConfig& config);
+
+}  // namespace dlvr
