@@ -118,6 +118,17 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
   return found;
 }
 
+bool Assigner::is_fragile(const Piece& piece) const {
+  const std::vector<Drawer> drawers = candidates(piece, kCoarsest);
+  const auto is_left_out = [&](HolderId home) {
+    return may_draw(home) && std::ranges::count(drawers, home, &Drawer::holder) == 0;
+  };
+  return drawers.size() < kCopies &&
+         std::ranges::any_of(
+             ranked_view_.entries(piece),
+             [&](const RankedView::Entry& entry) { return std::ranges::any_of(replicas(entry), is_left_out); });
+}
+
 bool Assigner::is_lost(const Piece& piece) const {
   const auto has_any = [this](const auto& holders) {
     return std::ranges::any_of(holders, [this](HolderId holder) { return may_draw(holder); });

@@ -76,6 +76,8 @@ class Assigner {
 
   // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
   std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
+  // Whether two stalled holders could leave it with no picture, though its parts would have others.
+  bool is_fragile(const Piece& piece) const;
   // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.
   bool is_lost(const Piece& piece) const;
   const Replicas& replicas(const RankedView::Entry& entry) const;

@@ -60,7 +60,7 @@ TEST_F(ColdBricksTest, AReadIsBookedOnceUntilAReportSaysThatItIsNotComing) {
 
 TEST_F(ColdBricksTest, ALargeRegionIsDrawnWholeOnlyIfItIsWarm) {
   const RankedView ranked_view = test_ranked_view(timestep);
-  fleet.add_region(timestep.facts->region(2, 0), 4);
+  for (const HolderId holder : {3, 4, 5}) fleet.add_region(timestep.facts->region(2, 0), holder);
   EXPECT_GT(cover_all(ranked_view, 2).assignments.size(), 1);
   report(4, {.warm = {tag({0, 0, 0}, 2, 2)}});
   EXPECT_EQ(cover_all(ranked_view, 2).assignments.size(), 1);

@@ -40,13 +40,14 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
     const PieceEstimate& estimate = assignment.estimate;
     Sharing& sharing = assignment.sharing;
     const std::vector<Drawer> candidates = assigner.candidates(estimate.piece, estimate.finest);
-    if (!candidates.empty())
+    const bool is_fragile = !candidates.empty() && candidates.size() < kCopies && assigner.is_fragile(estimate.piece);
+    if (!candidates.empty() && !is_fragile)
       sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
     assignment.risky = sharing.finish > terms.target;
     // A floor that can wait has long pieces. Its first is short, so that admission sees some of its answers.
     const bool is_sample = cuts.is_floor() && terms.priority == Priority::background && plan.assignments.empty();
     if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
-        is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s) &&
+        (is_fragile || is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s)) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
       for (const Piece& part : assigner.ranked_view().split(estimate.piece))
         waiting.push(assigner.estimate(part, cuts));

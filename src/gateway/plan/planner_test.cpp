@@ -110,7 +110,7 @@ TEST_F(PlannerTest, ACoverIsAPartitionOnHoldersThatHaveTheData) {
 TEST_F(PlannerTest, ARegionMakesFewerPartialImages) {
   const RankedView ranked_view = test_ranked_view(timestep);
   const size_t without = cover_all(ranked_view, {}).assignments.size();
-  fleet.add_region(region_around({0, 0, 0}, kCoarsest), 4);
+  for (const HolderId holder : {3, 4, 5}) fleet.add_region(region_around({0, 0, 0}, kCoarsest), holder);
   EXPECT_LT(cover_all(ranked_view, {}).assignments.size(), without);
 }
 

@@ -199,7 +199,7 @@ TEST_F(HolderFaults, AnIdleFleetWithNoFaultGivesItsFloorRatherThanHolesThatCanno
   ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
   // The floor is one region, so the finer pass's pieces inherit nothing from it.
   add_test_holders(scheduler.fleet(), 1e9);
-  scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), 8);
+  for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
   request(1);
   run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
   const auto declines = [](const SentTask& task) { return task.holder <= 2 || task.finest() > 0; };
@@ -225,6 +225,14 @@ TEST_F(HolderFaults, ARegionStandsInForThreeDeadHolders) {
   for (Rank rank = 0; rank < manifest.ids.size(); ++rank) {
     EXPECT_EQ(manifest.levels[rank], is_home(0, manifest.ids[rank]) ? 2 : 0);
   }
+}
+
+TEST_F(HolderFaults, TwoStalledHoldersMakeNoHolesThoughTheyAloneHaveARegion) {
+  for (const HolderId holder : {0, 3}) scheduler.fleet().add_region(timestep.facts->region(3, 0), holder);
+  request(1);
+  run_to_end(only_draw([](const SentTask& task) { return task.holder != 0 && task.holder != 3; }));
+  EXPECT_THAT(kinds_for(1), testing::ElementsAre(Received::preview, Received::final));
+  for (const Received& received : delivered) EXPECT_THAT(received.manifest.levels, Each(Ne(kMissing)));
 }
 
 TEST_F(HolderFaults, AHolderThatHasLostARegionStillDrawsItsOwnBlocks) {

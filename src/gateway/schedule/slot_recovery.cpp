@@ -85,13 +85,14 @@ void SlotRecovery::review(SlotId id, Time now) {
   ++slot.tries;
   slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);
 
-  if (dispatcher_.candidates(planned).empty()) {
-    if (drawing.estimate.piece.size() > 1 && !dispatcher_.assigner().is_lost(drawing.estimate.piece)) {
-      for (const SlotId part : passes_.split(id)) review(part, now);
-      return;
-    }
-    dispatcher_.blame_replicas(planned, now);
+  const Piece& piece = drawing.estimate.piece;
+  const bool has_nobody = dispatcher_.candidates(planned).empty();
+  if (has_nobody ? piece.size() > 1 && !dispatcher_.assigner().is_lost(piece)
+                 : drawing.tasks.empty() && dispatcher_.assigner().is_fragile(piece)) {
+    for (const SlotId part : passes_.split(id)) review(part, now);
+    return;
   }
+  if (has_nobody) dispatcher_.blame_replicas(planned, now);
   recover(id, now);
   if (!can_improve(id)) passes_.close(id);
 }
