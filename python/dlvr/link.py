@@ -10,7 +10,6 @@ from .frame import Json
 from .gateways import LONGEST_ROUND_TRIP_S, Gateways, Timing, patience_for
 
 _SLOWEST_BYTES_PER_S = 0.95 * 5e6 / 8
-_WIDE_BYTES_PER_S = 1e9 / 8
 _SMALL_PIXELS = 160 * 160  # Such a picture crosses the slowest link within the grace.
 _FILLER_BYTES = (96 << 10, 288 << 10, 864 << 10)
 _UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
@@ -36,6 +35,7 @@ class LinkGauge:
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
         self._link: tuple[float, float] | None = None  # Bytes a second, and the round trip.
+        self._measured_bytes = 0  # A smaller body may fit into the burst that a shaper allows.
 
     def headers(self) -> dict[str, str]:
         if not (link := self._link):
@@ -66,7 +66,7 @@ class LinkGauge:
     def note_frame(self, size: int, timing: Timing) -> None:
         if (link := self._link) and size >= _FILLER_BYTES[0]:
             rate = _rate_of(size, timing)
-            if rate > link[0] or _has_timed_the_link(timing, link[1]):
+            if (rate > link[0] and size >= self._measured_bytes) or _has_timed_the_link(timing, link[1]):
                 self._link = rate, link[1]
 
     def forget(self) -> None:
@@ -75,10 +75,21 @@ class LinkGauge:
 
     def _measure(self, url: str, patience_s: float) -> None:
         rate, round_trip_s = _SLOWEST_BYTES_PER_S, math.inf
+
+        def fetch(size: int) -> Timing:
+            nonlocal round_trip_s
+            timeout_s = patience_s + (0 if math.isinf(round_trip_s) else _SLOW_START_ROUND_TRIPS * round_trip_s)
+            self._gateways.exchange(url, "GET", f"/v1/filler/{size}", timeout_s=timeout_s, timing=(timing := Timing()))
+            round_trip_s = min(round_trip_s, timing.header_s)
+            return timing
+
         for size in _FILLER_BYTES:
-            timing = Timing()
-            self._gateways.exchange(url, "GET", f"/v1/filler/{size}", timeout_s=patience_s, timing=timing)
-            rate, round_trip_s = max(rate, _rate_of(size, timing)), min(round_trip_s, timing.header_s)
-            if _has_timed_the_link(timing, round_trip_s) or rate > _WIDE_BYTES_PER_S:
-                break
-        self._link = rate, round_trip_s
+            timing = fetch(size)
+            if not _has_timed_the_link(timing, round_trip_s):
+                rate = max(rate, _rate_of(size, timing))
+                continue
+            # Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
+            again = _rate_of(size, fetch(size)) if _rate_of(size, timing) < rate / 2 and size > _FILLER_BYTES[0] else 0
+            rate = max(_SLOWEST_BYTES_PER_S, _rate_of(size, timing), again)
+            break
+        self._link, self._measured_bytes = (rate, round_trip_s), size

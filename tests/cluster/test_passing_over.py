@@ -5,6 +5,7 @@ import http.server
 import json
 import subprocess
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -61,13 +62,16 @@ def answering(*answers):
 
 @pytest.fixture(params=["command", "python"])
 def render(request, tmp_path):
-    def by_command(*urls):
+    def by_command(*urls, request=REQUEST):
         command = [DLVR, "render", "--url", ",".join(urls), "-o", tmp_path / "frame.png", "-"]
-        done = subprocess.run(command, input=json.dumps(REQUEST), env={"DLVR_TOKEN": "t"}, text=True, check=False)
+        done = subprocess.run(command, input=json.dumps(request), env={"DLVR_TOKEN": "t"}, text=True, check=False)
         assert done.returncode == 0
         return 200, (tmp_path / "frame.png").read_bytes()
 
-    return by_command if request.param == "command" else lambda *urls: (200, dlvr.Client(urls, "t").render(REQUEST).png)
+    def by_python(*urls, request=REQUEST):
+        return 200, dlvr.Client(urls, "t").render(request).png
+
+    return by_command if request.param == "command" else by_python
 
 
 def test_a_gateway_that_has_restarted_is_asked_again(render, stand_in, frame):
@@ -95,9 +99,58 @@ def test_a_second_gateways_refusal_does_not_beat_the_first_ones_frame(render, st
     assert render(stand_in(far), stand_in(near)) == frame
 
 
+def stated_mbit(render, frame, seconds_for):
+    """What a client says of its link with a large frame's request, if a filler takes `seconds_for(its size)`."""
+    stated = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def respond(self, body, seconds=0):
+            self.send_response_only(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            time.sleep(seconds)
+            self.wfile.write(body)
+
+        def do_GET(self):
+            size = self.path.partition("/v1/filler/")[2]
+            if size == "0":
+                time.sleep(seconds_for(0))
+            self.respond(bytes(int(size)), seconds_for(int(size)) * (size != "0")) if size else self.respond(b"[]")
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            stated.append(float(self.headers.get("Dlvr-Link-Mbit", "nan")))
+            self.respond(frame[1])
+
+    with serving(lambda near: Handler(near, ("", 0), None)) as address:
+        render(f"http://{address}", request={"dataset": "nova", "limit_ms": 10_000})
+    return stated[0]
+
+
+def test_a_shapers_burst_is_not_taken_for_the_link(render, frame):
+    assert stated_mbit(render, frame, lambda size: 0 if size < 128 << 10 else size / 500e3) < 30
+
+
+@pytest.mark.parametrize("render", ["command"], indirect=True)
+def test_a_distant_link_is_measured(render, frame):
+    """Slow start makes its first filler take longer than a fifth of the limit."""
+    assert stated_mbit(render, frame, lambda size: 2.4 if size else 0.6) < 30
+
+
 def test_python_never_gives_the_frame_of_another_request(stand_in, frame):
     with pytest.raises(dlvr.DlvrError, match="another request"):
         dlvr.Client(stand_in(answering(frame)), "t").render(REQUEST, timestep=1)
+
+
+def test_reading_leaves_a_stalled_gateway_long_before_its_timeout(cluster, stand_in, tmp_path):
+    is_over = threading.Event()
+    urls = stand_in(lambda *call: is_over.wait(300) and HANG_UP), cluster.gateways[0].url
+    command = [DLVR, "read", "--url", ",".join(urls), "--dataset", "nova", "-o", tmp_path / "a.npy"]
+    try:
+        subprocess.run(command, env={"DLVR_TOKEN": cluster.token}, check=True, timeout=29)
+    finally:
+        is_over.set()
+    np.testing.assert_array_equal(np.load(tmp_path / "a.npy"), read_back(cluster, "nova"))
 
 
 def test_ingest_needs_only_one_url(cluster, stand_in, tmp_path):

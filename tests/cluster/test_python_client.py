@@ -21,7 +21,7 @@ from astropy.io import fits
 from PIL import Image
 
 import dlvr
-from harness import Cluster, StartCluster
+from harness import Cluster, StartCluster, wait_for
 from read_back import noise, read_back, saved_blocks
 
 ROOT = Path(__file__).parents[2]
@@ -132,6 +132,11 @@ def test_a_stream_takes_the_route_of_other_calls(cluster: Cluster, monkeypatch: 
             assert list(client.progressive("nova", **UNHURRIED))[-1].final
 
 
+def seconds_on_own_clock() -> float:
+    """It stands still while this thread is ready to run and has no core, which no client can help."""
+    return time.monotonic() - int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+
+
 @pytest.mark.parametrize("streamed", [False, True])
 def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> None:
     cluster = with_nova(start_cluster(gateways=3))
@@ -144,16 +149,17 @@ def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> 
         return list(stream.render("nova", **options))[-1] if streamed else client.render("nova", **options)
 
     assert render(20_000).final
+    wait_for(lambda: len(client._gateways.urls) == 3, "the list of gateways, which is asked for beside the frame")
     for gateway in first, others[0]:
         gateway.pause()
     threading.Timer(0.2, first.kill).start()
     assert render(20_000).request["limit_ms"] < 20_000
 
     others[1].pause()
-    asked = time.monotonic()
+    asked = seconds_on_own_clock()
     with pytest.raises(dlvr.Late):
         render(1000)
-    assert time.monotonic() - asked <= 1.2
+    assert seconds_on_own_clock() - asked <= 1.2
     for gateway in others:
         gateway.resume()
     assert render(20_000).final

@@ -26,10 +26,13 @@ GatewayConnection& Client::connection(size_t gateway) {
 
 HttpAnswer Client::call(const HttpCall& call, Duration timeout) {
   for (size_t tries = 1;; ++tries) {
+    std::optional<Relief> relief;
+    if (tries < access_.gateways.size()) relief.emplace(access_, current_);
+    const std::stop_token relieved = relief ? relief->token() : std::stop_token();
     try {
-      return connection(current_).call(call, Clock::now() + timeout);
+      return connection(current_).call(call, Clock::now() + timeout, relieved);
     } catch (const Fault& fault) {
-      current_ = (current_ + 1) % access_.gateways.size();
+      current_ = relief && relieved.stop_requested() ? relief->gateway() : (current_ + 1) % access_.gateways.size();
       if (fault.kind != FaultKind::unavailable || tries == access_.gateways.size()) throw;
     }
   }

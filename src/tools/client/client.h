@@ -17,8 +17,9 @@ class Client {
   // Starts with gateway number `first_gateway`, modulo their count.
   explicit Client(Access access, size_t first_gateway = 0);
 
-  // Tries each gateway in turn, for up to `timeout` each, until one answers, so the call must be safe to repeat.
-  // Returns a refusal as it came. Throws an unavailable Fault, "no_answer", if no gateway answers.
+  // Tries each gateway in turn, for up to `timeout` each, until one answers, so the call must be safe to repeat. One
+  // that is stalled is left within seconds. Returns a refusal as it came. Throws an unavailable Fault, "no_answer", if
+  // no gateway answers.
   HttpAnswer call(const HttpCall& call, Duration timeout = kUsualTimeout);
 
   // As call(), with JSON each way (null for no body). Throws a refusal as its Fault.

@@ -113,7 +113,7 @@ HttpAnswer GatewayConnection::call(const HttpCall& call, Time deadline, const st
 
 HttpAnswer GatewayConnection::call(const HttpCall& call, Patience patience, const std::stop_token& stop) {
   const auto deadline = [&](bool is_new) {
-    const int round_trips = patience.round_trips + (is_new && state_->url.secure ? kTlsRoundTrips : 0);
+    const int round_trips = 1 + (is_new && state_->url.secure ? kTlsRoundTrips : 0);
     return Clock::now() + patience.answer + round_trips * state_->round_trip;
   };
   return state_->call(call, Clock::now() + patience.opening, deadline, stop);

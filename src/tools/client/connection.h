@@ -32,9 +32,8 @@ struct HttpAnswer {
 
 // How long to wait for a gateway that may be far away.
 struct Patience {
-  Duration opening{};   // For TCP's connection, which shows the round trip.
-  Duration answer{};    // Beyond the round trips.
-  int round_trips = 1;  // That the call takes on an open connection.
+  Duration opening{};  // For TCP's connection, which shows the round trip.
+  Duration answer{};   // Beyond the round trips.
 };
 
 // Returns the body of a 2xx, and throws the Fault that any other answer describes.

@@ -30,6 +30,34 @@ void add_gateways(Access& access, const std::vector<std::string>& listed) {
   }
 }
 
+Relief::Relief(const Access& access, size_t gateway)
+    : gateway_(gateway), thread_([this, access](const std::stop_token& stop) { run(access, stop); }) {}
+
+void Relief::run(const Access& access, const std::stop_token& stop) {
+  const Patience patience = patience_for(std::chrono::seconds(10));
+  const auto is_well = [&](size_t gateway) {
+    try {
+      GatewayConnection(access, access.gateways[gateway]).call({"GET", "/v1/gateways"}, patience, stop);
+      return true;
+    } catch (const std::exception&) {
+      return false;
+    }
+  };
+  std::mutex mutex;
+  std::condition_variable_any never;
+  std::unique_lock lock(mutex);
+  while (!never.wait_for(lock, stop, patience.answer / 2, [&] { return stop.stop_requested(); })) {
+    if (is_well(gateway_)) continue;
+    for (size_t step = 1; step < access.gateways.size() && !stop.stop_requested(); ++step) {
+      const size_t other = (gateway_ + step) % access.gateways.size();
+      if (!is_well(other)) continue;
+      gateway_ = other;
+      found_.request_stop();
+      return;
+    }
+  }
+}
+
 GatewayWatch::GatewayWatch(Access access, std::string url, Handlers handlers)
     : access_(std::move(access)),
       url_(std::move(url)),

@@ -1,6 +1,7 @@
 // When to ask another gateway, and for how long a limit.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -23,6 +24,24 @@ Patience patience_for(Duration limit);
 
 // Adds those that are new, and that a token may be sent to.
 void add_gateways(Access& access, const std::vector<std::string>& listed);
+
+// Stands by during a call to one gateway, which may have good reasons to be slow. Raises its token once that gateway
+// shows no sign of life, and another does.
+class Relief {
+ public:
+  Relief(const Access& access, size_t gateway);
+
+  std::stop_token token() const { return found_.get_token(); }
+  // The one that is well, once the token is raised.
+  size_t gateway() const { return gateway_; }
+
+ private:
+  void run(const Access& access, const std::stop_token& stop);
+
+  std::atomic<size_t> gateway_;
+  std::stop_source found_;
+  std::jthread thread_;  // Last, so that it ends before what it uses.
+};
 
 // A gateway that is drawing is as silent as one that is stalled or cut off. So while a frame is awaited, a second
 // connection asks it for signs of life.

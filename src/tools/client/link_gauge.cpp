@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double kSlowestBytesPerS = 0.95 * 5e6 / 8, kWideBytesPerS = 1e9 / 8;
+constexpr double kSlowestBytesPerS = 0.95 * 5e6 / 8;
 // A picture of this size crosses the slowest link within the grace.
 constexpr double kSmallPixels = 160 * 160;
 constexpr size_t kFirstFillerBytes = 96 << 10;
@@ -40,16 +40,32 @@ bool LinkGauge::needs_measuring(const Json& request) const {
 }
 
 void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
-  // The first call pays for the connection.
-  connection.call({"GET", "/v1/filler/0"}, patience);
+  // The first call pays for the connection. It also shows the round trip of a tunnel, which TCP does not.
+  const Duration first_call = connection.call({"GET", "/v1/filler/0"}, patience).header_time;
   StatedLink link{kSlowestBytesPerS, Duration::max()};
+  const auto fetch = [&](size_t bytes) {
+    const double body_s = bytes / kSlowestBytesPerS + kSlowStartRoundTrips * to_seconds(first_call);
+    const Patience with_body{patience.opening, patience.answer + from_seconds(body_s)};
+    HttpAnswer answer = connection.call({"GET", fmt::format("/v1/filler/{}", bytes)}, with_body);
+    link.round_trip = std::min(link.round_trip, answer.header_time);
+    return answer;
+  };
   for (size_t bytes = kFirstFillerBytes; bytes <= kMostFillerBytes; bytes *= 3) {
-    const Patience with_body{patience.opening, patience.answer + from_seconds(bytes / kSlowestBytesPerS),
-                             /*round_trips=*/1 + static_cast<int>(kSlowStartRoundTrips)};
-    const HttpAnswer answer = connection.call({"GET", fmt::format("/v1/filler/{}", bytes)}, with_body);
+    const HttpAnswer answer = fetch(bytes);
     if (answer.body.size() != bytes) return;
-    link = {std::max(link.bytes_per_s, rate_of(answer)), std::min(link.round_trip, answer.header_time)};
-    if (has_timed_the_link(answer, link.round_trip) || link.bytes_per_s > kWideBytesPerS) break;
+    measured_bytes_ = bytes;
+    double rate = rate_of(answer);
+    if (!has_timed_the_link(answer, link.round_trip)) {
+      link.bytes_per_s = std::max(link.bytes_per_s, rate);
+      continue;
+    }
+    // Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
+    if (rate < link.bytes_per_s / 2 && bytes > kFirstFillerBytes) {
+      const HttpAnswer again = fetch(bytes);
+      if (again.body.size() == bytes) rate = std::max(rate, rate_of(again));
+    }
+    link.bytes_per_s = std::max(kSlowestBytesPerS, rate);
+    break;
   }
   link_ = link;
 }
@@ -57,7 +73,8 @@ void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
 void LinkGauge::note_frame(const HttpAnswer& answer) {
   if (!link_ || answer.body.size() < kFirstFillerBytes) return;
   const double rate = rate_of(answer);
-  if (rate > link_->bytes_per_s || has_timed_the_link(answer, link_->round_trip)) link_->bytes_per_s = rate;
+  const bool is_faster = rate > link_->bytes_per_s && answer.body.size() >= measured_bytes_;
+  if (is_faster || has_timed_the_link(answer, link_->round_trip)) link_->bytes_per_s = rate;
 }
 
 }  // namespace dlvr

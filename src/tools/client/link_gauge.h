@@ -21,6 +21,7 @@ class LinkGauge {
 
  private:
   std::optional<StatedLink> link_;
+  size_t measured_bytes_ = 0;  // A smaller body may fit into the burst that a shaper allows.
 };
 
 }  // namespace dlvr
