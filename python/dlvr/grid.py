@@ -21,9 +21,9 @@ TURNED = "its grid is turned against x, y and z"
 
 _NAMES_BY_ROLE = {
     "t": r"t|.*time.*",
-    "x": r"n?x([cfth]|_.*)?|lon|longitude",
-    "y": r"n?y([cfth]|_.*)?|lat|latitude",
-    "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
+    "x": r"n?x([cfth]|_.*)?|n?x1[vf]?|lon|longitude",
+    "y": r"n?y([cfth]|_.*)?|n?x2[vf]?|lat|latitude",
+    "z": r"n?z([cfth]|_.*)?|n?x3[vf]?|depth|height|alt|altitude|lev|level",
     "angle": r"theta|phi",
 }
 _PARSEC = 3.0856775814913674e16
@@ -127,6 +127,12 @@ def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list
         origin.append(start if step > 0 else start + size * step)
         spacing.append(abs(step))
     return origin, spacing
+
+
+def length_units(axes: Sequence[Axis]) -> str:
+    """Those of what place() gives, if the axes agree on any."""
+    units = [axis.extent.units for axis in axes if axis.extent and axis.extent.units]
+    return units[0] if len(set(units)) == 1 or (units and set(units) <= _METRES.keys()) else ""
 
 
 def warn_of_no_scale() -> None:

@@ -170,6 +170,8 @@ class Volume:
             )
         found = None if irregularity else grid.place(axes, self.shape[::-1])
         if found:
+            if self.spacing is None:
+                self.length_units = self.length_units or grid.length_units(axes)
             self.origin = found[0] if self.origin is None else self.origin
             self.spacing = found[1] if self.spacing is None else self.spacing
         elif self.spacing is None and any(axis.extent for axis in axes):

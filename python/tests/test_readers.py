@@ -5,6 +5,7 @@ from __future__ import annotations
 import gc
 import locale
 import os
+import pickle
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -19,7 +20,7 @@ from test_volume import RAMP, whole
 from vtkmodules import vtkCommonDataModel, vtkFiltersCore, vtkFiltersExtraction, vtkIOLegacy, vtkIOXML
 from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 
-from dlvr import BadVolume, open_volume
+from dlvr import BadVolume, Volume, open_volume
 
 ROOT = Path(__file__).parents[2]
 NEWER_PYTHON = ROOT / "build-python/bin/python"
@@ -428,3 +429,17 @@ def test_a_file_that_is_written_again_is_refused(tmp_path: Path) -> None:
 def test_nrrd_keeps_its_place(tmp_path: Path, writing: str) -> None:
     read = read_with_newer_libraries(tmp_path, writing)
     assert (list(read["origin"]), list(read["spacing"])) == ([0, 0, 0], [2, 1, 4])
+
+
+def test_fits_with_a_matrix_for_two_axes_or_an_angle(tmp_path: Path) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"CD1_1": 2.0, "CD2_2": 3.0, "CDELT3": 4.0}))
+    assert open_volume(tmp_path / "a.fits").spacing == [2, 3, 4]
+    fits.writeto(tmp_path / "b.fits", RAMP, fits.Header({"CDELT1": 2.0, "CROTA2": 30.0}))
+    with pytest.raises(BadVolume, match="turned"):
+        open_volume(tmp_path / "b.fits")
+
+
+def test_volumes_can_be_handed_to_other_processes(tmp_path: Path) -> None:
+    write_hdf5(tmp_path / "a.h5", RAMP)
+    for volume in Volume(RAMP), open_volume(tmp_path / "a.h5"):
+        np.testing.assert_array_equal(whole(pickle.loads(pickle.dumps(volume))), RAMP)

@@ -89,7 +89,7 @@ class Routes:
         native, python = self.native(*arguments), self.python(*arguments)
         if native.dataset and python.dataset:
             assert np.array(native.timesteps).tobytes() == np.array(python.timesteps).tobytes()
-            for key in "shape", "origin", "spacing", "times", "field", "units":
+            for key in "shape", "origin", "spacing", "times", "field", "units", "length_units":
                 assert native.dataset.get(key) == python.dataset.get(key), key
         return [native, python]
 
@@ -464,3 +464,33 @@ def test_packed_values_are_checked_unpacked_and_filled_as_stored(routes):
     for scale in 0, np.nan, np.inf:
         with pytest.raises(dlvr.BadVolume, match="scale"):
             dlvr.Volume(RAMP, scale=scale)
+
+
+def test_a_profile_named_like_time_leaves_its_axis_in_space(routes):
+    down = field(RAMP[::-1], z=[8.0, 6, 4, 2, 0], y=np.arange(4.0), x=np.arange(3.0), T=("z", np.arange(5.0)))
+    for result in routes.python_routes(down):
+        result.check(RAMP, spacing=[1, 1, 2])
+
+
+def test_a_staggered_field_lies_on_the_faces(routes):
+    hdf5("a.h5", {"vx": RAMP[::-1], "x": [1, 3], "y": [0, 1, 2, 3], "z": [4, 3, 2, 1, 0]})
+    for result in routes.commands("a.h5"):
+        result.check(RAMP, origin=[-1, -0.5, -0.5], spacing=[2, 1, 1])
+
+
+def test_a_series_has_its_files_unit_of_length(routes):
+    for units in "km", "m":
+        axes = {
+            name: (name, np.arange(n, dtype="f8"), {"units": units}) for name, n in zip("zyx", RAMP.shape, strict=True)
+        }
+        field(**axes).to_netcdf(f"{units}.nc")
+    for result in routes.commands("km.nc"):
+        result.check(RAMP, length_units="km")
+    for result in routes.commands("km.nc", "m.nc"):
+        result.check_refused("units")
+
+
+def test_unwritten_floats_with_an_offset_have_no_data(routes):
+    write_packed("NETCDF4", "f8", {"add_offset": 256.0, "scale_factor": 0.5})
+    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
+        result.check(np.where(RAMP == 1, np.nan, RAMP))

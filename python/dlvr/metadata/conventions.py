@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -13,7 +14,7 @@ import numpy.typing as npt
 from .. import grid
 from ..encoding import Encoding, text_of
 from ..grid import Axis, Extent, role_of
-from .described import Described, Sliceable
+from .described import Described, Sliceable, nothing_is_unwritten
 
 _TIME_NAMES = "time", "Time", "TIME"
 
@@ -30,7 +31,7 @@ class Variable:
     find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
     group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
     path: str = ""
-    is_unwritten: Callable[[Any], bool] = lambda key: False  # This and the next are those of Described.
+    is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # This and the next are those of Described.
     filling: Any = 0
 
     @property
@@ -119,7 +120,9 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
         if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
             continue
         numbers = [variable.dimensions.index(name) for name in other.dimensions]
-        if other.role == "t" and len(numbers) == 1:
+        # Along an axis in space, what is named like time is a profile, such as a temperature.
+        is_free = len(found.axes) > 3 and len(numbers) == 1 and found.axes[numbers[0]].role in ("", "t")
+        if other.role == "t" and is_free:
             found.axes[numbers[0]] = Axis("t", times=other.values().astype("f8"), time_units=other.units)
         is_placed = any(axis.role == other.role and axis.extent for axis in found.axes)
         if other.role not in ("x", "y", "z") or is_placed or math.prod(other.array.shape) == 1:
@@ -135,20 +138,22 @@ def _coordinate_arrays(variable: Variable, found: Described, order: str | None) 
     """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges."""
     sizes, named = found.shape[-3:], "".join(axis.role for axis in found.axes[-3:])
     orders = [order] if order else [named] if sorted(named) == list("xyz") else ["zyx", "xyz"]
-    for prefix, spell in ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper):
-        for roles in orders:
-            arrays = list(filter(None, (variable.numbers_named(prefix + spell(role)) for role in roles)))
-            shapes = [array.array.shape for array in arrays]
-            if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
-                continue
-            surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
-            if not set(surplus) <= {0, 1}:
-                continue
-            for axis, array in enumerate(arrays):
-                extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
-                found.axes[axis - 3] = Axis(roles[axis], extent)
-                found.irregularity = found.irregularity if extent else grid.CURVED
-            return
+    spellings = ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper)
+    for least_surplus, (prefix, spell), roles in itertools.product((0, -1), spellings, orders):
+        arrays = list(filter(None, (variable.numbers_named(prefix + spell(role)) for role in roles)))
+        shapes = [array.array.shape for array in arrays]
+        if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
+            continue
+        surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
+        if not least_surplus <= min(surplus) <= max(surplus) <= 1:
+            continue
+        for axis, array in enumerate(arrays):
+            extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
+            if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
+                extent = replace(extent, start=extent.start - extent.step / 2)
+            found.axes[axis - 3] = Axis(roles[axis], extent)
+            found.irregularity = found.irregularity if extent else grid.CURVED
+        return
 
 
 def _open_pmd(variable: Variable, found: Described) -> None:

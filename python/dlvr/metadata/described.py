@@ -34,6 +34,10 @@ class LazyArray:
         return self.read(key)
 
 
+def nothing_is_unwritten(key: Any) -> bool:
+    return False
+
+
 @dataclass
 class Described:
     array: Sliceable  # Gives the stored numbers.
@@ -46,7 +50,7 @@ class Described:
     time_units: str = ""
     path: str = ""
     own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
-    is_unwritten: Callable[[Any], bool] = lambda key: False  # Whether some of array[key] has no storage.
+    is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # Whether some of array[key] has no storage.
     filling: Any = 0  # The stored number that such parts read as.
 
     def __post_init__(self) -> None:

@@ -100,5 +100,7 @@ def _what_is_left(array: Any) -> Encoding:
         low, high = (
             (max(low, unwritten[0] + slack), high) if unwritten[0] < 0 else (low, min(high, unwritten[0] - slack))
         )
+    elif unwritten and packing.is_scaled:  # Unpacking has rounded it.
+        high = min(high, 0.999 * unwritten[0])
     low, high = sorted(limit * packing.scale + packing.offset for limit in (low, high))
     return Encoding(() if packing.is_scaled else packing.fill_values, low, high)

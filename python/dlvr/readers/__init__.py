@@ -67,19 +67,19 @@ def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> 
     )
 
 
+def _open_array(wanted: str | None, order: str | None, path: Path) -> Described:
+    arrays = _reader_of(path, wanted)(path)
+    found = described(_choose(arrays, wanted), order)
+    if isinstance(arrays, OpenArrays):
+        weakref.finalize(found, arrays.close)
+    return found
+
+
 @contextlib.contextmanager
 def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
     """Whatever goes wrong within is a BadVolume that names the file."""
-
-    def open_file(path: Path) -> Described:
-        arrays = _reader_of(path, array)(path)
-        found = described(_choose(arrays, array), order)
-        if isinstance(arrays, OpenArrays):
-            weakref.finalize(found, arrays.close)
-        return found
-
     try:
-        yield replace(FileArray(Path(path), open_file).described(), path=str(path))
+        yield replace(FileArray(Path(path), partial(_open_array, array, order)).described(), path=str(path))
     except ImportError as error:
         raise BadVolume(
             f"{path}: reading it needs a library ({error}). `pip install 'dlvr[files]'` adds it."

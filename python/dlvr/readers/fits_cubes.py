@@ -78,13 +78,16 @@ def _place(found: Described, header: Any) -> None:
                     found.axes[-n] = Axis(extent=Extent(0, -1))
                     break
         return
+    for n in (1, 2, 3) if any(key.startswith("CD") and "_" in key for key in header) else ():
+        if not any(f"CD{n}_{m}" in header for m in (1, 2, 3)):  # Many writers give a matrix for two axes only.
+            header[f"CD{n}_{n}"] = header.get(f"CDELT{n}", 1.0)
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         world = WCS(header, naxis=3, fix=False)
         matrix = world.pixel_scale_matrix
     start = world.wcs.crval + matrix @ (0.5 - world.wcs.crpix)
     axes = axes_along(start, matrix.T, [str(header.get(f"CUNIT{n}", "")).strip() for n in (1, 2, 3)])
-    if axes is None:
+    if axes is None or any(header.get(f"CROTA{n}") for n in (1, 2, 3)):
         found.irregularity = TURNED
         return
     for number, axis in enumerate(axes):

@@ -33,7 +33,10 @@ class FileArray(ForkSafe):
         self.shape, self.dtype = found.shape, found.array.dtype
 
     def described(self) -> Described:
-        return replace(self._opened(), array=self, is_unwritten=lambda key: self._opened().is_unwritten(key))
+        return replace(self._opened(), array=self, is_unwritten=self._is_unwritten)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return FileArray, (self._path, self._open_file)
 
     def __getitem__(self, key: Any, /) -> Any:
         stored = self._opened().array[key]
@@ -43,6 +46,9 @@ class FileArray(ForkSafe):
 
     def _start_afresh(self) -> None:
         self._found: Described | None = None
+
+    def _is_unwritten(self, key: Any) -> bool:
+        return self._opened().is_unwritten(key)
 
     def _opened(self) -> Described:
         self._require_unchanged()

@@ -32,8 +32,7 @@ def _periodic(dataset: Any) -> Iterator[None]:
 
 
 class _EvenGrid:
-    """Indexed [x][y][z], as yt's arrays are."""
-
+    dims = "x", "y", "z"  # As yt's arrays are indexed.
     dtype = np.dtype(np.float64)
 
     def __init__(self, dataset: Any, field: Any, level: int, units: str | None) -> None:

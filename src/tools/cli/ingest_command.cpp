@@ -66,6 +66,7 @@ void ingest(IngestOptions& options) {
   for (const std::string& warning : series.warnings()) fmt::print(stderr, "dlvr: warning: {}\n", warning);
   const VolumeFile& first = series.first();
   Dataset found{.geometry = {.shape = series.shape()}, .field = first.field, .times = series.times()};
+  found.length_units = first.length_units;
   if (options.read.scale == 1) found.units = first.units;
   const auto if_short = [](const std::string& label) { return label.size() <= kMaxLabelLength ? label : ""; };
   found.conversion = {if_short(first.field),           if_short(first.units), options.read.scale,

@@ -134,7 +134,8 @@ Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
 // From arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or edges. In the array's order,
 // which must be one of `orders`. Empty if there are none that fit.
 std::vector<Extent> extents_from_arrays(const std::vector<Handle>& groups, const std::vector<uint64_t>& sizes,
-                                        const std::vector<std::string>& orders, std::string& order_found) {
+                                        const std::vector<std::string>& orders, bool may_be_staggered,
+                                        std::string& order_found) {
   for (const auto& [prefix, is_upper] :
        {std::pair{"node_coords/", true}, {"cell_coords/", true}, {"", false}, {"", true}}) {
     for (const std::string& order : orders) {
@@ -147,6 +148,9 @@ std::vector<Extent> extents_from_arrays(const std::vector<Handle>& groups, const
         const size_t along = axis % lengths.size();
         if (const uint64_t surplus = lengths[along] - sizes[axis]; surplus <= 1) {
           extents.push_back(extent_of(*array, along, surplus == 1));
+        } else if (may_be_staggered && lengths[along] + 1 == sizes[axis]) {
+          extents.push_back(extent_of(*array, along, false));
+          extents.back().start -= extents.back().step / 2;  // The field lies on the cells' faces.
         }
       }
       if (extents.size() < 3) continue;
@@ -181,6 +185,7 @@ void place(const std::vector<Extent>& extents, const std::vector<uint64_t>& size
   }
   volume.origin = origin;
   volume.spacing = spacing;
+  if (!options.spacing && !units.empty()) volume.length_units = *units.begin();
 }
 
 void read_time(hid_t array, const std::vector<Dimension>& dimensions, const std::vector<Handle>& groups,
@@ -270,8 +275,9 @@ void read_grid(hid_t array, const Selection& selection, const ReadOptions& optio
                      ", or, if they are Cartesian, state their order with --axes");
   }
   if (!has_coordinates) {
-    extents = extents_from_arrays(groups, sizes,
-                                  order.empty() ? std::vector<std::string>{"zyx", "xyz"} : std::vector{order}, order);
+    const auto orders = order.empty() ? std::vector<std::string>{"zyx", "xyz"} : std::vector{order};
+    extents = extents_from_arrays(groups, sizes, orders, /*may_be_staggered=*/false, order);
+    if (extents.empty()) extents = extents_from_arrays(groups, sizes, orders, /*may_be_staggered=*/true, order);
   }
   volume.x_is_first_axis = options.x_is_first_axis ? is_named_xyz : order == "xyz";
   if (order != "xyz") {

@@ -45,7 +45,8 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
       throw bad_file(path, fmt::format("it has {} voxels, but {} has {}", fmt::join(file.array->shape(), " x "),
                                        paths.front().string(), fmt::join(shape_, " x ")));
     }
-    if (file.origin != first_.origin || file.spacing != first_.spacing || file.units != first_.units) {
+    if (file.origin != first_.origin || file.spacing != first_.spacing || file.units != first_.units ||
+        file.length_units != first_.length_units) {
       throw bad_file(path, fmt::format("its origin, spacing or units are not those of {}", paths.front().string()));
     }
     if (!stated.field) require_one_field(path, file);

@@ -34,7 +34,7 @@ struct VolumeFile {
   std::string field, units;  // Before any scale.
   std::optional<Vec3> origin, spacing;
   std::optional<double> time;
-  std::string time_units;
+  std::string time_units, length_units;
 
   // How the file holds the array. open_volume_file() turns it the right way round.
   bool x_is_first_axis = false;
