@@ -14,6 +14,7 @@ from .figures import figure
 from .frame import Frame, Json, vetted
 from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
+from .local import read_cluster
 from .race import Race, complete_request
 from .series import as_volumes, describe, describe_appended
 from .slices import Slice, read_slice
@@ -55,7 +56,7 @@ class Client:
     @classmethod
     def local(cls, folder: str | os.PathLike[str]) -> Client:
         """The cluster that `dlvr up --dir FOLDER` started."""
-        cluster = json.loads((Path(folder) / "cluster.json").read_text())
+        cluster = read_cluster(Path(folder))
         return cls(cluster["gateways"], cluster["token"])
 
     def datasets(self) -> list[Json]:

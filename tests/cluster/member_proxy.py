@@ -41,6 +41,7 @@ class MemberProxy(http.server.ThreadingHTTPServer):
         self.skipped_a_page = False
         self.holds = b""  # Requests that contain this fail, and are kept in `held`.
         self.held: list[bytes] = []
+        self.answered: list[bytes] = []
 
     def deliver_held(self) -> None:
         for body in self.held:
@@ -100,6 +101,7 @@ class Relay(http.server.BaseHTTPRequestHandler):
             leader.last_answers[body] = answer
             leader.first_answers.setdefault(body, answer)
         self.answer(response.status, answer)
+        leader.answered.append(body)
 
     def stream(self, lines: Iterable[bytes]) -> None:
         self.send_response_only(200)

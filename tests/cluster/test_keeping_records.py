@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
+import base64
+
 from harness import Cluster, StartCluster, etcdctl, wait_for
+from member_proxy import proxies_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
 
 
@@ -28,6 +31,23 @@ def test_frames_and_reads_go_on_while_the_whole_catalog_is_down(start_cluster: S
         member.restart()
     wait_for(lambda: is_saved(unfinished.put(0)), "uploads to work again")
     unfinished.wait_until_whole([0], gateway=1)
+
+
+def test_a_gateway_whose_catalog_is_just_back_denies_nothing_that_was_acknowledged(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    with proxies_for(cluster, cluster.gateways[1], cluster.catalog[:1]) as (proxy,):
+        proxy.holds = b"{"
+        wait_for(lambda: cluster.gateways[1].metrics()["dlvr_catalog_up"] == 0, "the outage")
+        proxy.skips = True
+        Noise(cluster, side=1)
+        proxy.holds = b""
+        # From here on its probes are answered, but its watch stays behind until it is opened again.
+        asked, beacon = len(proxy.answered), base64.b64encode(b"dlvr/1/live/beacon")
+        wait_for(
+            lambda: any(body.count(b"range") == body.count(beacon) == 1 for body in proxy.answered[asked:]), "a probe"
+        )
+        proxy.skips = False
+        assert cluster.call("GET", "/v1/datasets/noise", gateway=1).status == 200
 
 
 def test_uploads_go_on_whichever_two_members_stall(start_cluster: StartCluster) -> None:

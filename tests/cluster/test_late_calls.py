@@ -12,7 +12,7 @@ import pytest
 
 from harness import Cluster, StartCluster, dlvr
 from member_proxy import proxies_for
-from uploads import Noise
+from uploads import Noise, status_of
 
 
 @pytest.fixture(scope="module")
@@ -66,6 +66,22 @@ def test_late_copies_neither_end_a_new_token_nor_make_one(cluster: Cluster) -> N
     token = cluster.run("token create", "ada").stdout.strip()
     replay(cluster, revocation)
     assert cluster.call("GET", "/v1/user", token=token).status == 200
+
+
+def test_a_late_copy_of_a_retirement_spares_a_gateway_that_is_back(cluster: Cluster) -> None:
+    calls = run_and_record(cluster, "retire", "gw1")
+    cluster.gateways[1].restart()
+    cluster.wait_until_serving()
+    replay(cluster, calls)
+    assert cluster.call("GET", "/v1/datasets", gateway=1).status == 200
+
+
+def test_a_late_cancellation_spares_a_new_drain(cluster: Cluster) -> None:
+    cluster.run("drain", "h3", "--no-wait")
+    calls = run_and_record(cluster, "drain", "h3", "--cancel")
+    cluster.run("drain", "h3", "--no-wait")
+    replay(cluster, calls)
+    assert [holder["name"] for holder in status_of(cluster)["holders"] if holder["draining"]] == ["h3"]
 
 
 def test_a_deletion_whose_answer_was_lost_succeeds(cluster: Cluster) -> None:

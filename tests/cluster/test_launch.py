@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from dlvr import BadSetup, Client
 from harness import Cluster, Node, StartCluster, dlvr, http_call, wait_for
 
 
@@ -103,6 +104,8 @@ def test_a_copy_of_a_cluster_leaves_the_original_alone(start_cluster: StartClust
     try:
         assert "another program or cluster has that port" in copy.run("up", check=False).stderr
         assert "another one answers" in copy.run("dataset delete", "kept", check=False).stderr
+        with pytest.raises(BadSetup, match="another one answers"):
+            Client.local(copy.dir)
     finally:
         copy.down()
     assert cluster.call("GET", "/v1/datasets/kept").status == 200
@@ -138,6 +141,18 @@ def test_two_ups_at_once_leave_one_cluster_running(start_cluster: StartCluster) 
     with ThreadPoolExecutor() as pool:
         list(pool.map(cluster.run, ["up"] * 2))
     assert cluster.call("GET", "/v1/datasets").status == 200
+
+
+def test_a_second_holder_of_one_name_waits_until_the_first_has_gone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    first, second = cluster.holders[0], cluster.holders[3]
+    second.wipe()
+    config = second.config_file.read_text()
+    second.config_file.write_text(re.sub(r"""(?m)^((name|keys_dir) = .*)h3(['"])$""", r"\1h0\3", config))
+    second.restart()
+    wait_for(lambda: b"another holder runs as h0" in http_call(second.status_url, "GET", "/healthz").body, "a refusal")
+    first.kill()
+    wait_for(lambda: http_call(second.status_url, "GET", "/healthz").status == 200, "it to take the other's place")
 
 
 def test_clusters_can_start_side_by_side(start_cluster: StartCluster) -> None:

@@ -17,6 +17,7 @@ constexpr Duration kCrossCheckInterval = 1s;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kWriteTimeout = 20s;
 constexpr Duration kStartPatience = 5s;
+constexpr Duration kReturnPatience = 600ms;  // For a probe to get round to a member that works.
 constexpr Duration kLoadPatience = 30s;
 constexpr Duration kWatchLag = 100ms;  // Before a watch moves to the member that answers.
 constexpr Duration kWatchSilence = 3s;
@@ -100,6 +101,7 @@ Async<> Catalog::probe() {
     try {
       const Time began = Clock::now();
       const Revision written = co_await etcd_.beacon_revision();
+      answers_ = true;
       co_await reach(std::max<Revision>(written, 1));
       current_at_ = began;
     } catch (const Fault& fault) {
@@ -107,7 +109,7 @@ Async<> Catalog::probe() {
       news = fault.what();
     }
     if (std::exchange(trouble_, reason) != reason) spdlog::warn("{}", news);
-    up_ = reason.empty();
+    up_ = answers_ = reason.empty();
     probes_ended_ = number;
     probed_.notify_all();
     if (probes_wanted_ <= number) co_await probe_wanted_.wait(Clock::now() + kProbeInterval);
@@ -169,9 +171,12 @@ Async<> Catalog::try_catch_up(Duration patience) {
 
 Async<> Catalog::catch_up_unless_down() {
   if (!started()) co_return co_await try_catch_up();
-  if (!up_) co_return;
   const uint64_t needed = request_probe();
-  while (up_ && probes_ended_ < needed) co_await probed_.wait();
+  // It may be back, and have taken another gateway's writes, before a probe of ours has shown that.
+  const Time give_up = Clock::now() + (up_ ? Duration() : kReturnPatience);
+  while (probes_ended_ < needed && (answers_ || Clock::now() < give_up)) {
+    co_await probed_.wait(answers_ ? Time::max() : give_up);
+  }
 }
 
 Async<> Catalog::load_pages(std::string prefix) {

@@ -83,6 +83,7 @@ class Catalog {
   Time current_at_;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false, must_read_ = true;
+  bool answers_ = true;  // As up_, but true again as soon as a member has answered a probe.
 };
 
 // Throws the Fault for a write that keeps losing races, past `deadline`. Otherwise pauses, longer at a later attempt.

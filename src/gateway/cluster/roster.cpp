@@ -6,6 +6,7 @@
 #include "common/net/address.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/evidence.pb.h"
+#include "common/protocol/naming.pb.h"
 #include "gateway/placement/region_tiers.h"
 
 namespace dlvr {
@@ -22,6 +23,22 @@ constexpr Duration kReplacedPollInterval = 500ms;
 constexpr size_t kMaxAddressLength = 300;
 
 bool is_measured(double speed) { return std::isfinite(speed) && speed > 0; }
+
+// Two holders with one name would take each other's place in turn. One that has moved may still answer at its old
+// address, but advertises the new one.
+Async<> require_no_namesake(Roster& roster, record::Holder on_record, std::string name, std::string address) {
+  const wire::AskAddress ask;
+  std::string advertised = address;
+  try {
+    const auto reply = co_await roster.call<wire::AdvertisedAddress>(on_record.id(), ask, Lane::control, kDialPatience);
+    advertised = reply.message.address();
+  } catch (const Fault&) {
+    co_return;
+  }
+  if (advertised == address) co_return;
+  throw Fault(FaultKind::conflict, "name_in_use",
+              "another holder runs as " + name + " at " + advertised + ": stop it, or give this one keys of its own");
+}
 
 }  // namespace
 
@@ -234,6 +251,9 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
   co_await catalog_.try_catch_up();
   if (catalog_.was_replaced()) throw Etcd::restored();
+  if (!is_recorded() && catalog_.directory().holders.contains(peer.name)) {
+    co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name), peer.name, address);
+  }
   while (!is_recorded()) {
     if (members_.size() + joining_.size() >= UINT16_MAX) {
       throw Fault(FaultKind::over_limit, "too_many_holders", "the catalog has no holder ids left");

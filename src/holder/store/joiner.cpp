@@ -5,6 +5,7 @@
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/protocol/evidence.pb.h"
+#include "common/protocol/naming.pb.h"
 
 namespace dlvr {
 namespace {
@@ -15,6 +16,12 @@ constexpr Duration kFirstPause = 50ms, kLongestPause = 1s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kDialPatience = 10s, kRedialPatience = 2s;
 constexpr Duration kTurn = 500ms;
+
+Async<Parcel<wire::AdvertisedAddress>> tell_address(std::string address) {
+  Parcel<wire::AdvertisedAddress> reply;
+  reply.message.set_address(address);
+  co_return reply;
+}
 
 }  // namespace
 
@@ -28,6 +35,8 @@ Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(s
     });
   });
   node.router().on<wire::JoinAgain>(Role::gateway, [this](const auto& /*notice*/) { must_join_ = true; });
+  node.router().serve<wire::AskAddress, wire::AdvertisedAddress>(
+      Role::gateway, [this](const auto& /*ask*/) { return tell_address(node_.config().advertise); });
   node.add_health_check([this] { return refusal_; });
   if (!node.config().holder.gateways.empty()) spawn(node.loop(), run());
 }
@@ -61,7 +70,7 @@ Async<bool> Joiner::try_join(std::string gateway) {
     joined = true;
     refusal_.clear();
   } catch (const Fault& fault) {
-    if (fault.reason == "other_group") refusal_ = fault.what();
+    if (fault.reason == "other_group" || fault.reason == "name_in_use") refusal_ = fault.what();
     const auto level = !connection ? spdlog::level::debug : refusal_.empty() ? spdlog::level::info : spdlog::level::err;
     spdlog::log(level, "could not join through {}: {}", gateway, fault.what());
   }
