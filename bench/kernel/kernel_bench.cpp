@@ -116,7 +116,7 @@ struct Trial {
   void report() const {
     const double ms = std::reduce(fastest_ms.begin(), fastest_ms.end());
     fmt::print("{}{:8.0f}{:10.2f}", name, ms / sample.share, 1e6 * ms / work.effort);
-    for (const int64_t count : {work.crossings, work.samples, work.pieces})
+    for (const int64_t count : {work.crossings, work.samples, work.pieces, work.exact_steps, work.exact_means})
       fmt::print("{:9.1f}", count / sample.share / 1e6);
     fmt::print("\n");
   }
@@ -162,6 +162,6 @@ int main(int argc, char** argv) {
   for (int run = 0; run < runs; ++run) {
     for (Trial& trial : trials) trial.run(geometry);
   }
-  fmt::print("level view     transfer      ms ns/effort  crossed  samples   pieces\n");
+  fmt::print("level view     transfer      ms ns/effort  crossed  samples   pieces    exact   tinted\n");
   for (const Trial& trial : trials) trial.report();
 }

@@ -28,6 +28,7 @@ struct Slope {
 
 Slope slope_between(const TransferPoint& a, const TransferPoint& b, Scale scale) {
   Slope slope{scale == Scale::log ? std::log(b.value / a.value) : b.value - a.value};
+  if (scale == Scale::log && std::isinf(slope.width)) slope.width = std::log(b.value) - std::log(a.value);
   slope.opacity = (b.opacity - a.opacity) / slope.width;
   for (int c = 0; c < 3; ++c) slope.colour[c] = (b.colour[c] - a.colour[c]) / slope.width;
   return slope;

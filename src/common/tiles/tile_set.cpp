@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/base/check.h"
+#include "common/volume/left_out.h"
 #include "common/volume/voxels.h"
 
 namespace dlvr {
@@ -16,8 +17,8 @@ void fill_with_no_data(const IndexBox& part, const IndexBox& box, std::span<floa
       float* const row = &values[box.offset({left, y, z})];
       int x = 0;
       for (; x + kTileSide <= length; x += kTileSide)
-        std::fill_n(row + x, kTileSide, NAN);  // This compiles to vectors.
-      std::fill(row + x, row + length, NAN);
+        std::fill_n(row + x, kTileSide, kLeftOut);  // This compiles to vectors.
+      std::fill(row + x, row + length, kLeftOut);
     }
   }
 }

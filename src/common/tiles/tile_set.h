@@ -31,7 +31,8 @@ class TileSet {
   // Appends pieces that it holds, back to back.
   void append(std::span<const TilePiece> pieces, std::string& out) const;
 
-  // Fills `values` with a box of the level. The set covers `selection`, and tiles that it leaves out become NaN.
+  // Fills `values` with a box of the level. The set covers `selection`, and tiles that it leaves out become
+  // kLeftOut, a NaN.
   // Throws bad_tiles().
   void decode(const TileSelection& selection, const IndexBox& box, std::span<float> values) const;
 

@@ -24,8 +24,9 @@ constexpr double effort_share_in_beams(double pitch) { return std::min(0.52 + 1.
 // What a sample costs besides, where neighbouring rays are this many of its level's voxels apart and so share few.
 constexpr double effort_per_spread_sample(double pitch) { return std::clamp((pitch - 0.5) / 0.4, 0.0, 1.0); }
 
-// A step that is done again in double precision.
-constexpr double kEffortPerExactStep = 150;
+// In a block that is drawn in double precision: a ray that meets it, each of its steps, and what a step with an opacity
+// costs besides.
+constexpr double kEffortPerExactCrossing = 80, kEffortPerExactStep = 14, kEffortPerExactMean = 55;
 
 // Packing one pixel of a partial image.
 constexpr double kEffortPerPixel = 2, kEffortPerThriftyPixel = 3.5;

@@ -78,7 +78,7 @@ struct alignas(64) Batch {
   static constexpr int kCapacity = std::min(64, 2048 / (kPackets * kLanes));
 
   struct alignas(64) Samples {
-    // Both are NaN where there is no sample. Values are less Curve::centre, and NaN where there is no data.
+    // Both are NaN where there is no sample. Values are also NaN where there is no data.
     float times[kPackets][kLanes], values[kPackets][kLanes];
   };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/base/check.h"
+#include "image/render/block_precision.h"
 
 namespace dlvr {
 namespace {
@@ -22,17 +23,6 @@ IndexBox covered_voxels(const Geometry& geometry, const IndexBox& blocks, const 
   return own;
 }
 
-// The cells of `brick` that samples among those voxels fall in.
-IndexBox cells_of(const IndexBox& own, const Brick& brick) {
-  IndexBox cells;
-  for (int axis = 0; axis < 3; ++axis) {
-    const IndexBox& box = brick.voxels.box;
-    cells.low[axis] = (own.low[axis] - kBorder - box.low[axis]) >> brick.cell_shift;
-    cells.high[axis] = ((own.high[axis] - kBorder - box.low[axis]) >> brick.cell_shift) + 1;
-  }
-  return cells;
-}
-
 bool holds(const IndexBox& box, const Index3& at) {
   return at[0] >= box.low[0] && at[0] < box.high[0] && at[1] >= box.low[1] && at[1] < box.high[1] &&
          at[2] >= box.low[2] && at[2] < box.high[2];
@@ -40,9 +30,11 @@ bool holds(const IndexBox& box, const Index3& at) {
 
 }  // namespace
 
-BoxFinder::BoxFinder(const Geometry& geometry, const Stage& stage, const Optics& optics, Scene scene)
+BoxFinder::BoxFinder(const Geometry& geometry, const View& view, const Stage& stage, const Optics& optics, Scene scene)
     : geometry_(geometry),
       stage_(stage),
+      optics_(optics),
+      rule_(geometry, view, optics.sensitivities),
       scene_(std::move(scene)),
       corner_(geometry.voxels_of(scene_.blocks).low),
       known_(scene_.bricks.size()) {
@@ -52,9 +44,12 @@ BoxFinder::BoxFinder(const Geometry& geometry, const Stage& stage, const Optics&
     if (!brick || std::exchange(last, brick.get()) == brick.get()) continue;
     if (paints_.contains(last) || !optics.tints(brick->range)) continue;
     const int voxel_size = 1 << brick->voxels.level;
-    ReachableOptics reachable =
-        optics.reachable(*brick, stage.step_length * voxel_size, stage.longest_time() / voxel_size);
-    paints_.emplace(last, Paint{*brick, {*brick, optics}, std::move(reachable)});
+    paints_.emplace(last,
+                    Paint{*brick,
+                          {*brick, optics},
+                          optics.reachable(*brick, stage.step_length * voxel_size),
+                          optics.sensitivities.over(brick->range.low, brick->range.high),
+                          std::max(stage.longest_time(), span_of(geometry, brick->voxels.box, brick->voxels.level))});
   }
 }
 
@@ -67,27 +62,37 @@ void BoxFinder::find(int stripe_index, std::vector<BoxToDraw>& boxes) const {
   divide(blocks, stripe_index, boxes);
 }
 
-// Threads that race here only repeat each other's work.
 const BoxFinder::Paint* BoxFinder::paint_of(const Index3& block) const {
   const int64_t offset = scene_.blocks.offset(block);
-  const Tint known = known_[offset].load(std::memory_order_relaxed);
-  if (known == Tint::clear) return nullptr;
+  const Verdict known = known_[offset].load(std::memory_order_relaxed);
+  if (known.is_known && !known.is_tinted) return nullptr;
   const auto found = paints_.find(scene_.bricks[offset].get());
-  const Paint* paint = found == paints_.end() ? nullptr : &found->second;
-  if (known == Tint::tinted) return paint;
-  const bool tinted = paint && tints(*paint, block);
-  known_[offset].store(tinted ? Tint::tinted : Tint::clear, std::memory_order_relaxed);
-  if (!tinted) return nullptr;
-  const Voxels& voxels = paint->brick.voxels;
+  if (found == paints_.end()) return nullptr;
+  const Paint& paint = found->second;
+  if (known.is_known) return &paint;
+  if (!verdict_on(paint, block).is_tinted) return nullptr;
+  const Voxels& voxels = paint.brick.voxels;
   const bool own_brick = voxels.box.size(0) <= (geometry_.block >> voxels.level) + 2 * kBorder + 1;
-  if (own_brick) paint->brick.warm();
-  return paint;
+  if (own_brick) paint.brick.warm();
+  return &paint;
 }
 
-bool BoxFinder::tints(const Paint& paint, const Index3& block) const {
-  const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), paint.brick);
-  if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return false;
-  return !paint.occupancy.has_clear_cells || paint.occupancy.tints(cells_of(own, paint.brick));
+BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) const {
+  const Brick& brick = paint.brick;
+  const IndexBox own = covered_voxels(geometry_, IndexBox::of(block), brick);
+  if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return {.is_known = true};
+  const Rounding rounding = rule_.at(rule_.leeway_in(block), brick.voxels.level, paint.span);
+  return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)),
+          !floats_suffice(brick, own, optics_, paint.sensitivity, rounding)};
+}
+
+// Threads that race here only repeat each other's work.
+BoxFinder::Verdict BoxFinder::verdict_on(const Paint& paint, const Index3& block) const {
+  const int64_t offset = scene_.blocks.offset(block);
+  if (scene_.bricks[offset].get() != &paint.brick) return judge(paint, block);
+  Verdict verdict = known_[offset].load(std::memory_order_relaxed);
+  if (!verdict.is_known) known_[offset].store(verdict = judge(paint, block), std::memory_order_relaxed);
+  return verdict;
 }
 
 // Halves the tinted blocks' box until each part can be drawn as one.
@@ -108,7 +113,8 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
   const auto outside = std::ranges::remove_if(blocks, [&](const Block& block) { return !holds(box, block.at); });
   blocks = {blocks.begin(), outside.begin()};
   if (box.count() == 1 || draws_as_one(blocks, box, *paint)) {
-    const BoxToDraw drawn = describe(box, *paint, stripe_index);
+    BoxToDraw drawn = describe(box, *paint, stripe_index);
+    drawn.is_exact = box.count() == 1 && verdict_on(*paint, box.low).is_exact;
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
     return;
   }
@@ -123,7 +129,6 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
 
 // All `blocks` lie in `box`. A block that is to add nothing may lie in the box, if the brick is clear there.
 bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box, const Paint& paint) const {
-  if (paint.optics.needs_exact_steps()) return false;
   // The kernel finds the faces between blocks by counting from the box's low corner.
   if (covered_voxels(geometry_, box, paint.brick).low != geometry_.voxels_of(box, paint.brick.voxels.level).low)
     return false;
@@ -134,8 +139,8 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
   }
   if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;
   return std::ranges::none_of(blocks, [&](const Block& block) {
-    return !block.paint && scene_.bricks[scene_.blocks.offset(block.at)].get() != &paint.brick &&
-           tints(paint, block.at);
+    const Verdict verdict = verdict_on(paint, block.at);
+    return verdict.is_exact || (!block.paint && verdict.is_tinted);
   });
 }
 
@@ -157,6 +162,7 @@ BoxToDraw BoxFinder::describe(const IndexBox& box, const Paint& paint, int strip
   BoxToDraw drawn{&paint.brick, paint.occupancy.has_clear_cells ? &paint.occupancy : nullptr, &paint.optics,
                   stage_.columns_of(bounds, stripe_index)};
   drawn.pitch = std::min(stage_.pitch_at(0.5 * (bounds.min + bounds.max)) / voxel_size, 1e6);
+  drawn.slip = kSlipPerSpan * paint.span / voxel_size;
   drawn.widest_beam_pixels = widest_beam_pixels(box, paint);
   for (int axis = 0; axis < 3; ++axis) {
     drawn.blocks[axis] = box.size(axis);

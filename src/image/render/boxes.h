@@ -8,6 +8,7 @@
 
 #include "image/render/caster.h"
 #include "image/render/march.h"
+#include "image/rounding/rounding_rule.h"
 
 namespace dlvr {
 
@@ -15,7 +16,7 @@ namespace dlvr {
 // threads may use one finder at once. The stage and the optics must outlive it.
 class BoxFinder {
  public:
-  BoxFinder(const Geometry& geometry, const Stage& stage, const Optics& optics, Scene scene);
+  BoxFinder(const Geometry& geometry, const View& view, const Stage& stage, const Optics& optics, Scene scene);
 
   // Appends them front to back.
   void find(int stripe_index, std::vector<BoxToDraw>& boxes) const;
@@ -26,6 +27,14 @@ class BoxFinder {
     const Brick& brick;
     Occupancy occupancy;
     ReachableOptics optics;
+    Sensitivity sensitivity;  // Of all its values.
+    double span;              // As RoundingRule::at takes it.
+  };
+
+  // What a brick adds in one block. A block is exact if single precision is not enough for it. One that is clear may be
+  // so too: then the kernel's rounding could tint it.
+  struct Verdict {
+    bool is_known : 1 = false, is_tinted : 1 = false, is_exact : 1 = false;
   };
 
   struct Block {
@@ -34,7 +43,9 @@ class BoxFinder {
   };
 
   const Paint* paint_of(const Index3& block) const;
-  bool tints(const Paint& paint, const Index3& block) const;
+  Verdict judge(const Paint& paint, const Index3& block) const;
+  // Remembers it, if this is the block's own brick.
+  Verdict verdict_on(const Paint& paint, const Index3& block) const;
   void divide(std::span<Block> blocks, int stripe_index, std::vector<BoxToDraw>& boxes) const;
   bool draws_as_one(std::span<const Block> blocks, const IndexBox& box, const Paint& paint) const;
   double widest_beam_pixels(const IndexBox& box, const Paint& paint) const;
@@ -42,11 +53,12 @@ class BoxFinder {
 
   Geometry geometry_;
   const Stage& stage_;
+  const Optics& optics_;
+  RoundingRule rule_;
   Scene scene_;
   Index3 corner_;  // The scene's first voxel.
   std::map<const Brick*, Paint> paints_;
-  enum class Tint : uint8_t { unknown, clear, tinted };
-  mutable std::vector<std::atomic<Tint>> known_;  // For each block.
+  mutable std::vector<std::atomic<Verdict>> known_;  // For each block.
 };
 
 }  // namespace dlvr

@@ -167,6 +167,15 @@ void Brick::warm() const {
     const float read = values[n];
 }
 
+IndexBox Brick::cells_around(const IndexBox& own) const {
+  IndexBox around;
+  for (int axis = 0; axis < 3; ++axis) {
+    around.low[axis] = (own.low[axis] - kBorder - voxels.box.low[axis]) >> cell_shift;
+    around.high[axis] = ((own.high[axis] - kBorder - voxels.box.low[axis]) >> cell_shift) + 1;
+  }
+  return around;
+}
+
 std::shared_ptr<const Brick> make_brick(const Geometry& geometry, Voxels voxels) {
   return std::make_shared<Brick>(geometry, std::move(voxels));
 }

@@ -21,6 +21,9 @@ class Brick {
   // Reads a small brick once, in order: memory delivers it several times as fast that way as to rays that ask for it.
   void warm() const;
 
+  // The cells that samples among some voxels fall in. The brick must have those with a border around them.
+  IndexBox cells_around(const IndexBox& own) const;
+
   // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
   // for infinities too.
   Voxels voxels;

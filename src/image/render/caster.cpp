@@ -31,7 +31,7 @@ class Caster::State {
   State(const Geometry& geometry, const View& view, std::shared_ptr<const Optics> optics, Scene scene)
       : stage_(geometry, view, scene.blocks),
         optics_(std::move(optics)),
-        boxes_(geometry, stage_, *optics_, std::move(scene)) {}
+        boxes_(geometry, view, stage_, *optics_, std::move(scene)) {}
 
   Work draw(const std::atomic<bool>& cancelled, Stripe& stripe) const {
     thread_local std::vector<BoxToDraw> boxes;

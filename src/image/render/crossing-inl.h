@@ -26,15 +26,12 @@ struct Site {
   float scale, offset[3];
   int32_t size[3];  // Of the brick.
   const Occupancy* occupancy;
-  // Crossings are longer at each end by this share of their time, so that rounding loses no step, however short.
-  float margin;
 
   Site(const BoxToDraw& box, const Stage& stage)
       : grid(box, stage),
         block_edge(stage.block_edge),
         scale(1.0f / (1 << box.brick->voxels.level)),
-        occupancy(box.occupancy),
-        margin(box.optics->dense ? kTimeRounding : 0) {
+        occupancy(box.occupancy) {
     for (int n = 0; n < 3; ++n) {
       const int axis = grid.axes[n];
       low[n] = box.low[axis], high[n] = box.high[axis];
@@ -67,8 +64,8 @@ inline void cross(const Site& site, const Packet& packet, bool clipped, Pixels p
     store(site.in_brick(load(packet.start[axis]), axis), crossing.start[axis]);
     store(load(packet.direction[axis]), crossing.direction[axis]);
   });
-  enter = hn::Abs(enter) * splat(site.scale * (1 - site.margin));
-  leave = hn::MulAdd(leave, splat(site.scale * (1 + site.margin)), splat(site.margin));
+  enter = hn::Abs(enter) * splat(site.scale);
+  leave = leave * splat(site.scale);
   const Mask meets = hn::And(enter < leave, still_open(pixels));
   store(hn::IfThenElse(meets, enter, splat(kMissed)), crossing.enter);
   store(hn::IfThenElse(meets, leave, splat(kMissed)), crossing.leave);

@@ -3,25 +3,34 @@
 #include <algorithm>
 #include <limits>
 
+#include "image/rounding/sensitivity.h"
+
 namespace dlvr {
 namespace {
 
-// Any more is as opaque, and could overflow a float.
-constexpr double kMaxOpacity = 1e18;
+// Any more is as opaque, and its integral could overflow a double.
+constexpr double kMaxOpacity = 1e250;
 
-// Gauss's two-point rule, which is exact on a linear scale. On a logarithmic one it gets this ratio at a time.
-constexpr double kGaussNodes[] = {0.21132486540518713, 0.7886751345948129};
-constexpr double kGaussRatio = 1.3;
+constexpr double kFurthestValue = 1e39;  // No sample lies further from zero.
 
-constexpr double kFurthestValue = 1e39;  // No sample lies further from the centre.
-
-void add(const MeanOptics& more, MeanOptics& sum) {
-  for (int c = 0; c < 4; ++c) sum[c] += more[c];
+void add(const MeanOptics& more, double weight, MeanOptics& sum) {
+  for (int c = 0; c < 4; ++c) sum[c] += weight * more[c];
 }
 
-MeanOptics weighted(const TransferPoint& point, double weight) {
-  const double opacity = weight * point.opacity;
-  return {opacity * point.colour[0], opacity * point.colour[1], opacity * point.colour[2], opacity};
+struct Moments {
+  double mean, variance;
+};
+
+// Of ln(value / low), over values that run evenly from `low` to `high`.
+Moments log_moments(double low, double high) {
+  // Below this growth the closed form loses its digits, and the series is right to 1e-7.
+  constexpr double kLeastGrowth = 0.02;
+  const double g = (high - low) / low;
+  if (g < kLeastGrowth) {
+    return {g * (1. / 2 - g * (1. / 6 - g * (1. / 12 - g / 20))), g * g * (1. / 12 - g * (1. / 12 - g * 13 / 180))};
+  }
+  const double width = log_ratio(low, high), stretched = width * (high / (high - low));
+  return {stretched - 1, 1 - stretched * (stretched - width)};
 }
 
 }  // namespace
@@ -31,97 +40,77 @@ float to_float(double value) {
   return static_cast<float>(std::clamp(value, -kLargest, kLargest));
 }
 
-Curve::Curve(const Transfer& transfer) : points(transfer.points), logarithmic(transfer.scale == Scale::log) {
-  centre = choose_centre();
-  opacity_unit = choose_opacity_unit();
-  for (TransferPoint& point : points) {
-    point.value -= centre;
-    point.opacity = std::min(point.opacity / opacity_unit, kMaxOpacity);
-  }
+Curve::Curve(const Transfer& transfer) : points(transfer.points), scale(transfer.scale) {
+  const double unit = opacity_unit_of(transfer);
+  for (TransferPoint& point : points) point.opacity = std::min(point.opacity / unit, kMaxOpacity);
   const size_t count = points.size();
-  const auto reachable = [](double value) { return std::clamp(value, -kFurthestValue, kFurthestValue); };
+  log_widths_.resize(count);
   integrals_.resize(2 * count);
   for (size_t n = 1; n < count; ++n) {
-    integrals_[count + n] = integral_on_slope(n, reachable(points[n - 1].value), reachable(points[n].value));
+    if (scale == Scale::log) log_widths_[n] = log_ratio(points[n - 1].value, points[n].value);
+    const double low = std::max(points[n - 1].value, -kFurthestValue), high = std::min(points[n].value, kFurthestValue);
+    if (low < high) add(mean_on_slope(n, low, high), high - low, integrals_[count + n]);
   }
   for (size_t n = count - 1; n > 0; --n) {
     integrals_[n] = integrals_[2 * n];
-    add(integrals_[2 * n + 1], integrals_[n]);
+    add(integrals_[2 * n + 1], 1, integrals_[n]);
   }
-}
-
-// Zero, unless measuring values from the thinnest slope resolves the whole function much better.
-float Curve::choose_centre() const {
-  struct Worst {
-    double coarseness = 0, value = 0;
-  };
-  const auto worst_from = [&](double origin) {
-    Worst worst;
-    for_each_slope([&](const TransferPoint& a, const TransferPoint& b) {
-      const double coarseness = std::abs(a.value - origin) / (b.value - a.value);
-      if (coarseness > worst.coarseness) worst = {coarseness, a.value};
-    });
-    return worst;
-  };
-  const Worst plain = worst_from(0);
-  const bool better = plain.coarseness > 100 && worst_from(plain.value).coarseness < plain.coarseness / 4;
-  return better && std::abs(plain.value) < 1e37 ? to_float(plain.value) : 0;
-}
-
-// 1, unless all opacities are larger or all are smaller: then the nearest of them.
-double Curve::choose_opacity_unit() const {
-  double least = std::numeric_limits<double>::infinity(), most = 0;
-  for (const TransferPoint& point : points) {
-    if (point.opacity > 0) least = std::min(least, point.opacity), most = std::max(most, point.opacity);
-  }
-  return most > 0 ? std::clamp(1.0, least, most) : 1;
 }
 
 size_t Curve::next_point(double value) const {
   return std::ranges::upper_bound(points, value, {}, &TransferPoint::value) - points.begin();
 }
 
-bool Curve::is_clear(size_t next) const {
-  return points[std::max<size_t>(next, 1) - 1].opacity == 0 && points[std::min(next, points.size() - 1)].opacity == 0;
-}
-
-double Curve::log_ratio(double from, double to) const {
-  const double growth = (to - from) / (from + centre);
-  return std::abs(growth) < 0.5 ? std::log1p(growth) : std::log(to + centre) - std::log(from + centre);
+double Curve::share_between(size_t next, double from, double to) const {
+  if (from == to) return 0;
+  if (scale == Scale::log) return log_ratio(from, to) / log_widths_[next];
+  const double low = points[next - 1].value, high = points[next].value;
+  return std::isfinite(high - low) ? (to - from) / (high - low) : (to / 2 - from / 2) / (high / 2 - low / 2);
 }
 
 TransferPoint Curve::on_slope(size_t next, double value) const {
-  const TransferPoint &a = points[std::max<size_t>(next, 1) - 1], &b = points[std::min(next, points.size() - 1)];
+  const TransferPoint &a = point_before(next), &b = point_after(next);
   TransferPoint point = a;
   point.value = value;
-  if (a.value == b.value || is_clear(next)) return point;
-  const double t = logarithmic ? log_ratio(a.value, value) / log_ratio(a.value, b.value)
-                               : (value / 2 - a.value / 2) / (b.value / 2 - a.value / 2);
-  point.opacity = a.opacity * (1 - t) + b.opacity * t;
+  if (&a == &b) return point;
+  const double t = share_between(next, a.value, std::clamp(value, a.value, b.value));
+  point.opacity = std::lerp(a.opacity, b.opacity, t);
   for (int c = 0; c < 3; ++c) point.colour[c] += t * (b.colour[c] - a.colour[c]);
   return point;
 }
 
-MeanOptics Curve::integral_on_slope(size_t next, double low, double high) const {
-  MeanOptics sum{};
-  if (is_clear(next)) return sum;
-  for (double from = low, to = 0; from < high; from = to) {
-    const double further = (from + centre) * kGaussRatio - centre;
-    to = logarithmic && next % points.size() != 0 && further > from ? std::min(high, further) : high;
-    for (const double node : kGaussNodes)
-      add(weighted(on_slope(next, from + node * (to - from)), (to - from) / 2), sum);
+MeanOptics Curve::mean_on_slope(size_t next, double low, double high) const {
+  if (is_clear(next)) return {};
+  const TransferPoint &a = point_before(next), &b = point_after(next);
+  // Of the share of the way from a to b.
+  Moments t{};
+  if (&a != &b && scale == Scale::log) {
+    const Moments logs = log_moments(low, high);
+    const double per_log = 1 / log_widths_[next];
+    t = {share_between(next, a.value, low) + logs.mean * per_log, logs.variance * per_log * per_log};
+  } else if (&a != &b) {
+    const double width = share_between(next, low, high);
+    t = {share_between(next, a.value, low) + width / 2, width * width / 12};
   }
-  return sum;
+  t.mean = std::min(t.mean, 1.0);
+  const double rise = b.opacity - a.opacity;
+  MeanOptics mean{0, 0, 0, a.opacity * (1 - t.mean) + b.opacity * t.mean};
+  for (int c = 0; c < 3; ++c) {
+    const double change = b.colour[c] - a.colour[c];
+    mean[c] = std::clamp(mean[3] * (a.colour[c] + t.mean * change) + change * rise * t.variance, 0.0, mean[3]);
+  }
+  return mean;
 }
 
-MeanOptics Curve::mean(double low, double high) const {
-  const size_t first = next_point(low), last = next_point(high);
-  if (low == high) return weighted(on_slope(first, low), 1);
-  MeanOptics sum = integral_on_slope(first, low, first == last ? high : points[first].value);
-  if (first != last) add(integral_on_slope(last, points[last - 1].value, high), sum);
+MeanOptics Curve::mean(double low, size_t first, double high, size_t last) const {
+  if (first == last) return mean_on_slope(first, low, high);
+  const double first_end = points[first].value, last_start = points[last - 1].value;
+  MeanOptics sum{};
+  add(mean_on_slope(first, low, first_end), first_end - low, sum);
+  add(mean_on_slope(last, last_start, high), high - last_start, sum);
   for (size_t from = points.size() + first + 1, end = points.size() + last; from < end; from /= 2, end /= 2) {
-    if (from % 2) add(integrals_[from++], sum);
-    if (end % 2) add(integrals_[--end], sum);
+    if (from % 2) add(integrals_[from++], 1, sum);
+    if (end % 2) add(integrals_[--end], 1, sum);
   }
   for (double& channel : sum) channel /= high - low;
   return sum;

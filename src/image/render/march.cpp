@@ -10,13 +10,14 @@
 #include <tuple>
 
 #include "common/volume/effort.h"
+#include "image/render/exact_marcher.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "image/render/march.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "image/render/refining-inl.h"
+#include "image/render/blending-inl.h"
 #include "image/render/timing-inl.h"
 #include "image/render/voxel_offsets-inl.h"
 #include "image/render/window-inl.h"
@@ -46,10 +47,10 @@ template <int kPackets>
 class BoxPainter {
  public:
   BoxPainter(const Stage& stage, const Optics& optics, const BoxToDraw& box, Scratch& scratch, Stripe& stripe)
-      : stage_(stage),
-        curve_(optics.curve),
+      : logarithmic_(optics.curve.scale == Scale::log),
         box_(box),
         site_(box, stage),
+        planes_(box, stage),
         gains_(box.optics->depth_per_step),
         leg_steps_(leg_steps_for(*box.optics)),
         beams_(measure_beams<kPackets>(scratch.rays)),
@@ -63,7 +64,7 @@ class BoxPainter {
     for (int first = first_beam; first < end_beam_; first += kMaxBundles * kLanes) paint_from(first, cancelled);
     const double steps = kEffortPerClearStep * work_.samples + (1 - kEffortPerClearStep) * work_.pieces;
     work_.effort = kEffortPerCrossing * work_.crossings + effort_share_in_beams(box_.pitch) * steps +
-                   effort_per_spread_sample(box_.pitch) * work_.samples + kEffortPerExactStep * work_.exact_steps;
+                   effort_per_spread_sample(box_.pitch) * work_.samples;
     return work_;
   }
 
@@ -129,35 +130,19 @@ class BoxPainter {
 
   void paint_batch(int first_packet, const Stations& stations) {
     time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
-    const Sampling sampling{site_.grid, curve_.centre, scratch_.crossings, stations};
-    if (curve_.centre == 0) {
-      sample_stations<kPackets, false>(sampling, batch_);
-    } else {
-      sample_stations<kPackets, true>(sampling, batch_);
-    }
+    sample_stations({site_.grid, planes_, scratch_.crossings, stations}, batch_);
     const ReachableOptics& optics = *box_.optics;
     TintedSteps tinted;
-    sort_steps(optics, curve_, stations, batch_, tinted);
+    sort_steps(optics, logarithmic_, stations, batch_, tinted);
     const Run<kPackets> beams{batch_, {}, stripe_.quads.data(), first_packet};
-    work_.pieces += kRays * (optics.needs_exact_steps() ? refine(stations, tinted, beams)
-                                                        : blend_steps(optics, gains_, tinted, beams));
+    work_.pieces += kRays * blend_steps(optics, gains_, tinted, beams);
     batch_[-1] = batch_[stations.count - 1];
   }
 
-  HWY_NOINLINE int refine(const Stations& stations, const TintedSteps& tinted, const Run<kPackets>& beams) {
-    const auto exact = [&](int64_t step, int packet, int lane) {
-      ++work_.exact_steps;
-      const int pixel = (beams.first_packet + stations[step].beam() * kPackets + packet) * kLanes + lane;
-      const auto [x, y] = pixel_of(stripe_, pixel);
-      return exact_step(stage_, curve_, box_, x, y, stations.route.time[stations[step].berth()]);
-    };
-    return blend_delicately(*box_.optics, gains_.any, stations, tinted, beams, exact);
-  }
-
-  const Stage& stage_;
-  const Curve& curve_;
+  bool logarithmic_;
   const BoxToDraw& box_;
   Site site_;
+  FacePlanes planes_;
   Gains gains_;
   int leg_steps_;
   const Rays::Beams& beams_;
@@ -209,9 +194,11 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
   stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
   aim_rays(stage, stripe, scratch->rays);
   Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
+  ExactMarcher exact(stage, optics, cancelled, stripe);
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
+    work +=
+        box.is_exact ? exact.paint(box) : paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
   }
   stripe.quads.resize(quad_count);
   clamp_light(stripe);

@@ -12,7 +12,7 @@
 namespace dlvr {
 
 // Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
-// If there are such faces, the brick needs no exact steps, and kLeastBeamPixels fit.
+// If there are such faces, single precision is enough, and kLeastBeamPixels fit.
 struct BoxToDraw {
   const Brick* brick;
   const Occupancy* occupancy;  // Null if there is nothing to skip.
@@ -24,6 +24,8 @@ struct BoxToDraw {
   float pitch;  // Between neighbouring rays, in steps of the brick's level.
   // Rays that are up to this many pixels apart never pass two inner faces of one axis within a step.
   float widest_beam_pixels;
+  float slip;             // How far a sample can be from its place, in voxels of the brick.
+  bool is_exact = false;  // It is drawn in double precision.
 };
 
 // From corner to corner of a quad.

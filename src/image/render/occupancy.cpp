@@ -24,10 +24,9 @@ void reach_along(int32_t* words, int64_t count, int64_t stride) {
 // Returns the number of tinted cells.
 int64_t mark_cells(const Brick& brick, const Optics& optics, int32_t* words) {
   const int64_t count = brick.cells.count();
-  const Floats centre = splat(optics.curve.centre);
   int64_t tinted_cells = 0;
   for (int64_t n = 0; n < count; n += kLanes) {
-    const Floats low = load(&brick.cell_lows[n]) - centre, high = load(&brick.cell_highs[n]) - centre;
+    const Floats low = load(&brick.cell_lows[n]), high = load(&brick.cell_highs[n]);
     Mask tinted = hn::FirstN(kFloats, 0);
     for (const ValueRange& range : optics.tinted) {
       tinted = hn::Or(tinted, hn::And(low <= splat(range.high), high >= splat(range.low)));

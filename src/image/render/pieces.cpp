@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "image/rounding/sensitivity.h"
+
 namespace dlvr {
 namespace {
 
@@ -17,59 +19,36 @@ float round_up(double value) {
   return nearest < value && nearest < kLargest ? next_up(nearest) : nearest;
 }
 
-// Where pieces meet: at the first float from each point on, and within wide logarithmic slopes. A point of a slope
-// that is only a few floats wide also gets the float before it.
+bool has_pieces(const Curve& curve, size_t next) {
+  return !curve.is_clear(next) && fits_floats(curve.point_before(next), curve.point_after(next), curve.scale);
+}
+
+// Where pieces meet: at the first float from each point on, and within wide logarithmic slopes.
 std::vector<float> find_cuts(const Curve& curve) {
   std::vector<float> cuts{-kLargest, kLargest};
-  for (const TransferPoint& point : curve.points) cuts.push_back(round_up(point.value));
-  curve.for_each_slope([&](const TransferPoint& a, const TransferPoint& b) {
-    if (b.value - a.value < std::max(1e-4 * std::abs(a.value), 1e-40))
-      cuts.insert(cuts.end(), {-round_up(-a.value), -round_up(-b.value)});
-    if (!curve.logarithmic) return;
-    const double width = curve.log_ratio(a.value, b.value), parts = std::ceil(width / std::log(kMaxPieceRatio));
-    for (int n = 1; n < parts; ++n) {
-      cuts.push_back(round_up(std::exp(std::log(a.value + curve.centre) + width * n / parts) - curve.centre));
-    }
-  });
-  // Empty space often holds zero, so that must not lie inside an unresolved piece.
-  const auto is_near_zero = [&](float cut) { return std::abs(cut + curve.centre) < kLeastResolvedWidth; };
-  if (std::ranges::any_of(cuts, is_near_zero)) cuts.push_back(-curve.centre);
+  for (size_t next = 0; next < curve.points.size(); ++next) {
+    const double low = curve.point_before(next).value, high = curve.points[next].value;
+    cuts.push_back(round_up(high));
+    if (curve.scale != Scale::log || !has_pieces(curve, next)) continue;
+    const double width = log_ratio(low, high), parts = std::ceil(width / std::log(kMaxPieceRatio));
+    for (int n = 1; n < parts; ++n) cuts.push_back(round_up(low * std::exp(width * n / parts)));
+  }
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
   return cuts;
 }
 
-// The gap between two neighbouring floats, with points in it, or an unresolved piece. A step either rests at its start
-// (x = 0) or crosses all of it, so one slope can be right for both.
-OpticsPiece make_sliver(const Curve& curve, float start, float end) {
-  const MeanOptics mean = curve.mean(start, end);
-  const double width = double{end} - start;
-  OpticsPiece piece{.start = start, .end = end, .anchor = start, .scale = to_float(1 / width)};
-  const double mean_x = width * piece.scale / 2;
-  const TransferPoint at_start = curve.on_slope(curve.next_point(start), start);
-  piece.opacity = at_start.opacity;
-  piece.opacity_slope = (mean[3] - piece.opacity) / mean_x;
-  piece.most_opacity = std::max<float>(mean[3], piece.opacity);
-  // With a fainter mean this could be zero, and the sliver then adds too little for its colour to matter.
-  const double opacity_times_x = mean_x * (mean[3] + (mean[3] - piece.opacity) / 3);
-  for (int c = 0; c < 3; ++c) {
-    piece.colour[c] = at_start.colour[c];
-    if (mean[3] > piece.opacity / 3) piece.colour_slope[c] = (mean[c] - mean[3] * piece.colour[c]) / opacity_times_x;
-  }
-  return piece;
-}
-
 OpticsPiece make_piece(const Curve& curve, float start, float end) {
   const size_t next = curve.next_point(start), count = curve.points.size();
-  const bool holds_point = next_up(start) == end && next < count && curve.points[next].value < end;
-  if (holds_point || end - start < kLeastResolvedWidth) return make_sliver(curve, start, end);
   TransferPoint near = curve.on_slope(next, start), far = curve.on_slope(next, end);
   if (far.opacity < near.opacity || next == 0) std::swap(near, far);
   const bool sloped = next > 0 && next < count && (near.opacity != far.opacity || near.colour != far.colour);
-  OpticsPiece piece{
-      .start = start, .end = end, .anchor = static_cast<float>(near.value), .logarithmic = sloped && curve.logarithmic};
-  if (sloped) piece.scale = to_float(piece.logarithmic ? near.value + curve.centre : 1 / (far.value - near.value));
-  const double far_x = piece.logarithmic ? curve.log_ratio(near.value, far.value) : 1;
+  OpticsPiece piece{.start = start,
+                    .end = end,
+                    .anchor = static_cast<float>(near.value),
+                    .logarithmic = sloped && curve.scale == Scale::log};
+  if (sloped) piece.scale = to_float(piece.logarithmic ? near.value : 1 / (far.value - near.value));
+  const double far_x = piece.logarithmic ? log_ratio(near.value, far.value) : 1;
   piece.opacity = near.opacity;
   piece.most_opacity = far.opacity;
   piece.opacity_slope = to_float((far.opacity - near.opacity) / far_x);
@@ -86,11 +65,10 @@ ValueRange covered_by(const OpticsPiece& piece, const Curve& curve) {
   if (!piece.logarithmic) return covered;
   const size_t next = curve.next_point(piece.start);
   const bool downward = piece.anchor == piece.start;
-  const double room = std::abs(curve.log_ratio(piece.anchor, curve.points[next - downward].value));
+  const double room = std::abs(log_ratio(piece.anchor, curve.points[next - downward].value));
   const double x =
       std::min({room, std::log(kMaxPieceRatio), std::abs(double{piece.opacity} / piece.opacity_slope)}) / 2;
-  if (x > 0.1)
-    (downward ? covered.low : covered.high) = to_float(piece.scale * std::exp(downward ? -x : x) - curve.centre);
+  if (x > 0.1) (downward ? covered.low : covered.high) = to_float(piece.scale * std::exp(downward ? -x : x));
   return covered;
 }
 
@@ -124,6 +102,7 @@ std::vector<OpticsPiece> cut_into_pieces(const Curve& curve) {
   const std::vector<float> cuts = find_cuts(curve);
   std::vector<OpticsPiece> pieces;
   for (size_t n = 1; n < cuts.size(); ++n) {
+    if (!has_pieces(curve, curve.next_point(cuts[n - 1]))) continue;
     OpticsPiece piece = make_piece(curve, cuts[n - 1], cuts[n]);
     if (piece.most_opacity <= 0) continue;
     // Empty space often holds exactly the value at which opacity starts to rise.
@@ -144,6 +123,8 @@ std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& secon
     return piece.end - piece.start > 1e-6f && piece.end - piece.start < 1e6f;
   };
   if (!fits(first) || !fits(second)) return {};
+  // Near zero a step can be so narrow that its width times an opacity underflows.
+  if (first.start < 1e-6f && second.end > -1e-6f) return {};
   const auto rising = as_flank(first), falling = as_flank(second);
   if (!rising || !falling) return {};
   return Shell{{first.tinted.low, second.tinted.high},

@@ -19,11 +19,8 @@ struct ValueRange {
 // The shader's series for a logarithm hold up to this ratio between a piece's ends.
 constexpr double kMaxPieceRatio = 5.1;
 
-// Subnormal floats have too few digits for a narrower piece, and its reciprocal would overflow.
-constexpr float kLeastResolvedWidth = 0x1p-120f;
-
-// Three cuts for each point, and enough to cover all floats by that ratio.
-constexpr int kMaxParts = 3 * kMaxTransferPoints + 500;
+// A cut for each point, and enough to cover all floats by that ratio.
+constexpr int kMaxParts = kMaxTransferPoints + 500;
 
 // The values from `start` up to `end`, over which opacity and colour are linear in a coordinate x. It is zero at
 // `anchor`, the fainter end, so that a faint opacity is never the difference of two strong ones.
@@ -53,7 +50,7 @@ struct Shell {
   std::array<float, 3> colour;
 };
 
-// Rising, and without the clear ones.
+// Rising. It leaves out clear stretches, and those that do not fit floats, which the kernel is never given.
 std::vector<OpticsPiece> cut_into_pieces(const Curve& curve);
 
 std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& second);

@@ -7,6 +7,7 @@
 #endif
 
 #include "image/render/batch-inl.h"
+#include "image/rounding/rounding_rule.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
@@ -42,10 +43,33 @@ struct Grid {
   }
 };
 
+// Those faces of a box, inside the clip box, that lie on planes of voxel centres. Voxels past such a plane have no
+// weight in a sample on it, however large they are, and every ray must use the cell above it.
+struct FacePlanes {
+  float places[3][2];  // In the brick, with axes in the Grid's order. NaN for the other faces.
+  float reach;         // A sample that is this near to one is put on it.
+  bool any = false;
+
+  FacePlanes(const BoxToDraw& drawn, const Stage& stage) : reach(4 * drawn.slip) {
+    for (int n = 0; n < 3; ++n) {
+      const int axis = stage.axis_order()[n];
+      double faces[] = {drawn.low[axis], drawn.high[axis]};
+      if (stage.clip)
+        faces[0] = std::max(faces[0], stage.clip->min[axis]), faces[1] = std::min(faces[1], stage.clip->max[axis]);
+      for (int side = 0; side < 2; ++side) {
+        const double place = (faces[side] - drawn.brick_corner[axis]) / (1 << drawn.brick->voxels.level) - 0.5;
+        const bool is_on_plane = std::abs(place - std::round(place)) <= kOnPlane;
+        places[n][side] = is_on_plane ? std::round(place) : NAN;
+        any |= is_on_plane;
+      }
+    }
+  }
+};
+
 // What every sampler needs.
 struct Sampling {
   Grid grid;
-  float centre;
+  const FacePlanes& planes;
   const Crossing* crossings;
   Stations stations;
 };
@@ -61,6 +85,15 @@ inline Position position_of(const Crossing* beam, const typename Batch<kPackets>
   Position position;
   unrolled<3>([&](int axis) {
     position.along[axis] = hn::MulAdd(time, load(beam[packet].direction[axis]), load(beam[packet].start[axis]));
+  });
+  return position;
+}
+
+inline Position onto_planes(Position position, const FacePlanes& planes) {
+  unrolled<6>([&](int n) {
+    Floats& along = position.along[n / 2];
+    const Floats plane = splat(planes.places[n / 2][n % 2]);
+    along = hn::IfThenElse(hn::Abs(along - plane) <= splat(planes.reach), plane, along);
   });
   return position;
 }
@@ -97,11 +130,7 @@ struct Pair {
   Floats left, right;
 };
 
-// The centre is taken off first, since rounding the sample would lose the very digits that it is meant to keep.
-template <bool kCentred>
-inline Floats mix_row(Pair pair, const Spot& spot, float centre) {
-  return hn::MulAdd(spot.weight[0], pair.right - pair.left, kCentred ? pair.left - splat(centre) : pair.left);
-}
+inline Floats mix_row(Pair pair, const Spot& spot) { return mix(pair.left, pair.right, spot.weight[0]); }
 
 // row(y, z) gives the value along each of the cell's four edges in x.
 template <class Row>
@@ -157,16 +186,19 @@ inline void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pa
 #endif
 }
 
-// For rays that are too far apart for a window.
-template <int kPackets, bool kCentred>
+// For rays that are too far apart for a window, and for those that may be at a face on a plane.
+template <int kPackets, bool kOntoPlanes>
 DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Grid& grid = sampling.grid;
+  const auto placed = [&](const Position& position) {
+    return kOntoPlanes ? onto_planes(position, sampling.planes) : position;
+  };
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
   alignas(64) int32_t offsets[Batch<kPackets>::kCapacity][kPackets][kLanes];
   for_each_bit(chosen, [&](int64_t station) {
     const Crossing* beam = sampling.crossings + sampling.stations[station].beam() * kPackets;
     for (int packet = 0; packet < kPackets; ++packet) {
-      const auto [x, y, z] = position_of<kPackets>(beam, batch[station], packet).along;
+      const auto [x, y, z] = placed(position_of<kPackets>(beam, batch[station], packet)).along;
       const Ints offset = whole_part(x) + whole_part(y) * splat_int(grid.row) + whole_part(z) * splat_int(grid.plane);
       store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station][packet]);
     }
@@ -179,8 +211,8 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
       unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + lanes[4 * n + 3 - n]); });
       Pair pairs[4];
       load_pairs(rows, lanes, pairs);
-      const Spot spot(position);
-      return mix_rows([&](int y, int z) { return mix_row<kCentred>(pairs[y + 2 * z], spot, sampling.centre); }, spot);
+      const Spot spot(placed(position));
+      return mix_rows([&](int y, int z) { return mix_row(pairs[y + 2 * z], spot); }, spot);
     });
   });
 }

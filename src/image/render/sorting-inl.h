@@ -33,8 +33,8 @@ struct TintedSteps {
   int count;
 };
 
-// Zero for steps that reach no part. `low` and `high` are less `curve.centre`.
-inline Ints reach_of(const ReachableOptics& optics, const Curve& curve, Floats low, Floats high) {
+// Zero for steps that reach no part.
+inline Ints reach_of(const ReachableOptics& optics, bool logarithmic, Floats low, Floats high) {
   constexpr size_t kPartsWorthASearch = 24;
   std::span<const OpticsPart> parts = optics.parts;
   if (parts.size() > kPartsWorthASearch) {
@@ -48,19 +48,15 @@ inline Ints reach_of(const ReachableOptics& optics, const Curve& curve, Floats l
     const Mask covered = hn::And(low >= splat(part.covered.low), high <= splat(part.covered.high));
     cover_end = hn::IfThenElse(hn::RebindMask(kInts, covered), next, cover_end);
   }
-  const Floats true_low = low + splat(curve.centre), true_high = high + splat(curve.centre);
-  // Where there are exact steps, each part takes only its own share of a step.
-  IntMask within = cover_end > splat_int(optics.needs_exact_steps() ? kMaxParts : 0);
-  if (curve.logarithmic) {
-    within = hn::And(within, hn::RebindMask(kInts, true_high <= hn::Abs(true_low) * splat(kMaxPieceRatio)));
-  }
+  IntMask within = cover_end > hn::Zero(kInts);
+  if (logarithmic) within = hn::And(within, hn::RebindMask(kInts, high <= hn::Abs(low) * splat(kMaxPieceRatio)));
   const Ints in_piece = hn::ShiftLeft<Reach::kEndShift>(cover_end) + cover_end + splat_int(Reach::kWithin - 1);
   return hn::IfThenElseZero(end > first,
                             hn::IfThenElse(within, in_piece, first | hn::ShiftLeft<Reach::kEndShift>(end)));
 }
 
 template <int kPackets>
-DLVR_PASS void sort_steps(const ReachableOptics& optics, const Curve& curve, const Stations stations,
+DLVR_PASS void sort_steps(const ReachableOptics& optics, bool logarithmic, const Stations stations,
                           Batch<kPackets>& batch, TintedSteps& tinted) {
   constexpr int kCapacity = Batch<kPackets>::kCapacity;
   alignas(64) float lows[kLanes + kCapacity], highs[kLanes + kCapacity];
@@ -75,7 +71,8 @@ DLVR_PASS void sort_steps(const ReachableOptics& optics, const Curve& curve, con
   int count = 0;
   for (int first = 0; first < stations.count; first += kLanes) {
     const float *low = lows + kLanes + first, *high = highs + kLanes + first;
-    const Ints reach = reach_of(optics, curve, hn::Min(load(low), load(low - 1)), hn::Max(load(high), load(high - 1)));
+    const Ints reach =
+        reach_of(optics, logarithmic, hn::Min(load(low), load(low - 1)), hn::Max(load(high), load(high - 1)));
     const Ints beam =
         load(stations.route.stations + stations.first + first) & splat_int((Route::kMaxBeams - 1) << Route::kBeamShift);
     const uint64_t chosen = bits_of(reach > hn::Zero(kInts)) & step_ends >> first;

@@ -16,10 +16,10 @@ constexpr double kFarOutsidePixels = 1e9;
 
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 
-// From the volume's low corner. A point that only rounding keeps from a voxel's face lies on it.
+// From the volume's low corner. A point that only rounding keeps from a voxel's face or centre lies on it.
 double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
   const double origin = geometry.origin[axis], spacing = geometry.spacing[axis];
-  const double voxels = (point[axis] - origin) / spacing, face = std::round(voxels);
+  const double voxels = (point[axis] - origin) / spacing, face = std::round(2 * voxels) / 2;
   return std::abs(voxels - face) <= Stage::kRounding * (std::abs(origin) / spacing + std::abs(face)) ? face : voxels;
 }
 

@@ -14,7 +14,7 @@ namespace dlvr::HWY_NAMESPACE {
 
 #if HWY_TARGET <= HWY_AVX3
 // A plane is one register, so each corner is one permute of two planes, and one more where there is a fourth.
-template <bool kCentred, bool kDeep>
+template <bool kDeep>
 struct Window {
   __m512 planes[4];
 
@@ -29,7 +29,7 @@ struct Window {
   }
 
   // `place` holds each lane's x + 4y + 16z in the window.
-  inline Floats sample(Ints place, const Spot& spot, float centre) const {
+  inline Floats sample(Ints place, const Spot& spot) const {
     const __mmask16 in_third_plane = hn::TestBit(place, splat_int(2 * kLanes)).raw;
     const auto corner = [&](int offset, int z) {
       const __m512i index = (place + splat_int(offset)).raw;
@@ -37,13 +37,13 @@ struct Window {
       return Floats{kDeep ? _mm512_mask_permutexvar_ps(near, in_third_plane, index, planes[z + 2]) : near};
     };
     const auto row = [&](int y, int z) {
-      return mix_row<kCentred>({corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}, spot, centre);
+      return mix_row({corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}, spot);
     };
     return mix_rows(row, spot);
   }
 };
 
-template <int kPackets, bool kCentred, bool kDeep>
+template <int kPackets, bool kDeep>
 DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Route& route = sampling.stations.route;
   const auto place_of = [](Floats x, Floats y, Floats z) {
@@ -53,35 +53,36 @@ DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, 
     const int64_t berth = sampling.stations[station].berth();
     const float* first = sampling.grid.values + route.window[berth];
     sampling.grid.prefetch_below(first);
-    const Window<kCentred, kDeep> window{sampling.grid, first};
+    const Window<kDeep> window{sampling.grid, first};
     const auto corner = [&](int axis) { return splat(route.corner[axis][berth]); };
     // Floats from 2^23 to 2^24 count in their lowest bit.
     const Floats bias = splat(3 << 22) - place_of(corner(0), corner(1), corner(2));
     sample_beam(sampling, station, batch, [&](const Position& position, int) {
       const Spot spot(position);
       const Floats place = place_of(spot.cell[0] + bias, spot.cell[1], spot.cell[2]);
-      return window.sample(hn::BitCast(kInts, place), spot, sampling.centre);
+      return window.sample(hn::BitCast(kInts, place), spot);
     });
   });
 }
 #endif
 
-template <int kPackets, bool kCentred>
+template <int kPackets>
 inline void sample_stations(const Sampling& sampling, Batch<kPackets>& batch) {
   uint64_t left = sampling.stations.all();
   const auto take = [&](uint8_t flag, auto sample) {
-    const uint64_t chosen = sampling.stations.with(flag);
+    const uint64_t chosen = sampling.stations.with(flag) & left;
     if (chosen) sample(sampling, chosen, batch);
     left &= ~chosen;
   };
-  take(Route::kScattered, sample_lane_by_lane<kPackets, kCentred>);
+  if (sampling.planes.any) take(Route::kAtRim, sample_lane_by_lane<kPackets, true>);
+  take(Route::kScattered, sample_lane_by_lane<kPackets, false>);
 #if HWY_TARGET <= HWY_AVX2
   take(Route::kInCell, sample_in_cells<kPackets>);
   take(Route::kAroundVoxel, sample_around_voxels<kPackets>);
 #endif
 #if HWY_TARGET <= HWY_AVX3
-  take(Route::kDeep, sample_through_windows<kPackets, kCentred, true>);
-  if (left) sample_through_windows<kPackets, kCentred, false>(sampling, left, batch);
+  take(Route::kDeep, sample_through_windows<kPackets, true>);
+  if (left) sample_through_windows<kPackets, false>(sampling, left, batch);
 #endif
 }
 

@@ -45,7 +45,9 @@ Patchiness find_patchiness(const Summary& summary, const BandOptics& optics) {
 
 }  // namespace
 
-Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const Palette& palette) {
+Looks::Looks(const Geometry& geometry, std::span<const Summary> summaries, const Transfer& transfer)
+    : sensitivities(transfer) {
+  const Palette palette(transfer, block_length(geometry));
   int32_t count = 0;
   index_of_block.reserve(summaries.size());
   for (const Summary& summary : summaries) {
@@ -72,8 +74,8 @@ void Looks::add(const Summary& summary, const Palette& palette, const ErrorModel
   for (int band = 0; band < kBands; ++band) light += optics.share[band] * optics.light[band];
   const float mean = std::max(light[3], 1e-12f);
   const Clumps clumps = find_clumps(summary, optics, mean);
-  const Look& look =
-      shown.emplace_back(fullness_of(summary, palette, optics), model.errors_of(summary, optics, clumps));
+  const Look& look = shown.emplace_back(fullness_of(summary, palette, optics), model.errors_of(summary, optics, clumps),
+                                        sensitivities.over(summary.min, summary.max));
 
   // Rays' optical depths are taken to follow a gamma distribution, of this scale.
   const float scale = std::max(clumps.variance / mean, 1e-6f);

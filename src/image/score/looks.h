@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "image/rounding/sensitivity.h"
 #include "image/score/errors.h"
 #include "image/score/workload.h"
 
@@ -29,14 +30,17 @@ struct Cloud {
 struct Look {
   Fullness fullness;
   LevelErrors errors;
+  Sensitivity sensitivity;
 };
 
 // The looks of the blocks that can add anything at level 0.
 struct Looks {
-  Looks(const Geometry& geometry, std::span<const Summary> summaries, const Palette& palette);
+  Looks(const Geometry& geometry, std::span<const Summary> summaries, const Transfer& transfer);
 
   static constexpr size_t kMostBytesPerBlock = sizeof(int32_t) + sizeof(Cloud) + sizeof(Look) + sizeof(Patchiness);
   size_t bytes() const;
+
+  SensitivityTable sensitivities;
 
   static constexpr int32_t kClear = -1;
   std::vector<int32_t> index_of_block;  // Into `clouds` and `shown`, or kClear.

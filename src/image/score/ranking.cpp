@@ -9,6 +9,7 @@
 
 #include "common/base/check.h"
 #include "common/view/stripe.h"
+#include "image/score/exact_share.h"
 #include "image/score/survey.h"
 
 namespace dlvr {
@@ -40,6 +41,7 @@ float bounded(float value, float least = 0) { return value > least ? std::min(va
 
 struct Listed {
   BlockId id;
+  Index3 at;
   int32_t look;
   Footprint footprint;
 };
@@ -54,7 +56,7 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
         const BlockId id = grid.offset(at);
         const int32_t look = looks.index_of_block[id];
         if (look == Looks::kClear) continue;
-        if (const auto footprint = projection.footprint(at)) listed.push_back({id, look, *footprint});
+        if (const auto footprint = projection.footprint(at)) listed.push_back({id, at, look, *footprint});
       }
     }
   }
@@ -77,7 +79,7 @@ Setting setting_of(const Glimpse& glimpse) {
 }
 
 RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& looks, const Survey& survey,
-                   const SceneLayout& layout) {
+                   const SceneLayout& layout, Float4 exact_share) {
   const Look& look = looks.shown[listed.look];
   const Glimpse& glimpse = survey.glimpses[listed.look];
   Footprint footprint = listed.footprint;
@@ -89,7 +91,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
 
   const Fullness fullness = setting.structure == 1 ? look.fullness : look.fullness.times(setting.structure);
   RankedBlock block{.id = listed.id,
-                    .effort = predict_effort(footprint, fullness, layout),
+                    .effort = predict_effort(footprint, fullness, exact_share, layout),
                     .seen = bounded(predict_seen(footprint, fullness, layout.block_edge))};
   const Float4 errors = look.errors.in_front_of(setting.behind, setting.heading);
   for (Level level = 1; level < kLevels; ++level) {
@@ -152,7 +154,7 @@ std::shared_ptr<const Looks> Ranker::State::looks_under(const Transfer& transfer
       return found->second;
     }
   }
-  auto looks = std::make_shared<const Looks>(geometry, summaries, Palette(transfer, block_length(geometry)));
+  auto looks = std::make_shared<const Looks>(geometry, summaries, transfer);
 
   const std::scoped_lock lock(mutex);
   recent.emplace_front(transfer, looks);
@@ -180,16 +182,18 @@ Ranking Ranker::rank(const View& view) const {
 
   PixelRect rect;
   for (const Listed& block : listed) rect.include(block.footprint.rect);
-  const Survey survey = take_survey(geometry.grid(), projection, rect, *looks, view.background);
+  const Survey survey = take_survey(geometry.grid(), projection, rect, *looks);
   const bool has_gaps =
       std::ranges::any_of(view.transfer.points, [](const TransferPoint& point) { return point.opacity == 0; });
   const SceneLayout layout(geometry, projection.blocks(), has_gaps);
+  const ExactShares exact(geometry, view, looks->sensitivities);
   Ranking blocks;
   blocks.reserve(listed.size());
   Setting setting;  // A block that the survey missed takes that of the one before it, mostly a neighbour.
   for (const Listed& block : listed) {
     if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
-    blocks.push_back(assess(block, setting, *looks, survey, layout));
+    const Float4 exact_share = exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
+    blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

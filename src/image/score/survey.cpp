@@ -48,9 +48,8 @@ float look_forward(const Trail& trail, const Looks& looks) {
   return (1 - transmittance(kForegroundGain * cover)) * std::min(depth / kFaintestDepth, 1.0f);
 }
 
-void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, Float4 behind,
-               std::span<Glimpse> glimpses) {
-  Float4 heading{};
+void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds, std::span<Glimpse> glimpses) {
+  Float4 behind{}, heading{};
   for (const Passage& passage : std::views::reverse(passages)) {
     const Cloud& cloud = clouds[passage.look];
     const float half = transmittance(cloud.depth * passage.length / 2);
@@ -69,14 +68,11 @@ void look_back(std::span<const Passage> passages, std::span<const Cloud> clouds,
 
 }  // namespace
 
-Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks,
-                   const Rgb& background) {
+Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks) {
   const double width = rect.right - rect.left + 1, height = rect.bottom - rect.top + 1;
   const int columns = std::min(width, kRaysAcross), rows = std::min(height, kRaysAcross);
   Survey survey{std::vector<Glimpse>(looks.shown.size()), static_cast<float>(width * height / (columns * rows))};
   Walker walker(grid, projection, looks);
-  const Float4 behind{static_cast<float>(background[0]), static_cast<float>(background[1]),
-                      static_cast<float>(background[2])};
   for (int n = 0; n < columns * rows; ++n) {
     // Rays are shifted within their cells, so that they do not line up with the blocks.
     const int row = n / columns;
@@ -84,7 +80,7 @@ Survey take_survey(const IndexBox& grid, const Projection& projection, const Pix
     const Trail trail = walker.walk(
         projection.ray(rect.left + std::floor(x * width / columns), rect.top + std::floor(y * height / rows)));
     survey.foreground_pixels += survey.pixels_per_ray * look_forward(trail, looks);
-    look_back(trail.passages, looks.clouds, behind, survey.glimpses);
+    look_back(trail.passages, looks.clouds, survey.glimpses);
   }
   survey.foreground_pixels = std::max(survey.pixels_per_ray, survey.foreground_pixels);  // It can tell no less.
   return survey;

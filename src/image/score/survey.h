@@ -21,8 +21,7 @@ struct Survey {
   float foreground_pixels = 0;
 };
 
-// Spreads its rays over `rect`.
-Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks,
-                   const Rgb& background);
+// Spreads its rays over `rect`. It takes the background to be black, since scores must not depend on it.
+Survey take_survey(const IndexBox& grid, const Projection& projection, const PixelRect& rect, const Looks& looks);
 
 }  // namespace dlvr

@@ -106,6 +106,8 @@ float predict_seen(const Footprint& footprint, const Fullness& fullness, int blo
   return (side < 1 ? side * side * side : 1) * fullness.of_cells[kTileLevel];
 }
 
+int scene_edge(int block, Level level) { return level == 0 ? kFinestCubeEdge : region_edge(block, level); }
+
 SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bool has_gaps)
     : block_edge(geometry.block) {
   const float blocks_across = std::cbrt(static_cast<float>(unclipped.count()));
@@ -113,13 +115,12 @@ SceneLayout::SceneLayout(const Geometry& geometry, const IndexBox& unclipped, bo
   const float restarts = has_gaps ? kStartsAmongGaps : 0;
   for (Level level = 0; level < kLevels; ++level) {
     steps_per_edge[level] = block_length(geometry) / std::ranges::min(geometry.spacing) / (1 << level);
-    const int scene_edge = level == 0 ? kFinestCubeEdge : region_edge(geometry.block, level);
-    aims_per_block[level] = std::clamp(1.0f / scene_edge + clipped, 1 / blocks_across, 1.0f);
+    aims_per_block[level] = std::clamp(1.0f / scene_edge(geometry.block, level) + clipped, 1 / blocks_across, 1.0f);
     starts_per_block[level] = level == 0 ? 1 : std::min(aims_per_block[level] + restarts, 1.0f);
   }
 }
 
-std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, Float4 exact_share,
                                           const SceneLayout& layout) {
   // A block that the clip box cuts looks smaller than its distance says.
   const float pixels_across = std::max(std::sqrt(footprint.rays / kMeanOutlineArea), 1.0f);
@@ -146,7 +147,12 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
   const Float4 total = float{kEffortPerRay} * layout.aims_per_block * lanes + float{kEffortPerCrossing} * starts +
                        (kPerClear * in_beams + spread) * (steps + starts) * sampled +
                        (1 - kPerClear) * in_beams * steps * pieces;
-  return std::bit_cast<std::array<float, kLevels>>(total);
+
+  const Float4 exact_steps = footprint.path * steps_by_level + footprint.rays;
+  const Float4 with_opacity = (fullness.of_volume + cells) / 2;
+  const Float4 exact = float{kEffortPerExactCrossing} * footprint.rays +
+                       (float{kEffortPerExactStep} + float{kEffortPerExactMean} * with_opacity) * exact_steps;
+  return std::bit_cast<std::array<float, kLevels>>(total + exact_share * (exact - total));
 }
 
 }  // namespace dlvr

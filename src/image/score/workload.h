@@ -20,6 +20,9 @@ struct Fullness {
 
 Fullness fullness_of(const Summary& summary, const Palette& palette, const BandOptics& optics);
 
+// The blocks along the edge of a scene that holders draw a level in.
+int scene_edge(int block, Level level);
+
 // How holders will draw a view's blocks.
 struct SceneLayout {
   // `unclipped` are the blocks that the clip box leaves. With gaps in the transfer function, some are left out.
@@ -34,8 +37,8 @@ struct SceneLayout {
 // The share of a block's level-0 tiles that rays meet, and that are not clear.
 float predict_seen(const Footprint& footprint, const Fullness& fullness, int block_edge);
 
-// By level.
-std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness,
+// By level. `exact_share` is the chance that the block is drawn in double precision.
+std::array<float, kLevels> predict_effort(const Footprint& footprint, const Fullness& fullness, Float4 exact_share,
                                           const SceneLayout& layout);
 
 }  // namespace dlvr

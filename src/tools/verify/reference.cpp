@@ -12,6 +12,12 @@ namespace {
 // Whatever lies behind this changes no pixel by a ten-thousandth of a level.
 constexpr double kNegligibleTransmittance = 1e-7;
 
+// A position is uncertain by this share of the numbers that went into it.
+constexpr double kRounding = 1e-15;
+
+// The picture's definition lets a sample that is this many voxels from a plane of centres lie on it.
+constexpr double kOnPlane = 1e-9;
+
 }  // namespace
 
 void Light::add_behind(const Light& farther) {
@@ -109,23 +115,28 @@ std::vector<Crossing> Reference::crossings(double x, double y) const {
 double Reference::sample(const Ray& ray, double t, Level level) const {
   const Vec3 point = ray.start + t * ray.direction - geometry().origin;
   std::array<std::array<int32_t, 2>, 3> indices{};
-  std::array<std::array<double, 2>, 3> weights{};
+  Vec3 weights{};
   for (int axis = 0; axis < 3; ++axis) {
-    const double place = point[axis] / (geometry().spacing[axis] * (1 << level)) - 0.5, below = std::floor(place);
+    const double edge = geometry().spacing[axis] * (1 << level);
+    // A sample that only rounding keeps from a plane of centres lies on it, in the cell above, as for every other ray.
+    const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis])) / edge;
+    double place = point[axis] / edge - 0.5;
+    if (std::abs(place - std::round(place)) <= std::min(doubt, kOnPlane)) place = std::round(place);
+    const double below = std::floor(place);
     const double last = level_shapes_[level][axis] - 1;
     indices[axis] = {static_cast<int32_t>(std::clamp(below, 0.0, last)),
                      static_cast<int32_t>(std::clamp(below + 1, 0.0, last))};
-    weights[axis] = {1 - (place - below), place - below};
+    weights[axis] = place - below;
   }
-  // Differences from one corner keep a constant field exactly constant, which matters at a transfer function's edge.
-  std::array<double, 8> corners{};
-  double change = 0;
-  for (int n = 0; n < 8; ++n) {
-    const int i = n & 1, j = n >> 1 & 1, k = n >> 2;
-    corners[n] = source_.voxel(level, {indices[0][i], indices[1][j], indices[2][k]});
-    change += weights[0][i] * weights[1][j] * weights[2][k] * (corners[n] - corners[0]);
-  }
-  return corners[0] + change;
+  // Mixing axis by axis keeps a constant field exactly constant, which matters at a transfer function's edge. It also
+  // keeps a small voxel's digits beside a huge one that has almost no weight.
+  const auto mix = [&](int axis, auto value_at) {
+    const double low = value_at(indices[axis][0]), high = value_at(indices[axis][1]), weight = weights[axis];
+    return weight < 0.5 ? low + weight * (high - low) : high + (1 - weight) * (low - high);
+  };
+  return mix(2, [&](int32_t z) {
+    return mix(1, [&](int32_t y) { return mix(0, [&](int32_t x) { return source_.voxel(level, {x, y, z}); }); });
+  });
 }
 
 void Reference::march(const Ray& ray, const Crossing& crossing, Level level, Light& light) const {

@@ -51,8 +51,12 @@ class OpticsSum {
   }
 
   double fraction(double low, double high, double value) const {
-    if (transfer_.scale == Scale::linear) return (value - low) / (high - low);
-    return std::log1p((value - low) / low) / std::log1p((high - low) / low);
+    // Points may lie further apart than a double can say.
+    if (transfer_.scale == Scale::linear) {
+      return std::isfinite(high - low) ? (value - low) / (high - low) : (value / 2 - low / 2) / (high / 2 - low / 2);
+    }
+    if (std::isfinite(high / low)) return std::log1p((value - low) / low) / std::log1p((high - low) / low);
+    return (std::log(value) - std::log(low)) / (std::log(high) - std::log(low));
   }
 
   // Three-point Gauss-Legendre quadrature, which is exact under a linear scale.

@@ -1,0 +1,90 @@
+#include "image/render/block_precision.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/volume/left_out.h"
+
+namespace dlvr {
+namespace {
+
+// A step is at most a voxel long, so both its samples lie in a box of this many cells a side.
+constexpr int kCellsPerStep = 2;
+
+// Among `own` and their border.
+bool has_no_data(const Voxels& voxels, const IndexBox& own) {
+  constexpr uint32_t kInfinityBits = 0x7F80'0000, kSign = 0x8000'0000;
+  for (int z = own.low[2] - kBorder; z < own.high[2] + kBorder; ++z) {
+    for (int y = own.low[1] - kBorder; y < own.high[1] + kBorder; ++y) {
+      const float* row = &voxels.values[voxels.box.offset({own.low[0] - kBorder, y, z})];
+      const auto is_no_data = [](float value) {
+        const auto bits = std::bit_cast<uint32_t>(value);
+        return (bits & ~kSign) > kInfinityBits && bits != kLeftOutBits;
+      };
+      if (std::any_of(row, row + own.size(0) + 2 * kBorder, is_no_data)) return true;
+    }
+  }
+  return false;
+}
+
+ValueRange range_of(const Brick& brick, const IndexBox& cells) {
+  ValueRange range{std::numeric_limits<float>::infinity(), -std::numeric_limits<float>::infinity()};
+  for (int z = cells.low[2]; z < cells.high[2]; ++z) {
+    for (int y = cells.low[1]; y < cells.high[1]; ++y) {
+      const int64_t first = brick.cells.offset({cells.low[0], y, z});
+      for (int64_t n = first; n < first + cells.size(0); ++n) {
+        range = {std::min(range.low, brick.cell_lows[n]), std::max(range.high, brick.cell_highs[n])};
+      }
+    }
+  }
+  return range;
+}
+
+// Whether no two neighbours in some cells differ by more than a step can bear.
+bool is_smooth(const Brick& brick, const IndexBox& cells, const Sensitivity& values, double most_change) {
+  const IndexBox& box = brick.voxels.box;
+  const int64_t strides[] = {1, box.size(0), int64_t{box.size(0)} * box.size(1)};
+  Index3 first{}, last{};
+  for (int axis = 0; axis < 3; ++axis) {
+    first[axis] = cells.low[axis] << brick.cell_shift;
+    last[axis] = std::min(cells.high[axis] << brick.cell_shift, box.size(axis) - 1);
+  }
+  for (Index3 at = first; at[2] <= last[2]; ++at[2]) {
+    for (at[1] = first[1]; at[1] <= last[1]; ++at[1]) {
+      for (at[0] = first[0]; at[0] <= last[0]; ++at[0]) {
+        const float* voxel = &brick.voxels.values[at[0] + at[1] * strides[1] + at[2] * strides[2]];
+        for (int axis = 0; axis < 3; ++axis) {
+          if (at[axis] < last[axis] && values.change_between(*voxel, voxel[strides[axis]]) > most_change) return false;
+        }
+      }
+    }
+  }
+  return true;
+}
+
+// Values that lie far apart do no harm to each other, so a box that fails is tried in halves, and at last by voxels.
+bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optics, const Rounding& rounding) {
+  const ValueRange range = range_of(brick, cells);
+  const Sensitivity values = optics.sensitivities.over(range.low, range.high);
+  const double most_change = rounding.most_change(values);
+  if (values.opacity == 0 || values.change_between(range.low, range.high) <= most_change) return true;
+  if (most_change < 0) return false;
+  const int axis = std::ranges::max({2, 1, 0}, {}, [&](int n) { return cells.size(n); });
+  if (cells.size(axis) <= kCellsPerStep) return is_smooth(brick, cells, values, most_change);
+  IndexBox lower = cells, upper = cells;
+  upper.low[axis] = cells.low[axis] + cells.size(axis) / 2;
+  lower.high[axis] = upper.low[axis] + kCellsPerStep - 1;
+  return allows_cells(brick, lower, optics, rounding) && allows_cells(brick, upper, optics, rounding);
+}
+
+}  // namespace
+
+bool floats_suffice(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
+                    const Rounding& rounding) {
+  // No data drops a step whole, so however near a sample is to its edge, the side that it falls on shows.
+  if (!rounding.hides_in_pixels && has_no_data(brick.voxels, voxels)) return false;
+  return whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
+         allows_cells(brick, brick.cells_around(voxels), optics, rounding);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,34 @@
+// Draws a block ray by ray in double precision, where the rounding rule does not trust the vector kernel with it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "image/render/march.h"
+
+namespace dlvr {
+
+// For one stripe. All that it is given must outlive it.
+class ExactMarcher {
+ public:
+  ExactMarcher(const Stage& stage, const Optics& optics, const std::atomic<bool>& cancelled, Stripe& stripe)
+      : stage_(stage), optics_(optics), cancelled_(cancelled), stripe_(stripe) {}
+
+  // Blends one block behind the light in the stripe.
+  Work paint(const BoxToDraw& block);
+
+  // On the stage.
+  struct Ray {
+    Vec3 start, direction;
+    Index3 steepest_first;  // The axes.
+  };
+
+ private:
+  const Stage& stage_;
+  const Optics& optics_;
+  const std::atomic<bool>& cancelled_;
+  Stripe& stripe_;
+  std::vector<std::optional<Ray>> rays_;  // As the stripe's pixels run.
+};
+
+}  // namespace dlvr

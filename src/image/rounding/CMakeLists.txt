@@ -1,0 +1,1 @@
+dlvr_folder(rounding USES volume)

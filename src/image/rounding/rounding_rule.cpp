@@ -1,0 +1,153 @@
+#include "image/rounding/rounding_rule.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace dlvr {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// The picture's definition lets a ray move by this many pixels where its value jumps.
+constexpr double kJumpPixels = 0.01;
+
+// Interpolating takes differences of neighbours, which round however little weight the larger one has.
+constexpr double kInterpolationError = 2 * kFloatRounding;
+
+// Where samples are scattered, the worst rounding hardly ever meets the steepest neighbours on a step that keeps its
+// value, and most such meetings are jumps of the picture. So only these shares of the two errors count. They are
+// measured, not derived: see journal/rounding.md.
+constexpr double kScatteredInterpolation = 1.0 / 64, kScatteredSlip = 1.0 / 256;
+
+// Where samples vary along a ray, their roundings cancel but for this share, at a corner of the transfer function.
+constexpr double kDriftOfVariedSamples = 0.25;
+
+constexpr RoundingRule::Clearance kFarFromPlanes{0.5, 0.5, 0.5, 0.5};
+
+// In radians. Beyond it, the samples of neighbouring rays no longer keep to one plane.
+constexpr double kNearAxis = 0.05;
+
+// Each step rounds a pixel's sums once.
+constexpr double kMostSteps = 8192;
+
+// At an opacity of 1 in the kernel's unit. With more, opacities that underflow could show.
+constexpr double kMostDepthPerStep = 1e9;
+
+void narrow(RoundingRule::Clearance& clearance, const RoundingRule::Clearance& other) {
+  for (Level level = 0; level < kLevels; ++level) clearance[level] = std::min(clearance[level], other[level]);
+}
+
+// The kernel samples a face or an eye that lies on a plane with no slip at all.
+RoundingRule::Clearance unless_on_plane(RoundingRule::Clearance clearance) {
+  std::ranges::replace_if(clearance, [](double voxels) { return voxels <= kOnPlane / 10; }, kFarFromPlanes[0]);
+  return clearance;
+}
+
+// From each axis to a point that is this far along them.
+Vec3 distances_from_axes(const Vec3& gaps) {
+  const auto root = [](double a, double b) { return std::sqrt(a * a + b * b); };
+  return {{root(gaps[1], gaps[2]), root(gaps[0], gaps[2]), root(gaps[0], gaps[1])}};
+}
+
+}  // namespace
+
+double Rounding::most_change(const Sensitivity& values) const {
+  if (values.opacity == 0) return kInfinity;
+  const double drift = is_scattered ? kDriftOfVariedSamples * values.drift : values.drift;
+  // A step that a face cuts has both its ends misplaced.
+  if (!(values.opacity * 2 * slip <= kMostRoundingError && drift * longest_ray <= kMostRoundingError)) return -1;
+  return kMostRoundingError / (sample_error * reach);
+}
+
+double span_of(const Geometry& geometry, const IndexBox& voxels, Level level) {
+  Vec3 diagonal{};
+  for (int axis = 0; axis < 3; ++axis) diagonal[axis] = (voxels.size(axis) << level) * geometry.spacing[axis];
+  return length(diagonal) / std::ranges::min(geometry.spacing);
+}
+
+RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table)
+    : geometry_(geometry),
+      drawn_(geometry.bounds_of(geometry.grid())),
+      eye_(view.camera.position),
+      step_(std::ranges::min(geometry.spacing)),
+      voxel_edge_(std::ranges::max(geometry.spacing)),
+      depth_per_length_(table.depth_per_length()) {
+  for (int axis = 0; view.clip && axis < 3; ++axis) {
+    drawn_.min[axis] = std::max(drawn_.min[axis], view.clip->min[axis]);
+    drawn_.max[axis] = std::min(drawn_.max[axis], view.clip->max[axis]);
+  }
+  longest_ray_ = length(drawn_.max - drawn_.min);
+  const CameraAxes axes(view.camera);
+  const double corner = axes.half_height * std::hypot(1.0, 1.0 * view.width / view.height);
+  nudge_ = kJumpPixels * 2 * axes.half_height / view.height / step_;
+  if (view.camera.lens == Lens::perspective) {
+    nudge_ /= 1 + corner * corner;  // Rays lie closest together in the picture's corners.
+  } else {
+    tilts_ = distances_from_axes(axes.forward);
+  }
+  const double farthest = length(drawn_.min - eye_) + longest_ray_;
+  for (int axis = 0; axis < 3; ++axis) {
+    on_low_face_[axis] = unless_on_plane(clearance_of(axis, drawn_.min[axis]));
+    on_high_face_[axis] = unless_on_plane(clearance_of(axis, drawn_.max[axis]));
+    at_eye_[axis] = tilts_ ? kFarFromPlanes : unless_on_plane(clearance_of(axis, eye_[axis]));
+    const double tilt = tilts_ ? (*tilts_)[axis] : 0;
+    if (!tilts_ && std::acos(std::min(std::abs(axes.forward[axis]), 1.0)) > std::atan(corner) + kNearAxis) {
+      on_axis_[axis] = kFarFromPlanes;  // No ray runs along it.
+    } else if (geometry.spacing[axis] == step_) {
+      // Steps that are whole voxels keep the eye's own place between the planes.
+      on_axis_[axis] = clearance_of(axis, eye_[axis], tilt * (corner + tilt * farthest));
+    }
+  }
+}
+
+RoundingRule::Clearance RoundingRule::clearance_of(int axis, double place, double doubt) const {
+  Clearance clearance{};
+  for (Level level = 0; level < kLevels; ++level) {
+    const double edge = geometry_.spacing[axis] * (1 << level), voxels = (place - geometry_.origin[axis]) / edge;
+    clearance[level] = std::max(0.0, std::abs(voxels - std::floor(voxels) - 0.5) - doubt / edge);
+  }
+  return clearance;
+}
+
+RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
+  Leeway leeway{.on_faces = kFarFromPlanes};
+  Vec3 gaps{};  // Between the eye and the block.
+  for (int axis = 0; axis < 3; ++axis) {
+    const double edge = geometry_.block * geometry_.spacing[axis];
+    const double low = geometry_.origin[axis] + block[axis] * edge, high = low + edge;
+    gaps[axis] = std::max({low - eye_[axis], eye_[axis] - high, 0.0});
+    if (low <= drawn_.min[axis]) narrow(leeway.on_faces, on_low_face_[axis]);
+    if (high >= drawn_.max[axis]) narrow(leeway.on_faces, on_high_face_[axis]);
+  }
+  for (int axis = 0; gaps == Vec3{} && axis < 3; ++axis) narrow(leeway.on_faces, at_eye_[axis]);
+  const Vec3 aside = tilts_ ? *tilts_ : distances_from_axes(gaps);
+  const auto nearest = std::ranges::min_element(aside) - aside.begin();
+  leeway.sideways = tilts_ ? nudge_ : nudge_ * std::sqrt(dot(gaps, gaps));
+  leeway.along_axis = nudge_ * aside[nearest];
+  leeway.on_axis = on_axis_[nearest];
+  return leeway;
+}
+
+Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const {
+  const double slip = kSlipPerSpan * span, voxel = 1 << level, block_edge = geometry_.block * voxel_edge_;
+  // However steep the field is past a plane, a sample's slip changes its step by no more than a share of the way there.
+  // The slip along one axis is at most half of the whole.
+  const auto is_clear = [&](const Clearance& clearance) {
+    return slip / voxel <= 2 * kMostRoundingError * clearance[level];
+  };
+  const bool moves_across_planes = leeway.along_axis >= slip;
+  const bool keeps_off_planes = is_clear(leeway.on_faces) && (moves_across_planes || is_clear(leeway.on_axis));
+  // So close up a whole ray can be off by more than it may, and all its samples with it.
+  const bool is_magnified = !(leeway.sideways + (tilts_ ? 0 : 4 * nudge_ * block_edge) >= slip);
+  const bool is_scattered = keeps_off_planes && !is_magnified, hides = is_scattered && (tilts_ || moves_across_planes);
+  const double sample_error =
+      is_scattered ? kScatteredInterpolation * kInterpolationError + (hides ? 0 : kScatteredSlip * slip / voxel)
+                   : kInterpolationError + slip / voxel;
+  Rounding rounding{is_scattered, hides, slip * step_, sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
+                    longest_ray_};
+  if (!(span / voxel <= kMostSteps && depth_per_length_ * step_ * voxel <= kMostDepthPerStep))
+    rounding.slip = kInfinity;
+  return rounding;
+}
+
+}  // namespace dlvr

@@ -1,0 +1,75 @@
+// Decides which blocks of a view single precision can draw. Holders draw the others in double precision, and gateways
+// ask the same rule what that will cost. docs/ray-caster.md derives it.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/volume/geometry.h"
+#include "image/rounding/sensitivity.h"
+
+namespace dlvr {
+
+// The picture's definition lets a sample that is this many voxels from a plane of voxel centres lie on it.
+constexpr double kOnPlane = 1e-9;
+
+// A position comes from a ray's start, its direction and a time. Each is a float, and none is larger than the span.
+constexpr double kSlipPerSpan = 1.5 * kFloatRounding;
+
+// How the rounding of single precision acts on one block at one level. Lengths are in the dataset's units.
+struct Rounding {
+  // Whether no group of samples keeps close to a plane of voxel centres, or to each other.
+  bool is_scattered = false;
+  // Whether a misplaced sample can show only where the picture jumps within a hundredth of a pixel, so that either side
+  // is right.
+  bool hides_in_pixels = false;
+  double slip = 0;          // How far a sample or a face can be from its place.
+  double sample_error = 0;  // As a share of the difference between neighbouring voxels.
+  double reach = 0;         // The length of ray that one such error acts on.
+  double longest_ray = 0;
+
+  // The largest Sensitivity::change_between neighbouring voxels that floats can draw. It is negative if they cannot
+  // even draw a constant field of these values.
+  double most_change(const Sensitivity& values) const;
+};
+
+// The diagonal of some voxels of a level, in level-0 steps.
+double span_of(const Geometry& geometry, const IndexBox& voxels, Level level);
+
+// Immutable.
+class RoundingRule {
+ public:
+  RoundingRule(const Geometry& geometry, const View& view, const SensitivityTable& table);
+
+  // By level: how many voxels some samples keep from the nearest plane of voxel centres, where the field can kink.
+  using Clearance = std::array<double, kLevels>;
+
+  struct Leeway {
+    // How far a hundredth of a pixel moves a block's samples at the least, in level-0 steps: in any way, and along the
+    // axis that the rays come nearest to.
+    double sideways = 0, along_axis = 0;
+    Clearance on_faces{};  // Samples on faces, or at the eye, stay there when their rays move,
+    Clearance on_axis{};   // and those of a ray along that axis stay in their planes.
+  };
+  Leeway leeway_in(const Index3& block) const;
+
+  // The kernel's times and positions count from the corner of a scene or brick, whose diagonal is `span` level-0 steps.
+  Rounding at(const Leeway& leeway, Level level, double span) const;
+
+ private:
+  // Of places that are up to `doubt` from `place` along an axis.
+  Clearance clearance_of(int axis, double place, double doubt = 0) const;
+
+  Geometry geometry_;
+  Box drawn_;  // The volume inside the clip box.
+  Vec3 eye_;
+  double step_, voxel_edge_, longest_ray_, depth_per_length_;
+  // What a hundredth of a pixel moves a ray by, in steps. Under perspective, that is for each unit of distance.
+  double nudge_;
+  // Without perspective, the sines of the angles between the rays and the axes.
+  std::optional<Vec3> tilts_;
+  // By axis.
+  std::array<Clearance, 3> on_low_face_{}, on_high_face_{}, on_axis_{}, at_eye_{};
+};
+
+}  // namespace dlvr

@@ -1,0 +1,69 @@
+#include "image/score/exact_share.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "image/score/workload.h"
+
+namespace dlvr {
+namespace {
+
+// A surface is straddled by the cells in a layer that is this many voxels thick, over all its directions.
+constexpr double kStraddledVoxels = 1.5 * kVoxelsPerCell;
+
+// The probes can miss a band that has less of a block than this.
+constexpr double kLeastShare = 1e-3;
+
+// Both fitted. A block's steepest neighbours against the mean of its steepest band. Means miss sharp jumps and lone
+// peaks, so those neighbours also get a least share of the block's whole range, by level. Coarse levels blur both.
+constexpr double kSteepestOverMean = 3;
+constexpr std::array<double, kLevels> kLeastShareOfRange{1. / 8, 1. / 30, 1. / 100, 1. / 300};
+
+// Sensitivity::change_between neighbours at level 0, on average over the band in which it is greatest.
+double mean_change(const Summary& summary, const SensitivityTable& table) {
+  const auto edges = band_edges(summary);
+  const auto straddling = [&](int edge) {
+    return from_log_byte(summary.straddling[0][std::clamp(edge, 1, kBands - 1)]);
+  };
+  double most = 0;
+  for (int band = 0; band < kBands; ++band) {
+    // A band's volume is its area times its thickness.
+    const double area = (straddling(band) + straddling(band + 1)) / (2 * kStraddledVoxels);
+    const double low = edges[band], high = edges[band + 1], volume = from_log_byte(summary.share[band]) + kLeastShare;
+    most = std::max(most, table.over(low, high).change_between(low, high) * area / volume);
+  }
+  return most;
+}
+
+}  // namespace
+
+ExactShares::ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table)
+    : table_(table), rule_(geometry, view, table) {
+  for (Level level = 0; level < kLevels; ++level) {
+    const IndexBox scene = geometry.cell_around({}, scene_edge(geometry.block, level));
+    spans_[level] = span_of(geometry, geometry.voxels_of(scene, level, kBorder), level);
+  }
+}
+
+Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensitivity& values) const {
+  const RoundingRule::Leeway leeway = rule_.leeway_in(block);
+  const double of_range = values.change_between(summary.min, summary.max);
+  std::optional<double> per_voxel;
+  Float4 shares{};
+  for (Level level = 0; level < kLevels; ++level) {
+    const Rounding rounding = rule_.at(leeway, level, spans_[level]);
+    const double most_change = rounding.most_change(values);
+    if (!(most_change > 0) || (!rounding.hides_in_pixels && summary.no_data > 0)) {
+      shares[level] = 1;
+    } else if (of_range > most_change) {
+      if (!per_voxel) per_voxel = kSteepestOverMean * mean_change(summary, table_);
+      const double steepest = std::clamp(*per_voxel * (1 << level), kLeastShareOfRange[level] * of_range, of_range);
+      // It is an even chance where the estimate just reaches the limit. Many ordinary blocks fail the stricter rule for
+      // samples that are not scattered, so there it is taken as certain.
+      shares[level] = rounding.is_scattered ? std::clamp(0.5 + std::log2(steepest / most_change) / 3, 0.0, 1.0) : 1;
+    }
+  }
+  return shares;
+}
+
+}  // namespace dlvr

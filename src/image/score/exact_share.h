@@ -1,0 +1,24 @@
+// Predicts which blocks holders will draw in double precision.
+#pragma once
+
+#include "image/rounding/rounding_rule.h"
+#include "image/score/lanes.h"
+#include "image/score/summary.h"
+
+namespace dlvr {
+
+// For one view. The table must outlive it.
+class ExactShares {
+ public:
+  ExactShares(const Geometry& geometry, const View& view, const SensitivityTable& table);
+
+  // By level: the chance that the block is drawn so. `values` is the sensitivity of the summary's range.
+  Float4 of(const Index3& block, const Summary& summary, const Sensitivity& values) const;
+
+ private:
+  const SensitivityTable& table_;
+  RoundingRule rule_;
+  std::array<double, kLevels> spans_{};  // As RoundingRule::at takes them.
+};
+
+}  // namespace dlvr
