@@ -480,6 +480,7 @@ components:
             cause: {enum: [limit, load, disk, link, gateway, failed_holders]}
             better_limit_ms: {type: integer, description: 0 if no limit would do better.}
         data: {type: string, description: Identifies the timestep's voxels and where they lie.}
+        dataset_id: {type: string, description: The id of the dataset that it was drawn from.}
         seq: {type: integer}
         final: {type: boolean}
         blocks:

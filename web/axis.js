@@ -16,8 +16,10 @@ export class Axis {
    * Whether it lays out this style's range.
    * @param {Style} style
    */
-  fits({ scale, range }) {
-    return this.histogram.scale === scale && String([this.edges[0], this.edges[this.bins]]) === String(range);
+  fits({ scale, range, linear_width }) {
+    const isSameScale =
+      this.histogram.scale === scale && (scale !== "symlog" || this.histogram.linear_width === linear_width);
+    return isSameScale && String([this.edges[0], this.edges[this.bins]]) === String(range);
   }
 
   /** @param {number} position */
@@ -29,7 +31,7 @@ export class Axis {
   /** @param {number} value */
   positionOf(value) {
     let bin = 0;
-    for (let end = this.bins; end - bin > 1; ) {
+    for (let end = this.bins; end - bin > 1;) {
       const middle = (bin + end) >> 1;
       if (this.edges[middle] <= value) bin = middle;
       else end = middle;

@@ -18,7 +18,7 @@ export class Editor {
   /** @param {import("./model.js").Model} model */
   constructor(model) {
     this.#model = model;
-    for (const type of ["change", "axis"]) model.addEventListener(type, () => this.#draw());
+    for (const type of ["change", "axis", "catalog"]) model.addEventListener(type, () => this.#draw());
     this.#surface.onpointerdown = (event) => {
       this.#surface.setPointerCapture(event.pointerId);
       this.#held = this.#handleNear(event) ?? this.#addPoint(event);
@@ -112,8 +112,9 @@ export class Editor {
     byId("editor-ticks").replaceChildren(...axis.tickLabels());
 
     const pen = freshPen(this.#surface);
-    const tallest = Math.log1p(Math.max(...axis.histogram.counts)) || 1;
-    const bars = axis.histogram.counts.map((count) => (Math.log1p(count) / tallest) ** 2);
+    const counts = this.#model.histogram?.counts ?? [0];
+    const tallest = Math.log1p(Math.max(...counts)) || 1;
+    const bars = counts.map((count) => (Math.log1p(count) / tallest) ** 2);
     this.#fill(
       pen,
       bars.flatMap((bar, n) => [n, n + 1].map((edge) => [edge / axis.bins, bar])),

@@ -1,5 +1,4 @@
-import { Refusal } from "./gateways.js";
-import { clamp } from "./numbers.js";
+import { Refusal, patienceFor } from "./gateways.js";
 import { readManifest } from "./png.js";
 
 export const GRACE_MS = 200;
@@ -8,7 +7,7 @@ const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
 const RECONNECT_MS = 1000;
 /** @type {Notice} */
-const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
+export const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
 /** @type {Notice} */
 const NOT_OPEN = { status: "unconnected", reason: "not_open", message: "The stream of pictures has not opened yet." };
 /** @type {Notice} */
@@ -33,6 +32,12 @@ const BLOCKED = {
  *   as long as a request may take.
  * @property {(url: string) => void} connected
  */
+
+/**
+ * How long from now until what was asked for then must be called late.
+ * @param {number} askedAt @param {number} limitMs
+ */
+export const untilLate = (askedAt, limitMs) => askedAt + limitMs + GRACE_MS - REPORTING_MS - performance.now();
 
 /** The stream of frames. It passes on no frame that is late, or older than one that it has passed on. */
 export class Feed {
@@ -72,19 +77,23 @@ export class Feed {
     this.#gateways = gateways;
     this.#listener = listener;
     this.#connect();
+    gateways.closed.addEventListener("abort", () => {
+      this.#asks.clear();
+      this.#moveOn();
+    });
   }
 
-  /** @param {FrameRequest} request */
-  ask(request) {
-    const ask = { seq: ++this.#seq, request, askedAt: performance.now(), ended: false };
+  /** @param {FrameRequest} request @param {number} spentMs Of its limit, before now. */
+  ask(request, spentMs = 0) {
+    const ask = { seq: ++this.#seq, request, askedAt: performance.now() - spentMs, ended: false };
     this.#forget((old) => deadlineOf(old) < ask.askedAt);
     this.#asks.set(ask.seq, ask);
     clearTimeout(this.#lateTimer);
     const late = () => this.#fail(ask, this.#silence);
     // A frame that came in time may still be being decoded.
-    this.#lateTimer = setTimeout(() => this.#inbox.then(late), request.limit_ms + GRACE_MS - REPORTING_MS);
+    this.#lateTimer = setTimeout(() => this.#inbox.then(late), untilLate(ask.askedAt, request.limit_ms));
     this.#timeSilence(ask);
-    this.#send(request.limit_ms);
+    this.#send(request.limit_ms - Math.ceil(spentMs));
     this.#watch();
     if (this.#obstacle) this.#fail(ask, this.#obstacle);
   }
@@ -98,8 +107,7 @@ export class Feed {
     const since = (this.#unansweredSince ??= ask.askedAt);
     if (since === ask.askedAt) return;
     const report = () => this.#unansweredSince === since && this.#awaited && this.#listener.problem(this.#silence);
-    const waitMs = since + ask.request.limit_ms + GRACE_MS - REPORTING_MS - ask.askedAt;
-    this.#silenceTimer = setTimeout(() => this.#inbox.then(report), waitMs);
+    this.#silenceTimer = setTimeout(() => this.#inbox.then(report), untilLate(since, ask.request.limit_ms));
   }
 
   /** What to report when no picture comes. An error of set-up is never called late. */
@@ -113,6 +121,7 @@ export class Feed {
   }
 
   #connect() {
+    if (this.#gateways.closed.aborted) return;
     this.#url = this.#gateways.url;
     const socket = new WebSocket(`${this.#url.replace("http", "ws")}/v1/stream`, ["dlvr", this.#gateways.token]);
     this.#socket = socket;
@@ -183,7 +192,7 @@ export class Feed {
     if (this.#watching || this.#gateways.urls.length === 1) return;
     this.#watching = true;
     for (let ask = this.#awaited; ask; ask = this.#awaited) {
-      const patienceMs = clamp(ask.request.limit_ms / 5, 400, 3000);
+      const patienceMs = patienceFor(ask.request.limit_ms);
       await new Promise((resolve) => setTimeout(resolve, patienceMs / 2));
       const socket = this.#socket;
       const since = performance.now();

@@ -1,4 +1,12 @@
+import { clamp } from "./numbers.js";
+
 const CALL_TIMEOUT_MS = 4000;
+
+/**
+ * How long a gateway may give no sign of life, when a picture is due within this limit.
+ * @param {number} limitMs
+ */
+export const patienceFor = (limitMs) => clamp(limitMs / 5, 400, 3000);
 
 /** Where the page came from, with no last slash. A proxy may serve it under a path. */
 export const HOME = new URL(".", location.href).href.slice(0, -1);
@@ -28,6 +36,10 @@ export const normalUrl = (url) => new URL(url).href.replace(/\/$/, "");
 
 /** The cluster's gateways, and which of them is in use. */
 export class Gateways {
+  #closing = new AbortController();
+  /** Is aborted when the user signs out. */
+  closed = this.#closing.signal;
+
   /** @param {string} token */
   constructor(token) {
     this.token = token;
@@ -40,6 +52,11 @@ export class Gateways {
     const listed = (await this.call("/v1/gateways")).map(normalUrl);
     // The others would turn away a page that was opened under a name that they do not know.
     if (listed.includes(HOME)) this.urls = listed;
+  }
+
+  /** Hangs up on every call. None ends after this, so nothing more is shown. */
+  close() {
+    this.#closing.abort();
   }
 
   /**
@@ -66,13 +83,16 @@ export class Gateways {
    * @param {CallOptions} options
    * @returns {Promise<any>}
    */
-  async callAt(url, path, { body, read = (answer) => answer.json(), patienceMs = CALL_TIMEOUT_MS, cancel } = {}) {
+  async callAt(url, path, options = {}) {
+    const { body, read = (answer) => answer.json(), patienceMs = CALL_TIMEOUT_MS, cancel } = options;
+    const { silenceMs = CALL_TIMEOUT_MS } = options;
     const controller = new AbortController();
-    cancel?.addEventListener("abort", () => controller.abort());
+    const hangUp = () => controller.abort();
+    if (this.closed.aborted) hangUp();
+    for (const signal of [cancel, this.closed]) signal?.addEventListener("abort", hangUp);
     // A long call waits for a gateway that has stalled only if there is no other.
-    const check = async () =>
-      this.urls.length === 1 || (await this.isAlive(url, CALL_TIMEOUT_MS)) || controller.abort();
-    const watch = setInterval(check, CALL_TIMEOUT_MS);
+    const check = async () => this.urls.length === 1 || (await this.isAlive(url, silenceMs)) || hangUp();
+    const watch = setInterval(check, silenceMs / 2);
     try {
       const answer = await fetch(url + path, {
         method: body ? "POST" : "GET",
@@ -86,6 +106,8 @@ export class Gateways {
       throw new NotAGateway(`something other than a gateway answered, with status ${answer.status}`);
     } finally {
       clearInterval(watch);
+      this.closed.removeEventListener("abort", hangUp);
+      if (this.closed.aborted) await new Promise(() => {});
     }
   }
 
@@ -100,7 +122,9 @@ export class Gateways {
     for (let tries = 0; tries < this.urls.length; tries++) {
       const url = this.url;
       try {
-        return await this.callAt(url, path, options);
+        // They may all be merely far away, so the last gets the usual time.
+        const silenceMs = tries + 1 < this.urls.length ? options.silenceMs : undefined;
+        return await this.callAt(url, path, { ...options, silenceMs });
       } catch (error) {
         if (error instanceof Refusal || options.cancel?.aborted) throw error;
         if (error instanceof NotAGateway) failure = error;

@@ -2,6 +2,9 @@
 
 const KEYS = /** @type {const} */ (["timestep", "limit_ms", "camera", "transfer", "clip", "background", "slice"]);
 
+const CHANGE_PERIOD_MS = 500;
+const BURST = 30;
+
 /** @param {View} view */
 export function fragmentFor(view) {
   const parts = new URLSearchParams({ dataset: view.dataset });
@@ -9,7 +12,29 @@ export function fragmentFor(view) {
   return `#${parts}`;
 }
 
-export const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
+/** Keeps the address bar at the newest view. Browsers ignore a page that changes it too often. */
+export class AddressBar {
+  #busyUntil = 0;
+  #timer = 0;
+
+  /** @param {View} view */
+  show(view) {
+    this.cancel();
+    // Each change of dataset is a step that Back undoes.
+    const isStep = (linkedDataset() ?? view.dataset) !== view.dataset;
+    const waitMs = this.#busyUntil - BURST * CHANGE_PERIOD_MS - performance.now();
+    if (waitMs > 0 && !isStep) return void (this.#timer = setTimeout(() => this.show(view), waitMs + 1));
+    this.#busyUntil = Math.max(this.#busyUntil, performance.now()) + CHANGE_PERIOD_MS;
+    history[isStep ? "pushState" : "replaceState"](null, "", fragmentFor(view));
+  }
+
+  /** Drops a change that is waiting. */
+  cancel() {
+    clearTimeout(this.#timer);
+  }
+}
+
+const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dataset");
 
 /**
  * What the page's URL asks for. The gateway checks it. Throws if it was damaged on its way.

@@ -7,6 +7,12 @@ import { Viewer } from "./viewer.js";
 const TOKEN_KEY = `dlvr-token${HOME.slice(location.origin.length)}`;
 const CLUSTER_PERIOD_MS = 2000;
 
+/**
+ * Of the first sign-in. The page is loaded anew for another.
+ * @type {Gateways | undefined}
+ */
+let session;
+
 /** @param {string} token */
 async function signIn(token) {
   const gateways = new Gateways(token);
@@ -19,10 +25,23 @@ async function signIn(token) {
     );
   }
   localStorage.setItem(TOKEN_KEY, token);
+  if (session) return location.reload();
+  session = gateways;
   byId("sign-in").hidden = true;
   byId("app").hidden = false;
-  addHeader(gateways);
-  await new Viewer(gateways).start();
+  const viewer = new Viewer(gateways);
+  addHeader(gateways, viewer);
+  await viewer.start();
+}
+
+/** It needs no gateway, which may be down. */
+function signOut() {
+  if (!session) return;
+  session.close();
+  byId("app").hidden = true;
+  for (const surface of document.querySelectorAll("canvas")) surface.width = 0;
+  document.title = "dlvr";
+  showSignIn("");
 }
 
 /** @param {string} problem */
@@ -34,8 +53,8 @@ function showSignIn(problem) {
   input("token").focus();
 }
 
-/** @param {Gateways} gateways */
-function addHeader(gateways) {
+/** @param {Gateways} gateways @param {Viewer} viewer */
+function addHeader(gateways, viewer) {
   const pages = ["picture", "cluster"];
   const refresh = () => byId("cluster-page").hidden || document.hidden || showCluster(gateways);
   setInterval(refresh, CLUSTER_PERIOD_MS);
@@ -50,15 +69,18 @@ function addHeader(gateways) {
   }
   button("copy-link").onclick = async () => {
     // The gateway that served the page may have died since.
-    await navigator.clipboard.writeText(`${gateways.url}/${location.hash}`);
+    await navigator.clipboard.writeText(`${gateways.url}/${viewer.fragment}`);
     button("copy-link").textContent = "Copied";
     setTimeout(() => (button("copy-link").textContent = "Copy link"), 1500);
   };
   button("sign-out").onclick = () => {
     localStorage.removeItem(TOKEN_KEY);
-    location.reload();
+    signOut();
   };
 }
+
+// Another tab has signed out.
+window.onstorage = () => localStorage.getItem(TOKEN_KEY) || signOut();
 
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();

@@ -1,12 +1,22 @@
 import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
-import { timestepPath } from "./gateways.js";
+import { changedSettings, withSettings } from "./edits.js";
+import { Refusal, patienceFor, timestepPath } from "./gateways.js";
 
 const REVERSED = "_r";
+const DEFAULT_LIMIT_MS = 2000;
+
+/**
+ * @typedef {object} Choice An edit that a gateway has to complete.
+ * @property {number} madeAt
+ * @property {number} limitMs
+ * @property {Set<string>} newer The settings that the user has changed since.
+ */
 
 /**
  * The view that the user wants, and what the controls need to show it. It raises "change" after each change, with
- * `passing` set while a gesture goes on, "catalog" and "axis" when those have come, and "problem" with `problem` set.
+ * `passing` set while a gesture goes on, "choices" when those have changed, "catalog" and "axis" when those have come,
+ * and "problem" with `problem` set.
  */
 export class Model extends EventTarget {
   /** @type {Dataset[]} */
@@ -21,10 +31,23 @@ export class Model extends EventTarget {
   /** @type {Axis | undefined} */
   axis;
   passing = false;
+  /**
+   * Those under way, the oldest first.
+   * @type {Choice[]}
+   */
+  choices = [];
+  /** During a "change": how long ago the edit was made. */
+  spentMs = 0;
   problem = "";
+  /** Whether that problem was that no gateway answered. */
+  isCutOff = false;
   #gateways;
-  #axisPath = "";
-  #resolving = 0;
+  #wantedAxis = "";
+  #axisData = "";
+  #catalogsAsked = 0;
+  #catalogShown = 0;
+  /** @type {Promise<unknown>} */
+  #lastChoice = Promise.resolve();
   /**
    * The last view of each dataset, by its name.
    * @type {Map<string, View>}
@@ -41,11 +64,19 @@ export class Model extends EventTarget {
     return this.datasets.find(({ name }) => name === this.view?.dataset);
   }
 
+  /** The axis's histogram, if it is of the view's own timestep. */
+  get histogram() {
+    return this.view && this.#axisData === this.#dataOf(this.view) ? this.axis?.histogram : undefined;
+  }
+
   async loadCatalog() {
-    [this.datasets, this.colormaps] = await Promise.all(
-      ["/v1/datasets", "/v1/colormaps"].map((path) => this.#gateways.call(path)),
-    );
+    const turn = ++this.#catalogsAsked;
+    const answers = await Promise.all(["/v1/datasets", "/v1/colormaps"].map((path) => this.#gateways.call(path)));
+    if (turn < this.#catalogShown) return;
+    this.#catalogShown = turn;
+    [this.datasets, this.colormaps] = answers;
     this.dispatchEvent(new Event("catalog"));
+    if (!this.passing) this.#loadAxis();
   }
 
   /** @param {(view: View) => void} edit */
@@ -53,18 +84,31 @@ export class Model extends EventTarget {
     if (!this.view) return;
     const view = structuredClone(this.view);
     edit(view);
+    for (const setting of changedSettings(this.view, view)) {
+      for (const choice of this.choices) choice.newer.add(setting);
+    }
     this.#show(view, passing);
   }
 
   /**
    * Shows a request in shorthand, with the gateway choosing whatever it leaves out.
-   * @param {object} request
+   * @param {Partial<View>} request
    */
   async open(request) {
-    const view = await this.#resolve(request);
-    if (!view) return;
-    if (!view.camera.focus || !view.transfer.curve) return this.report("a link must hold an orbit and a style");
-    this.#show(view, false);
+    this.choices = [];
+    this.#lastChoice = Promise.resolve();
+    await this.#choose(
+      () => request,
+      (view, newer) => {
+        if (!view.camera.focus || !view.transfer.curve) throw new Error("a link must hold an orbit and a style");
+        const [from, to] = [this.dataset, this.datasets.find(({ name }) => name === view.dataset)];
+        const carriesOver = (/** @type {string} */ setting) =>
+          from === to ||
+          /^(limit_ms|background)/.test(setting) ||
+          (from && to && gridOf(from) === gridOf(to) && /^(camera|clip|slice)/.test(setting));
+        return withSettings(view, this.view ?? view, newer.filter(carriesOver));
+      },
+    );
   }
 
   /**
@@ -84,16 +128,18 @@ export class Model extends EventTarget {
   /**
    * Has the gateway choose one part of the view anew.
    * @param {"camera" | "transfer"} part
-   * @param {object} [given]
+   * @param {() => object | undefined} given Is called once the earlier choices have been made.
    */
-  async rechoose(part, given) {
-    const chosen = await this.#resolve({ ...this.view, [part]: given });
-    if (chosen) this.change((view) => Object.assign(view, { [part]: chosen[part] }));
-    return chosen;
+  rechoose(part, given = () => undefined) {
+    return this.#choose(
+      () => ({ ...this.view, [part]: given() }),
+      (chosen, newer) => withSettings({ ...(this.view ?? chosen), [part]: chosen[part] }, this.view ?? chosen, newer),
+    );
   }
 
   /** @param {unknown} problem */
-  report(problem) {
+  report(problem, isCutOff = false) {
+    this.isCutOff = isCutOff;
     this.problem = problem instanceof Error ? problem.message : String(problem);
     this.dispatchEvent(new Event("problem"));
   }
@@ -124,14 +170,49 @@ export class Model extends EventTarget {
   }
 
   /**
-   * Gives nothing if it failed, or a later call overtook it.
-   * @param {Partial<View>} request
+   * Has a gateway complete a request, after those that were made before it, and shows the result. Gives what the
+   * gateway chose, or nothing if it failed or another view was opened meanwhile.
+   * @param {() => Partial<View>} request
+   * @param {(chosen: View, newer: string[]) => View} merge
    * @returns {Promise<View | undefined>}
    */
-  async #resolve({ slice, ...request }) {
-    const turn = ++this.#resolving;
-    const answer = await this.#gateways.call("/v1/resolve", { body: request }).catch((error) => this.report(error));
-    return turn === this.#resolving && answer ? { ...answer.shorthand, slice } : undefined;
+  #choose(request, merge) {
+    const limitMs = this.view?.limit_ms ?? DEFAULT_LIMIT_MS;
+    const choice = { madeAt: performance.now(), limitMs, newer: new Set() };
+    this.choices.push(choice);
+    this.dispatchEvent(new Event("choices"));
+    const make = async () => {
+      if (!this.choices.includes(choice)) return;
+      /** @type {View | undefined} */
+      let chosen;
+      try {
+        chosen = await this.#resolve(request(), limitMs);
+        if (!this.choices.includes(choice)) return;
+        const view = merge(chosen, [...choice.newer]);
+        this.choices.shift();
+        this.spentMs = this.view ? performance.now() - choice.madeAt : 0;
+        this.#show(view, false);
+        this.spentMs = 0;
+      } catch (error) {
+        if (!this.choices.includes(choice)) return;
+        const isCutOff = !chosen && !(error instanceof Refusal);
+        this.choices = isCutOff ? [] : this.choices.slice(1);
+        chosen = undefined;
+        this.report(error, isCutOff);
+      }
+      this.dispatchEvent(new Event("choices"));
+      return chosen;
+    };
+    const made = this.#lastChoice.then(make);
+    this.#lastChoice = made;
+    return made;
+  }
+
+  /** @param {Partial<View>} request @param {number} limitMs @returns {Promise<View>} */
+  async #resolve({ slice, ...request }, limitMs) {
+    const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs: patienceFor(limitMs) });
+    if (!this.datasets.some(({ name }) => name === request.dataset)) await this.loadCatalog();
+    return { ...answer.shorthand, slice };
   }
 
   /** @param {View} view @param {boolean} passing */
@@ -140,25 +221,35 @@ export class Model extends EventTarget {
     this.#lastViews.set(view.dataset, view);
     this.passing = passing;
     this.dispatchEvent(new Event("change"));
-    if (passing) return;
-    this.#loadAxis(view).catch((error) => {
-      this.#axisPath = "";
-      if (view.slice) this.report(error);
-      else console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
-    });
+    if (!passing) this.#loadAxis();
   }
 
-  /** @param {View} view */
-  async #loadAxis(view) {
+  /** @param {View} view Of the model. */
+  #dataOf(view) {
+    return `${this.dataset?.id} ${view.timestep}`;
+  }
+
+  /** One that fails is asked for again with the next list of datasets. */
+  async #loadAxis() {
+    const view = this.view;
+    if (!view || !this.dataset) return;
     const { scale, range, linear_width } = view.transfer;
     const query = new URLSearchParams({ scale, range: range.join(), bins: "150" });
     if (linear_width) query.set("linear_width", String(linear_width));
     const path = `${timestepPath(view)}/histogram?${query}`;
-    if (path === this.#axisPath) return;
-    this.#axisPath = path;
-    const histogram = await this.#gateways.call(path);
-    if (path !== this.#axisPath) return;
+    const data = this.#dataOf(view);
+    const wanted = `${data} ${path}`;
+    if (wanted === this.#wantedAxis) return;
+    this.#wantedAxis = wanted;
+    const histogram = await this.#gateways.call(path).catch((error) => {
+      if (wanted !== this.#wantedAxis) return;
+      this.#wantedAxis = "";
+      if (view.slice) this.report(error);
+      else console.warn("no histogram", error); // The frame fails for the same cause, and that is reported.
+    });
+    if (wanted !== this.#wantedAxis) return;
     this.axis = new Axis(histogram);
+    this.#axisData = data;
     this.dispatchEvent(new Event("axis"));
   }
 }

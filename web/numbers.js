@@ -1,3 +1,5 @@
+export const FLOAT32_DIGITS = 7;
+
 /** @type {(value: number, low: number, high: number) => number} */
 export const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
 
@@ -17,6 +19,23 @@ export const withUnit = (number, unit) => (unit ? `${number} ${unit}` : number);
 /** How many digits tell values within this range apart. */
 export function digitsFor(/** @type {number} */ low, /** @type {number} */ high) {
   return Math.min(3 + Math.ceil(Math.log10(1 + Math.abs(low / (high - low)))), 17);
+}
+
+/**
+ * With enough digits to tell it from its neighbours.
+ * @param {number[]} values @param {number} index
+ */
+export function formatAmong(values, index) {
+  const others = [values[index - 1], values[index + 1]].filter(
+    (other) => other !== undefined && other !== values[index],
+  );
+  let digits = 5;
+  const isAmbiguous = () =>
+    others.some(
+      (other) => Math.abs(rounded(values[index], digits) - values[index]) * 4 > Math.abs(other - values[index]),
+    );
+  while (digits < 17 && isAmbiguous()) digits++;
+  return formatValue(values[index], digits);
 }
 
 /** The least of 1, 2 and 5 times a power of ten that is at least `least`. */

@@ -2,7 +2,7 @@
 
 import { button, byId, input, make, select } from "./dom.js";
 import { joinColormap, splitColormap } from "./model.js";
-import { clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
+import { FLOAT32_DIGITS, clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
 import { centreOf, formatCoordinate, voxelAt } from "./plane.js";
 import { pointAt } from "./space.js";
 
@@ -124,10 +124,14 @@ function addStyleControls(model) {
   const hasOwnLayers = () => JSON.stringify(model.view?.transfer.layers) !== spacedLayers;
   /** @param {object} changes Those that are undefined are chosen by the gateway. */
   const restyle = async (changes) => {
-    const before = model.view?.transfer;
-    const style = { ...before, layers: hasOwnLayers() ? before?.layers : before?.layers.length, ...changes };
-    const chosen = await model.rechoose("transfer", style);
-    if (chosen && typeof style.layers === "number") spacedLayers = JSON.stringify(chosen.transfer.layers);
+    let isSpaced = false;
+    const chosen = await model.rechoose("transfer", () => {
+      const before = model.view?.transfer;
+      const style = { ...before, layers: hasOwnLayers() ? before?.layers : before?.layers.length, ...changes };
+      isSpaced = typeof style.layers === "number";
+      return style;
+    });
+    if (chosen && isSpaced) spacedLayers = JSON.stringify(chosen.transfer.layers);
   };
   scale.onchange = () => {
     const range = model.view?.transfer.range;
@@ -162,12 +166,21 @@ function addStyleControls(model) {
     layers.valueAsNumber = transfer.layers.length;
     byId("layers-value").textContent = String(transfer.layers.length || "none");
   });
-  model.addEventListener("axis", () => {
-    if (!model.axis) return;
-    const { min, max, no_data_voxels } = model.axis.histogram;
-    const gaps = no_data_voxels ? `; ${formatCount(no_data_voxels)} voxels have no data` : "";
-    byId("value-facts").textContent = `This timestep runs from ${formatValue(min)} to ${formatValue(max)}${gaps}.`;
-  });
+  for (const type of ["change", "catalog", "axis"]) {
+    // A blank that does not break keeps the panel from jumping.
+    model.addEventListener(
+      type,
+      () => (byId("value-facts").textContent = model.histogram ? factsOf(model.histogram) : "\u00a0"),
+    );
+  }
+}
+
+/** @param {Histogram} histogram */
+function factsOf({ min, max, finite_voxels, no_data_voxels }) {
+  if (finite_voxels === 0) return "This timestep has no data.";
+  const [low, high] = [min, max].map((value) => formatValue(value, min < max ? digitsFor(min, max) : FLOAT32_DIGITS));
+  const gaps = no_data_voxels ? `; ${formatCount(no_data_voxels)} voxels have no data` : "";
+  return `This timestep runs from ${low} to ${high}${gaps}.`;
 }
 
 /**
@@ -188,13 +201,21 @@ function addClipControls(model) {
   const readSliders = (view) => {
     const dataset = model.dataset;
     if (!dataset) return;
-    const [min, max] = [Math.min, Math.max].map((pick) =>
-      rows.map(({ from, to }) => pick(from.valueAsNumber, to.valueAsNumber)),
-    );
+    const [min, max] = [rows.map(({ from }) => from.valueAsNumber), rows.map(({ to }) => to.valueAsNumber)];
     const whole = dataset.shape.every((side, axis) => max[axis] - min[axis] === side);
     view.clip = whole ? undefined : { min: pointAt(dataset, min), max: pointAt(dataset, max) };
   };
-  for (const slider of rows.flatMap(({ from, to }) => [from, to])) onSlide(model, slider, readSliders);
+  // Each end stops a voxel short of the other.
+  for (const { from, to } of rows) {
+    onSlide(model, from, (view) => {
+      from.valueAsNumber = Math.min(from.valueAsNumber, to.valueAsNumber - 1);
+      readSliders(view);
+    });
+    onSlide(model, to, (view) => {
+      to.valueAsNumber = Math.max(to.valueAsNumber, from.valueAsNumber + 1);
+      readSliders(view);
+    });
+  }
   button("unclip").onclick = () => model.change((view) => delete view.clip);
 
   onChange(model, ({ clip }, { shape, origin, spacing }) =>
@@ -203,8 +224,7 @@ function addClipControls(model) {
         clamp(Math.round((point[axis] - origin[axis]) / spacing[axis]), 0, shape[axis]);
       const [first, last] = clip ? [toVoxel(clip.min), toVoxel(clip.max)] : [0, shape[axis]];
       from.max = to.max = String(shape[axis]);
-      // While one is dragged past the other, they keep their places.
-      if (!model.passing) [from.valueAsNumber, to.valueAsNumber] = [first, last];
+      [from.valueAsNumber, to.valueAsNumber] = [first, last];
       pair.style.setProperty("--from", `${(100 * first) / shape[axis]}%`);
       pair.style.setProperty("--to", `${(100 * last) / shape[axis]}%`);
       output.textContent = `${first} – ${last}`;

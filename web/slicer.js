@@ -1,6 +1,6 @@
 import { byId, canvas, freshPen, penOf } from "./dom.js";
 import { timestepPath } from "./gateways.js";
-import { formatValue, withUnit } from "./numbers.js";
+import { FLOAT32_DIGITS, formatValue, withUnit } from "./numbers.js";
 import { Plane, axesAcross, centreOf, formatCoordinate, voxelAt } from "./plane.js";
 import { drawRulers } from "./rulers.js";
 import { pointAt } from "./space.js";
@@ -8,7 +8,6 @@ import { pointAt } from "./space.js";
 const PATIENCE_MS = 60000;
 const PROBE_REST_MS = 60;
 const SHADES = 256;
-const FLOAT32_DIGITS = 7;
 
 /**
  * @typedef {object} Cut The voxels of a slice, row by row from the bottom.
@@ -66,7 +65,8 @@ export class Slicer {
    */
   async show(sizer) {
     const { view, dataset, passing } = this.#model;
-    if (!view?.slice || !dataset) return;
+    if (!view?.slice) return;
+    if (!dataset) return this.#stage.showSliceFailure("its dataset has been deleted");
     const plane = new Plane(dataset, view.slice, this.#stage.element);
     const box = plane.visibleBox(sizer.voxels(passing));
     const key = JSON.stringify([dataset.id, timestepPath(view), view.slice.axis, box]);
@@ -75,7 +75,7 @@ export class Slicer {
       if (this.#fetching && (passing || this.#fetching.key === key)) return;
       this.stop();
       const fetching = (this.#fetching = { key, controller: new AbortController() });
-      const values = await this.#fetch(view, plane, box, fetching.controller.signal).catch((error) => {
+      const values = await this.#fetch(view, dataset, plane, box, fetching.controller.signal).catch((error) => {
         if (fetching === this.#fetching) this.#stage.showSliceFailure(error.message);
       });
       if (fetching !== this.#fetching) return;
@@ -99,11 +99,11 @@ export class Slicer {
     this.#fetching = undefined;
   }
 
-  /** @param {View} view @param {Plane} plane @param {VoxelBox} box @param {AbortSignal} cancel */
-  async #fetch(view, plane, box, cancel) {
+  /** @param {View} view @param {Dataset} dataset @param {Plane} plane @param {VoxelBox} box @param {AbortSignal} cancel */
+  async #fetch(view, dataset, plane, box, cancel) {
     const bands = [];
     for (const { level, min, max } of plane.bandsOf(box)) {
-      const path = `${timestepPath(view)}/voxels?level=${level}&min=${min}&max=${max}`;
+      const path = `${timestepPath(view)}/voxels?level=${level}&min=${min}&max=${max}&dataset_id=${dataset.id}`;
       const read = (/** @type {Response} */ answer) => answer.arrayBuffer();
       bands.push(await this.#gateways.call(path, { read, cancel, patienceMs: PATIENCE_MS }));
     }
@@ -127,7 +127,7 @@ export class Slicer {
     const plane = new Plane(dataset, slice, this.#stage.element);
     this.#shown = { cut, plane };
     const depth = formatCoordinate(dataset, slice.at, across);
-    this.#stage.showSlice(shown, `${"xyz"[across]} = ${withUnit(depth, dataset.length_units)}`, box.level);
+    this.#stage.showSlice(shown, dataset, `${"xyz"[across]} = ${withUnit(depth, dataset.length_units)}`, box.level);
 
     const pen = freshPen(this.#surface);
     const [low, high, end] = [box.min, box.max, dataset.shape].map((corner, n) =>
@@ -145,7 +145,7 @@ export class Slicer {
     pen.beginPath();
     drawRulers(pen, plane);
     this.#probe();
-    if (shown === view && !this.#model.passing && this.#stage.state !== "final") {
+    if (shown === view && !this.#model.passing && this.#stage.state === "waiting") {
       this.#stage.setState("final");
       this.onShown();
     }
@@ -192,7 +192,8 @@ export class Slicer {
     }
     tell("…");
     this.#probeTimer = setTimeout(() => {
-      this.#gateways.call(`${timestepPath(view)}/value?${new URLSearchParams({ at: centre.join() })}`).then(
+      const query = new URLSearchParams({ at: centre.join(), dataset_id: dataset.id });
+      this.#gateways.call(`${timestepPath(view)}/value?${query}`).then(
         ({ value }) => tellValue(value),
         (error) => tell(`unknown: ${error.message}`),
       );

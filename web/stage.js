@@ -1,6 +1,6 @@
-import { button, byId, canvas, input, make, penOf } from "./dom.js";
+import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
 import { LEVELS, MISSING, countAt, harmedByFailures, whyCoarse } from "./levels.js";
-import { formatCount, formatSeconds, formatShare, formatValue, withUnit } from "./numbers.js";
+import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
 
 const STATES = {
@@ -12,6 +12,7 @@ const STATES = {
   refused: "Refused",
   late: "Late",
   unconnected: "Not connected",
+  deleted: "Deleted",
 };
 
 /** Shows a frame, and says truly how it stands to what the user asked for. All its labels describe that frame. */
@@ -21,18 +22,29 @@ export class Stage {
   frame;
   /** @type {keyof typeof STATES} */
   state = "idle";
-  #model;
   /**
    * Of the frame or slice on show.
    * @type {View | undefined}
    */
-  #view;
+  view;
+  #model;
+  /**
+   * The very dataset that it was drawn from, once that is known.
+   * @type {Dataset | undefined}
+   */
+  #dataset;
+  /**
+   * Is shown in place of `state` while a gateway completes an edit.
+   * @type {"waiting" | "late" | undefined}
+   */
+  #choosing;
 
   /** @param {import("./model.js").Model} model */
   constructor(model) {
     this.#model = model;
     input("show-box").onchange = input("show-levels").onchange = () => this.#drawOverlay();
     model.addEventListener("axis", () => this.#showColourBar());
+    model.addEventListener("catalog", () => this.#followCatalog());
     button("save").onclick = () => this.#save();
     setInterval(() => this.#showAge(), 1000);
     this.setState("idle");
@@ -40,8 +52,19 @@ export class Stage {
 
   /** @param {keyof typeof STATES} state */
   setState(state) {
-    this.state = byId("state").dataset.state = state;
-    byId("state").textContent = STATES[state];
+    this.state = state;
+    byId("state").dataset.state = this.#choosing ?? state;
+    byId("state").textContent = STATES[this.#choosing ?? state];
+  }
+
+  /** @param {"waiting" | "late" | undefined} choosing */
+  setChoosing(choosing) {
+    this.#choosing = choosing;
+    this.setState(this.state);
+  }
+
+  get isDescribed() {
+    return Boolean(this.#dataset);
   }
 
   /** @param {Frame} frame @param {boolean} current */
@@ -51,7 +74,9 @@ export class Stage {
     penOf(picture).drawImage(frame.image, 0, 0);
     frame.image.close();
     picture.dataset.seq = String(frame.manifest.seq);
+    const id = frame.manifest.dataset_id;
     this.frame = frame;
+    this.#dataset = [this.#dataset, ...this.#model.datasets].reverse().find((dataset) => dataset?.id === id);
     const isDegraded = this.#showLosses(frame.manifest);
     if (current) this.setState(!frame.manifest.final ? "preview" : isDegraded ? "degraded" : "final");
     else if (this.state === "late" && this.#model.passing) this.setState("waiting");
@@ -65,10 +90,11 @@ export class Stage {
 
   /**
    * Labels a slice, which takes the frame's place.
-   * @param {View} view @param {string} place @param {number} level
+   * @param {View} view @param {Dataset} dataset @param {string} place @param {number} level
    */
-  showSlice(view, place, level) {
+  showSlice(view, dataset, place, level) {
     this.frame = undefined;
+    this.#dataset = dataset;
     this.#label(view, `, ${place}`);
     this.element.classList.remove("holed");
     for (const id of ["missing", "coarse", "why"]) byId(id).hidden = true;
@@ -81,7 +107,7 @@ export class Stage {
   showSliceFailure(cause) {
     this.setState("refused");
     this.element.classList.add("outdated");
-    const text = `The slice could not be read: ${cause}.${this.#view ? " The dimmed picture is not current." : ""}`;
+    const text = `The slice could not be read: ${cause}.${this.view ? " The dimmed picture is not current." : ""}`;
     this.showProblem(text, "Try again", () => this.#model.change(() => {}));
   }
 
@@ -106,7 +132,7 @@ export class Stage {
     this.setState(notice.status === "superseded" ? "refused" : notice.status);
     this.#showWhyCoarse(undefined);
     this.element.classList.add("outdated");
-    const text = cause + (this.#view ? " The dimmed picture is not current." : "");
+    const text = cause + (this.view ? " The dimmed picture is not current." : "");
     const retry = () => this.#model.change((view) => (view.limit_ms = retryMs ?? view.limit_ms));
     this.showProblem(text, retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again", retry);
   }
@@ -122,19 +148,31 @@ export class Stage {
     };
   }
 
-  get #dataset() {
-    return this.#model.datasets.find(({ name }) => name === this.#view?.dataset);
+  #followCatalog() {
+    const id = this.frame?.manifest.dataset_id ?? this.#dataset?.id;
+    const listed = this.#model.datasets.find((dataset) => dataset.id === id);
+    if (listed && this.frame) {
+      this.#dataset = listed;
+      this.#label(this.frame.asked);
+      this.#drawOverlay();
+    }
+    if (listed || !this.#dataset || !["final", "degraded"].includes(this.state)) return;
+    const { name } = this.#dataset;
+    this.setState("deleted");
+    this.element.classList.add("outdated");
+    const text = `The dataset ${name} has been deleted. The dimmed picture is not current.`;
+    this.showProblem(text, "Try again", () => this.#model.open({ dataset: name, limit_ms: this.view?.limit_ms }));
   }
 
   /** @param {View} view */
   #label(view, place = "") {
-    const { dataset, timestep, background = [0, 0, 0], slice } = (this.#view = view);
+    const { dataset, timestep, background = [0, 0, 0], slice } = (this.view = view);
     this.element.classList.toggle("light", background[0] + background[1] + background[2] > 1.5);
     this.element.classList.toggle("sliced", Boolean(slice));
     button("save").disabled = Boolean(slice);
     this.#showColourBar();
-    const time = this.#dataset?.times[timestep];
-    const stamp = time === undefined ? "" : withUnit(`, t = ${formatValue(time, 5)}`, this.#dataset?.time_units);
+    const [times, units] = [this.#dataset?.times ?? [], this.#dataset?.time_units];
+    const stamp = timestep < times.length ? withUnit(`, t = ${formatAmong(times, timestep)}`, units) : "";
     byId("caption").textContent = `${dataset}\ntimestep ${timestep}${stamp}${place}`;
     document.title = `${dataset} · dlvr`;
   }
@@ -187,9 +225,9 @@ export class Stage {
 
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
-    const [axis, style, dataset] = [this.#model.axis, this.#view?.transfer, this.#dataset];
+    const [axis, style, dataset] = [this.#model.axis, this.view?.transfer, this.#dataset];
     const fits = axis && style && axis.fits(style);
-    byId("colour-bar").hidden = !fits;
+    byId("colour-bar").hidden = !fits || !dataset;
     if (!fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
     byId("colour-bar-colours").style.background = this.#model.gradient(style.colormap);
@@ -207,6 +245,7 @@ export class Stage {
   #drawOverlay() {
     const show = { box: input("show-box").checked, levels: input("show-levels").checked };
     if (this.frame && this.#dataset) drawOverlay(canvas("overlay"), this.frame.manifest, this.#dataset, show);
+    else freshPen(canvas("overlay"));
   }
 
   #save() {

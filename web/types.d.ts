@@ -68,6 +68,7 @@ interface FrameRequest extends View {
 
 interface Manifest {
   request: Omit<FrameRequest, "camera" | "transfer"> & { camera: Camera };
+  dataset_id: string;
   seq: number;
   final: boolean;
   blocks: { id: number[]; level: number[] };
@@ -109,10 +110,12 @@ interface Dataset {
 
 interface Histogram {
   scale: Scale;
+  linear_width?: number;
   edges: number[];
   counts: number[];
   min: number;
   max: number;
+  finite_voxels: number;
   no_data_voxels: number;
 }
 
@@ -154,6 +157,8 @@ interface CallOptions {
   body?: object;
   read?: (answer: Response) => Promise<unknown>;
   patienceMs?: number;
+  /** How long the gateway may give no sign of life, if there is another. */
+  silenceMs?: number;
   cancel?: AbortSignal;
 }
 

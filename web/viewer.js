@@ -1,11 +1,11 @@
 import { button, byId } from "./dom.js";
 import { Editor } from "./editor.js";
-import { Feed } from "./feed.js";
-import { timestepPath } from "./gateways.js";
+import { Feed, LATE, untilLate } from "./feed.js";
+import { Refusal, timestepPath } from "./gateways.js";
 import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
 import { harmedByFailures } from "./levels.js";
-import { fragmentFor, linkedDataset, linkedRequest } from "./link.js";
+import { AddressBar, fragmentFor, linkedRequest } from "./link.js";
 import { Model } from "./model.js";
 import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
@@ -16,6 +16,8 @@ import { Stage } from "./stage.js";
 const PASSING_PERIOD_MS = 80;
 const SETTLE_MS = 300; // A gesture that rests this long gets the whole picture.
 const LEAST_PLAY_STEP_MS = 200;
+const MOST_SLIGHT_MS = 1500;
+const LEAST_LEFT_MS = 100;
 const CATALOG_PERIOD_MS = 5000;
 const RECOVERY_PERIOD_MS = 2000;
 const SLOW_LINK_PERIOD_MS = 30000; // A link that has made pictures smaller is measured again after this.
@@ -29,6 +31,9 @@ export class Viewer {
   #gauge;
   #sizer;
   #slicer;
+  #addressBar = new AddressBar();
+  #hasOpenedLink = false;
+  #choiceTimer = 0;
   #askedAt = 0;
   #askTimer = 0;
   #settleTimer = 0;
@@ -50,7 +55,9 @@ export class Viewer {
         // In Play, the last sharp picture stays until the next one comes.
         const isPlayPreview = this.#playing && !model.passing && !frame.manifest.final;
         if (isPlayPreview || model.view?.slice) return frame.image.close();
+        const lackedLabels = stage.frame && !stage.isDescribed;
         stage.show(frame, current);
+        if (!stage.isDescribed && !lackedLabels) this.#refreshCatalog();
         if (!current || !frame.manifest.final) return;
         this.#playOnAfter(LEAST_PLAY_STEP_MS - frame.tookMs);
         this.#sizer.learnFrom(frame);
@@ -73,20 +80,28 @@ export class Viewer {
     new Editor(model);
 
     model.addEventListener("change", () => this.#viewChanged());
-    model.addEventListener("problem", () => stage.showProblem(`That did not work: ${model.problem}.`));
+    model.addEventListener("choices", () => this.#timeChoices());
+    model.addEventListener("problem", () => {
+      if (model.isCutOff && model.view) stage.showFailure(LATE, model.view.limit_ms);
+      else stage.showProblem(`That did not work: ${model.problem}.`);
+    });
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
       this.#setPlaying(!this.#playing);
-      this.#playOnAfter(0);
+      if (stage.state !== "waiting" && stage.state !== "preview") this.#playOnAfter(0);
     };
   }
 
+  /** What a link to the picture on show ends in. */
+  get fragment() {
+    const view = this.#stage.view ?? this.#model.view;
+    return view ? fragmentFor(view) : "";
+  }
+
   async start() {
-    await Promise.all([this.#model.loadCatalog(), this.#gauge.measure()]);
-    await this.#openLink();
-    // A failed look is simply repeated: the feed is what reports an outage.
-    setInterval(() => document.hidden || this.#refreshCatalog().catch(() => {}), CATALOG_PERIOD_MS);
+    await this.#refreshCatalog(this.#gauge.measure());
+    setInterval(() => document.hidden || this.#refreshCatalog(), CATALOG_PERIOD_MS);
     setInterval(() => document.hidden || this.#redrawIfRecovered().catch(() => {}), RECOVERY_PERIOD_MS);
   }
 
@@ -110,12 +125,37 @@ export class Viewer {
     if (holders.length > 0 && frame === this.#stage.frame && this.#stage.state === "degraded") this.#ask();
   }
 
-  async #refreshCatalog() {
-    await this.#model.loadCatalog();
-    if (!this.#model.view && !location.hash) await this.#openLink();
+  /**
+   * A failed look is simply repeated: the feed is what reports an outage.
+   * @param {Promise<unknown>} [beforeOpening]
+   */
+  async #refreshCatalog(beforeOpening) {
+    const { view, choices } = this.#model;
+    try {
+      await Promise.all([this.#model.loadCatalog(), beforeOpening]);
+    } catch (error) {
+      if (error instanceof Refusal && error.status === 401) {
+        this.#stage.showFailure({ status: "refused", reason: "bad_token", message: error.message }, 0);
+      }
+      return;
+    }
+    const isIdle = !view && choices.length === 0 && !this.#model.view && this.#model.choices.length === 0;
+    if (isIdle && (!this.#hasOpenedLink || !location.hash || this.#model.isCutOff)) await this.#openLink();
+  }
+
+  /** An edit's time runs from when it is made, also while a gateway completes it. */
+  #timeChoices() {
+    clearTimeout(this.#choiceTimer);
+    const [oldest] = this.#model.choices;
+    if (!oldest || !this.#model.view) return this.#stage.setChoosing(undefined);
+    const leftMs = untilLate(oldest.madeAt, oldest.limitMs);
+    this.#stage.setChoosing(leftMs > 0 ? "waiting" : "late");
+    if (leftMs > 0) this.#choiceTimer = setTimeout(() => this.#stage.setChoosing("late"), leftMs);
   }
 
   async #openLink() {
+    this.#hasOpenedLink = true;
+    this.#addressBar.cancel();
     const first = this.#model.datasets.find(({ ready }) => ready.length > 0);
     try {
       const request = linkedRequest() ?? (first && { dataset: first.name });
@@ -140,9 +180,7 @@ export class Viewer {
       if (waitMs > 0) this.#askTimer = setTimeout(() => this.#ask(), waitMs);
       else this.#ask();
     } else {
-      // Each change of dataset is a step that Back undoes.
-      const isStep = (linkedDataset() ?? view.dataset) !== view.dataset;
-      history[isStep ? "pushState" : "replaceState"](null, "", fragmentFor(view));
+      this.#addressBar.show(view);
       this.#ask();
     }
   }
@@ -163,7 +201,10 @@ export class Viewer {
     const { width, height, isReduced } = this.#size();
     const mbit = formatValue(this.#gauge.bytesPerMs / 125, 2);
     if (!passing) byId("slow-link").textContent = isReduced ? `Smaller, for a link of ${mbit} Mbit/s` : "";
-    this.#feed.ask({ ...view, width, height });
+    // What a gateway took to complete the edit counts, unless it is slight, or has left too little for a picture.
+    const { spentMs } = this.#model;
+    const counts = spentMs > Math.min(view.limit_ms / 20, MOST_SLIGHT_MS) && spentMs < view.limit_ms - LEAST_LEFT_MS;
+    this.#feed.ask({ ...view, width, height }, counts ? spentMs : 0);
   }
 
   /** @param {boolean} playing */

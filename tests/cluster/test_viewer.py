@@ -347,13 +347,17 @@ def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cl
     cluster.run("synth", "--dataset", "nova", "--shape", 128, "--block", 32, "--wait", 0)
     browser.sign_in(link(cluster, limit_ms=100), cluster.token)
 
-    def has_frame() -> bool:
-        """Takes the least limit that the gateway offers."""
-        if browser["state"].text in ("Refused", "Late"):
-            browser.run("arguments[0].click()", browser["retry"])
-        return browser["state"].text.startswith("Current")
+    def has_coarse_frame() -> bool:
+        """Looks for a limit that lies between what level 3 and level 0 need on this machine."""
+        state = browser["state"].text
+        if state.startswith("Current") and browser["why"].is_displayed():
+            return True
+        if state in ("Refused", "Late", "Current"):
+            limit_s = float(browser["limit"].get_attribute("value")) * (0.5 if state == "Current" else 1.5)
+            browser.set("limit", round(limit_s + 0.051, 1))
+        return False
 
-    wait_for(has_frame, "a frame")
+    wait_for(has_coarse_frame, "a coarse frame")
     coarse = browser.wait_for_frame()
     browser["save"].click()
     frame = Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t*.png"), None), "the download"))

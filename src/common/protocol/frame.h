@@ -26,6 +26,7 @@ struct FrameRequest {
   std::string shorthand;
   // Identifies the timestep's voxels, and where they lie. Empty in the frames of 0.2.0.
   std::string data;
+  std::string dataset_id;  // As in its dataset's description. Empty likewise.
 };
 
 enum class EventKind { timeout, failure };

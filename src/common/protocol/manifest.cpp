@@ -113,6 +113,7 @@ std::string to_json_text(const Manifest& manifest) {
   text.reserve(text.size() + 20 * manifest.ids.size());
   if (!manifest.request.shorthand.empty()) text += R"(,"shorthand":)" + manifest.request.shorthand;
   if (!manifest.request.data.empty()) text += R"(,"data":)" + dump(manifest.request.data);
+  if (!manifest.request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(manifest.request.dataset_id);
   if (manifest.seq) text += R"(,"seq":)" + std::to_string(*manifest.seq);
   text += manifest.final ? R"(,"final":true)" : R"(,"final":false)";
   if (const auto& by = manifest.limited_by)
@@ -135,6 +136,7 @@ Manifest manifest_from_json(const Json& json) {
   manifest.request = request_from_json(field["request"].json());
   if (const auto shorthand = field.find("shorthand")) manifest.request.shorthand = dump(shorthand->json());
   if (const auto data = field.find("data")) manifest.request.data = data->text();
+  if (const auto id = field.find("dataset_id")) manifest.request.dataset_id = id->text();
   if (const auto seq = field.find("seq")) manifest.seq = seq->integer(INT64_MIN, INT64_MAX);
   manifest.final = field["final"].boolean();
   if (const auto by = field.find("limited_by"))

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/base/fault.h"
+#include "common/protocol/dataset_json.h"
 #include "common/protocol/frame_json.h"
 
 namespace dlvr {
@@ -64,6 +65,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
     request.expansion = co_await threads_.run(std::move(sharer), work);
   }
   request.expansion->request.data = identity_of(*ready.facts);
+  request.expansion->request.dataset_id = id_text(ready.facts->key.dataset);
   co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
 }
 
