@@ -15,12 +15,20 @@ LoaderPulse::LoaderPulse(Endpoint& endpoint, Duration period) {
   spawn(endpoint.loop(), run(period));
 }
 
+std::function<void()> LoaderPulse::counting(std::function<void()> pace) {
+  return [this, pace = std::move(pace)] {
+    ++pacing_;
+    pace();
+    --pacing_;
+  };
+}
+
 Async<> LoaderPulse::run(Duration period) {
   while (true) {
     const Time since = Clock::now();
     co_await sleep_for(period);
     const auto has_sent = [&](const ConnectionPtr& loader) { return loader->last_heard() > since; };
-    if (stored_at_ < since && std::ranges::none_of(loaders_, has_sent)) continue;
+    if (stored_at_ < since && pacing_ == 0 && std::ranges::none_of(loaders_, has_sent)) continue;
     for (const ConnectionPtr& loader : loaders_) loader->send(wire::TakingBlocks());
   }
 }

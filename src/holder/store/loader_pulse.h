@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <set>
 
 #include "common/net/endpoint.h"
@@ -14,12 +16,15 @@ class LoaderPulse {
   explicit LoaderPulse(Endpoint& endpoint, Duration period = std::chrono::seconds(4));
 
   void note_stored() { stored_at_ = Clock::now(); }
+  // The same pace, but a thread that waits in it counts as taking blocks: it waits for the processor, not the disk.
+  std::function<void()> counting(std::function<void()> pace);
 
  private:
   Async<> run(Duration period);
 
   std::set<ConnectionPtr> loaders_;
   Time stored_at_;
+  std::atomic<int> pacing_ = 0;
 };
 
 }  // namespace dlvr

@@ -26,5 +26,16 @@ TEST_F(LoaderPulseTest, AWaitingLoaderHearsOfAHolderOnlyWhileItTakesBlocks) {
   });
 }
 
+TEST_F(LoaderPulseTest, AHolderThatWaitsForItsProcessorIsNotSilent) {
+  Endpoint& holder = add(Identity{"h1", Role::holder, "g1"});
+  LoaderPulse pulse(holder, 10ms);
+  Endpoint& loader = add(Credentials::anonymous(authority_.certificate));
+  int pulses = 0;
+  loader.router().on<wire::TakingBlocks>(Role::holder, [&](const auto&) { ++pulses; });
+  connect(loader, holder);
+  pulse.counting([&] { run_until([&] { return pulses > 5; }); })();
+  EXPECT_GT(pulses, 5);
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -39,7 +39,7 @@ class StorageService::Parts {
         grants_(node.endpoint()),
         writers_(node.router()),
         pulse_(node.endpoint()),
-        workers_(store, std::move(pace)),
+        workers_(store, pulse_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
         watch_(node, store, std::move(start_again)) {
