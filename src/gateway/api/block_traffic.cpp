@@ -14,9 +14,11 @@ constexpr double kInwardShare = 0.15, kMostInwardBytesPerS = 40e6;
 // A user's next request usually follows within this time.
 constexpr Duration kAfterFrame = 500ms;
 constexpr Duration kLookAgain = 50ms;
+constexpr size_t kReadStepBytes = 64 << 10;
 constexpr double kPictureMargin = 1.25;
 
-// The copies that are on their way to and from holders would fill the link for at most this long.
+// The copies that are on their way to and from holders would fill the link for at most this long. A read, which cannot
+// be slowed, counts as much as an upload's three.
 constexpr double kSecondsWithHolders = 4;
 
 }  // namespace
@@ -39,17 +41,16 @@ Async<> BlockTraffic::Transfer::moved(size_t bytes, Time go_on_at) {
   co_await sleep_for(go_on_at - now);
 }
 
-Async<FairShare::Share> BlockTraffic::Transfer::turn_to_write() {
+Async<FairShare::Share> BlockTraffic::Transfer::turn_with_holders() {
   return traffic_->with_holders_.take(user_, kCopies * bytes_);
 }
 
-// A holder's answer cannot be slowed once it has begun, so it counts as much as three that can, and is paid for first.
-Async<FairShare::Share> BlockTraffic::Transfer::turn_to_read() {
-  FairShare::Share turn = co_await turn_to_write();
-  const Time due = traffic_->inward_paid_until_;
-  traffic_->take_in(bytes_);
-  while (Clock::now() < due && traffic_->must_yield()) co_await sleep_for(std::min(due - Clock::now(), kLookAgain));
-  co_return turn;
+Async<> BlockTraffic::Transfer::wait_to_read(std::function<void()> still_wanted) {
+  for (size_t paid = 0; paid < bytes_ && traffic_->must_yield(); paid += kReadStepBytes) {
+    const Duration wait = traffic_->take_in(std::min(kReadStepBytes, bytes_ - paid)) - Clock::now();
+    if (wait > 0s) co_await sleep_for(wait);
+    still_wanted();
+  }
 }
 
 BlockTraffic::BlockTraffic(Node& node, const FrameSource& frames)

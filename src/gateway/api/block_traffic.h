@@ -21,9 +21,11 @@ class BlockTraffic {
     Async<> received(size_t bytes);
     Async<> sent(size_t bytes);
 
+    // A holder's answer cannot be slowed once it has begun, so while frames need the link a read waits out its time
+    // first. It does so in small steps, among which others pass. `still_wanted` may throw.
+    Async<> wait_to_read(std::function<void()> still_wanted);
     // Hold the result while the bytes go to the holders, or come from them.
-    Async<FairShare::Share> turn_to_write();
-    Async<FairShare::Share> turn_to_read();
+    Async<FairShare::Share> turn_with_holders();
 
    private:
     Async<> moved(size_t bytes, Time go_on_at);

@@ -29,6 +29,21 @@ Async<> Call::begin_transfer(size_t bytes) {
   }
 }
 
+Async<> Call::begin_read(size_t bytes) {
+  co_await begin_transfer(bytes);
+  const std::function still_wanted = [this] { require_wanted(); };
+  co_await transfer->wait_to_read(still_wanted);
+}
+
+void Call::require_wanted() const {
+  // A client that has only finished sending looks like one that has hung up, so a short call is never ended for that.
+  constexpr Duration kUnaskedFor = std::chrono::seconds(1);
+  permit.require();
+  if (Clock::now() > arrived + kUnaskedFor && caller.has_hung_up()) {
+    throw boost::system::system_error(asio::error::connection_reset);
+  }
+}
+
 Json Call::query_json() const {
   Json json = Json::object();
   for (const auto part : std::views::split(query, '&')) {

@@ -25,6 +25,10 @@ struct Call {
   }
   // Waits for room for a block of this size, and sets `transfer`.
   Async<> begin_transfer(size_t bytes);
+  // The same, and then waits while frames need the link.
+  Async<> begin_read(size_t bytes);
+  // Throws if its token has been revoked, or its client has hung up.
+  void require_wanted() const;
   // The query's keys and values, as text.
   Json query_json() const;
 

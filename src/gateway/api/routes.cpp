@@ -156,15 +156,15 @@ Async<Answer> delete_dataset(Call& call) {
 }
 
 Async<Answer> put_block(Call& call) {
-  const FairShare::Share turn = co_await call.transfer->turn_to_write();
+  const FairShare::Share turn = co_await call.transfer->turn_with_holders();
   co_await call.api.keeper.save_block(call.upload, std::move(call.body), call.permit);
   co_return done();
 }
 
 Async<Answer> get_block(Call& call) {
   BlockPath path = block_path(call);
-  co_await call.begin_transfer(co_await call.api.keeper.transfer_bytes(path));
-  const FairShare::Share turn = co_await call.transfer->turn_to_read();
+  co_await call.begin_read(co_await call.api.keeper.transfer_bytes(path));
+  const FairShare::Share turn = co_await call.transfer->turn_with_holders();
   co_return binary_answer(co_await call.api.keeper.read_block(path));
 }
 

@@ -10,9 +10,6 @@
 namespace dlvr {
 namespace {
 
-// A client that has only finished sending looks like one that has hung up, so a short read is never ended for that.
-constexpr Duration kUnaskedFor = std::chrono::seconds(1);
-
 // "min=0,0,8&level=1" becomes {"min": [0, 0, 8], "level": 1}.
 Json options_of(const Call& call) {
   Json json = call.query_json();
@@ -59,12 +56,7 @@ Async<FairShare::Share> turn_to_cut(Call& call, size_t block_bytes) {
 }
 
 Async<std::string> read(Call& call, BlockPath path, LevelBox box) {
-  const std::function still_wanted = [&call] {
-    call.permit.require();
-    if (Clock::now() > call.arrived + kUnaskedFor && call.caller.has_hung_up()) {
-      throw boost::system::system_error(asio::error::connection_reset);
-    }
-  };
+  const std::function still_wanted = [&call] { call.require_wanted(); };
   std::string bytes = co_await call.api.keeper.read_box(std::move(path), box, still_wanted);
   co_await call.api.keeper.confirm(call.permit);
   co_return bytes;
@@ -80,9 +72,9 @@ Async<Answer> get_voxels(Call& call) {
   BlockPath path = path_of(call, options);
   const Geometry geometry = co_await call.api.keeper.geometry(path);
   const LevelBox box = box_of(options, geometry);
-  co_await call.begin_transfer(box.bytes());
+  co_await call.begin_read(box.bytes());
   const FairShare::Share cutting = co_await turn_to_cut(call, box.block_bytes(geometry));
-  const FairShare::Share turn = co_await call.transfer->turn_to_read();
+  const FairShare::Share turn = co_await call.transfer->turn_with_holders();
   std::string bytes = co_await read(call, path, box);
   co_return Answer{200, std::move(bytes), "application/octet-stream"};
 }
