@@ -117,4 +117,5 @@ def test_repair_passes_over_a_disk_that_takes_no_writes(start_cluster: StartClus
     before = copies_on(cluster, sick)
     packs(sick)[0].unlink()
     wait_for(lambda: copies_on(cluster, sick) < before, "another holder to take the copy")
+    assert "refused its latest write" in health_of(sick)
     noise.wait_until_whole()

@@ -60,6 +60,8 @@ def test_copies_that_an_upload_has_put_back_count_again(start_cluster: StartClus
     for holder in cluster.holders:
         holder.restart()
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_lost_copies"] == 3, "the loss to be found")
+    cluster.wait_until_serving()
+    wait_for(lambda: (now := status_of(cluster)["repair"])["current"] and now["blocks_unreadable"], "its report")
     noise.put_all()
     wait_for(lambda: status_of(cluster)["repair"]["blocks_short"] == 0, "the copies to count again")
 

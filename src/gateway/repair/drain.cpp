@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkTime = 5s;
 constexpr Duration kCallTimeout = 30s;
+constexpr size_t kHeirsTried = 8;
 constexpr Duration kRestartTime = 10s;  // A holder that is down for less may only be restarting.
 
 const Roster::Member& draining_member(const Context& context, const std::string& name) {
@@ -68,14 +69,15 @@ Async<wire::Inventory> list_disk(Context& context, HolderId holder) {
   co_return co_await context.roster.take_inventory(holder, request);
 }
 
-// The same one at each call, and in the leaver's group if possible.
-HolderId choose_heir(const Roster& roster, const Roster::Member& leaver, const TimestepKey& of, uint64_t bytes) {
-  const std::vector<Candidate> candidates = roster.candidates(bytes);
-  if (candidates.empty()) throw too_few_holders();
-  const auto rank = [&](const Candidate& holder) {
-    return std::pair(holder.group == leaver.group, scramble(seed_of(of, 0) + holder.id));
-  };
-  return std::ranges::max(candidates, {}, rank).id;
+// The same ones at each call, and in the leaver's group if possible.
+std::vector<Candidate> heirs_of(const Roster& roster, const Roster::Member& leaver, const TimestepKey& of,
+                                uint64_t bytes) {
+  std::vector<Candidate> heirs = roster.candidates(bytes);
+  std::ranges::sort(heirs, {}, [&](const Candidate& holder) {
+    return std::pair(holder.group != leaver.group, scramble(seed_of(of, 0) + holder.id));
+  });
+  heirs.resize(std::min(heirs.size(), kHeirsTried));
+  return heirs;
 }
 
 // Without it, `dlvr recover` could not name the dataset.
@@ -92,19 +94,13 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   co_await context.roster.call<wire::NotedDatasets>(heir, notes, Lane::bulk, kCallTimeout);
 }
 
-// Has another holder keep these copies of one timestep, off the record. Gives how many it still lacks.
-Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
-  if (copies.empty()) co_return 0;
+// Gives how many the heir still lacks.
+Async<size_t> hand_to(Context& context, HolderId leaver, HolderId heir, Geometry geometry, std::vector<BlockKey> copies,
+                      Time until) {
   Roster& roster = context.roster;
   const TimestepKey of = copies.front().of;
-  wire::AskGeometry question;
-  question.set_dataset(of.dataset);
-  const auto answer = co_await roster.call<wire::Geometry>(leaver.id(), question, Lane::bulk, kCallTimeout);
-  const Geometry geometry = from_wire(answer.message);
-  const size_t batch_size = std::min(copies.size(), blocks_for_each_call(geometry));
-  const uint64_t batch_bytes = batch_size * block_bytes(geometry);
-  const HolderId heir = choose_heir(roster, leaver, of, batch_bytes);
-  if (!context.catalog.directory().find(of.dataset)) co_await hand_on_note(context, leaver.id(), heir, of.dataset);
+  const size_t batch_size = blocks_for_each_call(geometry);
+  if (!context.catalog.directory().find(of.dataset)) co_await hand_on_note(context, leaver, heir, of.dataset);
 
   wire::BlockSet all;
   for (const BlockKey& key : copies) add_key(all, key);
@@ -113,19 +109,41 @@ Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vecto
   size_t failed = 0;
   while (!copies.empty() && Clock::now() < until) {
     wire::FetchBlocks fetch;
-    *fetch.mutable_geometry() = answer.message;
+    *fetch.mutable_geometry() = to_wire(geometry);
     fetch.set_grant(context.grant(of, wire::StorageGrant::READ));
     wire::SourcedBlocks& wanted = *fetch.add_wanted();
-    *wanted.add_sources() = roster.source(leaver.id());
+    *wanted.add_sources() = roster.source(leaver);
     // One call cannot bring two contents of a block.
     for (std::set<BlockId> taken;
          !copies.empty() && taken.size() < batch_size && taken.insert(copies.back().block).second; copies.pop_back()) {
       add_key(*wanted.mutable_blocks(), copies.back());
     }
-    const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, transfer_time(batch_bytes));
+    const Duration timeout = transfer_time(wanted.blocks().blocks_size() * block_bytes(geometry));
+    const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, timeout);
     failed += reply.message.blocks_size();
   }
   co_return failed + copies.size();
+}
+
+// Has another holder keep these copies of one timestep, off the record. Gives how many are left.
+Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
+  if (copies.empty()) co_return 0;
+  wire::AskGeometry question;
+  question.set_dataset(copies.front().of.dataset);
+  const auto answer = co_await context.roster.call<wire::Geometry>(leaver.id(), question, Lane::bulk, kCallTimeout);
+  const Geometry geometry = from_wire(answer.message);
+  std::string problem = "none is up and has room";
+  for (const Candidate& heir : heirs_of(context.roster, leaver, copies.front().of, block_bytes(geometry))) {
+    try {
+      const size_t left = co_await hand_to(context, leaver.id(), heir.id, geometry, copies, until);
+      // A drain of the heir that began meanwhile may have listed its disk too early.
+      co_await context.catalog.catch_up();
+      if (!context.roster.find(heir.id)->draining) co_return left;
+    } catch (const Fault& fault) {
+      problem = fault.what();
+    }
+  }
+  throw Fault(FaultKind::unavailable, "no_heir", "no holder takes the copies that are on no record: " + problem);
 }
 
 Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) {

@@ -9,6 +9,8 @@
 
 #include <list>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <system_error>
 #include <utility>
 
@@ -121,9 +123,11 @@ class PosixDisk final : public Disk {
   explicit PosixDisk(const fs::path& dir)
       : dir_(create_synced(calls_, fs::absolute(dir))),
         folder_(calls_, AT_FDCWD, dir_, O_RDONLY | O_DIRECTORY),
-        opened_(folder_.status()),
-        was_mount_point_(is_mount_point()) {
+        opened_(folder_.status()) {
     folder_.lock();
+    for (fs::path path : {dir_, fs::canonical(dir_)}) {
+      while (path.has_relative_path()) devices_above_.insert(folder_.status(path = path.parent_path()).st_dev);
+    }
   }
 
   std::unique_ptr<File> open(const std::string& name, OpenMode mode) override {
@@ -173,26 +177,32 @@ class PosixDisk final : public Disk {
   }
 
   Whereabouts whereabouts() override {
-    try {
-      const struct stat now = folder_.status(dir_ / ".");
-      if (now.st_dev == opened_.st_dev && now.st_ino == opened_.st_ino) return Whereabouts::in_place;
-      return was_mount_point_ && !is_mount_point() ? Whereabouts::unmounted : Whereabouts::replaced;
-    } catch (const std::system_error& error) {
-      if (error.code().value() == ENOENT || error.code().value() == ENOTDIR) return Whereabouts::gone;
-      throw;
-    }
+    const std::optional<struct stat> now = status_if_any(dir_);
+    if (now && now->st_dev == opened_.st_dev && now->st_ino == opened_.st_ino) return Whereabouts::in_place;
+    // A disk may be mounted anywhere along the path, and need not have the rest of it.
+    std::optional<struct stat> nearest = now;
+    for (fs::path path = dir_; !nearest;) nearest = status_if_any(path = path.parent_path());
+    if (nearest->st_dev == opened_.st_dev) return now ? Whereabouts::replaced : Whereabouts::gone;
+    return devices_above_.contains(nearest->st_dev) ? Whereabouts::unmounted : Whereabouts::replaced;
   }
 
   uint64_t oldest_call() const override { return calls_.oldest(); }
 
  private:
-  bool is_mount_point() const { return folder_.status(dir_).st_dev != folder_.status(dir_ / "..").st_dev; }
+  std::optional<struct stat> status_if_any(const fs::path& dir) const {
+    try {
+      return folder_.status(dir / ".");
+    } catch (const std::system_error& error) {
+      if (error.code().value() == ENOENT || error.code().value() == ENOTDIR) return std::nullopt;
+      throw;
+    }
+  }
 
   SystemCalls calls_;
   const fs::path dir_;
   PosixFile folder_;
   const struct stat opened_;
-  const bool was_mount_point_;
+  std::set<dev_t> devices_above_;  // Of the folders that the path led through when it was opened.
   std::mutex sync_mutex_;
   bool sync_failed_ = false;
 };

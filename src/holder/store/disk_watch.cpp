@@ -15,6 +15,7 @@ constexpr double kLongestFilesIntervalSeconds = 60;
 DiskWatch::DiskWatch(Node& node, Store& store, std::function<void()> start_again)
     : node_(node), store_(store), start_again_(std::move(start_again)) {
   node.add_health_check([this] { return trouble(); });
+  node.add_health_check([&store] { return store.refuses_writes() ? "the disk refused its latest write" : ""; });
   spawn(node.loop(), examine_forever());
   spawn(node.loop(), time_calls_forever());
 }
@@ -76,6 +77,7 @@ std::string DiskWatch::examine_files() {
 std::string DiskWatch::take_up_folder(Whereabouts whereabouts) {
   const bool is_another = whereabouts == Whereabouts::replaced;
   const std::filesystem::path& dir = node_.config().data_dir;
+  if (is_another) std::filesystem::create_directories(dir);
   const auto changed = std::filesystem::last_write_time(dir);
   if (std::exchange(last_change_, changed) == changed) {
     if (is_another && store_.folder().has_its_identity()) store_.folder().copy_to(*open_disk(dir));

@@ -105,7 +105,13 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   if (!for_region) evict_regions_for(pack.bytes);
   reserve(pack.bytes, for_region);
   const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= pack.bytes; });
-  release(index_.admit(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); }), now));
+  try {
+    release(index_.admit(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); }), now));
+    refuses_writes_ = false;
+  } catch (const MediaFault&) {
+    refuses_writes_ = true;
+    throw;
+  }
 }
 
 // It does not count against the store's limit, since it frees more than it takes.

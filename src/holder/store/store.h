@@ -81,12 +81,15 @@ class Store {
   std::vector<ItemKey> doubtful() const;
   // How often a read has met an error, or has found its file gone.
   uint64_t failed_reads() const { return failed_reads_; }
-  // Verifies the items whose files are gone or cannot be opened. If most files cannot be opened, the fault is the
-  // disk's: it leaves the items as they are, and throws one such std::system_error.
+  // Verifies the items whose files are gone, and samples the others for being short or unreadable. If most are
+  // unreadable, the fault is the disk's: it leaves the items as they are, and throws one such std::system_error.
   void check_files();
 
   // Returns once all are synced; they count as recent from `now`. Throws a Fault: "disk_full" or "disk_failed".
   void put(const TimestepKey& of, const Geometry& geometry, std::span<const NewItem> items, Time now, const Pace& pace);
+
+  // Whether the latest put that got as far as the disk met an error there.
+  bool refuses_writes() const { return refuses_writes_; }
 
   // The items that an earlier release stored as floats, pack by pack.
   std::vector<std::vector<ItemKey>> raw_items() const { return index_.raw_items(); }
@@ -126,6 +129,7 @@ class Store {
   mutable std::mutex doubting_;
   std::map<ItemKey, int> failed_verifications_;
   std::atomic<uint64_t> bytes_read_ = 0, failed_reads_ = 0;
+  std::atomic<bool> refuses_writes_ = false;
   std::mutex reserving_;
   std::atomic<uint64_t> reserved_bytes_ = 0;  // For packs that are being written.
 };

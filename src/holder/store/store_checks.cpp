@@ -10,16 +10,14 @@
 namespace dlvr {
 namespace {
 
-// Opening a file is a seek, so all are opened only if one of so many fails.
-constexpr size_t kFilesSampled = 8;
+// Each file is a seek. So all are tried only if one of the first few fails, and not if most of the first many do.
+constexpr size_t kFewFiles = 8, kManyFiles = 64;
 
-std::optional<std::system_error> error_in_opening(const Folder& folder, const Pack& pack) {
-  try {
-    folder.open(pack);
-  } catch (const std::system_error& error) {
-    if (!is_shortage(error)) return error;
-  }
-  return std::nullopt;
+// False if the file is gone, or has been cut short.
+bool reaches_its_end(const Folder& folder, const Pack& pack) {
+  const std::unique_ptr<File> file = folder.open(pack);
+  std::array<std::byte, 1> last{};
+  return file && file->read(pack.offsets.back() - last.size(), last);
 }
 
 }  // namespace
@@ -52,17 +50,17 @@ void Store::check_files() {
   const auto packs = index_.items_by_pack();
   const std::vector<std::string> names = disk().list();
   const std::unordered_set<std::string_view> present(names.begin(), names.end());
-  std::vector<std::shared_ptr<Pack>> found, sample, suspect;
+  std::vector<std::shared_ptr<Pack>> found, suspect;
   for (const auto& [pack, keys] : packs) (present.contains(pack->name) ? found : suspect).push_back(pack);
 
-  std::ranges::sample(found, std::back_inserter(sample), kFilesSampled, std::minstd_rand(std::random_device()()));
-  if (std::ranges::any_of(sample, [&](const auto& pack) { return error_in_opening(folder_, *pack).has_value(); })) {
-    size_t failures = 0;
-    for (const auto& pack : found) {
-      const std::optional<std::system_error> error = error_in_opening(folder_, *pack);
-      if (!error) continue;
-      if (++failures > found.size() / 2) throw std::system_error(*error);
-      suspect.push_back(pack);
+  std::ranges::shuffle(found, std::minstd_rand(std::random_device()()));
+  const size_t gone = suspect.size(), many = std::min(kManyFiles, found.size());
+  for (size_t n = 0, errors = 0; n < found.size() && (n < kFewFiles || suspect.size() > gone); ++n) {
+    try {
+      if (!reaches_its_end(folder_, *found[n])) suspect.push_back(found[n]);
+    } catch (const std::system_error& error) {
+      if (is_shortage(error) || (n < many && ++errors > many / 2)) throw;
+      suspect.push_back(found[n]);
     }
   }
   for (const auto& pack : suspect) {

@@ -169,6 +169,19 @@ TEST_F(StoreTest, FindsFilesThatHaveGoneWithoutReadingTheOthers) {
   EXPECT_EQ(store->bytes_read(), 0);
 }
 
+TEST_F(StoreTest, FindsFilesThatAreCutShortAndADiskThatOpensThemButReadsNone) {
+  for (BlockId block = 0; block < 20; ++block) SampleBatch({block}).put_in(*store);
+  disk->fail_reads(1000, EIO);
+  EXPECT_THROW(store->check_files(), std::system_error);
+  EXPECT_EQ(store->blocks().size(), 20);
+  disk->fail_reads(0, 0);
+  for (const auto& [name, inode] : disk->names) {
+    if (is_pack_name(name)) inode->seen.pop_back();
+  }
+  store->check_files();
+  EXPECT_THAT(store->blocks(), IsEmpty());
+}
+
 // Random puts and drops, cut short by power cuts, kills and disk errors. Whatever was acknowledged or listed must stay
 // until it is dropped, and whatever is listed must be whole.
 TEST_F(StoreTest, FollowsItsModelThroughCrashesAndErrors) {
