@@ -312,6 +312,21 @@ paths:
       summary: Call that off (admin rights)
       parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
+  /v1/holders/{name}/drain/check:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    post:
+      summary: Check whether a draining holder can be switched off (admin rights)
+      responses:
+        "200":
+          description: Each call does a few seconds of the checking. Repeat it until `done`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  done: {type: boolean}
+                  copies_left: {type: integer}
+                  remark: {type: string, description: "What holds the drain up, or what could not be checked."}
   /v1/holders/{name}/revoked:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
@@ -573,6 +588,7 @@ components:
               coarse_copies_wanted: {type: integer}
         datasets: {type: integer}
         blocks: {type: integer}
+        blocks_counted: {type: boolean, description: False while the gateway has read only part of the catalog.}
         gateways: {type: array, items: {type: string}}
         gateways_by_name: {type: object, additionalProperties: {type: string}}
         holders:
@@ -598,3 +614,5 @@ components:
             blocks_unreadable: {type: integer}
             copies_to_make: {type: integer}
             seconds_left: {type: number}
+            copies_stuck: {type: integer, description: Copies that no holder can take.}
+            current: {type: boolean, description: "If false, there may be more than these figures say."}
