@@ -13,7 +13,8 @@
   the last reads the whole file. `dlvr synth` only samples, as its formulas differ everywhere.
 - **Test.** `tests/cluster/test_unmixed.py`: `test_every_timestep_is_compared_before_any_is_sent`,
   `test_one_voxel_of_a_long_array_stops_a_resumed_upload`, `test_a_part_of_another_array_is_refused`,
-  `test_parts_of_two_arrays_at_once_never_make_a_ready_mixture` and `test_of_two_uploads_that_cross_one_is_saved_whole`.
+  `test_parts_of_two_arrays_at_once_never_make_a_ready_mixture` and
+  `test_the_loser_of_two_uploads_that_cross_saves_nothing`.
 - **What failed.** Holding back whichever block comes last is not enough: two writers then hold different ones, and each
   completes the other's. Comparing by reading blocks back would miss their margins. Two writers that race with different
   arrays can still both fail, and leave a timestep that neither can finish.

@@ -89,7 +89,8 @@ class LinkGauge:
                 rate = max(rate, _rate_of(size, timing))
                 continue
             # Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
-            again = _rate_of(size, fetch(size)) if _rate_of(size, timing) < rate / 2 and size > _FILLER_BYTES[0] else 0
-            rate = max(_SLOWEST_BYTES_PER_S, _rate_of(size, timing), again)
+            if _rate_of(size, timing) < rate / 2 and size > _FILLER_BYTES[0]:
+                timing = fetch(size)
+            rate = max(_SLOWEST_BYTES_PER_S, _rate_of(size, timing))
             break
         self._link, self._measured_bytes = (rate, round_trip_s), size

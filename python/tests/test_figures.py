@@ -3,6 +3,7 @@
 import matplotlib
 import numpy as np
 import pytest
+from matplotlib.figure import Figure
 from PIL import Image
 
 import dlvr
@@ -30,8 +31,8 @@ def test_a_log_slice_has_the_colours_of_its_bar_in_every_decade(tmp_path):
 
 
 def test_a_figure_that_fails_to_save_leaves_the_earlier_one(tmp_path):
-    figure = plane([1, 2]).figure()
-    figure.savefig(path := tmp_path / "a.pdf")
+    figure = plane([1, 2]).figure(ax=Figure().add_subplot())
+    figure.savefig(path := tmp_path / "a.svg")
     before = path.read_bytes()
     figure.suptitle(r"$\nonsense$")
     with pytest.raises(ValueError):

@@ -494,3 +494,10 @@ def test_unwritten_floats_with_an_offset_have_no_data(routes):
     write_packed("NETCDF4", "f8", {"add_offset": 256.0, "scale_factor": 0.5})
     for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
         result.check(np.where(RAMP == 1, np.nan, RAMP))
+
+
+def test_a_groups_own_time_comes_before_the_files(routes):
+    with h5py.File(hdf5("a.h5", {"early/rho": RAMP, "time": 9.0}), "a") as file:
+        file["early"].attrs["time"] = 2.0
+    for result in routes.commands("a.h5"):
+        result.check(RAMP, times=[2])

@@ -109,15 +109,25 @@ def test_parts_of_two_arrays_at_once_never_make_a_ready_mixture(cluster, name, i
         assert any(np.array_equal(read_back(cluster, name), noise(*sides, seed=n)) for n in (0, 1))
 
 
-def test_of_two_uploads_that_cross_one_is_saved_whole(cluster, client, name):
+def test_the_loser_of_two_uploads_that_cross_saves_nothing(cluster, client, name):
     values, other = noise(200, 20, 20, seed=1), noise(200, 20, 20, seed=2)
+    winners = []
 
-    def cross(saved, total):
+    def interrupt(saved, total):
         if saved:
-            with pytest.raises(dlvr.Refused):
-                client.upload(name, other, progress=False)
+            raise InterruptedError
 
-    client.upload(name, values, progress=cross)
+    def overtake(saved, total):
+        """The first report comes between comparing and sending."""
+        if not winners:
+            with pytest.raises(InterruptedError):
+                client.upload(name, values, progress=interrupt)
+            winners.extend(saved_blocks(cluster, name))
+
+    with pytest.raises(dlvr.Refused, match="other content"):
+        client.upload(name, other, progress=overtake)
+    assert saved_blocks(cluster, name) == winners == [3]
+    client.upload(name, values, progress=False)
     np.testing.assert_array_equal(read_back(cluster, name), values)
 
 

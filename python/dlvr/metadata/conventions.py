@@ -88,15 +88,22 @@ def _auxiliaries(variable: Variable) -> Iterator[Variable]:
     return filter(None, map(variable.numbers_named, text_of(variable.attributes.get("coordinates", "")).split()))
 
 
-def _times(variable: Variable) -> Iterator[tuple[float, str]]:
-    arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
-    for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
-        if math.prod(array.array.shape) == 1 and math.isfinite(time := float(array.values().item())):
-            yield time, array.units
-    for attributes in variable.attributes, *variable.group_attributes:
+def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float]:
+    for attributes in attributes_of_each:
         for value in (np.ravel(attributes[name]) for name in _TIME_NAMES if name in attributes):
             if value.size == 1 and value.dtype.kind in "fiu" and np.isfinite(value[0]):
-                yield float(value[0]), ""
+                yield float(value[0])
+
+
+def _times(variable: Variable) -> Iterator[tuple[float, str]]:
+    """What a timestep's own group says comes before an array that may be the whole file's."""
+    of_group = next(_times_in(variable.group_attributes[:-1]), None)
+    arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
+    for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
+        time = float(array.values().item()) if math.prod(array.array.shape) == 1 else math.nan
+        if math.isfinite(time) and of_group in (None, time):
+            yield time, array.units
+    yield from ((time, "") for time in _times_in([variable.attributes, *variable.group_attributes]))
 
 
 def _lines(coordinate: Variable, axis: int) -> npt.NDArray[Any]:

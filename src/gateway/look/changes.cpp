@@ -76,6 +76,23 @@ Json combined(const PlacedPoints& colours, const PlacedPoints& opacities, const 
   return to_json(transfer)["points"];
 }
 
+// Points may lie too close together for their positions to tell them apart, so these keep their own values.
+Json recoloured(std::vector<TransferPoint> points, const PlacedPoints& colours, const ValueAxis& axis) {
+  const PlacedPoints old = placed(points, axis);
+  if (colours.size() + points.size() <= most_points(axis.spacing)) {
+    for (const TransferPoint& colour : colours) {
+      if (std::ranges::binary_search(old, colour.value, {}, &TransferPoint::value)) continue;
+      points.push_back({axis.value_at(colour.value), {}, point_at(old, colour.value).opacity});
+    }
+  }
+  std::ranges::stable_sort(points, {}, &TransferPoint::value);
+  points.erase(std::ranges::unique(points, {}, &TransferPoint::value).begin(), points.end());
+  for (TransferPoint& point : points) point.colour = point_at(colours, axis.position_of(point.value)).colour;
+  Transfer transfer;
+  transfer.points = std::move(points);
+  return to_json(transfer)["points"];
+}
+
 // The points are taken as a style whose range runs from the first to the last.
 Json changed_points(const JsonField& transfer, const JsonField& changes, const Quantile& quantile, double depth) {
   expand_points(transfer);  // Names any mistake in them.
@@ -93,10 +110,11 @@ Json changed_points(const JsonField& transfer, const JsonField& changes, const Q
 
   Json result = to_json(style.axis);
   result.erase("range");
-  result.update(
-      {{"unit_length", style.unit_length},
-       {"opacity", opacity},
-       {"points", combined(changes.find("colormap") ? styled : old, has_new_opacities ? styled : old, style.axis)}});
+  result.update({{"unit_length", style.unit_length}, {"opacity", opacity}});
+  result["points"] =
+      has_new_opacities || has_any(changes, {"scale", "range", "linear_width"})
+          ? combined(changes.find("colormap") ? styled : old, has_new_opacities ? styled : old, style.axis)
+          : recoloured(points, styled, style.axis);
   return result;
 }
 

@@ -141,6 +141,14 @@ TEST(Changes, PointsKeepWhatIsNotNamed) {
   EXPECT_GT(opacity_at(layered, 7), 0.1);
 }
 
+TEST(Changes, ANewColormapKeepsPointsThatAreCloseTogether) {
+  const Json saved = Json::parse(R"({"transfer": {"scale": "linear", "unit_length": 5,
+      "points": [[-1e30, 0, 0, 0, 0], [0.5, 0, 0, 1, 0], [1, 1, 0, 0, 3], [2, 1, 1, 1, 0]]}})");
+  const Transfer grey = expanded(changed(saved, R"({"transfer": {"colormap": "grey"}})").dump()).request.view.transfer;
+  EXPECT_EQ(opacity_at(grey, 0.5), 0);
+  EXPECT_EQ(opacity_at(grey, 1), 3);
+}
+
 TEST(Shorthand, AConstantFieldShows) {
   for (const double value : {2.5, -3e30, 1e-40}) {
     const Transfer transfer = expanded("{}", [=](double) { return value; }).request.view.transfer;

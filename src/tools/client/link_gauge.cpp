@@ -62,7 +62,7 @@ void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
     // Either the smaller ones fitted into a shaper's burst, or this one met a pause of the machine.
     if (rate < link.bytes_per_s / 2 && bytes > kFirstFillerBytes) {
       const HttpAnswer again = fetch(bytes);
-      if (again.body.size() == bytes) rate = std::max(rate, rate_of(again));
+      if (again.body.size() == bytes) rate = rate_of(again);
     }
     link.bytes_per_s = std::max(kSlowestBytesPerS, rate);
     break;

@@ -200,19 +200,24 @@ void read_time(hid_t array, const std::vector<Dimension>& dimensions, const std:
     if (is_time && times && std::ranges::count(selection.axes, axis) == 0) return take(*times, selection.start[axis]);
   }
   if (options.first_axis_is_time) return;
-  for (const char* name : kTimeNames) {
-    const auto time = find_numbers(groups, name);
-    if (time && H5Sget_simple_extent_npoints(Handle(H5Dget_space(*time))) == 1) return take(*time, 0);
-  }
-  std::vector<hid_t> objects{array};
-  objects.insert(objects.end(), groups.begin(), groups.end());
-  for (const hid_t object : objects) {
+  const auto take_attribute = [&](hid_t object) {
     for (const char* name : kTimeNames) {
       if (!has_attribute(object, name) || !is_numeric(attribute_type(object, name))) continue;
       const std::vector<double> time = numbers_attribute(object, name);
       if (time.size() == 1 && std::isfinite(time[0]) && !volume.time) volume.time = time[0];
     }
+  };
+  // What a timestep's own group says comes before an array that may be the whole file's.
+  for (size_t n = 0; n + 1 < groups.size(); ++n) take_attribute(groups[n]);
+  const std::optional<double> of_group = volume.time;
+  for (const char* name : kTimeNames) {
+    const auto time = find_numbers(groups, name);
+    if (!time || H5Sget_simple_extent_npoints(Handle(H5Dget_space(*time))) != 1) continue;
+    if (!of_group || line_of(*time)[0] == *of_group) return take(*time, 0);
   }
+  volume.time.reset();
+  take_attribute(array);
+  for (const Handle& group : groups) take_attribute(group);
 }
 
 void require_plain_array(hid_t array, const std::vector<Dimension>& dimensions, const std::vector<Handle>& groups,
