@@ -63,4 +63,4 @@ its first list.
 
 A `PUT` of a saved block used to return at once. Asking the holders first would miss damage that they have not noticed, so
 it now puts the block again: a holder reads back a copy that it has before it promises it anew. Loaders resume terabytes,
-so they only ask the holders' indexes, and leave unnoticed damage to the scrub.
+so they have the holders [read their copies back](bugs/loading-again-trusts-damaged-copies.md), and send only what fails.

@@ -74,7 +74,9 @@ def make_room(gateways: Gateways, request: Json, new_dataset: Json | None, name:
     except Refused as refusal:
         if refusal.reason != "dataset_exists":  # Another loader came first.
             raise
-    return call_patiently(gateways, "POST", dataset_path(name) + "/timesteps", request)
+    # A stalled gateway may carry the call out when another dataset has the name.
+    meant = call_patiently(gateways, "GET", dataset_path(name))["id"]
+    return call_patiently(gateways, "POST", f"{dataset_path(name)}/timesteps?dataset_id={meant}", request)
 
 
 def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:

@@ -17,6 +17,7 @@ import pytest
 import websocket
 
 import dlvr
+from catalog_records import flip
 from harness import DLVR, Answer, Cluster, StartCluster, wait_for
 from node_protocol import CallFault, call, field
 from read_back import noise, read_back, saved_blocks
@@ -78,6 +79,27 @@ def test_the_same_bytes_restore_blocks_that_lost_every_copy(
             client.upload("noise", values, block=16, progress=False)
     volume.assert_reads_back()
     assert all(len({holder.group for holder in volume.holders(block)}) == 3 for block in volume.blocks)
+
+
+@pytest.mark.parametrize("loader", ["ingest", "python"])
+def test_loading_again_replaces_copies_whose_damage_nobody_has_noticed(
+    start_cluster: StartCluster, tmp_path: Path, loader: str
+) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=3)
+    values = noise(64, 64, 160)
+    np.save(tmp_path / "values.npy", values)
+    load = "ingest", "--dataset", "latent", "--block", 16, "--wait", 0, tmp_path / "values.npy"
+    cluster.run(*load)
+    for pack in cluster.dir.glob("data/*/*.blocks"):
+        flip(pack, pack.stat().st_size // 2, 0)
+
+    if loader == "ingest":
+        cluster.run(*load)
+    else:
+        with dlvr.Client.local(cluster.dir) as client:
+            client.upload("latent", values, block=16, progress=False, compare_all=False)
+    assert cluster.call("GET", "/v1/datasets/latent/timesteps/0?check_copies").json()["lacking_copies"] == []
+    assert (read_back(cluster, "latent", 0) == values).all()
 
 
 def test_a_put_stays_with_the_dataset_that_its_header_met(cluster: Cluster) -> None:

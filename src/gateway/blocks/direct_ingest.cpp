@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "common/protocol/convert.h"
-#include "gateway/blocks/reading.h"
+#include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/recording.h"
 
 namespace dlvr {
@@ -81,7 +81,8 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
   const std::vector<BlockId> blocks = blocks_asked_for(request, target.geometry());
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);
   const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
-  const std::set<BlockId> lacking = co_await lacking_copies(context, block_table, blocks);
+  std::set<BlockId> lacking;
+  if (!request.trusts_copies()) lacking = co_await lacking_copies(context, block_table, blocks);
 
   std::vector<Candidate> usable;
   if (!block_table.is_complete() || !lacking.empty()) {
@@ -103,6 +104,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Layouts& layouts, WriteGra
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
+  co_await context.notes.require_undeleted(dataset->id);
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
   plan.set_dataset(dataset->id);
@@ -129,6 +131,7 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, wire::IngestCommit co
     changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
+  co_await context.notes.require_undeleted(dataset->id);
   wire::IngestReceipt receipt;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].conflict) receipt.add_conflicts(changes[i].block);

@@ -97,24 +97,4 @@ Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr datase
   co_return holders;
 }
 
-Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks) {
-  const auto sort_by_holder = [&] {
-    std::map<HolderId, wire::BlockSet> by_holder;
-    for (const BlockId block : blocks) {
-      if (!is_saved(block_table.replicas()[block])) continue;
-      for (const HolderId holder : block_table.replicas()[block]) add_key(by_holder[holder], block_table.key_of(block));
-    }
-    return std::vector<std::pair<HolderId, wire::BlockSet>>(by_holder.begin(), by_holder.end());
-  };
-  auto questions = co_await run_on(bulk_threads(), sort_by_holder);
-  std::set<BlockId> lacking;
-  const std::function ask = [&](size_t n) -> Async<> {
-    auto& [holder, asked] = questions[n];
-    std::set<BlockId> answer = co_await context.roster.lacking(holder, block_table.geometry(), std::move(asked));
-    lacking.merge(answer);
-  };
-  co_await for_each_index(questions.size(), questions.size(), ask);
-  co_return lacking;
-}
-
 }  // namespace dlvr

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
-#include "gateway/cluster/context.h"
+#include "gateway/blocks/reading_back.h"
 
 namespace dlvr {
 
@@ -13,8 +12,5 @@ Async<std::string> read_block(Context& context, DatasetPtr dataset, uint32_t tim
 
 // Those of its replicas that confirm their copy now. Throws likewise.
 Async<std::vector<BlockHolder>> live_holders(Context& context, DatasetPtr dataset, uint32_t timestep, BlockId block);
-
-// Those of `blocks` that are saved, but that some replica does not confirm now.
-Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks);
 
 }  // namespace dlvr

@@ -1,6 +1,9 @@
 #include "gateway/cluster/note_sender.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
+
+#include "common/base/hash.h"
 
 namespace dlvr {
 namespace {
@@ -8,23 +11,78 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTurn = 500ms;
-constexpr Duration kSpreadPatience = 2s;
+constexpr Duration kSpreadPatience = 2s, kLookAgain = 100ms;
 constexpr Duration kCallTimeout = 30s;
 constexpr int kNotesForEachCall = 32;
 constexpr size_t kBytesForEachCall = 1 << 20;
 constexpr size_t kMaxControlBytes = 16 << 10;
 
+uint64_t checksum_of(const std::string& text) { return checksum(std::as_bytes(std::span(text))); }
+
+uint64_t value_or_zero(const google::protobuf::Map<uint64_t, uint64_t>& values, DatasetId dataset) {
+  return values.contains(dataset) ? values.at(dataset) : 0;
+}
+
 }  // namespace
 
-bool NoteSender::Noted::describes(const DatasetEntry& dataset) const {
-  const auto found = described.find(dataset.id);
-  return found != described.end() && found->second >= dataset.description.timesteps;
+uint64_t times_digest(const Dataset& dataset, uint32_t timesteps) {
+  return dataset.times.empty() ? 0 : checksum(std::as_bytes(std::span(dataset.times).first(timesteps)));
+}
+
+wire::DatasetNote note_of(const DatasetEntry& dataset) {
+  wire::DatasetNote note;
+  note.set_id(dataset.id);
+  note.set_name(dataset.description.name);
+  note.set_record(dataset.record);
+  note.set_version(dataset.description.timesteps);
+  note.set_times_digest(times_digest(dataset.description, dataset.description.timesteps));
+  return note;
 }
 
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge)
     : node_(node), catalog_(catalog), roster_(roster) {
   node.fleet().on_connect([this](const FleetMember& member) { noted_.erase(member.id); });
+  catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
+}
+
+void NoteSender::follow_directory() {
+  const Directory& directory = catalog_.directory();
+  // A recovery may have revived a dataset.
+  if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
+  times_digests_.clear();
+  holders_.Clear();
+  for (const auto& [name, record] : directory.holders) {
+    wire::HolderList::Holder& holder = *holders_.add_holders();
+    holder.set_name(name);
+    holder.set_group(record.group());
+    holder.set_address(record.address());
+    holder.set_draining(record.draining());
+  }
+  holders_.set_digest(checksum_of(holders_.SerializeAsString()));
+}
+
+// Its note is then all that tells its blocks from those of the same timesteps in the catalog, so it must stay.
+bool NoteSender::has_other_times(const Noted::Description& noted, const DatasetEntry& dataset) {
+  if (noted.times_digest == 0 || noted.version > dataset.description.timesteps) return false;
+  const auto [digest, is_new] = times_digests_.try_emplace({dataset.id, noted.version});
+  if (is_new) digest->second = times_digest(dataset.description, noted.version);
+  return digest->second != noted.times_digest;
+}
+
+bool NoteSender::describes(const Noted& noted, const DatasetEntry& dataset) {
+  const auto found = noted.described.find(dataset.id);
+  return found != noted.described.end() && found->second.version >= dataset.description.timesteps &&
+         !has_other_times(found->second, dataset);
+}
+
+bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
+  const auto found = noted.described.find(dataset.id);
+  if (found == noted.described.end()) return !noted.deleted.contains(dataset.id);
+  const Noted::Description& has = found->second;
+  if (has.version > dataset.description.timesteps || has_other_times(has, dataset)) return false;
+  const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
+  return has.version < dataset.description.timesteps || is_renamed;
 }
 
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
@@ -32,11 +90,11 @@ Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
   // Blocks of a dataset that has been deleted meanwhile are refused by the catalog.
   const auto must_send = [&] {
     const DatasetPtr entry = catalog_.directory().find(dataset);
-    return entry && !(noted_.contains(holder) && noted_.at(holder).describes(*entry));
+    return entry && !(noted_.contains(holder) && describes(noted_.at(holder), *entry));
   };
   try {
     while (must_send()) {
-      if (is_up_to_date(holder, catalog_.directory().edition)) co_return false;  // The holder knows it as deleted.
+      if (is_up_to_date(holder, catalog_.directory().edition)) co_return false;  // Its note is at odds.
       co_await sending_.run_or_join(holder, send);
     }
     co_return true;
@@ -45,16 +103,23 @@ Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
   }
 }
 
-Async<> NoteSender::spread() {
+Async<bool> NoteSender::spread() {
   const Revision edition = catalog_.directory().edition;
+  const Time deadline = Clock::now() + kSpreadPatience;
   start_updates();
-  for (const Time deadline = Clock::now() + kSpreadPatience; !updating_.empty() && Clock::now() < deadline;) {
-    co_await updated_.wait(deadline);
+  while (true) {
     std::set<int> groups;
+    bool awaits_live = false;
     for (const auto& [id, member] : roster_.members()) {
-      if (is_up_to_date(id, edition)) groups.insert(member.group);
+      if (is_up_to_date(id, edition)) {
+        groups.insert(member.group);
+      } else if (member.is_live() && updating_.contains(id)) {
+        awaits_live = true;
+      }
     }
-    if (groups.size() >= kCopies) co_return;
+    const bool is_spread = groups.size() >= kCopies;
+    if ((is_spread && !awaits_live) || updating_.empty() || Clock::now() >= deadline) co_return is_spread;
+    co_await updated_.wait(std::min(deadline, Clock::now() + kLookAgain));
   }
 }
 
@@ -62,9 +127,21 @@ uint32_t NoteSender::most_timesteps(DatasetId dataset) const {
   uint32_t most = 0;
   for (const auto& [holder, noted] : noted_) {
     const auto found = noted.described.find(dataset);
-    if (found != noted.described.end()) most = std::max(most, found->second);
+    if (found != noted.described.end()) most = std::max(most, found->second.version);
   }
   return most;
+}
+
+Async<> NoteSender::require_undeleted(DatasetId dataset) {
+  const auto knows = [dataset](const auto& holder) { return holder.second.deleted.contains(dataset); };
+  if (std::ranges::none_of(noted_, knows)) co_return;
+  co_await catalog_.catch_up();
+  const DatasetPtr entry = catalog_.directory().find(dataset);
+  if (!entry || std::ranges::none_of(noted_, knows)) co_return;
+  throw Fault(FaultKind::conflict, "not_recovered",
+              fmt::format("the dataset \"{}\" was deleted, which the catalog has forgotten: run `dlvr recover`, or "
+                          "delete it again, and then load it anew",
+                          entry->description.name));
 }
 
 bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
@@ -73,18 +150,13 @@ bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
 }
 
 // Some of the notes that the holder lacks, if it lacks any.
-wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) const {
+wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   wire::KeepDatasetNotes request;
   const auto has_room = [&] {
     return request.notes_size() < kNotesForEachCall && request.ByteSizeLong() < kBytesForEachCall;
   };
   for (const auto& [name, dataset] : catalog_.directory().datasets) {
-    if (noted.describes(*dataset) || noted.deleted.contains(dataset->id) || !has_room()) continue;
-    wire::DatasetNote& note = *request.add_notes();
-    note.set_id(dataset->id);
-    note.set_name(name);
-    note.set_record(dataset->record);
-    note.set_version(dataset->description.timesteps);
+    if (needs(noted, *dataset) && has_room()) *request.add_notes() = note_of(*dataset);
   }
   for (const DatasetId dataset : catalog_.directory().deleted) {
     if (noted.deleted.contains(dataset) || !has_room()) continue;
@@ -92,6 +164,9 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) const {
     note.set_id(dataset);
     note.set_deleted(true);
   }
+  // While holders first join there is nothing to recover.
+  if (noted.holders_digest != holders_.digest() && !catalog_.directory().datasets.empty())
+    *request.mutable_holders() = holders_;
   return request;
 }
 
@@ -99,13 +174,20 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) const {
 Async<> NoteSender::send_missing(HolderId holder) {
   const bool is_known = noted_.contains(holder);
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
-  if (!is_known || !request.notes().empty()) {
+  if (!is_known || request.ByteSizeLong() > 0) {
     const Lane lane = request.ByteSizeLong() <= kMaxControlBytes ? Lane::control : Lane::bulk;
+    const uint64_t holders_sent = request.holders().digest();
     const auto reply = co_await roster_.call<wire::NotedDatasets>(holder, std::move(request), lane, kCallTimeout);
-    noted_[holder] = {{reply.message.described().begin(), reply.message.described().end()},
-                      {reply.message.deleted().begin(), reply.message.deleted().end()}};
+    const wire::NotedDatasets& has = reply.message;
+    Noted& noted = noted_[holder] = {.deleted = {has.deleted().begin(), has.deleted().end()},
+                                     .holders_digest = holders_sent != 0 ? holders_sent : has.holders_digest()};
+    for (const auto& [dataset, version] : has.described()) {
+      noted.described[dataset] = {version, value_or_zero(has.times_digests(), dataset),
+                                  value_or_zero(has.name_checksums(), dataset)};
+    }
   }
-  if (Noted& noted = noted_.at(holder); missing(noted).notes().empty()) noted.edition = catalog_.directory().edition;
+  if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)
+    noted.edition = catalog_.directory().edition;
 }
 
 void NoteSender::start_updates() {

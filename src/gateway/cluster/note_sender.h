@@ -8,7 +8,13 @@
 
 namespace dlvr {
 
-// Gives holders a copy of each dataset's record, and of each deletion, for `dlvr recover`.
+// Of the times of a dataset's first `timesteps`. 0 if it has no times.
+uint64_t times_digest(const Dataset& dataset, uint32_t timesteps);
+
+wire::DatasetNote note_of(const DatasetEntry& dataset);
+
+// Gives holders a copy of each dataset's record, of each deletion and of the list of holders, for `dlvr recover`. Their
+// answers show when the catalog has gone back in time.
 class NoteSender {
  public:
   // While `is_in_charge` gives true, it keeps every live holder up to date.
@@ -17,23 +23,36 @@ class NoteSender {
   // Whether the holder has synced the dataset's record. Sends it first, if need be.
   Async<bool> describe(HolderId holder, DatasetId dataset);
 
-  // Tells all holders of the datasets as they are now. Waits a moment at most, until holders in three groups know.
-  Async<> spread();
+  // Tells all holders of the datasets as they are now. Waits a moment at most, until all that are live know. Gives
+  // whether holders in three groups do.
+  Async<bool> spread();
 
   // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
   uint32_t most_timesteps(DatasetId dataset) const;
 
+  // Throws a conflict if the catalog has the dataset, though a holder has said that it was deleted. A recovery would
+  // delete it again, with all that it had been given meanwhile.
+  Async<> require_undeleted(DatasetId dataset);
+
  private:
   struct Noted {
-    bool describes(const DatasetEntry& dataset) const;
+    struct Description {
+      uint32_t version = 0;
+      uint64_t times_digest = 0, name_checksum = 0;  // 0 if the holder has none.
+    };
 
-    std::map<DatasetId, uint32_t> described;  // The version of each.
+    std::map<DatasetId, Description> described;
     std::set<DatasetId> deleted;
+    uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
   };
 
+  void follow_directory();
+  bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
+  bool describes(const Noted& noted, const DatasetEntry& dataset);
+  bool needs(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
-  wire::KeepDatasetNotes missing(const Noted& noted) const;
+  wire::KeepDatasetNotes missing(const Noted& noted);
   Async<> send_missing(HolderId holder);
   void start_updates();
   Async<> update(HolderId holder);
@@ -43,6 +62,9 @@ class NoteSender {
   Catalog& catalog_;
   Roster& roster_;
   std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
+  std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
+  wire::HolderList holders_;
+  Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;
   std::set<HolderId> updating_;
   Signal updated_;

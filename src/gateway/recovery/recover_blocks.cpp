@@ -9,6 +9,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/recovery/found_blocks.h"
+#include "gateway/recovery/missing_holders.h"
 
 namespace dlvr {
 namespace {
@@ -29,6 +30,7 @@ class TimestepRecovery {
   Async<> run(const Permit& permit, const std::vector<HolderId>& holders, const std::set<BlockKey>& superseded) {
     const std::function list_one = [&](size_t i) { return list(holders[i]); };
     co_await for_each_index(holders.size(), holders.size(), list_one);
+    require_few_absent(context_, report_);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
     const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
@@ -129,13 +131,22 @@ class TimestepRecovery {
     }
   }
 
-  // Those that could take a copy, and these, whatever their state.
+  // Those that could take a copy, and these, whatever their state. A record needs three groups, so if they have fewer,
+  // holders that are down or full stand in. An audit finds out whether those have the block.
   std::vector<Candidate> candidates_beside(const std::vector<HolderId>& holders) const {
     std::vector<Candidate> candidates = context_.roster.candidates(block_bytes(geometry_));
     for (const HolderId id : holders) {
       const Roster::Member& member = *context_.roster.find(id);
       if (std::ranges::count(candidates, id, &Candidate::id) == 0)
         candidates.push_back({id, member.group, member.speed()});
+    }
+    for (const bool draining : {false, true}) {
+      if (spans_three_groups(candidates)) break;
+      const std::vector<Candidate> present = candidates;
+      for (const auto& [id, member] : context_.roster.members()) {
+        if (member.draining == draining && std::ranges::count(present, member.group, &Candidate::group) == 0)
+          candidates.push_back({id, member.group, member.speed()});
+      }
     }
     return candidates;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "catalog/records/keys.h"
 #include "common/protocol/convert.h"
 #include "gateway/access/datasets.h"
@@ -12,13 +14,29 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 constexpr size_t kKeptNameLength = 100;  // Leaves room for a suffix.
 
-// A deletion destroys voxels, so two holders that are wrong must not be enough.
-bool is_surely_deleted(const HolderSurvey::OfDataset& found) { return found.deleted.size() >= kCopies; }
+bool is_absent(const Roster::Member& member, const RecoveryReport& report) {
+  return std::ranges::count(report.absent_holders, member.link->name) > 0;
+}
+
+// A deletion destroys voxels, so two holders that are wrong must not be enough. And if holders in three groups missed
+// it, a restored catalog may have saved blocks on them since.
+bool is_surely_deleted(const Roster& roster, const HolderSurvey::OfDataset& found, const RecoveryReport& report) {
+  if (found.deleted.size() < kCopies) return false;
+  const std::set<HolderId> aware(found.deleted.begin(), found.deleted.end());
+  std::set<int> unaware_groups;
+  for (const auto& [id, member] : roster.members()) {
+    if (!aware.contains(id) && !(member.draining && is_absent(member, report))) unaware_groups.insert(member.group);
+  }
+  const auto is_with_the_aware = [&](const auto& timestep) {
+    return std::ranges::all_of(timestep.second, [&](HolderId holder) { return aware.contains(holder); });
+  };
+  return unaware_groups.size() < kCopies || std::ranges::all_of(found.timesteps, is_with_the_aware);
+}
 
 Async<> recover_deletions(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
                           RecoveryReport& report) {
   for (const auto& [id, found] : survey.datasets) {
-    if (!is_surely_deleted(found) || context.catalog.directory().deleted.contains(id)) continue;
+    if (context.catalog.directory().deleted.contains(id) || !is_surely_deleted(context.roster, found, report)) continue;
     if (const DatasetPtr dataset = context.catalog.directory().find(id)) {
       co_await delete_dataset(context, revocations, dataset->description.name, dataset, permit);
       report.deleted.push_back(dataset->description.name);
@@ -31,36 +49,99 @@ Async<> recover_deletions(Context& context, Revocations& revocations, const Perm
   }
 }
 
-// Throws unless every gateway could read it.
-void check_note(const wire::DatasetNote& note, DatasetId id) {
-  Directory directory;
-  directory.apply({keys::kDatasets + note.name(), note.record()});
-  const DatasetPtr dataset = directory.find(id);
-  require_wire(dataset && note.id() == id && note.version() == dataset->description.timesteps, "note of a dataset");
-  validate(dataset->description);
+// The holders that know a kept dataset as deleted would take no copies of it, and uploads would be refused. While a
+// holder is absent their notes stay, since it may yet confirm the deletion.
+Async<> revive_kept(Context& context, const HolderSurvey& survey, RecoveryReport& report) {
+  for (const auto& [id, member] : context.roster.members()) {
+    if (!member.draining && is_absent(member, report)) co_return;
+  }
+  for (const auto& [id, found] : survey.datasets) {
+    for (const HolderId holder : found.deleted) {
+      const DatasetPtr kept = context.catalog.directory().find(id);
+      if (!kept) break;
+      wire::KeepDatasetNotes request;
+      *request.add_notes() = note_of(*kept);
+      request.set_revive(true);
+      try {
+        co_await context.roster.call<wire::NotedDatasets>(holder, request, Lane::bulk, kCallTimeout);
+      } catch (const Fault&) {
+        note_absent(context, holder, report);
+      }
+    }
+  }
 }
 
-// The note that three holders agree on, or else most of those that answer.
-Async<std::optional<wire::DatasetNote>> read_note(Context& context, DatasetId id, const std::vector<HolderId>& holders,
-                                                  RecoveryReport& report) {
+// Throws unless every gateway could read it.
+DatasetPtr dataset_of(const wire::DatasetNote& note, DatasetId id) {
+  Directory directory;
+  directory.apply({keys::kDatasets + note.name(), note.record()});
+  DatasetPtr dataset = directory.find(id);
+  require_wire(dataset && note.id() == id && note.version() == dataset->description.timesteps, "note of a dataset");
+  validate(dataset->description);
+  return dataset;
+}
+
+// The note that three holders agree on, or else most of those that answer. Null if none does.
+Async<DatasetPtr> read_note(Context& context, DatasetId id, const std::vector<HolderId>& holders,
+                            RecoveryReport& report) {
   wire::ReadDatasetNote request;
   request.set_id(id);
   std::map<std::pair<std::string, std::string>, size_t> votes;
-  std::optional<wire::DatasetNote> best;
+  DatasetPtr best;
   size_t most_votes = 0;
   for (auto holder = holders.begin(); holder != holders.end() && most_votes < kCopies; ++holder) {
     try {
       const auto reply = co_await context.roster.call<wire::DatasetNote>(*holder, request, Lane::bulk, kCallTimeout);
-      check_note(reply.message, id);
+      const DatasetPtr noted = dataset_of(reply.message, id);
       const size_t count = ++votes[{reply.message.name(), reply.message.record()}];
       if (count <= most_votes) continue;
       most_votes = count;
-      best = reply.message;
+      best = noted;
     } catch (const Fault&) {
       note_absent(context, *holder, report);
     }
   }
   co_return best;
+}
+
+// The first timestep that has another time in each, if there is one.
+std::optional<uint32_t> first_other_time(const Dataset& a, const Dataset& b) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a.times, b.times);
+  if (in_a == a.times.end() || in_b == b.times.end()) return std::nullopt;
+  return in_a - a.times.begin();
+}
+
+// The longest note that continues the record, or else the record, which may be null. A restored catalog may have given
+// a timestep another time than some holders know it by. Their blocks are taken out of `found` from there on.
+Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurvey::OfDataset& found,
+                                     RecoveryReport& report) {
+  DatasetPtr newest = context.catalog.directory().find(id);
+  for (const auto& [version, holders] : std::views::reverse(found.described)) {
+    if (newest && version.timesteps <= newest->description.timesteps &&
+        version.times_digest == times_digest(newest->description, version.timesteps)) {
+      continue;
+    }
+    const DatasetPtr noted = co_await read_note(context, id, holders, report);
+    if (!noted) {
+      throw Fault(FaultKind::unavailable, "holder_down", "the holders of a dataset's description do not answer");
+    }
+    const std::optional<uint32_t> parting =
+        newest ? first_other_time(newest->description, noted->description) : std::nullopt;
+    if (!parting) {
+      if (!newest || noted->description.timesteps > newest->description.timesteps) newest = noted;
+      continue;
+    }
+    report.warnings.push_back(
+        fmt::format("{}: timestep {} has the time {}, but {} holders know it as {}, from before a restore. Their "
+                    "blocks are left out "
+                    "from there on. Load that time into another dataset",
+                    newest->description.name, *parting, newest->description.times[*parting], holders.size(),
+                    noted->description.times[*parting]));
+    for (auto later = found.timesteps.lower_bound(*parting); later != found.timesteps.end(); ++later) {
+      for (const HolderId holder : holders) std::erase(later->second, holder);
+    }
+  }
+  co_return newest;
 }
 
 // For blocks that 0.2.0 stored, if its catalog was lost before any gateway of a later release had read it.
@@ -79,29 +160,25 @@ Async<wire::DatasetNote> guess_note(Context& context, DatasetId id, const Holder
   co_return note;
 }
 
-Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, const HolderSurvey& survey,
-                                                    RecoveryReport& report) {
+Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurvey& survey, RecoveryReport& report) {
   std::vector<wire::DatasetNote> notes;
-  for (const auto& [id, found] : survey.datasets) {
+  for (auto& [id, found] : survey.datasets) {
     const Directory& directory = context.catalog.directory();
     if (directory.deleted.contains(id)) continue;
     const DatasetPtr on_record = directory.find(id);
     if (!on_record && found.described.empty() && found.timesteps.empty()) continue;
+    const DatasetPtr newest = co_await newest_description(context, id, found, report);
     std::optional<wire::DatasetNote> note;
-    if (!on_record || on_record->description.timesteps < found.version) {
-      note = co_await read_note(context, id, found.described, report);
-      if (!note && !found.described.empty()) {
-        throw Fault(FaultKind::unavailable, "holder_down", "the holders of a dataset's description do not answer");
-      }
-    }
-    if (!on_record && !note) {
+    if (!newest) {
       note = co_await guess_note(context, id, found);
       report.warnings.push_back(fmt::format(
           "{}: no holder has its description, so it has lost its name, origin, spacing and labels", note->name()));
+    } else if (newest != on_record) {
+      note = note_of(*newest);
     }
     if (!found.deleted.empty()) {
-      report.warnings.push_back(fmt::format("{}: too few holders say that it was deleted, so it is kept",
-                                            note ? note->name() : on_record->description.name));
+      report.warnings.push_back(fmt::format("{}: only some holders say that it was deleted, so it is kept",
+                                            on_record ? on_record->description.name : note->name()));
     }
     if (note) notes.push_back(std::move(*note));
   }
@@ -110,7 +187,7 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, const Hold
 
 }  // namespace
 
-Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
+Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
   co_await recover_deletions(context, revocations, permit, survey, report);
   const std::vector<wire::DatasetNote> notes = co_await missing_notes(context, survey, report);
@@ -126,6 +203,9 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       if (directory.deleted.contains(note.id())) return;
       if (const DatasetPtr shorter = directory.find(note.id())) {
         if (shorter->description.timesteps >= note.version()) return;
+        if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
+          throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
+        }
         return txn.puts.push_back({keys::kDatasets + shorter->description.name, note.record()});
       }
       const bool is_free = !is_contested && !directory.datasets.contains(note.name()) &&
@@ -141,6 +221,8 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       report.warnings.push_back(fmt::format("{}: it was named {}, as another dataset is", name, note.name()));
     }
   }
+  co_await revive_kept(context, survey, report);
+  co_await context.notes.spread();
 }
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
 
@@ -57,8 +58,10 @@ Async<> Recovery::await_holders() {
 Async<> Recovery::recover(const Permit& permit) {
   co_await context_.catalog.catch_up();
   co_await await_holders();
-  const HolderSurvey survey = co_await survey_holders(context_, report_);
+  co_await record_forgotten_holders(context_, permit);
+  HolderSurvey survey = co_await survey_holders(context_, report_);
   if (report_.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
+  require_few_absent(context_, report_);
   co_await recover_datasets(context_, revocations_, permit, survey, report_);
   co_await recover_blocks(context_, permit, survey, report_);
 }

@@ -20,10 +20,9 @@ Async<> ask(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const std::set<DatasetId> deleted(noted.message.deleted().begin(), noted.message.deleted().end());
   for (const DatasetId dataset : deleted) survey.datasets[dataset].deleted.push_back(holder);
   for (const auto& [dataset, version] : noted.message.described()) {
-    HolderSurvey::OfDataset& found = survey.datasets[dataset];
-    if (version > found.version) found.described.clear();
-    found.version = std::max(found.version, version);
-    if (version == found.version) found.described.push_back(holder);
+    const auto& digests = noted.message.times_digests();
+    survey.datasets[dataset].described[{version, digests.contains(dataset) ? digests.at(dataset) : 0}].push_back(
+        holder);
   }
   for (const wire::TimestepDigest& digest : inventory.digests()) {
     survey.datasets[digest.of().dataset()].timesteps[digest.of().timestep()].push_back(holder);
@@ -32,11 +31,16 @@ Async<> ask(Roster& roster, HolderId holder, HolderSurvey& survey) {
 
 }  // namespace
 
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
+std::vector<HolderId> holders_to_ask(const Directory& directory) {
   std::vector<HolderId> holders;
-  for (const auto& [name, record] : context.catalog.directory().holders) {
+  for (const auto& [name, record] : directory.holders) {
     if (!record.revoked()) holders.push_back(record.id());
   }
+  return holders;
+}
+
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
+  const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
   HolderSurvey survey;
   const std::function ask_one = [&](size_t i) -> Async<> {
     try {

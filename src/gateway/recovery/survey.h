@@ -11,9 +11,15 @@ namespace dlvr {
 
 // What the holders have, in outline.
 struct HolderSurvey {
+  struct Version {
+    uint32_t timesteps = 0;
+    uint64_t times_digest = 0;
+    auto operator<=>(const Version&) const = default;
+  };
+
   struct OfDataset {
-    std::vector<HolderId> described, deleted;  // The holders whose notes say so.
-    uint32_t version = 0;                      // Of the newest description. Only its holders count in `described`.
+    std::map<Version, std::vector<HolderId>> described;   // The holders whose notes say so.
+    std::vector<HolderId> deleted;                        // Likewise.
     std::map<uint32_t, std::vector<HolderId>> timesteps;  // The holders that have blocks of each.
   };
 
@@ -21,7 +27,10 @@ struct HolderSurvey {
   std::set<BlockKey> superseded;
 };
 
-// Asks every holder that is not revoked, and names in `report` those that do not answer.
+// Those that are not revoked.
+std::vector<HolderId> holders_to_ask(const Directory& directory);
+
+// Asks them all, and names in `report` those that do not answer.
 Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report);
 
 void note_absent(const Context& context, HolderId holder, RecoveryReport& report);

@@ -67,7 +67,8 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
   wire::DropData drop;
   drop.mutable_datasets()->Add(audit.deleted.begin(), audit.deleted.end());
   wire::SetAside aside;
-  aside.set_drop_expired(true);
+  // A recovery may have recorded an upload that was refused, while the holders of the saved one were away.
+  aside.set_drop_expired(context.catalog.directory().recovered_revision == 0);
   std::vector<Copy> kept;
   const Time read_until = Clock::now() + kReadBackTime;
   for (const auto& [timestep, listed] : audit.listed) {

@@ -1,14 +1,12 @@
 #include "gateway/repair/homes.h"
 
 #include "common/net/parallel.h"
-#include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 
 namespace dlvr {
 namespace {
 
 constexpr size_t kHomesAtOnce = 64;
-constexpr uint64_t kBytesForEachCall = 32 << 20;
 
 using Blocks = std::set<BlockId>;
 // Gives those that the holder lacks.
@@ -29,19 +27,6 @@ Async<Blocks> ask_homes(const BlockTable& block_table, std::span<const BlockKey>
   co_return lacking;
 }
 
-Async<Blocks> read_back(Roster& roster, HolderId home, Geometry geometry, wire::BlockSet blocks) {
-  wire::ReadBackBlocks request;
-  *request.mutable_confirm()->mutable_geometry() = to_wire(geometry);
-  *request.mutable_confirm()->mutable_blocks() = blocks;
-  const Duration timeout = transfer_time(blocks.blocks_size() * block_bytes(geometry));
-  try {
-    const auto reply = co_await roster.call<wire::Lacking>(home, std::move(request), Lane::bulk, timeout);
-    co_return Blocks(reply.message.blocks().begin(), reply.message.blocks().end());
-  } catch (const Fault&) {
-    co_return Blocks(blocks.blocks().begin(), blocks.blocks().end());
-  }
-}
-
 std::vector<BlockKey> take(std::vector<BlockKey>& copies, const Blocks& blocks) {
   const auto tail =
       std::ranges::stable_partition(copies, [&](const BlockKey& key) { return !blocks.contains(key.block); });
@@ -51,10 +36,6 @@ std::vector<BlockKey> take(std::vector<BlockKey>& copies, const Blocks& blocks) 
 }
 
 }  // namespace
-
-size_t blocks_for_each_call(const Geometry& geometry) {
-  return std::max<size_t>(kBytesForEachCall / block_bytes(geometry), 1);
-}
 
 Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block_table, std::vector<BlockKey>& copies) {
   const Question lists = [&](HolderId home, wire::BlockSet blocks) {
@@ -67,7 +48,8 @@ Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block
 Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
                                          Time until) {
   const Question reads = [&](HolderId home, wire::BlockSet blocks) {
-    return read_back(context.roster, home, block_table.geometry(), std::move(blocks));
+    const Duration patience = transfer_time(blocks.blocks_size() * block_bytes(block_table.geometry()));
+    return read_back(context.roster, home, block_table.geometry(), std::move(blocks), patience);
   };
   Blocks unread;
   std::span<const BlockKey> rest = copies;

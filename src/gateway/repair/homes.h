@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "gateway/cluster/context.h"
+#include "gateway/blocks/reading_back.h"
 
 namespace dlvr {
 
@@ -13,8 +13,5 @@ Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block
 // The same, but each home reads its copy and checks it. Also takes out those that it has not begun by `until`.
 Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
                                          Time until);
-
-// How many blocks make a call that takes a few seconds at most.
-size_t blocks_for_each_call(const Geometry& geometry);
 
 }  // namespace dlvr

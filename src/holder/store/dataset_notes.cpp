@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/base/fault.h"
+#include "common/base/hash.h"
 #include "holder/store/note_file.h"
 
 namespace dlvr {
@@ -12,15 +13,18 @@ std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset
 
 constexpr uint32_t kDeletion = UINT32_MAX;
 
-uint32_t rank_of(const wire::DatasetNote& note) { return note.deleted() ? kDeletion : note.version(); }
-
 }  // namespace
+
+DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
+  return {note.deleted() ? kDeletion : note.version(), note.times_digest(),
+          checksum(std::as_bytes(std::span(note.name())))};
+}
 
 DatasetNotes::DatasetNotes(Disk& disk) : disk_(disk) {
   for (const std::string& name : disk.list()) {
     wire::DatasetNote note;
     if (name.ends_with(kSuffix) && read_note(disk, name, note) && name == name_of(note.id())) {
-      ranks_[note.id()] = rank_of(note);
+      outlines_[note.id()] = outline_of(note);
     }
   }
 }
@@ -28,18 +32,24 @@ DatasetNotes::DatasetNotes(Disk& disk) : disk_(disk) {
 wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
   const std::lock_guard lock(mutex_);
   for (const wire::DatasetNote& note : request.notes()) {
-    const auto known = ranks_.find(note.id());
-    if (known != ranks_.end() && known->second >= rank_of(note)) continue;
+    const Outline outline = outline_of(note);
+    if (const auto found = outlines_.find(note.id()); found != outlines_.end()) {
+      const Outline& known = found->second;
+      const bool is_renamed = outline.rank == known.rank && outline.name_checksum != known.name_checksum;
+      if (outline.rank <= known.rank && !is_renamed && !(request.revive() && known.rank == kDeletion)) continue;
+    }
     write_note(disk_, name_of(note.id()), note);
-    ranks_[note.id()] = rank_of(note);
+    outlines_[note.id()] = outline;
   }
   wire::NotedDatasets noted;
-  for (const auto& [dataset, rank] : ranks_) {
-    if (rank == kDeletion) {
+  for (const auto& [dataset, outline] : outlines_) {
+    if (outline.rank == kDeletion) {
       noted.add_deleted(dataset);
-    } else {
-      (*noted.mutable_described())[dataset] = rank;
+      continue;
     }
+    (*noted.mutable_described())[dataset] = outline.rank;
+    (*noted.mutable_name_checksums())[dataset] = outline.name_checksum;
+    if (outline.times_digest != 0) (*noted.mutable_times_digests())[dataset] = outline.times_digest;
   }
   return noted;
 }

@@ -17,16 +17,23 @@ class DatasetNotes {
   // Leaves out damaged files, so that a gateway sends those notes again.
   explicit DatasetNotes(Disk& disk);
 
-  // A deletion or a higher version replaces a description. Nothing else replaces anything.
+  // A deletion, a higher version or the same under another name replaces a description. Only a request to revive
+  // replaces a deletion.
   wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
 
   // Throws a not_found Fault if it has no good note.
   wire::DatasetNote read(DatasetId dataset);
 
  private:
+  struct Outline {
+    uint32_t rank = 0;  // The note's version, or the highest of all for a deletion.
+    uint64_t times_digest = 0, name_checksum = 0;
+  };
+  static Outline outline_of(const wire::DatasetNote& note);
+
   Disk& disk_;
   std::mutex mutex_;
-  std::map<DatasetId, uint32_t> ranks_;  // Each note's version, or the highest of all for a deletion.
+  std::map<DatasetId, Outline> outlines_;
 };
 
 }  // namespace dlvr

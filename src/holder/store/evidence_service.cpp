@@ -52,9 +52,16 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
 
 EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     : notes_(workers.store.disk()),
+      holders_(workers.store.disk()),
       marks_(workers.store, from_seconds(node.config().policy.orphan_age_s),
              from_seconds(node.config().policy.set_aside_s)) {
-  serve<wire::KeepDatasetNotes>(node, workers, Work::writes, [this](const auto& call) { return notes_.keep(call); });
+  serve<wire::KeepDatasetNotes>(node, workers, Work::writes, [this](const auto& call) {
+    wire::NotedDatasets noted = notes_.keep(call);
+    if (call.has_holders()) holders_.keep(call.holders());
+    noted.set_holders_digest(holders_.digest());
+    return noted;
+  });
+  serve<wire::ReadHolderList>(node, workers, Work::reads, [this](const auto& /*call*/) { return holders_.read(); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,
                         [this](const auto& call) { return marks_.apply(call, std::chrono::system_clock::now()); });

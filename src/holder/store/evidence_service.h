@@ -1,6 +1,7 @@
 #pragma once
 
 #include "holder/store/dataset_notes.h"
+#include "holder/store/holder_notes.h"
 #include "holder/store/set_aside.h"
 #include "holder/store/workers.h"
 
@@ -15,6 +16,7 @@ class EvidenceService {
 
  private:
   DatasetNotes notes_;
+  HolderNotes holders_;
   SetAsideMarks marks_;
 };
 

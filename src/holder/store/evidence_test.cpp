@@ -2,6 +2,7 @@
 
 #include "holder/store/dataset_notes.h"
 #include "holder/store/faulty_disk.h"
+#include "holder/store/holder_notes.h"
 #include "holder/store/sample_blocks.h"
 #include "holder/store/set_aside.h"
 
@@ -36,6 +37,45 @@ TEST(DatasetNotes, OnlyAHigherVersionOrADeletionReplacesANote) {
   const wire::NotedDatasets noted = DatasetNotes(disk).keep(note_of(7, 4, "late"));
   EXPECT_THAT(noted.deleted(), ElementsAre(7));
   EXPECT_TRUE(noted.described().empty());
+}
+
+TEST(DatasetNotes, ANewNameReplacesTheSameVersion) {
+  FaultyDisk disk;
+  DatasetNotes notes(disk);
+  notes.keep(note_of(7, 2, "record"));
+  for (const uint32_t version : {2, 1}) {
+    wire::KeepDatasetNotes renamed = note_of(7, version, "record");
+    renamed.mutable_notes(0)->set_name("name" + std::to_string(version));
+    notes.keep(renamed);
+  }
+  EXPECT_EQ(notes.read(7).name(), "name2");
+}
+
+TEST(DatasetNotes, ARevivalReplacesADeletionButNoHigherVersion) {
+  FaultyDisk disk;
+  DatasetNotes notes(disk);
+  notes.keep(note_of(7, 0, "", true));
+  for (const uint32_t version : {2, 1}) {
+    wire::KeepDatasetNotes revival = note_of(7, version, "record");
+    revival.set_revive(true);
+    EXPECT_EQ(notes.keep(revival).described().at(7), 2);
+  }
+}
+
+TEST(HolderNotes, ForgetNobody) {
+  FaultyDisk disk;
+  wire::HolderList list;
+  list.add_holders()->set_name("h0");
+  list.add_holders()->set_name("h1");
+  HolderNotes(disk).keep(list);
+  list.mutable_holders()->RemoveLast();
+  list.mutable_holders(0)->set_draining(true);
+  HolderNotes(disk).keep(list);
+  disk.restart_after_power_cut();
+  const wire::HolderList kept = HolderNotes(disk).read();
+  ASSERT_EQ(kept.holders_size(), 2);
+  EXPECT_TRUE(kept.holders(0).draining());
+  EXPECT_EQ(kept.holders(1).name(), "h1");
 }
 
 TEST(DatasetNotes, NoFlippedBitIsBelieved) {

@@ -55,7 +55,7 @@ void Comparer::compare(uint32_t timestep, const VolumeSource& source, std::vecto
   std::erase_if(blocks, [&known = alike(timestep)](BlockId block) { return known.at(block); });
   for (size_t done = 0; done < blocks.size(); done += kMostBlocksPerPlan) {
     const auto some = std::span(blocks).subspan(done, std::min(kMostBlocksPerPlan, blocks.size() - done));
-    compare(timestep, source, gateway_.plan(timestep, some));
+    compare(timestep, source, gateway_.fingerprints(timestep, some));
   }
 }
 

@@ -49,43 +49,56 @@ void GatewayCalls::create_dataset() {
 }
 
 uint32_t GatewayCalls::append(const Json& request) {
-  const std::string body = dump(request);
-  const HttpCall call{"POST", dataset_path() + "/timesteps", body};
-  std::string answer;
+  const auto look_up = [&] {
+    const Json found = parse_json(call_patiently({"GET", dataset_path()}), "the dataset's description");
+    id_ = dataset_id_from_json(JsonField(found)["id"]);
+  };
   try {
-    answer = call_patiently(call);
+    look_up();
   } catch (const Fault& absent) {
     if (absent.reason != "no_such_dataset" || request.value("first_timestep", 0) > 0) throw;
     try {
       create_dataset();
     } catch (const Fault& clash) {
-      if (clash.reason != "dataset_exists") throw;  // Otherwise another loader came first.
+      if (clash.reason != "dataset_exists") throw;
+      look_up();  // Another loader came first.
     }
-    answer = call_patiently(call);
   }
-  Json grown = parse_json(answer, "the dataset's description");
+  // A stalled gateway may carry the call out when another dataset has the name.
+  const std::string body = dump(request), path = dataset_path() + "/timesteps?dataset_id=" + id_text(id_);
+  Json grown = parse_json(call_patiently({"POST", path, body}), "the dataset's description");
   const uint32_t first = grown.at("first_timestep");
   grown.erase("first_timestep");
-  id_ = dataset_id_from_json(JsonField(grown)["id"]);
   dataset_ = dataset_from_json(dataset_.name, grown);
   return first;
+}
+
+wire::IngestPlan GatewayCalls::ask_for_plan(uint32_t timestep, std::span<const BlockId> blocks,
+                                            wire::IngestPlanRequest request) {
+  request.set_dataset(dataset_.name);
+  request.set_dataset_id(id_);
+  request.set_timestep(timestep);
+  request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
+  const std::string body = request.SerializeAsString();
+  return parse_wire<wire::IngestPlan>(call_patiently({"POST", "/v1/ingest/plan", body, kProtobuf}), "answer");
 }
 
 wire::IngestPlan GatewayCalls::plan(uint32_t timestep, std::span<const BlockId> blocks,
                                     const std::set<HolderId>& avoid) {
   wire::IngestPlanRequest request;
-  request.set_dataset(dataset_.name);
-  request.set_dataset_id(id_);
-  request.set_timestep(timestep);
-  request.mutable_blocks()->Assign(blocks.begin(), blocks.end());
   request.mutable_avoid()->Assign(avoid.begin(), avoid.end());
-  const std::string body = request.SerializeAsString();
   try {
-    return parse_wire<wire::IngestPlan>(call_patiently({"POST", "/v1/ingest/plan", body, kProtobuf}), "answer");
+    return ask_for_plan(timestep, blocks, std::move(request));
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::unavailable || avoid.empty()) throw;
     return plan(timestep, blocks);
   }
+}
+
+wire::IngestPlan GatewayCalls::fingerprints(uint32_t timestep, std::span<const BlockId> blocks) {
+  wire::IngestPlanRequest request;
+  request.set_trusts_copies(true);
+  return ask_for_plan(timestep, blocks, std::move(request));
 }
 
 wire::IngestReceipt GatewayCalls::commit(uint32_t timestep, std::span<const wire::StoredBlock> blocks) {

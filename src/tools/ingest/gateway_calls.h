@@ -27,6 +27,9 @@ class GatewayCalls {
   // Holders in `avoid` are used again only if there are too few others.
   wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
 
+  // A plan for what it says of saved blocks' contents. Nobody checks their copies.
+  wire::IngestPlan fingerprints(uint32_t timestep, std::span<const BlockId> blocks);
+
   // A plan for what it says of the whole timestep: a fresh grant, the placement cubes, the coarse regions.
   wire::IngestPlan terms(uint32_t timestep) { return plan(timestep, {}); }
 
@@ -38,6 +41,7 @@ class GatewayCalls {
  private:
   std::string dataset_path() const { return "/v1/datasets/" + percent_encode(dataset_.name); }
   std::string call_patiently(const HttpCall& call);
+  wire::IngestPlan ask_for_plan(uint32_t timestep, std::span<const BlockId> blocks, wire::IngestPlanRequest request);
 
   Access access_;
   Dataset dataset_;

@@ -1,0 +1,22 @@
+// Has holders read their copies from disk and check them, since a copy that they list may be damaged.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// How many blocks make a call that takes a few seconds at most.
+size_t blocks_for_each_call(const Geometry& geometry);
+
+// Which of these blocks the holder has no good copy of. All of them, if it is silent for `patience`.
+Async<std::set<BlockId>> read_back(Roster& roster, HolderId holder, Geometry geometry, wire::BlockSet blocks,
+                                   Duration patience);
+
+// Those of `blocks` that are saved, but that not all three replicas read back within some seconds. Each begins with the
+// first, so a caller that asks again for the rest makes progress.
+Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table, std::vector<BlockId> blocks);
+
+}  // namespace dlvr

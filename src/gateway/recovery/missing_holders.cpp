@@ -1,0 +1,77 @@
+#include "gateway/recovery/missing_holders.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/records/keys.h"
+#include "common/net/address.h"
+#include "common/net/parallel.h"
+#include "common/protocol/convert.h"
+#include "gateway/recovery/survey.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kHoldersAtOnce = 64;
+constexpr Duration kCallTimeout = std::chrono::seconds(60);
+
+using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Draining if any note says so.
+
+Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
+  const wire::ReadHolderList request;
+  try {
+    const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::bulk, kCallTimeout);
+    for (const wire::HolderList::Holder& other : reply.message.holders()) {
+      HostPort::parse(other.address());
+      wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
+      if (other.draining()) known.set_draining(true);
+    }
+  } catch (const Fault& fault) {
+    spdlog::debug("reading a holder's list of holders: {}", fault.what());  // The survey names it.
+  }
+}
+
+}  // namespace
+
+Async<> record_forgotten_holders(Context& context, const Permit& permit) {
+  const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
+  Noted noted;
+  const std::function read = [&](size_t i) { return read_list(context.roster, holders[i], noted); };
+  co_await for_each_index(holders.size(), kHoldersAtOnce, read);
+
+  bool has_more = true;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    permit.require();
+    for (const auto& [name, holder] : noted) {
+      if (holder.draining() || directory.holders.contains(name) || txn.puts.size() == kMaxTxnOperations - 2) continue;
+      const size_t id = directory.holders.size() + txn.puts.size();
+      require_wire(id < UINT16_MAX, "number of holders");
+      record::Holder record;
+      record.set_id(id);
+      record.set_group(holder.group());
+      record.set_address(holder.address());
+      txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+    }
+    has_more = !txn.puts.empty();
+  };
+  while (has_more) co_await context.catalog.edit(plan);
+}
+
+void require_few_absent(const Context& context, const RecoveryReport& report) {
+  std::set<std::string> names, groups;
+  for (const std::string& name : report.absent_holders) {
+    const record::Holder& holder = context.catalog.directory().holders.at(name);
+    if (holder.draining()) continue;
+    names.insert(name);
+    groups.insert(holder.group());
+  }
+  if (groups.size() < kCopies) return;
+  throw Fault(
+      FaultKind::unavailable, "too_few_holders",
+      fmt::format("holders in {} groups do not answer ({}), and may have the only copies of saved blocks. Start "
+                  "them, or `dlvr drain` those that are gone for good",
+                  groups.size(), fmt::join(names, ", ")));
+}
+
+}  // namespace dlvr
