@@ -53,6 +53,24 @@ TEST(Score, EffortFollowsACostlyTransferFunction) {
   }
 }
 
+// And on this: so must a frame that needs double precision.
+TEST(Score, EffortFollowsDoublePrecision) {
+  const LoadedVolume volume(Nova({128, 128, 128}), 32, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  for (auto [name, view] : make_views("nova", 128, 128)) {
+    if (!name.ends_with("fog")) continue;
+    const double plain = summed_effort(ranker.rank(view), kCoarsest);
+    view.transfer.points.front().value = 1e-300;
+    const Ranking predicted = ranker.rank(view);
+    EXPECT_GT(summed_effort(predicted, kCoarsest), 4 * plain) << name;
+    for (const Level level : {0, 3}) {
+      const double effort = summed_effort(predicted, level) / measure_effort(volume, view, predicted, level);
+      EXPECT_GT(effort, 1 / 1.5) << name << ", level " << int{level};
+      EXPECT_LT(effort, 2) << name << ", level " << int{level};
+    }
+  }
+}
+
 // The planner shares the fleet by these predictions, so a frame that is worse than predicted is starved.
 TEST(Score, PlansAreAboutAsGoodAsPredicted) {
   const LoadedVolume volume(Nova({256, 256, 256}), 16, 2);

@@ -88,8 +88,11 @@ def verify(cluster: Cluster, png: bytes, *options: object) -> None:
 
 
 def picture(cluster: Cluster, request: Json) -> Array:
-    """A frame at full detail, which has been held to the reference in every pixel."""
-    png = frame(cluster, request)
+    """A frame at full detail, which has been held to the reference in every pixel.
+
+    It asks for full detail, since an ordinary frame's levels follow what the gateway has measured of the holders.
+    """
+    png = frame(cluster, {**request, "full_detail": True})
     assert set(manifest_of(png)["blocks"]["level"]) <= {0}
     verify(cluster, png)
     return pixels_of(png)

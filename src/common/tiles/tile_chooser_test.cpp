@@ -149,6 +149,11 @@ TEST(TileChooser, LeavesOutOnlyWhatTheLensTheClipBoxAndTheStripesCannotSee) {
   EXPECT_LT(share_read, 0.3);
 }
 
+TEST(PrecisionRule, ASlopeCountsThoughTheRatioOfItsEndsOverflows) {
+  const PrecisionRule rule({Scale::log, 1, {{1e-10, {}, 0}, {1e300, {}, 1e6}}}, 100, 1);
+  EXPECT_LT(rule.spare_bits({1e-10F, 2e-10F}, 0), kLayerBits);
+}
+
 TEST(PrecisionRule, AConstantTileAtAPointOfTheTransferFunctionTintsIfThatPointDoes) {
   const auto tints = [](std::vector<TransferPoint> points, float value) {
     Transfer transfer;

@@ -1,5 +1,6 @@
 #include "image/composite/codec.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -238,6 +239,23 @@ TEST(PackedStripes, AreWellFormedOnlyWholeAndInsideTheImage) {
   for (size_t size = 1; size < packed.size(); ++size) EXPECT_FALSE(is_well_formed(packed.substr(0, size), 29, 17));
   packed[0] ^= 1;
   EXPECT_FALSE(is_well_formed(packed, 29, 17)) << "another version";
+}
+
+// An expected failure. The margin is kept by chance, so a picture that is made to suit the dither can miss it: here one
+// that the code holds exactly, with one pixel changed by too little to move any of its patch's rounded frequencies.
+TEST(CodecKnownIssue, APictureMadeToSuitTheDitherKeepsTheShare) {
+  Stripe layer = paint(4, [](int) { return Tint{{0.5, 0.5, 0.5}, 0.9}; });
+  std::vector<PixelQuad> held(layer.quads.size());
+  unpack(pack(layer, Packing::quick), held);
+  double worst = 0;
+  for (int pixel = 0; pixel < std::ssize(held) * kQuadPixels; ++pixel) {
+    for (float change = 0.5; change < 2; change += 0.05F) {
+      layer.quads = held;
+      layer.quads[pixel / kQuadPixels].red[pixel % kQuadPixels] += change / 255;
+      worst = std::max(worst, std::ranges::max(errors_of({layer}, Packing::quick, 0)));
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 0.7), "worst");
 }
 
 }  // namespace

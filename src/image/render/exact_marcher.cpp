@@ -126,22 +126,26 @@ class BlockTracer {
     return position;
   }
 
-  // One that only rounding keeps from a plane of centres lies on it, in the cell above.
+  // One that only rounding keeps from a plane of centres lies on it. It uses the cell above, unless that is past a
+  // face.
   Sample sample_at(const Vec3& position, const Sample& before) const {
     const float* first = voxels_.values.data();
     Vec3 weight{};
+    std::array<int64_t, 3> to_other = strides_;
     for (int axis = 0; axis < 3; ++axis) {
       const double inside = std::max(std::min(position[axis], bounds_.max[axis]), bounds_.min[axis]);
-      const double place = (inside - first_centre_[axis]) * per_step_, doubt = std::min(doubt_[axis], kOnPlane);
+      const double place = (inside - first_centre_[axis]) * per_step_,
+                   doubt = std::min(doubt_[axis] * per_step_, kOnPlane);
       const auto cell = static_cast<int64_t>(place + doubt);
       const double past = place - static_cast<double>(cell);
       weight[axis] = past > doubt ? past : 0;
       first += cell * strides_[axis];
+      if (past <= doubt && inside == bounds_.max[axis]) to_other[axis] = -strides_[axis];
     }
     const auto mix = [&](int axis, double low, double high) { return low + weight[axis] * (high - low); };
-    const auto row = [&](const float* at) { return mix(0, at[0], at[1]); };
-    const auto plane = [&](const float* at) { return mix(1, row(at), row(at + strides_[1])); };
-    const double value = mix(2, plane(first), plane(first + strides_[2]));
+    const auto row = [&](const float* at) { return mix(0, at[0], at[to_other[0]]); };
+    const auto plane = [&](const float* at) { return mix(1, row(at), row(at + to_other[1])); };
+    const double value = mix(2, plane(first), plane(first + to_other[2]));
     return {value, std::isnan(value) ? before.next : curve_.next_point(value, before.next)};
   }
 

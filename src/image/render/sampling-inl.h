@@ -44,7 +44,7 @@ struct Grid {
 };
 
 // Those faces of a box, inside the clip box, that lie on planes of voxel centres. Voxels past such a plane have no
-// weight in a sample on it, however large they are, and every ray must use the cell above it.
+// weight in a sample on it, however large they are, and every ray uses the cell on the box's side of it.
 struct FacePlanes {
   float places[3][2];  // In the brick, with axes in the Grid's order. NaN for the other faces.
   float reach;         // A sample that is this near to one is put on it.
@@ -89,15 +89,6 @@ inline Position position_of(const Crossing* beam, const typename Batch<kPackets>
   return position;
 }
 
-inline Position onto_planes(Position position, const FacePlanes& planes) {
-  unrolled<6>([&](int n) {
-    Floats& along = position.along[n / 2];
-    const Floats plane = splat(planes.places[n / 2][n % 2]);
-    along = hn::IfThenElse(hn::Abs(along - plane) <= splat(planes.reach), plane, along);
-  });
-  return position;
-}
-
 // Fills in a station's values, given a function of a packet's position and number.
 template <int kPackets, class Sample>
 inline void sample_beam(const Sampling& sampling, int64_t station, Batch<kPackets>& batch, Sample sample) {
@@ -125,6 +116,21 @@ struct Spot {
   }
 };
 
+// Samples near a box's faces on planes are put on them. On a high face that takes a weight of 1.
+inline Spot spot_among(const FacePlanes& planes, Position position) {
+  Mask on_high_face[3];
+  unrolled<3>([&](int axis) {
+    Floats& along = position.along[axis];
+    const Floats low = splat(planes.places[axis][0]), high = splat(planes.places[axis][1]);
+    on_high_face[axis] = hn::Abs(along - high) <= splat(planes.reach);
+    along = hn::IfThenElse(hn::Abs(along - low) <= splat(planes.reach), low, along);
+    along = hn::IfThenElse(on_high_face[axis], high - splat(1), along);
+  });
+  Spot spot(position);
+  unrolled<3>([&](int axis) { spot.weight[axis] = hn::IfThenElse(on_high_face[axis], splat(1), spot.weight[axis]); });
+  return spot;
+}
+
 // A voxel and the next in x.
 struct Pair {
   Floats left, right;
@@ -137,6 +143,16 @@ template <class Row>
 inline Floats mix_rows(Row row, const Spot& spot) {
   const auto plane = [&](int z) { return mix(row(0, z), row(1, z), spot.weight[1]); };
   return mix(plane(0), plane(1), spot.weight[2]);
+}
+
+// The same from the edges' ends. It loses no digits at a weight of 1, where the other voxel can only make it no data.
+inline Floats mix_up_to_faces(const Pair (&pairs)[4], const Spot& spot) {
+  const auto along = [&](int axis, Floats from, Floats to) {
+    const Floats weight = spot.weight[axis];
+    return hn::IfThenElse(weight == splat(1), hn::MulAdd(from, hn::Zero(kFloats), to), mix(from, to, weight));
+  };
+  const auto row = [&](int n) { return along(0, pairs[n].left, pairs[n].right); };
+  return along(2, along(1, row(0), row(1)), along(1, row(2), row(3)));
 }
 
 #if HWY_TARGET <= HWY_AVX3
@@ -190,15 +206,14 @@ inline void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pa
 template <int kPackets, bool kOntoPlanes>
 DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Grid& grid = sampling.grid;
-  const auto placed = [&](const Position& position) {
-    return kOntoPlanes ? onto_planes(position, sampling.planes) : position;
-  };
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
   alignas(64) int32_t offsets[Batch<kPackets>::kCapacity][kPackets][kLanes];
   for_each_bit(chosen, [&](int64_t station) {
     const Crossing* beam = sampling.crossings + sampling.stations[station].beam() * kPackets;
     for (int packet = 0; packet < kPackets; ++packet) {
-      const auto [x, y, z] = placed(position_of<kPackets>(beam, batch[station], packet)).along;
+      Position position = position_of<kPackets>(beam, batch[station], packet);
+      if constexpr (kOntoPlanes) std::ranges::copy(spot_among(sampling.planes, position).cell, position.along);
+      const auto [x, y, z] = position.along;
       const Ints offset = whole_part(x) + whole_part(y) * splat_int(grid.row) + whole_part(z) * splat_int(grid.plane);
       store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station][packet]);
     }
@@ -211,7 +226,8 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
       unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + lanes[4 * n + 3 - n]); });
       Pair pairs[4];
       load_pairs(rows, lanes, pairs);
-      const Spot spot(placed(position));
+      if constexpr (kOntoPlanes) return mix_up_to_faces(pairs, spot_among(sampling.planes, position));
+      const Spot spot(position);
       return mix_rows([&](int y, int z) { return mix_row(pairs[y + 2 * z], spot); }, spot);
     });
   });

@@ -141,6 +141,20 @@ std::vector<BlockId> ids_of(const Ranking& ranking) {
 const Geometry kRow{{64, 16, 16}, 16};
 const Vec3 kMiddleOfRow{{32, 8, 8}}, kBesideRow{{32, -150, 8}};
 
+TEST(Ranking, TheBackgroundChangesNoScore) {
+  const Geometry geometry{{64, 64, 64}, 16};
+  const std::vector<Summary> summaries = summarize_field(geometry, ripples);
+  const Ranker ranker(geometry, summaries);
+  View view = view_from({{150, 110, 90}}, {{32, 32, 32}});
+  const Ranking on_black = ranker.rank(view);
+  view.background = {1, 1, 1};
+  const Ranking on_white = ranker.rank(view);
+  ASSERT_GT(on_black.size(), 1);
+  EXPECT_TRUE(std::ranges::equal(on_black, on_white, [](const RankedBlock& a, const RankedBlock& b) {
+    return a.id == b.id && a.score == b.score;
+  }));
+}
+
 TEST(Ranking, LeavesOutBlocksThatAreClearOverTheirWholeRange) {
   const auto summaries = summarize_field(kRow, [](int x, int, int) { return x < 47 ? x : NAN; });
   const auto shown = [&](double low, double high) {

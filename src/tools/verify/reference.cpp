@@ -118,11 +118,14 @@ double Reference::sample(const Ray& ray, double t, Level level) const {
   Vec3 weights{};
   for (int axis = 0; axis < 3; ++axis) {
     const double edge = geometry().spacing[axis] * (1 << level);
-    // A sample that only rounding keeps from a plane of centres lies on it, in the cell above, as for every other ray.
-    const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis])) / edge;
-    double place = point[axis] / edge - 0.5;
-    if (std::abs(place - std::round(place)) <= std::min(doubt, kOnPlane)) place = std::round(place);
-    const double below = std::floor(place);
+    // A sample that only rounding keeps from a plane of centres lies on it. It uses the cell above, unless that is past
+    // a face of the volume or the clip box.
+    const double doubt = kRounding * (std::abs(ray.start[axis]) + t + std::abs(geometry().origin[axis]));
+    double place = point[axis] / edge - 0.5, below = std::floor(place);
+    if (std::abs(place - std::round(place)) <= std::min(doubt / edge, kOnPlane)) {
+      place = std::round(place);
+      below = drawn_.max[axis] - geometry().origin[axis] - point[axis] <= doubt ? place - 1 : place;
+    }
     const double last = level_shapes_[level][axis] - 1;
     indices[axis] = {static_cast<int32_t>(std::clamp(below, 0.0, last)),
                      static_cast<int32_t>(std::clamp(below + 1, 0.0, last))};

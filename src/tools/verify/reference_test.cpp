@@ -31,6 +31,28 @@ TEST(Reference, RaysInBlockFacesCountOnce) {
   }
 }
 
+TEST(Reference, PointsMayLieFurtherApartThanADoubleCanSay) {
+  for (const Transfer& transfer : {Transfer{Scale::log, 1, {{1e-300, {}, 0}, {1e300, {}, 2}}},
+                                   Transfer{Scale::linear, 1, {{-1e308, {}, 0}, {1e308, {}, 2}}}}) {
+    EXPECT_NEAR(step_optics(transfer, 1, 1).opacity, 1, kExact);
+  }
+}
+
+// The face lies on a plane of voxel centres, and all that is past it has no data.
+TEST(Reference, EveryRaySamplesAFaceOnItsInnerSide) {
+  const WholeVolume fog(kFog, one), cut(kFog, [](const Index3& at) { return at[2] > 16 ? NAN : 1; });
+  const View view{16,
+                  16,
+                  {{{50, 40, 90}}, {{16, 16, 16}}, {{0, 0, 1}}, Lens::perspective, 10},
+                  white(32),
+                  Box{{}, {{32, 32, 16.5}}}};
+  const std::vector<Level> levels = uniform_levels(kFog, 0);
+  for (int n = 0; n < 256; ++n) {
+    const int x = n % 16, y = n / 16;
+    ASSERT_NEAR(Reference(cut, view).pixel(levels, x, y)[0], Reference(fog, view).pixel(levels, x, y)[0], kExact);
+  }
+}
+
 TEST(Reference, OpacityIsTheSameAtAnyMixOfLevels) {
   const WholeVolume fog(kFog, one);
   const Reference reference(fog, face_on(kFog, 0, 1, white(32)));

@@ -1,0 +1,177 @@
+// Fields, functions and views that single precision cannot draw.
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <future>
+#include <numbers>
+
+#include "image/render/test_picture.h"
+
+namespace dlvr {
+namespace {
+
+constexpr Rgb kRed{1, 0, 0}, kGreen{0, 1, 0}, kBlue{0, 0, 1};
+const Geometry kCube{{33, 33, 33}, 16};
+constexpr Vec3 kMiddle{{16.5, 16.5, 16.5}};
+const Camera kOblique{kMiddle + Vec3{{70, 50, 60}}, kMiddle, {{0, 0, 1}}};
+
+// From -1 to 1.
+double wave(const Index3& at) { return (std::sin(at[0] / 3.0) * std::cos(at[1] / 4.0) + std::sin(at[2] / 2.5)) / 2; }
+bool is_in_clump(const Index3& at) { return wave({at[2], at[0], at[1]}) > 0.2; }
+
+double radius(const Index3& at) { return length(Vec3{{at[0] + 0.5, at[1] + 0.5, at[2] + 0.5}} - kMiddle); }
+
+class PrecisionTest : public testing::TestWithParam<int64_t> {
+ protected:
+  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
+  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
+
+  // In 8-bit levels. A value between the sides of a jump does not count.
+  static double worst(const WholeVolume& volume, const View& view, Level level = 0) {
+    const std::vector<Level> levels = uniform_levels(volume.geometry(), level);
+    const std::vector<Light> picture = draw_picture(volume, view, levels, 2);
+    const Reference reference(volume, view);
+    double error = 0, most_alpha = 0;
+    for (int n = 0; n < std::ssize(picture); ++n) {
+      error = std::max(error, error_from_nearest_side(reference, levels, n % view.width, n / view.width, picture[n]));
+      most_alpha = std::max(most_alpha, 1 - picture[n].transmittance);
+    }
+    EXPECT_GT(most_alpha, 0.1);
+    return error;
+  }
+
+  static double worst(const WholeVolume& volume, const Transfer& transfer) {
+    return worst(volume, {24, 24, kOblique, transfer});
+  }
+};
+
+TEST_P(PrecisionTest, ALogFunctionOfManyDecadesMayHaveAThinShell) {
+  const WholeVolume halo(kCube, [](const Index3& at) { return 2 * std::pow(10, -radius(at) / 2); });
+  for (const double least : {1e-10, 1e-20, 1e-300}) {
+    EXPECT_LT(worst(halo, {Scale::log, 16, {{least, kBlue, 0}, {0.99, kGreen, 2}, {0.995, kRed, 5}, {1, kRed, 0}}}),
+              0.3)
+        << least;
+  }
+}
+
+TEST_P(PrecisionTest, LabelsKeepTheirColoursAtHardEdges) {
+  const WholeVolume labels(kCube, [](const Index3& at) { return 1 + at[0] / 11; });
+  constexpr double kEdge = 1e-9;
+  EXPECT_LT(
+      worst(labels, {Scale::linear, 4, {{1, kRed, 1}, {1 + kEdge, kGreen, 1}, {2, kGreen, 1}, {2 + kEdge, kBlue, 1}}}),
+      0.3);
+  Transfer layers{Scale::linear, 4, {}};
+  for (const double label : {1, 2, 3}) {
+    layers.points.insert(layers.points.end(),
+                         {{label - kEdge, {}, 0}, {label, label == 2 ? kRed : kBlue, 1}, {label + kEdge, {}, 0}});
+  }
+  EXPECT_LT(worst(labels, layers), 0.3);
+}
+
+// A quarter turn leaves 1e-16 in the direction of the middle rays, which lie in a face between blocks.
+TEST_P(PrecisionTest, RaysInAFaceAreDrawnAtAnyOpacity) {
+  const Geometry geometry{{32, 32, 32}, 16};
+  const WholeVolume ball(geometry, [](const Index3& at) { return 1000 + 10 * std::tanh((12 - radius(at)) / 4); });
+  const Transfer shell{
+      Scale::linear, 4, {{999, kRed, 0}, {1000, kRed, 40}, {1001, kRed, 0}, {2000, kBlue, 0}, {2001, kBlue, 1}}};
+  const Transfer solid{Scale::linear, 4, {{990, kRed, 1e6}, {992, kGreen, 1e6}, {1000, kBlue, 1e6}}};
+  for (int quarter = 1; quarter < 4; ++quarter) {
+    const double angle = quarter * std::numbers::pi / 2;
+    const Vec3 middle{{16, 16, 16}};
+    const Camera camera{middle + 90 * Vec3{{std::cos(angle), std::sin(angle), 0.3}}, middle, {{0, 0, 1}}};
+    for (const Transfer& transfer : {shell, solid}) EXPECT_LT(worst(ball, {9, 65, camera, transfer}), 0.3) << quarter;
+  }
+}
+
+// On the plane a clump in the next one has no weight.
+TEST_P(PrecisionTest, SamplesOnAPlaneOfCentresIgnoreHugeNeighbours) {
+  for (const double contrast : {1e3, 1e5, 1e10}) {
+    SCOPED_TRACE(contrast);
+    const WholeVolume clumps(kCube,
+                             [&](const Index3& at) { return (2 + wave(at)) * (is_in_clump(at) ? contrast : 1); });
+    const Transfer transfer{Scale::linear, 2, {{1, kRed, 0}, {2, kGreen, 2}, {3, kBlue, 4}}};
+    for (const double beside : {0.0, -1e-6}) {
+      EXPECT_LT(worst(clumps, {48, 48, kOblique, transfer, Box{{}, {{33, 33, 16.5 + beside}}}}), 0.3) << beside;
+    }
+    EXPECT_LT(worst(clumps, {48, 48, kOblique, transfer}, 1), 0.3);
+    const Camera above{kMiddle + Vec3{{0, 0, 100}}, kMiddle, {{0, 1, 0}}, Lens::orthographic, 5.1};
+    EXPECT_LT(worst(clumps, {24, 24, above, transfer}), 0.3);
+  }
+}
+
+TEST_P(PrecisionTest, FacesBesideNoDataAreNotSpeckled) {
+  const WholeVolume masked(kCube, [](const Index3& at) { return is_in_clump(at) ? NAN : wave(at); });
+  const Transfer transfer{Scale::linear, 2, {{-1, kRed, 1}, {1, kBlue, 4}}};
+  for (const double beside : {0.0, -5e-7, 5e-7}) {
+    const Vec3 cut{{33, 33, 16.5 + beside}};
+    EXPECT_LT(worst(masked, {48, 48, kOblique, transfer, Box{{}, cut}}), 0.3) << beside;
+    EXPECT_LT(worst(masked, {48, 48, kOblique, transfer, Box{{{0, 0, cut[2]}}, {{33, 33, 33}}}}), 0.3) << beside;
+  }
+  EXPECT_LT(worst(masked, {48, 48, kOblique, transfer}, 1), 0.3);
+}
+
+TEST_P(PrecisionTest, ValuesMayBeAsSmallOrLargeAsFloatsGet) {
+  for (const double top : {1e-42, 1e-39, 3.4e38}) {
+    const WholeVolume field(kCube, [&](const Index3& at) { return top * (0.75 + wave(at) / 4); });
+    for (const Scale scale : {Scale::linear, Scale::log}) {
+      EXPECT_LT(worst(field, {scale, 8, {{top / 2, kBlue, 0.1}, {top, kRed, 1}}}), 0.3) << top;
+    }
+    EXPECT_LT(worst(field, {Scale::linear, 8, {{-1e39, kRed, 0}, {top / 4, kGreen, 1}, {1e39, kBlue, 0.5}}}), 0.3)
+        << top;
+  }
+  const WholeVolume apart(kCube, [](const Index3& at) { return is_in_clump(at) ? 3e38 : -3e38; });
+  EXPECT_LT(worst(apart, {Scale::linear, 16, {{-3e38, kBlue, 0.1}, {3e38, kRed, 1}}}), 0.3);
+}
+
+TEST_P(PrecisionTest, AMillionStepsAddUp) {
+  constexpr double kHeight = 1e-5;
+  const WholeVolume slab({{32, 4, 4}, 32, {}, {{1, 1, kHeight}}}, [](const Index3&) { return 1; });
+  const Camera along{{{-1, 2, 2 * kHeight}}, {{32, 2, 2 * kHeight}}, {{0, 0, 1}}, Lens::orthographic, kHeight};
+  EXPECT_LT(worst(slab, {1, 1, along, {Scale::linear, 32, {{0, kRed, 1}}}}), 0.3);
+}
+
+// No such ray could ever be finished.
+TEST_P(PrecisionTest, ACancelStopsARayOfEndlessSteps) {
+  const WholeVolume slab({{32, 4, 4}, 32, {}, {{1, 1, 1e-30}}}, [](const Index3&) { return 1; });
+  const Camera along{{{0, 2, 2e-30}}, {{32, 2, 2e-30}}, {{0, 0, 1}}, Lens::orthographic, 1e-30};
+  const View view{1, 1, along, {Scale::linear, 32, {{0, kRed, 1}}}};
+  const Caster caster(slab.geometry(), view, make_optics(view.transfer), make_scene(slab, slab.geometry().grid(), {0}));
+  std::atomic<bool> cancelled = false;
+  Stripe stripe;
+  auto drawing = std::async(std::launch::async, [&] { caster.draw(0, cancelled, stripe); });
+  EXPECT_EQ(drawing.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+  cancelled = true;
+  drawing.get();
+}
+
+// Rounding can put a sample just below every voxel, and so before the point that the least of them lies on.
+TEST_P(PrecisionTest, AStepMayEndBelowABricksLeastValue) {
+  const WholeVolume steps({{20, 20, 20}, 16},
+                          [](const Index3& at) { return 4 + std::max(std::round(2 * wave(at)), 0.0); });
+  const Transfer transfer{Scale::log, 8, {{4, kRed, 1}, {5, kBlue, 0.1}}};
+  for (const double beside : {0.0, 5e-7, -5e-7}) {
+    const Camera along{{{10, -44.5 + beside, 10}}, {{10, 10, 10}}, {{0, 0, 1}}, Lens::orthographic, 9.7};
+    EXPECT_LT(worst(steps, {48, 48, along, transfer}), 0.3) << beside;
+  }
+}
+
+TEST_P(PrecisionTest, OrdinaryFramesStayInSinglePrecision) {
+  const WholeVolume masked(kCube, [](const Index3& at) { return is_in_clump(at) ? NAN : std::pow(100, wave(at)); });
+  const Transfer shells{
+      Scale::log, 2, {{0.04, kRed, 0}, {0.05, kRed, 3}, {0.06, kRed, 0}, {4, kBlue, 0}, {5, kBlue, 12}}};
+  const View view{64, 64, kOblique, shells, Box{{}, {{33, 33, 16.5}}}};
+  for (Level level = 0; level < kLevels; ++level) {
+    const Caster caster(kCube, view, make_optics(shells),
+                        make_scene(masked, kCube.grid(), uniform_levels(kCube, level)));
+    Stripe stripe;
+    const Work work = caster.draw_and_count(4, false, stripe);
+    EXPECT_GT(work.samples, 0);
+    EXPECT_EQ(work.exact_steps, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Targets, PrecisionTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
+                         [](const auto& target) { return hwy::TargetName(target.param); });
+
+}  // namespace
+}  // namespace dlvr
