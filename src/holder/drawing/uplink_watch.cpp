@@ -42,7 +42,11 @@ void UplinkWatch::update() {
     const size_t unsent = outlet.connection->unsent_bytes(Lane::frame);
     const size_t before = std::exchange(outlet.unsent_bytes, unsent);
     if (unsent < before || before == 0) outlet.last_moved = now;
-    if (now < outlet.last_moved + kStalledAfter) uplink.unsent_bytes += unsent;
+    if (now < outlet.last_moved + kStalledAfter) {
+      uplink.unsent_bytes += unsent;
+    } else {
+      uplink.stalled.insert(requester);
+    }
     if (unsent > 0) uplink.unsent_for[requester] = unsent;
   }
   const bool work_waits = draw_threads_.with_queue([&](DrawQueue& queue) {

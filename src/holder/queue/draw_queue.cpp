@@ -195,6 +195,10 @@ bool DrawQueue::decline_late_once(Time now) {
       entry = now < entry->deadline ? std::next(entry) : drop(entry);
       continue;
     }
+    if (is_parked(*entry)) {
+      entry = now < entry->deadline || !entry->waiting ? std::next(entry) : decline(entry);
+      continue;
+    }
     const auto is_in_time = [&](const Forecast& forecast) {
       return forecast.delivery_s(*entry, forecast.with(*entry)) <= to_seconds(entry->deadline - now);
     };
@@ -302,11 +306,16 @@ void DrawQueue::finish_turn(Turn turn, Time now) {
   if (speed() < 0.7 * speed_before) decline_late(now);
 }
 
-// Jobs keep their bricks in memory, so reading goes only so far ahead of the drawing.
+// Jobs keep their bricks in memory, so reading goes only so far ahead of the drawing. However much parked jobs
+// keep, one other is read.
 std::pair<std::shared_ptr<Job>, Fetch*> DrawQueue::next_fetch() {
-  double bytes_ahead = 0;
+  double bytes_ahead = 0, parked_bytes = 0;
   for (const Entry& entry : entries_) {
-    if (bytes_ahead > fetcher_.cache().limit_bytes() / 2.0) return {};
+    if (is_parked(entry)) {
+      parked_bytes += entry.bytes_read;
+      continue;
+    }
+    if (bytes_ahead > 0 && bytes_ahead + parked_bytes > fetcher_.cache().limit_bytes() / 2.0) return {};
     for (Fetch* fetch : entry.unloaded) {
       if (fetcher_.can_start(*fetch)) return {entry.job, fetch};
     }
@@ -385,7 +394,7 @@ HolderLoad DrawQueue::load() const {
   load.unsent_bytes = uplink_.unsent_bytes;
   Forecast forecast(*this);
   for (const Entry& entry : entries_) {
-    if (entry.job->task.purpose != Purpose::draw) continue;
+    if (entry.job->task.purpose != Purpose::draw || is_parked(entry)) continue;
     const Forecast::Ends ends = forecast.with(entry);
     forecast.accept(entry, ends);
     // The urgent backlog is what a floor would wait for.

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -49,6 +50,7 @@ struct Uplink {
   double bytes_per_s = 0;                  // 0 while it is unknown.
   double unsent_bytes = 0;                 // Without those that wait for a requester that has stalled.
   std::map<Requester, double> unsent_for;  // With them.
+  std::set<Requester> stalled;
 };
 
 class DrawQueue {
@@ -131,6 +133,10 @@ class DrawQueue {
   double speed() const { return meter_.speed() / threads_; }  // Of one thread.
   double most_unsent_bytes() const;
   bool has_room(const Entry& entry) const;
+  // Its requester has stopped taking results, so it takes no time from the work behind it.
+  bool is_parked(const Entry& entry) const {
+    return uplink_.stalled.contains(entry.job->requester) && !has_room(entry);
+  }
   bool can_draw(const Entry& entry) const { return entry.waiting && entry.is_loaded() && has_room(entry); }
   double seconds_left(const Entry& entry) const;
   void record(Entries::iterator entry, Slice& slice);

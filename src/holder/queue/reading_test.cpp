@@ -34,7 +34,7 @@ class ReadingTest : public testing::Test {
                     .end_stripe = 1,
                     .effort = 1000,
                     .purpose = purpose};
-    queue.add(1, {1, subject, {task}}, now);
+    queue.add(requester, {1, subject, {task}}, now);
   }
 
   void read_step() {
@@ -81,6 +81,7 @@ class ReadingTest : public testing::Test {
   DrawQueue queue{1, brick_cache};
   std::map<BrickKey, size_t> held;
   Purpose purpose = Purpose::draw;
+  Requester requester = 1;
   Time now{1h};
   double bytes_read = 0, brick_seconds = 0.5;
 };
@@ -104,6 +105,27 @@ TEST_F(ReadingTest, AnUrgentReadPassesOneThatHasBegunAndNeitherIsRepeated) {
   work_until_idle();
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 1, 3));
   EXPECT_EQ(bytes_read, 2 * kBrickBytes);
+}
+
+TEST_F(ReadingTest, AStalledRequestersWorkNeitherStopsTheReadingNorCountsAsBacklog) {
+  warm_up();
+  for (TaskId id = 1; id <= 10; ++id) add(id, id);
+  read_all();
+  queue.set_uplink({.bytes_per_s = 1e6, .unsent_for = {{1, 1e6}}, .stalled = {1}});
+  EXPECT_THAT(queue.load().read_backlog_s, testing::Each(0));
+
+  requester = 2;
+  bytes_read = 0;
+  add(11, 11);
+  add(12, 12);
+  read_all();
+  EXPECT_EQ(bytes_read, kBrickBytes) << "the memory for reading ahead is taken";
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(11, 12));
+
+  queue.set_uplink({.bytes_per_s = 1e6});
+  work_until_idle();
+  EXPECT_EQ(ended(ResultKind::drawn).size(), 10);
 }
 
 TEST_F(ReadingTest, AFloorIsReadBeforeAFineBackupThatIsDueSooner) {
