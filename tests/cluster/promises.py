@@ -181,6 +181,8 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
         return "" if is_out or is_cut_off or lacked else "its holder was well"
     if not tasks and not is_out:
         return "its holder was never asked"
+    if tasks and all(task.answer == "absent" and task.answered_at + TRANSIT_S < ended_at for task in tasks):
+        return "its holder had said that it lacks them"
     hopeful = [task for task in tasks if not task.hopeless]
     if tasks and not hopeful:
         return "it was hopeless when it was sent"

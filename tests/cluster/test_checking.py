@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
+import socket
+import socketserver
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -86,6 +90,32 @@ def test_bench_excuses_only_the_nodes_that_it_is_told_will_fail(start_cluster: S
         wait_for(lambda: victim.metrics()["dlvr_client_streams"] > 0, "a stream")
         victim.kill()
         assert "stream.broke" in kinds_in(result_of(bench.result()))
+
+
+def test_bench_does_not_excuse_a_gateway_that_is_up_and_ignores_a_stream(cluster: Cluster) -> None:
+    def pass_on(source: socket.socket, sink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                sink.sendall(data)
+                if b"upgrade: websocket" in data.lower() and data.startswith(b"GET"):
+                    while source.recv(65536):
+                        pass
+            sink.shutdown(socket.SHUT_RDWR)
+
+    class DropsStreamsRequests(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection(("127.0.0.1", int(cluster.gateways[0].url.rpartition(":")[2]))) as inner:
+                threading.Thread(target=pass_on, args=(inner, self.request), daemon=True).start()
+                pass_on(self.request, inner)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), DropsStreamsRequests) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{proxy.server_address[1]}"
+        (token := cluster.dir / "bench-token").write_text(cluster.token)
+        traffic = "--dataset", "nova", "--users", 2, "--rate", 0.8, "--seconds", 4, "--drags", 0, "--json"
+        done = dlvr("bench", "--url", url, "--token-file", token, *traffic, "--gateways-may-fail", url, check=False)
+        proxy.shutdown()
+    assert "time.no_ending" in kinds_in(result_of(done))
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -41,7 +41,7 @@ void report(const Violations& some, std::string_view where, Violations& all) {
 
 ReadStream read_stream(const StreamLog& log, const Spool& spool, const JudgeOptions& options) {
   const bool was_refused = options.streams_may_be_refused && log.broke_ms && log.messages.empty();
-  const bool may_break = was_refused || options.stopped_gateways.contains(log.gateway);
+  const bool may_break = !log.was_ignored && (was_refused || options.stopped_gateways.contains(log.gateway));
   ReadStream stream{{log.requests}};
   for (const LoggedMessage& message : log.messages) {
     try {

@@ -91,11 +91,27 @@ class Player {
     std::unique_lock lock(mutex_);
     while (!failed() && now_ms() < end_ms) {
       failed_.wait_until(lock, to_time(std::min(end_ms, visit.silent_at_ms)));
-      if (now_ms() >= visit.silent_at_ms) {
-        note_break(visit, visit.silent_at_ms - kLingerMs, "it was silent past a deadline");
-      }
+      if (failed() || now_ms() < visit.silent_at_ms) continue;
+      note_break(visit, visit.silent_at_ms - kLingerMs, "it was silent past a deadline");
+      const size_t heard = visit.log.messages.size();
+      lock.unlock();
+      const bool is_up = is_up_for_a_while(visit.log.gateway);
+      lock.lock();
+      visit.log.was_ignored = is_up && visit.log.messages.size() == heard;
     }
     return failed();
+  }
+
+  // If so, it has had the time to send what a stall had held up.
+  bool is_up_for_a_while(const std::string& gateway) const {
+    const Duration linger = from_seconds(kLingerMs / 1000);
+    try {
+      GatewayConnection(access_, gateway).call({"GET", "/v1/gateways"}, Clock::now() + linger);
+    } catch (const Fault&) {
+      return false;
+    }
+    std::this_thread::sleep_for(linger);
+    return true;
   }
 
   // Whether there is a request, and the last message did not end it.

@@ -23,6 +23,7 @@ struct StreamLog {
   std::vector<LoggedMessage> messages;
   std::optional<double> broke_ms;  // Or when it was given up, or could not be opened.
   std::string cause;
+  bool was_ignored = false;          // It stayed silent past a deadline, while its gateway answered other calls.
   std::optional<double> stalled_ms;  // Its gateway's last sign of life, if it then left a probe unanswered.
 };
 

@@ -80,6 +80,18 @@ TEST(Events, BlameOnlyTheBlocksOwnHoldersAndOnlyWhileTheyWereOut) {
   EXPECT_THAT(judge("h5", "h2", "h3"), ElementsAre("order.event"));
 }
 
+TEST(Events, NameNoStrangerBesideOrInPlaceOfTheBlocksHolders) {
+  KnownHolders holders{.live_holders_of = [](uint32_t, BlockId) { return std::set<std::string>{"h1", "h2", "h3"}; }};
+  const auto judge = [&](std::vector<Event> events) {
+    const Manifest manifest{.ids = {7}, .levels = {kMissing}, .events = std::move(events)};
+    return kinds([&](Violations& found) { check_events(manifest, holders, 1000, found); });
+  };
+  EXPECT_THAT(judge({unsent("h1"), unsent("h2"), unsent("h3"), unsent("h4")}), ElementsAre("order.event"));
+  holders.may_have_failed = [](const std::string&, double, double) { return true; };
+  EXPECT_THAT(judge({unsent("h1"), unsent("h2")}), IsEmpty());
+  EXPECT_THAT(judge({unsent("h1"), unsent("h4")}), ElementsAre("order.event"));
+}
+
 TEST(Listing, HasEachBlockOnceByFallingScore) {
   const auto check = [](const Manifest& manifest) {
     return kinds([&](Violations& found) { check_listing(manifest, 8, found); });

@@ -35,13 +35,14 @@ void check_unsent(const Manifest& manifest, const KnownHolders& holders, Violati
     if (event.sent_ms) continue;
     for (const BlockId block : event.blocks) blamed[block].insert(event.holder);
   }
+  const auto may_be_its_holders = [&](BlockId block, std::set<std::string> names) {
+    const std::set<std::string> live = holders.live_holders_of(manifest.request.timestep, block);
+    names.insert(live.begin(), live.end());
+    return names.size() <= (holders.may_have_failed ? kCopies : 2 * kCopies - 1);
+  };
   const size_t stride = blamed.size() / kMostBlocksLookedUp + 1;
   for (size_t n = 0; const auto& [block, names] : blamed) {
-    if (n++ % stride != 0 || names.size() < kCopies) continue;
-    const std::set<std::string> live = holders.live_holders_of(manifest.request.timestep, block);
-    const auto is_blamed = [&names = names](const std::string& name) { return names.contains(name); };
-    if (std::ranges::all_of(live, is_blamed) || (!holders.may_have_failed && std::ranges::any_of(live, is_blamed)))
-      continue;
+    if (names.size() <= kCopies && (n++ % stride != 0 || may_be_its_holders(block, names))) continue;
     return found.push_back(
         {"order.event", fmt::format("unsent work on block {} is blamed on others than its holders", block)});
   }
