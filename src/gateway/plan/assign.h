@@ -43,6 +43,11 @@ struct Share {
   Time finish;                    // When the answer should be back.
   std::vector<HolderId> lenders;  // If it borrows.
   double lent_bytes = 0;
+
+  // Whether its holder could not do it in this time even with nothing else to do. A floor on trial gets as much doubt.
+  bool is_hopeless(Duration time_left, const Tuning& tuning) const {
+    return time_left < std::chrono::milliseconds(5) || seconds > tuning.hope * tuning.hope * to_seconds(time_left);
+  }
 };
 
 struct Sharing {

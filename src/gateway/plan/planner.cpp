@@ -81,10 +81,15 @@ PassPlan Planner::try_cuts(std::span<const PieceEstimate> before, const Cuts& cu
 // after them. None is tried without hope.
 std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const Cuts& before, const PassTerms& terms) const {
   const Time last_hope = terms.now + from_seconds(fleet_.tuning.hope * to_seconds(terms.finish - terms.now));
+  const auto is_hopeless_share = [&](const Share& share) {
+    return share.is_hopeless(terms.finish - terms.now - fleet_.holders()[share.by.holder].round_trip, fleet_.tuning);
+  };
   size_t coarse_risky = 0;
   std::vector<std::pair<Rank, bool>> risky;  // With whether it is hopeless.
   for (const Assignment& assignment : plan.assignments) {
     if (!assignment.risky) continue;
+    const bool is_hopeless =
+        assignment.sharing.soonest > last_hope || std::ranges::any_of(assignment.sharing.shares, is_hopeless_share);
     // The blocks to blame are those that this pass takes furthest.
     const auto entries = ranked_view_.entries(assignment.estimate.piece);
     const auto new_level = [&](const RankedView::Entry& entry) {
@@ -93,8 +98,7 @@ std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const Cuts& be
     const Level finest = new_level(std::ranges::min(entries, {}, new_level));
     if (finest == kCoarsest) coarse_risky += entries.size();
     for (const RankedView::Entry& entry : entries) {
-      if (finest < kCoarsest && new_level(entry) == finest)
-        risky.emplace_back(entry.rank, assignment.sharing.soonest > last_hope);
+      if (finest < kCoarsest && new_level(entry) == finest) risky.emplace_back(entry.rank, is_hopeless);
     }
   }
   std::ranges::sort(risky);

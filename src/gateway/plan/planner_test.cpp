@@ -166,6 +166,17 @@ TEST_F(PlannerTest, NoWorkIsPlannedWithoutHope) {
   }
 }
 
+TEST_F(PlannerTest, NoWorkIsPlannedWhoseTimeTheRoundTripTakes) {
+  for (HolderModel& holder : fleet.holders()) holder.round_trip = 100ms;
+  for (Duration time = 60ms; time < 160ms; time += 2ms) {
+    for (const Assignment& assignment : refine(test_ranked_view(timestep, 16), time).assignments) {
+      if (assignment.estimate.finest == kCoarsest) continue;
+      for (const Share& share : assignment.sharing.shares)
+        EXPECT_LT(share.seconds, 2 * to_seconds(time * 5 / 4 - 100ms)) << time / 1ms;
+    }
+  }
+}
+
 TEST_F(PlannerTest, ALaterPassKeepsThePiecesWhoseLevelsStay) {
   const RankedView ranked_view = test_ranked_view(timestep);
   const PassPlan before = cover_all(ranked_view, {{62, 62, 62}});

@@ -12,6 +12,8 @@ constexpr double kThriftyBytesPerSecond = 40e6;
 
 int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
 
+Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? Excuse::hopeless : Excuse::full; }
+
 }  // namespace
 
 Dispatcher::Dispatcher(const RankedView& ranked_view, const ReadyTimestep& timestep, const FrameTimes& times,
@@ -76,6 +78,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
                          task.effort, task.bytes, is_early});
     expect_bytes(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
+    attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
     fleet_.loop.open();
     ordered_[task.priority == Priority::urgent] += task.effort;
@@ -159,12 +162,13 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
     if (attempt.is_early && attempt.priority != Priority::background)
       fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);
-    drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, attempt.is_early});
+    const Excuse excuse = attempt.is_early && !attempt.is_hopeless ? Excuse::early : excuse_of_running(attempt);
+    drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
-    // It does not say which copy it lacks, so only a single block can be named. A region is only a cache.
-    if (drawing.estimate.piece.size() == 1 && attempt.region == 0)
-      drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
+    // It does not say which copy it lacks. A region is only a cache.
+    const Excuse excuse = drawing.estimate.piece.size() == 1 && attempt.region == 0 ? Excuse::full : Excuse::vague;
+    drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now, attempt.priority, excuse});
     drawing.lacking.push_back({holder, attempt.region});
     end(attempt);
   }
@@ -201,7 +205,9 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
     if (!drawing.replicas_failed) continue;
     for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
       for (const HolderId home : assigner_.replicas(entry)) {
-        const auto is_its = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
+        const auto is_its = [&](const TaskFailure& s) {
+          return s.holder == home && s.kind == EventKind::failure && s.excuse == Excuse::full;
+        };
         if (std::ranges::any_of(drawing.failures, is_its)) continue;
         Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
         event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);
@@ -223,10 +229,13 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
   std::vector<TaskFailure> failures = drawing.failures;
   for (const TaskId task : drawing.tasks) {
     const Attempt& attempt = attempts_[task];
-    if (attempt.owed) failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, now});
+    if (!attempt.owed) continue;
+    failures.push_back(
+        {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
   }
-  if (drawing.replicas_failed || !std::ranges::all_of(failures, &TaskFailure::is_early))
-    std::erase_if(failures, std::mem_fn(&TaskFailure::is_early));
+  Excuse best = drawing.excuse();
+  for (const TaskFailure& failure : failures) best = std::max(best, failure.excuse);
+  std::erase_if(failures, [best](const TaskFailure& failure) { return failure.excuse < best; });
   if (failures.empty()) return {};
   std::array<std::vector<BlockId>, kLevels> blocks;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {

@@ -17,13 +17,23 @@ struct PackedPart {
   StripeMask stripes = 0;
 };
 
+// How well a task that did not bring its stripes explains a coarser level. Only a drawing's best become events, so all
+// but the last stand only if a second try had no hope.
+enum class Excuse : uint8_t {
+  none,
+  hopeless,  // It was sent with too little time.
+  vague,     // Its holder lacked a region, or one of several blocks.
+  early,     // As in Attempt.
+  full,
+};
+
 // Why a task did not bring its stripes.
 struct TaskFailure {
   EventKind kind = EventKind::timeout;
   HolderId holder = 0;
   Time sent, ended;
   Priority priority = Priority::normal;
-  bool is_early = false;  // As in Attempt. It stands as an event only if a second try had no hope.
+  Excuse excuse = Excuse::full;
 };
 
 // A piece, at certain levels, on its way to being a partial image.
@@ -37,8 +47,11 @@ struct Drawing {
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
 
-  bool has_no_record() const { return failures.empty() && !replicas_failed; }
-  bool is_excused() const { return replicas_failed || !std::ranges::all_of(failures, &TaskFailure::is_early); }
+  // By its tasks that have ended.
+  Excuse excuse() const {
+    if (replicas_failed) return Excuse::full;
+    return failures.empty() ? Excuse::none : std::ranges::max(failures, {}, &TaskFailure::excuse).excuse;
+  }
   bool is_complete() const { return done == estimate.stripes; }
 };
 
@@ -52,7 +65,7 @@ struct Attempt {
   double part = 0, effort = 0, bytes = 0;
   bool is_early = false;  // It is due before the frame's time is up.
   double effort_seen = 0, bytes_seen = 0;
-  bool borrows = false;
+  bool borrows = false, is_hopeless = false;
   Level region = 0;  // As in Task.
 };
 

@@ -274,6 +274,29 @@ TEST_F(HolderFaults, NotEvenALastTryIsSentWithoutHope) {
   for (const SentTask& task : sent) EXPECT_LT(task.task.effort / 1e6, 2 * to_seconds(task.task.time_left));
 }
 
+TEST_F(HolderFaults, CopiesThatProveAbsentAtTheLastMomentAreNotAskedForAgainToGetAnExcuse) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
+  request(std::nullopt, 500);
+  run_for(sent.at(0).task.time_left + 15ms, none_answers);
+  const size_t sent_in_time = sent.size();
+  for (const SentTask& task : open_tasks()) {
+    if (sent[task.index].is_open()) answer(task, ResultKind::absent);
+  }
+  const Manifest& manifest = run_to_end(none_answers);
+  EXPECT_EQ(sent.size(), sent_in_time);
+  EXPECT_THAT(manifest.events, AllOf(testing::Not(IsEmpty()), Each(Field(&Event::kind, EventKind::failure))));
+}
+
+TEST_F(HolderFaults, ATryThatHadNoHopeIsNoEventBesideOneThatHad) {
+  ask_time = 200ms;  // So a refusal would be late.
+  add_test_holders(scheduler.fleet(), 1e3);
+  request(std::nullopt);
+  run_for(100ms, [](const SentTask&) { return ResultKind::declined; });
+  add_test_holders(scheduler.fleet());
+  const Manifest& manifest = run_to_end(none_answers);
+  EXPECT_THAT(manifest.events, AllOf(testing::Not(IsEmpty()), Each(Field(&Event::sent_ms, testing::Ge(100)))));
+}
+
 TEST_F(HolderFaults, ASpellOfDecliningLeavesNoHolesIfItEndsInTime) {
   request(std::nullopt);
   run_for(1s, [](const SentTask&) { return ResultKind::declined; });

@@ -62,7 +62,8 @@ std::vector<Drawer> SlotRecovery::willing(DrawingId id, StripeMask stripes, Prio
       std::erase_if(drawers, [&](const Drawer& drawer) { return drawer.holder == holder; });
   };
   for (const TaskFailure& failure : drawing.failures) {
-    if (failure.kind == EventKind::timeout && !failure.is_early) leave_out(failure.holder, failure.priority);
+    if (failure.kind == EventKind::timeout && failure.excuse == Excuse::full)
+      leave_out(failure.holder, failure.priority);
   }
   for (const TaskId task : drawing.tasks) {
     const Attempt& attempt = dispatcher_.attempts()[task];
@@ -78,9 +79,11 @@ void SlotRecovery::review(SlotId id, Time now) {
   const Drawing& drawing = dispatcher_.drawing(planned);
   if (drawing.is_complete()) return passes_.close(id);
   if (is_safe(planned, now)) return;
-  // Only a real try excuses a coarser level, so one that has left no record is made again at once.
-  const bool has_no_record = drawing.has_no_record() && dispatcher_.unclaimed(planned);
-  if (!has_no_record && (now < slot.next_try || allowance_ == 0)) return;
+  // Only a real try excuses a coarser level, so one that found no copy is made again at once.
+  const bool has_news = std::exchange(slot.lacking_seen, drawing.lacking.size()) < drawing.lacking.size();
+  const bool is_untried = dispatcher_.unclaimed(planned) && drawing.excuse() <= Excuse::vague &&
+                          (has_news || slot.tries == 0 || drawing.excuse() == Excuse::none);
+  if (!is_untried && (now < slot.next_try || allowance_ == 0)) return;
   allowance_ = std::max(allowance_ - 1, 0);
   ++slot.tries;
   slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);
@@ -156,11 +159,11 @@ bool SlotRecovery::try_option(const Option& option, Time now) {
 
   // What nobody is drawing is sent whatever its price, if all else is a hole or a coarser level without an excuse.
   const Drawing& planned = dispatcher_.drawing(passes_.slot(option.slot).drawings.front());
-  const bool is_owed = option.is_planned && (terms_.full_detail || !planned.is_excused());
+  const bool is_owed = option.is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
   if (!option.unclaimed || !(option.is_last_resort || is_owed)) return false;
   Sharing sharing =
       assigner.share(option.estimate, option.unclaimed, all, option.is_last_resort ? option.highest : option.own, now);
-  if (!has_hope(option, sharing, now) && !(option.is_planned && planned.has_no_record())) return false;
+  if (!has_hope(option, sharing, now) && !(option.is_planned && planned.excuse() == Excuse::none)) return false;
   if (!is_any_willing) {  // All have measured that they cannot, which outweighs the forecast.
     for (Share& share : sharing.shares)
       share.finish = std::max(share.finish, times_.finish + (times_.finish - now) / 2);
