@@ -12,6 +12,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import Cluster, StartCluster, http_call, wait_for
+from node_protocol import CallFault, call
 
 CHUNKED = b"GET /healthz HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n"
 
@@ -61,3 +62,22 @@ def test_malformed_messages_do_not_wait_for_a_stalled_log(start_cluster: StartCl
                 assert cluster.call("POST", "/v1/ingest/plan", name_that_is_not_utf8).status == 400
         finally:
             child.kill()
+
+
+def test_descriptions_are_refused_before_they_can_keep_a_gateway_from_starting(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    run = {"shape": [16, 16, 16], "block": 16, "timesteps": 100_000, "times": list(range(100_000))}
+    statuses = [cluster.call("PUT", f"/v1/datasets/run{number}", run).status for number in range(42)]
+    assert statuses == [200] * 41 + [413]
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert cluster.call("DELETE", "/v1/datasets/run0").status == 200
+    assert cluster.call("PUT", "/v1/datasets/run41", run).status == 200
+
+
+@pytest.mark.parametrize("has_keys", [False, True])
+def test_a_message_that_would_swell_once_parsed_is_not_parsed(cluster: Cluster, has_keys: bool) -> None:
+    holder, empty_copies = cluster.holders[0], b"\x1a\x00" * (7 << 20)
+    with pytest.raises(CallFault if has_keys else OSError, match="message_too_large" if has_keys else None):
+        call(holder, cluster.gateways[0] if has_keys else None, "PutBlocks", empty_copies)
+    assert call(holder, cluster.gateways[0], "Ping") == b""

@@ -1,9 +1,12 @@
-// Any bytes give packets or a Fault, and the same ones however the stream is cut.
+// Any bytes give packets or a Fault, and the same ones however the stream is cut. As a message, they swell no more
+// than was foreseen.
 #include <string>
 
 #include "common/base/check.h"
 #include "common/base/fault.h"
 #include "common/net/framing.h"
+#include "common/protocol/parsed_size.h"
+#include "common/protocol/storage.pb.h"
 
 namespace dlvr {
 namespace {
@@ -33,11 +36,25 @@ std::string decode(std::span<const std::byte> stream, size_t piece_bytes) {
   return record;
 }
 
+void check_swelling(std::span<const std::byte> bytes) {
+  constexpr size_t kMostExtraBytes = 4 << 10, kSlack = 3;  // Lists grow by doubling.
+  wire::FetchBlocks message;
+  try {
+    require_modest(*message.GetDescriptor(), bytes, kMostExtraBytes);
+  } catch (const Fault&) {
+    return;
+  }
+  const google::protobuf::LogSilencer quiet;
+  message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  DLVR_CHECK(message.SpaceUsedLong() <= kSlack * (kMostExtraBytes + bytes.size()));
+}
+
 }  // namespace
 }  // namespace dlvr
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const auto stream = std::as_bytes(std::span(data, size));
   DLVR_CHECK(dlvr::decode(stream, size) == dlvr::decode(stream, 1 + size % 7));
+  dlvr::check_swelling(stream);
   return 0;
 }

@@ -45,6 +45,20 @@ class EndpointTest : public TestNetwork {
     return add(Identity{"gw", Role::gateway, group}, link);
   }
 
+  Endpoint& add_guest() { return add(Credentials::anonymous(authority_.certificate)); }
+
+  // Stands for a call that needs a grant.
+  static void let_guests_in(Endpoint& holder) {
+    holder.router().serve<wire::CallFault, wire::CallFault>(
+        Role::anonymous, [](Incoming<wire::CallFault>) -> Async<Parcel<wire::CallFault>> { co_return Parcel<wire::CallFault>(); });
+  }
+
+  ConnectionPtr introduced(ConnectionPtr connection) {
+    const wire::CallFault grant;
+    run(connection->call<wire::CallFault>(grant, Lane::bulk, kPatience));
+    return connection;
+  }
+
   Parcel<Note> ask(const ConnectionPtr& connection, uint32_t corner = 0, Attachment bytes = {},
                    Duration timeout = kPatience) {
     Question question;
@@ -145,7 +159,8 @@ TEST_F(EndpointTest, AnonymousClientsCannotCrowdOutNodes) {
   const std::string address = holder.listen("127.0.0.1:0", kEveryone, {.anonymous = 1});
   Endpoint& client = add(Credentials::anonymous(authority_.certificate));
   const auto dial = [&](Endpoint& from) { return run(from.dial(address, Role::holder, "h1", kPatience)); };
-  EXPECT_EQ(reason_of([&] { ask(dial(client)); }), "wrong_role");
+  let_guests_in(holder);
+  EXPECT_EQ(reason_of([&] { ask(introduced(dial(client))); }), "wrong_role");
   EXPECT_EQ(reason_of([&] { ask(dial(client)); }), "connection_lost");
   EXPECT_EQ(ask(dial(add_gateway())).message.timestep(), 7);
 }
@@ -155,11 +170,41 @@ TEST_F(EndpointTest, LoadersThatTogetherSendMoreThanIsHeldAtOnceAllGetThrough) {
   Endpoint& holder = add_holder();
   const Attachment block = Attachment::of(std::string(150 << 20, 'v'));
   std::vector<ConnectionPtr> loaders;
-  while (loaders.size() < kLoaders)
-    loaders.push_back(connect(add(Credentials::anonymous(authority_.certificate)), holder));
+  let_guests_in(holder);
+  while (loaders.size() < kLoaders) loaders.push_back(introduced(connect(add_guest(), holder)));
   for (const ConnectionPtr& loader : loaders) loader->send(note(1), Lane::bulk, block);
   run_until([&] { return notes_.size() == kLoaders || !std::ranges::all_of(loaders, &Connection::is_open); });
   EXPECT_EQ(notes_.size(), kLoaders);
+}
+
+TEST_F(EndpointTest, AStrangerIsHungUpOnBeforeItHasSentMuch) {
+  Endpoint& holder = add_holder();
+  const ConnectionPtr bulky = connect(add_guest(), holder), chatty = connect(add_guest(), holder);
+  bulky->send(note(1), Lane::bulk, Attachment::of(std::string(1 << 20, 'v')));
+  for (int n = 0; n < 1000; ++n) chatty->send(note(2));
+  run_until([&] { return (!bulky->is_open() && !chatty->is_open()) || notes_.size() == 1001; });
+  EXPECT_LT(notes_.size(), 100);
+}
+
+TEST_F(EndpointTest, AGuestCannotSendAMessageThatSwellsOnceParsed) {
+  Endpoint& holder = add_holder();
+  let_guests_in(holder);
+  const ConnectionPtr loader = introduced(connect(add_guest(), holder));
+  wire::CallFault large;
+  large.set_message(std::string(1 << 20, 'x'));
+  EXPECT_EQ(reason_of([&] { run(loader->call<wire::CallFault>(large, Lane::bulk, kPatience)); }), "connection_lost");
+}
+
+TEST_F(EndpointTest, StrangersGiveWayToLoaders) {
+  Endpoint& holder = add_holder();
+  let_guests_in(holder);
+  const std::string address = holder.listen("127.0.0.1:0", kEveryone, {.anonymous = 2});
+  const auto dial = [&] { return run(add_guest().dial(address, Role::holder, "h1", kPatience)); };
+  const ConnectionPtr early = introduced(dial()), stranger = dial();
+  EXPECT_EQ(reason_of([&] { ask(stranger); }), "wrong_role");
+  EXPECT_EQ(reason_of([&] { introduced(dial()); }), "no fault");
+  EXPECT_EQ(reason_of([&] { ask(stranger); }), "connection_lost");
+  EXPECT_EQ(reason_of([&] { introduced(early); }), "no fault");
 }
 
 TEST_F(EndpointTest, ASharedDialIsReusedUntilItCloses) {

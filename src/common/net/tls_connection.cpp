@@ -6,6 +6,7 @@
 
 #include "common/net/send_state.h"
 #include "common/protocol/net.pb.h"
+#include "common/protocol/parsed_size.h"
 
 namespace dlvr {
 namespace {
@@ -15,6 +16,7 @@ using boost::system::error_code;
 // Past this, the peer has stopped reading, and the connection is closed.
 constexpr size_t kMaxUnsentBytes = size_t{2} << 30;
 constexpr size_t kMaxServedCalls = 4096;
+constexpr size_t kMostSwellingBytes = 256 << 20;  // Of one message, when it is parsed.
 
 // A write on an IoThread costs two hops, so a fast one takes several records.
 constexpr size_t kMostRecordsPerWrite = 8;
@@ -26,7 +28,13 @@ constexpr Duration kLookAtUnsent = std::chrono::seconds(1);
 // An IoThread reads only so far ahead of the loop.
 constexpr size_t kMostBytesAhead = 1 << 20;
 
+// A stranger must not be able to fill the log.
+spdlog::level::level_enum level_for(const Identity& peer) {
+  return peer.role == Role::anonymous ? spdlog::level::debug : spdlog::level::warn;
+}
+
 void parse_body(const Packet& packet, Protobuf& message) {
+  require_modest(*message.GetDescriptor(), packet.body.bytes(), kMostSwellingBytes);
   if (packet.header.type != message_type(*message.GetDescriptor()) ||
       !message.ParseFromArray(packet.body.bytes().data(), packet.body.size())) {
     throw Fault(FaultKind::bad_input, "bad_message", "a malformed " + message.GetTypeName() + " arrived");
@@ -111,7 +119,7 @@ void TlsConnection::on_close(std::function<void()> observer) {
 }
 
 void TlsConnection::abandon(const Fault& fault) {
-  spdlog::warn("closing the connection to {} at {}: {}", peer_.name, peer_host_, fault.what());
+  spdlog::log(level_for(peer_), "closing the connection to {} at {}: {}", peer_.name, peer_host_, fault.what());
   close();
 }
 
@@ -161,7 +169,7 @@ Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& rep
 void TlsConnection::transmit(Lane lane, Packet packet) {
   after_link([this, lane, packet = std::move(packet)]() mutable {
     framer_.push(lane, std::move(packet));
-    if (framer_.unsent_bytes(lane) > (peer_.role == Role::anonymous ? kMaxMessageBytes : kMaxUnsentBytes)) {
+    if (framer_.unsent_bytes(lane) > (peer_.role == Role::anonymous ? Guest::kMostUnsentBytes : kMaxUnsentBytes)) {
       return abandon(Fault(FaultKind::over_limit, "not_reading", "it does not read what is sent to it"));
     }
     if (std::exchange(writing_, true)) return;
@@ -275,7 +283,7 @@ void TlsConnection::take_packet(Lane lane, Packet packet) {
   }
   auto arrive = [this, lane, route, message = std::move(message), packet = std::move(packet)]() mutable {
     if (packet.header.kind != PacketKind::one_way) return dispatch(lane, std::move(packet));
-    reserved_.remove(packet.header.payload_bytes());
+    reserved_.remove(Guest::bytes_held_for(packet.header));
     try {
       if (message) route->notify(shared_from_this(), *message, std::move(packet.attachment));
     } catch (const std::exception& error) {
@@ -285,21 +293,22 @@ void TlsConnection::take_packet(Lane lane, Packet packet) {
   on_loop([this, arrive = std::move(arrive)]() mutable { after_link(std::move(arrive)); }, !is_one_way);
 }
 
-// A stranger must not be able to fill the log.
 void TlsConnection::log_dropped(const std::exception& error) const {
-  spdlog::log(peer_.role == Role::anonymous ? spdlog::level::debug : spdlog::level::warn,
+  spdlog::log(level_for(peer_),
               "dropped a message from {}: {}", peer_.name, error.what());
 }
 
 void TlsConnection::reserve(const PacketHeader& header) {
-  if (peer_.role == Role::anonymous && open_) reserved_.add(header.payload_bytes());
+  if (peer_.role != Role::anonymous) return;
+  guest_.admit(header);
+  if (open_) reserved_.add(Guest::bytes_held_for(header));
 }
 
 void TlsConnection::dispatch(Lane lane, Packet packet) {
   if (packet.header.kind == PacketKind::call) {
     return spawn(shared_.loop, answer(shared_from_this(), lane, std::move(packet)));
   }
-  reserved_.remove(packet.header.payload_bytes());
+  reserved_.remove(Guest::bytes_held_for(packet.header));
   if (const auto call = waiting_calls_.find(packet.header.call); call != waiting_calls_.end()) {
     call->second->answer = std::move(packet);
     call->second->wake.cancel();
@@ -317,6 +326,7 @@ Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Pa
     call.body = {};
     Router::Answer result = co_await route.answer(self, *request, std::move(call.attachment));
     reply = Packet::of(PacketKind::reply, header.call, *result.message, std::move(result.attachment));
+    self->guest_.note_success();
   } catch (const Fault& fault) {
     reply = to_packet(fault, header.call);
   } catch (const std::exception& error) {
@@ -324,7 +334,7 @@ Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Pa
     reply = to_packet(Fault(FaultKind::unavailable, "internal_error", error.what()), header.call);
   }
   --self->served_calls_;
-  self->reserved_.remove(header.payload_bytes());
+  self->reserved_.remove(Guest::bytes_held_for(header));
   self->transmit(lane, std::move(reply));
 }
 

@@ -8,6 +8,7 @@
 #include "common/net/allowance.h"
 #include "common/net/bulk_gate.h"
 #include "common/net/framing.h"
+#include "common/net/guest.h"
 #include "common/net/io_threads.h"
 #include "common/net/tls.h"
 #include "common/net/uplink_meter.h"
@@ -46,6 +47,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   void close() override;
   void on_close(std::function<void()> observer) override;
 
+  bool is_stranger() const { return peer_.role == Role::anonymous && guest_.is_stranger(); }
   bool has_calls() const { return !waiting_calls_.empty() || served_calls_ > 0 || reserved_.is_waiting(); }
 
  private:
@@ -102,6 +104,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   uint32_t last_call_ = 0;
   std::unordered_map<uint32_t, std::shared_ptr<WaitingCall>> waiting_calls_;
   size_t served_calls_ = 0;
+  Guest guest_;  // For an anonymous peer, whose socket is always on the loop.
   Allowance::Claim reserved_{shared_.anonymous_bytes};
   std::vector<std::function<void()>> close_observers_;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "catalog/records/keys.h"
+#include "gateway/access/datasets.h"
 
 namespace dlvr {
 
@@ -33,6 +34,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     if (grown.description.timesteps == before) return;
     permit.require();
     grown.appended += grown.description.timesteps - before;
+    require_room_for(grown, directory);
     txn.puts.push_back({keys::kDatasets + name, grown.encode()});
     context.room.claim(txn.puts.back().value.size());
   };

@@ -1,5 +1,7 @@
 #include "gateway/access/datasets.h"
 
+#include <fmt/core.h>
+
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "common/protocol/appendix.h"
@@ -8,9 +10,24 @@
 namespace dlvr {
 namespace {
 
+constexpr size_t kMostDescriptionBytes = 32 << 20;
+constexpr size_t kBytesAroundADescription = 1 << 10;
+
 std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
 
 }  // namespace
+
+void require_room_for(const DatasetEntry& dataset, const Directory& directory) {
+  size_t bytes = kBytesAroundADescription + dataset.encode().size();
+  for (const auto& [name, other] : directory.datasets) {
+    if (name != dataset.description.name) bytes += kBytesAroundADescription + other->record.size();
+  }
+  if (bytes <= kMostDescriptionBytes) return;
+  throw Fault(FaultKind::too_large, "too_many_descriptions",
+              fmt::format("all datasets' descriptions may have {} MiB, at 1 KiB each and 8 bytes for each time: "
+                          "delete a dataset",
+                          kMostDescriptionBytes >> 20));
+}
 
 Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit) {
   validate(description);
@@ -26,7 +43,9 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     // A new id each time: an earlier attempt may have worked, and been deleted since.
-    txn.puts.push_back({keys::kDatasets + description.name, DatasetEntry{description, random_id(), edge}.encode()});
+    const DatasetEntry dataset{description, random_id(), edge};
+    require_room_for(dataset, directory);
+    txn.puts.push_back({keys::kDatasets + description.name, dataset.encode()});
     if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
   };
   while (true) {

@@ -6,6 +6,9 @@
 
 namespace dlvr {
 
+// Every gateway reads all descriptions before it serves. Throws a too_large Fault if this one would make them too many.
+void require_room_for(const DatasetEntry& dataset, const Directory& directory);
+
 Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dataset description, Permit permit);
 Async<DatasetState> state_of(Context& context, DatasetPtr dataset);
 Async<> delete_dataset(Context& context, Revocations& revocations, std::string name, Permit permit);

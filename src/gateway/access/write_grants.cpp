@@ -21,7 +21,10 @@ uint64_t writer_id(const std::string& token_hash) { return checksum(std::as_byte
 WriteGrants::WriteGrants(Context& context) : context_(context) {
   context.node.fleet().on_connect([this](const FleetMember& member) { spawn(context_.node.loop(), tell(member.id)); });
   context.catalog.on_edition([this] {
-    if (!std::ranges::equal(writers().ids(), told_.ids())) spawn(context_.node.loop(), tell_holders());
+    const wire::Writers now = writers();
+    if (!std::ranges::equal(now.ids(), told_.ids()) || now.revoked_holders_size() != told_.revoked_holders_size()) {
+      spawn(context_.node.loop(), tell_holders());
+    }
   });
 }
 
@@ -30,6 +33,9 @@ wire::Writers WriteGrants::writers() const {
   writers.set_edition(context_.catalog.directory().edition);
   for (const auto& [hash, user] : context_.catalog.directory().users) {
     if (user.rights >= Rights::write) writers.add_ids(writer_id(hash));
+  }
+  for (const auto& [name, holder] : context_.catalog.directory().holders) {
+    if (holder.revoked()) writers.add_revoked_holders(name);
   }
   return writers;
 }

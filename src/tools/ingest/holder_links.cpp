@@ -2,8 +2,10 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
+#include <map>
 #include <thread>
 
+#include "common/net/concurrency.h"
 #include "common/net/endpoint.h"
 
 namespace dlvr {
@@ -31,7 +33,25 @@ Async<> watch_for_stall(ConnectionPtr connection, std::weak_ptr<const void> put,
   }
 }
 
-Async<> put_on(Endpoint& endpoint, wire::IngestHolder holder, wire::PutBlocks message, Attachment voxels,
+// A holder takes nothing large on a connection until it has seen a grant there (common/net/guest.h).
+class Introductions {
+ public:
+  Async<> introduce(uint32_t holder, ConnectionPtr connection, const wire::PutBlocks& put) {
+    const std::function put_nothing = [&]() -> Async<> {
+      wire::PutBlocks nothing = put;
+      nothing.clear_copies();
+      co_await connection->call<wire::Stored>(nothing, Lane::bulk, kLongestPut);
+      introduced_[holder] = connection;
+    };
+    if (introduced_[holder].lock() != connection) co_await under_way_.run_or_join(connection.get(), put_nothing);
+  }
+
+ private:
+  std::map<uint32_t, std::weak_ptr<Connection>> introduced_;
+  SingleFlight<const Connection*> under_way_;
+};
+
+Async<> put_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHolder holder, wire::PutBlocks message, Attachment voxels,
                HolderLinks::Answered answered) {
   std::optional<Fault> failure;
   try {
@@ -39,6 +59,7 @@ Async<> put_on(Endpoint& endpoint, wire::IngestHolder holder, wire::PutBlocks me
     const auto under_way = std::make_shared<bool>();
     const Duration patience = kStallTimeout + from_seconds(static_cast<double>(voxels.size()) / kSlowestStoreBytesPerS);
     spawn(endpoint.loop(), watch_for_stall(connection, under_way, patience));
+    co_await introductions.introduce(holder.id(), connection, message);
     co_await connection->call<wire::Stored>(message, Lane::bulk, kLongestPut, voxels);
   } catch (const Fault& fault) {
     failure = fault;
@@ -58,6 +79,7 @@ struct HolderLinks::Loop {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(context);
   Endpoint endpoint;
+  Introductions introductions;
   std::jthread thread;
 };
 
@@ -69,7 +91,7 @@ HolderLinks::~HolderLinks() = default;
 
 void HolderLinks::put(const wire::IngestHolder& holder, wire::PutBlocks message, Attachment voxels, Answered answered) {
   Loop& loop = *loops_[holder.id() % loops_.size()];
-  spawn(loop.context, put_on(loop.endpoint, holder, std::move(message), std::move(voxels), std::move(answered)));
+  spawn(loop.context, put_on(loop.endpoint, loop.introductions, holder, std::move(message), std::move(voxels), std::move(answered)));
 }
 
 }  // namespace dlvr
