@@ -337,3 +337,16 @@ def test_streams_that_vanish_in_mid_frame_or_during_a_cut_leave_nothing_behind(c
     assert streams[0].until_ended(1)[-1]["seq"] == 1
     streams[0].close()
     wait_for(lambda: gateway.metrics()["dlvr_client_connections"] == 0, "every connection to be let go")
+
+
+def test_what_a_revoked_token_has_open_does_not_count_against_the_next(cluster: Cluster) -> None:
+    lost = new_token(cluster, "robbed")
+    with contextlib.ExitStack() as stack:
+        for _ in range(16):
+            stack.enter_context(contextlib.closing(Stream(cluster, lost)))
+        for _ in range(128 - 16):
+            connection = stack.enter_context(connect(cluster))
+            connection.sendall(f"GET /v1/user HTTP/1.1\r\nAuthorization: Bearer {lost}\r\n\r\n".encode())
+            assert read_response(connection).status == 200
+        assert cluster.call("DELETE", "/v1/tokens/robbed").status == 200
+        assert cluster.call("POST", "/v1/frames", SMALL, token=new_token(cluster, "robbed")).status == 200

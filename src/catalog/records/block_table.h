@@ -1,15 +1,18 @@
 #pragma once
 
-#include <algorithm>
+#include <map>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "catalog/records/etcd_json.h"
 #include "catalog/records/page.h"
+#include "catalog/records/paged.h"
 
 namespace dlvr {
 
 // What is saved where in one timestep, by block id. A copy is cheap, stays as it is, and may go to another thread.
+// It takes memory only for the pages that have a saved block.
 class BlockTable {
  public:
   BlockTable(const TimestepKey& key, const Geometry& geometry, int cluster_edge);
@@ -18,10 +21,15 @@ class BlockTable {
   const Geometry& geometry() const { return geometry_; }
   int cluster_edge() const { return cluster_edge_; }
 
-  const std::vector<Fingerprint>& fingerprints() const { return *fingerprints_; }
+  const Paged<Fingerprint>& fingerprints() const { return *fingerprints_; }
   // Test with is_saved().
-  const std::vector<Replicas>& replicas() const { return *replicas_; }
-  std::shared_ptr<const std::vector<Replicas>> shared_replicas() const { return replicas_; }
+  const Paged<Replicas>& replicas() const { return *replicas_; }
+  // Only once it is complete.
+  std::shared_ptr<const std::vector<Replicas>> shared_replicas() const { return {replicas_, &replicas_->whole()}; }
+  // Their ids, rising. The table must outlive the view.
+  auto saved_blocks() const {
+    return replicas().blocks() | std::views::filter([this](BlockId block) { return is_saved(replicas()[block]); });
+  }
   BlockKey key_of(BlockId block) const { return {key_, block, fingerprints()[block]}; }
 
   BlockId saved_count() const { return saved_count_; }
@@ -34,15 +42,17 @@ class BlockTable {
   // Ignores a page that is no newer than the one it has, so pages may come from anywhere and in any order.
   void merge(uint32_t page_number, const std::string& bytes, Revision revision);
   // Lets the next merge of each page replace it, whatever its revision.
-  void forget_revisions() { std::ranges::fill(page_revisions_, 0); }
+  void forget_revisions() { page_revisions_ = std::make_shared<PageRevisions>(); }
 
  private:
+  using PageRevisions = std::map<uint32_t, Revision>;
+
   TimestepKey key_;
   Geometry geometry_;
   int cluster_edge_;
-  std::shared_ptr<std::vector<Fingerprint>> fingerprints_;
-  std::shared_ptr<std::vector<Replicas>> replicas_;
-  std::vector<Revision> page_revisions_;
+  std::shared_ptr<Paged<Fingerprint>> fingerprints_;
+  std::shared_ptr<Paged<Replicas>> replicas_;
+  std::shared_ptr<PageRevisions> page_revisions_ = std::make_shared<PageRevisions>();
   BlockId saved_count_ = 0;
   Fingerprint content_ = 0;
   Revision revision_ = 0;

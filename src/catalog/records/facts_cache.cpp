@@ -78,8 +78,8 @@ Async<FactsCache::Facts> FactsCache::read(BlockTable block_table) {
   };
   co_await for_each_index((page_count(blocks) + kPagesPerRead - 1) / kPagesPerRead, kReadsAtOnce, read_part);
   const auto build = [&]() -> Facts {
-    return std::make_shared<TimestepFacts>(block_table.key(), block_table.geometry(), block_table.fingerprints(),
-                                           std::move(summaries));
+    return std::make_shared<TimestepFacts>(block_table.key(), block_table.geometry(),
+                                           block_table.fingerprints().whole(), std::move(summaries));
   };
   co_return co_await run_on(workers_, build);
 }

@@ -122,6 +122,9 @@ void Directory::apply(const KeyValue& change) {
   update(revocations, keys::kRevocations, change,
          [](auto&, const KeyValue& entry) { return parsed<record::Revocation>(entry); });
   const auto as_text = [](auto&, const KeyValue& entry) { return entry.value; };
+  update(sessions, keys::kSessions, change,
+         [](auto&, const KeyValue& entry) { return parsed<record::Session>(entry); });
+  update(lost_admin_tokens, keys::kLostAdmins, change, as_text);
   update(gateway_urls, keys::kGateways, change, as_text);
   update(damaged_members, keys::kDamaged, change, as_text);
 }

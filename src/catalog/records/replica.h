@@ -38,6 +38,8 @@ struct Directory {
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, std::string> gateway_urls;
+  std::map<std::string, record::Session> sessions;
+  std::map<std::string, std::string> lost_admin_tokens;   // By hash.
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;

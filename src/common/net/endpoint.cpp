@@ -101,13 +101,22 @@ struct Endpoint::State {
     try {
       Identity peer = verified_peer(*stream);
       if (!in_service || !allowed.contains(peer.role)) co_return;
-      if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous) co_return;
+      if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous && !drop_stranger()) co_return;
       const auto connection = adopt(stream, std::move(peer), false, nullptr);
       connection->start_reading();
       for (const auto& observer : accept_observers) observer(connection);
     } catch (const Fault& refusal) {
       spdlog::debug("refused a connection: {}", refusal.what());  // A stranger must not be able to fill the log.
     }
+  }
+
+  // The oldest gives way, so that those who have no grant cannot keep loaders out.
+  bool drop_stranger() {
+    const auto is_stranger = [](const auto& connection) { return connection->is_open() && connection->is_stranger(); };
+    const auto oldest = std::ranges::find_if(connections, is_stranger);
+    if (oldest == connections.end()) return false;
+    (*oldest)->close();
+    return true;
   }
 
   // At the limit the oldest handshake gives way, so that idle sockets cannot keep real peers out.

@@ -50,7 +50,8 @@ class EndpointTest : public TestNetwork {
   // Stands for a call that needs a grant.
   static void let_guests_in(Endpoint& holder) {
     holder.router().serve<wire::CallFault, wire::CallFault>(
-        Role::anonymous, [](Incoming<wire::CallFault>) -> Async<Parcel<wire::CallFault>> { co_return Parcel<wire::CallFault>(); });
+        Role::anonymous,
+        [](Incoming<wire::CallFault>) -> Async<Parcel<wire::CallFault>> { co_return Parcel<wire::CallFault>(); });
   }
 
   ConnectionPtr introduced(ConnectionPtr connection) {

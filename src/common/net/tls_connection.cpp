@@ -294,8 +294,7 @@ void TlsConnection::take_packet(Lane lane, Packet packet) {
 }
 
 void TlsConnection::log_dropped(const std::exception& error) const {
-  spdlog::log(level_for(peer_),
-              "dropped a message from {}: {}", peer_.name, error.what());
+  spdlog::log(level_for(peer_), "dropped a message from {}: {}", peer_.name, error.what());
 }
 
 void TlsConnection::reserve(const PacketHeader& header) {

@@ -1,18 +1,18 @@
+// A gateway needs half of its witnesses to renew its lease, and others need a majority of them to settle a revocation
+// without it. Any two such sets share a holder.
 #pragma once
 
 #include <functional>
 
-#include "gateway/cluster/context.h"
+#include "gateway/access/session.h"
 
 namespace dlvr {
 
-// How many holders a gateway needs to renew its lease, and to settle a revocation. Any two such sets share a holder.
-enum class Quorum { half, majority };
+bool is_half_of(const Witnesses& witnesses, const std::set<HolderId>& holders);
+bool is_majority_of(const Witnesses& witnesses, const std::set<HolderId>& holders);
 
-// Trades revocations with the holders that were not draining, or absent beyond the grace period, when the catalog last
-// answered. Returns as soon as a quorum of them has given answers that `counts` accepts, or cannot. `counts` may
-// throw a Fault, and is not called after the return.
-Async<bool> ask_holder_quorum(Context& context, wire::TradeRevocations request, Quorum quorum, Duration timeout,
-                              std::function<bool(const wire::RecentRevocations&)> counts);
+// Returns at once. `answered` is called for each answer that comes in time, and may throw a Fault.
+void trade_revocations(Context& context, const std::set<HolderId>& holders, wire::TradeRevocations request,
+                       Duration timeout, std::function<void(HolderId, const wire::RecentRevocations&)> answered);
 
 }  // namespace dlvr

@@ -1,6 +1,5 @@
 #include "gateway/access/lease.h"
 
-#include "catalog/records/keys.h"
 #include "gateway/access/holder_quorum.h"
 
 namespace dlvr {
@@ -18,61 +17,54 @@ constexpr Duration kLongestHold = 500ms;
 
 }  // namespace
 
-Lease::Lease(Context& context) : context_(context), grants_(context.node.endpoint()) {
-  spawn(context.node.loop(), register_gateway());
+Lease::Lease(Context& context, Session& session)
+    : context_(context), session_(session), grants_(context.node.endpoint()) {
   spawn(context.node.loop(), keep());
 }
 
-bool Lease::has_begun() const {
-  const Catalog& catalog = context_.catalog;
-  return catalog.directory().gateway_urls.contains(context_.node.config().name) && catalog.current_at() >= retired_at_;
+const char* Lease::trouble() const {
+  if (session_.has_lost_catalog()) return "the catalog has been restored or founded again: restart this gateway";
+  if (!has_begun()) return "this gateway has not joined the catalog yet, or has been retired";
+  if (!session_.is_on_record()) return "this gateway has been given up on, and must reach the catalog again";
+  return "this gateway reaches neither the catalog nor half of the holders";
 }
 
 Async<> Lease::require() const {
   // Counted in turns, so that a stall of this process uses up none of the wait.
   for (int64_t turns_left = kLongestHold / kLapsedTick; !is_valid(); --turns_left) {
-    if (turns_left == 0 || !has_begun()) throw Fault(FaultKind::unavailable, kCutOff, kLapsedMessage);
+    if (session_.has_lost_catalog()) throw Etcd::restored();
+    if (turns_left == 0 || !has_begun()) throw Fault(FaultKind::unavailable, kCutOff, trouble());
     co_await sleep_for(kLapsedTick);
-  }
-}
-
-Async<> Lease::register_gateway() {
-  const NodeConfig& config = context_.node.config();
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    const auto known = directory.gateway_urls.find(config.name);
-    if (known != directory.gateway_urls.end() && known->second == config.gateway.url) return;
-    txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
-  };
-  while (true) {
-    try {
-      co_await context_.catalog.edit(plan);
-      co_return;
-    } catch (const Fault&) {  // NOLINT(bugprone-empty-catch): the catalog logs its own outages.
-    }
-    co_await sleep_for(kRetryPause);
   }
 }
 
 // Rounds run side by side, so that one that is held up does not delay the next.
 Async<> Lease::keep() {
   while (true) {
-    const bool must_ask = has_begun() && Clock::now() > renewed_at() + kAskHoldersAfter;
-    if (must_ask) spawn(context_.node.loop(), ask_holders());
+    const bool must_ask = session_.is_on_record() && Clock::now() > renewed_at() + kAskHoldersAfter;
+    if (must_ask) ask_witnesses();
     co_await sleep_for(must_ask ? kRetryPause : kTick);
   }
 }
 
-Async<> Lease::ask_holders() {
+void Lease::ask_witnesses() {
   const Time began = Clock::now();
+  const std::vector<Witnesses> lists = session_.possible_witnesses();
+  std::set<HolderId> asked;
+  for (const Witnesses& list : lists) asked.insert(list.begin(), list.end());
   wire::TradeRevocations request;
   // The term on top covers the question's journey.
   request.set_newer_than_s(to_seconds(began - context_.catalog.current_at() + kTerm));
-  const std::function counts = [this](const wire::RecentRevocations& answer) {
+  const auto answered = [this, began, lists, vouching = std::make_shared<std::set<HolderId>>()](
+                            HolderId holder, const wire::RecentRevocations& answer) {
+    if (vouched_at_ >= began) return;
     for (const wire::SignedRevocation& revocation : answer.revocations()) learn(revocation);
-    return answer.complete_for_s() > to_seconds(Clock::now() - renewed_at());
+    if (answer.complete_for_s() > to_seconds(Clock::now() - renewed_at())) vouching->insert(holder);
+    if (std::ranges::all_of(lists, [&](const Witnesses& list) { return is_half_of(list, *vouching); })) {
+      vouched_at_ = began;
+    }
   };
-  const bool vouched = co_await ask_holder_quorum(context_, std::move(request), Quorum::half, kTerm, counts);
-  if (vouched) vouched_at_ = std::max(vouched_at_, began);
+  trade_revocations(context_, asked, std::move(request), kTerm, answered);
 }
 
 void Lease::learn(const wire::SignedRevocation& signed_revocation) {
@@ -80,7 +72,7 @@ void Lease::learn(const wire::SignedRevocation& signed_revocation) {
   const auto revocation = grants_.open<record::Revocation>(signed_revocation.grant());
   if (!learned_.insert(revocation.id()).second) return;
   if (revocation.has_holder()) context_.node.endpoint().revoke(revocation.holder());
-  if (revocation.gateway() == context_.node.config().name) retired_at_ = Clock::now();
+  session_.learn(revocation);
   context_.catalog.learn(revocation);
 }
 

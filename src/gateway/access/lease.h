@@ -3,7 +3,7 @@
 #include <set>
 
 #include "common/net/grant.h"
-#include "gateway/cluster/context.h"
+#include "gateway/access/session.h"
 
 namespace dlvr {
 
@@ -14,34 +14,36 @@ constexpr const char* kCutOff = "cut_off";
 // A gateway's right to answer from its replica: it knows of every revocation that has been settled
 // (gateway/access/revocations.h).
 //
-// The lease runs for kTerm from the moment of asking either the catalog, or half of the holders. Holders count only if
-// they have forgotten nothing since the renewal before, and the revocations that they hand over take effect at once.
+// The lease runs for kTerm from the moment of asking either the catalog, or half of its session's witnesses. Those
+// count only if they have forgotten nothing since the renewal before, and the revocations that they hand over take
+// effect at once.
 class Lease {
  public:
   static constexpr Duration kTerm = std::chrono::seconds(3);
-  static constexpr const char* kLapsedMessage = "this gateway reaches neither the catalog nor half of the holders";
 
-  explicit Lease(Context& context);
+  Lease(Context& context, Session& session);
 
-  // Whether other gateways know of this one, and so wait for it to hear of a revocation. Retirement ends that.
-  bool has_begun() const;
-  bool is_valid() const { return has_begun() && Clock::now() < renewed_at() + kTerm; }
+  // See Session.
+  bool has_begun() const { return session_.has_begun(); }
+  bool is_valid() const { return session_.is_on_record() && Clock::now() < renewed_at() + kTerm; }
+  // Why it is not valid, for a person.
+  const char* trouble() const;
 
-  // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff, unless it is then renewed soon.
+  // Waits only if it has lapsed. Throws an unavailable Fault, kCutOff or Etcd::kRestored, unless it is then
+  // renewed soon.
   Async<> require() const;
 
  private:
   Time renewed_at() const { return std::max(context_.catalog.current_at(), vouched_at_); }
-  Async<> register_gateway();
   Async<> keep();
-  Async<> ask_holders();
+  void ask_witnesses();
   void learn(const wire::SignedRevocation& signed_revocation);
 
   Context& context_;
+  Session& session_;
   GrantChecker grants_;
   std::set<uint64_t> learned_;
   Time vouched_at_;
-  Time retired_at_;  // When a holder said so. Only the catalog can tell whether that was before this process began.
 };
 
 }  // namespace dlvr

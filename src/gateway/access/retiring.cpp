@@ -1,6 +1,8 @@
 #include "gateway/access/retiring.h"
 
 #include "catalog/records/keys.h"
+#include "common/protocol/dataset.h"
+#include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
 
 namespace dlvr {
@@ -35,18 +37,25 @@ Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit
 }
 
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {
+  validate_name(holder);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
-    record::Holder record = record_of(directory, holder);
-    if (record.revoked()) return std::nullopt;
+    const auto known = directory.holders.find(holder);
+    if (known != directory.holders.end() && known->second.revoked()) return std::nullopt;
     permit.require();
-    record.set_revoked(true);
-    record.set_draining(true);
-    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
-    record::Revocation revocation;
-    revocation.set_holder(holder);
-    return revocation;
+    return shut_out_holder(directory, holder, txn);
   };
   co_await revocations.withdraw("holder/" + holder, plan);
+}
+
+Async<> write_off_sessions(Catalog& catalog, const Session& own, std::string gateway, Permit permit) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    for (const auto& [id, session] : directory.sessions) {
+      if (session.gateway() != gateway || id == own.id() || txn.deletes.size() == kMaxTxnOperations / 2) continue;
+      permit.require_for(keys::kGateways + gateway, directory);
+      txn.deletes.push_back({keys::kSessions + id});
+    }
+  };
+  co_await edit_in_time(catalog, plan);
 }
 
 Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string gateway, Permit permit) {
@@ -61,6 +70,9 @@ Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string g
     txn.deletes.push_back({keys::kGateways + gateway});
     record::Revocation revocation;
     revocation.set_gateway(gateway);
+    for (const auto& [id, session] : directory.sessions) {
+      if (session.gateway() == gateway) revocation.add_ends(id);
+    }
     return revocation;
   };
   co_await revocations.withdraw("gateway/" + gateway, plan);

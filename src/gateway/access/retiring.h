@@ -8,6 +8,8 @@ namespace dlvr {
 
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit);
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit);
+// On the operator's word that those processes are gone. This one's own session stays.
+Async<> write_off_sessions(Catalog& catalog, const Session& own, std::string gateway, Permit permit);
 Async<> retire_gateway(Catalog& catalog, Revocations& revocations, std::string gateway, Permit permit);
 
 }  // namespace dlvr

@@ -1,24 +1,17 @@
 #include "gateway/access/tokens.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
-#include <openssl/sha.h>
-
-#include <fstream>
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
+#include "gateway/access/token_hash.h"
 
 namespace dlvr {
 namespace {
 
-// Tokens are random and long, so a plain hash is enough, and comparing hashes leaks nothing through its timing.
-std::string hash_of(const std::string& token) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest, ""));
-}
+constexpr Duration kAdminPatience = std::chrono::milliseconds(100);
 
 std::optional<std::string> hash_for(const Directory& directory, const std::string& name) {
   for (const auto& [hash, user] : directory.users) {
@@ -30,19 +23,20 @@ std::optional<std::string> hash_for(const Directory& directory, const std::strin
 }  // namespace
 
 Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
-    : catalog_(context.catalog), lease_(lease), revocations_(revocations) {
-  const std::filesystem::path& file = context.node.config().gateway.admin_token_file;
-  if (file.empty()) return;
-  std::string token;
-  if (!(std::ifstream(file) >> token)) {
-    throw Fault(FaultKind::bad_input, "bad_config", "gateway.admin_token_file: no token in " + file.string());
-  }
-  admin_hash_ = hash_of(token);
-}
+    : catalog_(context.catalog),
+      lease_(lease),
+      revocations_(revocations),
+      admin_hash_(hash_of_admin_token(context.node.config())) {}
 
 Async<Permit> Tokens::authenticate(std::string token) {
-  const std::string hash = hash_of(token);
-  if (hash == admin_hash_) co_return Permit::of_cluster();
+  const std::string hash = hash_of_token(token);
+  if (hash == admin_hash_) {
+    // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
+    if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
+    if (!catalog_.directory().lost_admin_tokens.contains(hash)) co_return Permit::of_cluster();
+    throw Fault(FaultKind::unauthenticated, "bad_token",
+                "this admin token has been replaced on another gateway: write the new one to this gateway's file");
+  }
   co_await lease_.require();
   if (!catalog_.directory().users.contains(hash) && !token.empty()) {
     co_await catalog_.catch_up_unless_down();
@@ -63,11 +57,11 @@ Async<std::string> Tokens::create(User user, Permit permit) {
   record.set_rights(to_string(user.rights));
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     const std::optional<std::string> existing = hash_for(directory, user.name);
-    if (existing == hash_of(token)) return;
+    if (existing == hash_of_token(token)) return;
     permit.require();
     if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
-    permit.require_for(keys::kTokens + hash_of(token), directory);
-    txn.puts.push_back({keys::kTokens + hash_of(token), record.SerializeAsString()});
+    permit.require_for(keys::kTokens + hash_of_token(token), directory);
+    txn.puts.push_back({keys::kTokens + hash_of_token(token), record.SerializeAsString()});
   };
   co_await edit_in_time(catalog_, plan);
   co_return token;
@@ -79,10 +73,7 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     if (!hash || !directory.users.contains(*hash)) return std::nullopt;
     permit.require_for(keys::kTokens + *hash, directory);
-    txn.deletes.push_back({keys::kTokens + *hash});
-    record::Revocation revocation;
-    revocation.set_token_hash(*hash);
-    return revocation;
+    return remove_token(*hash, txn);
   };
   co_await revocations_.withdraw("user/" + user, plan);
   if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");

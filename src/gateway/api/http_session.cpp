@@ -51,7 +51,8 @@ class Exchange {
       answer = co_await respond();
     } catch (const Fault& fault) {
       std::string().swap(reader_.call().body());
-      if (fault.reason != kCutOff) answer = refusal_answer(fault);
+      const bool try_another = fault.reason == kCutOff || (fault.reason == Etcd::kRestored && only_reads_);
+      if (!try_another) answer = refusal_answer(fault);
     }
     if (!answer) co_return false;
 
@@ -94,6 +95,7 @@ class Exchange {
     if (parser_.get().method() == http::verb::options) co_return Answer{204};
 
     const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
+    only_reads_ = route.rights <= Rights::read;
     if (route.rights) permit_ = co_await authorize(*route.rights);
     call.permit = permit_;
     admitted_ = true;
@@ -168,7 +170,7 @@ class Exchange {
     if (!boost::beast::websocket::is_upgrade(parser_.get())) {
       throw Fault(FaultKind::bad_input, "not_websocket", "/v1/stream must be opened as a WebSocket");
     }
-    const Tally share = api_.quotas.open_stream(permit_.user().name);
+    const Tally share = api_.quotas.open_stream(permit_.token_hash());
     co_await serve_stream(api_, caller_, parser_.get().base(), permit_,
                           chosen_subprotocol(header(field::sec_websocket_protocol)));
   }
@@ -250,7 +252,7 @@ class Exchange {
   const CallReader::Parser& parser_ = reader_.parser();
   Permit permit_;
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
-  bool from_gateway_page_ = false;
+  bool from_gateway_page_ = false, only_reads_ = true;
   bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
 };
 

@@ -48,8 +48,10 @@ struct Keeper::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers, bulk_threads()),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
-        lease(context),
-        revocations(context),
+        lost_keys(context),
+        session(context, lost_keys),
+        lease(context, session),
+        revocations(context, session, lost_keys),
         layouts(context),
         tokens(context, lease, revocations),
         write_grants(context),
@@ -130,6 +132,8 @@ struct Keeper::Parts {
 
   Context context;
   FactsCache facts;
+  LostKeys lost_keys;
+  Session session;
   Lease lease;
   Revocations revocations;
   Layouts layouts;
@@ -141,10 +145,7 @@ struct Keeper::Parts {
 };
 
 Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
-  node.add_health_check([this] {
-    if (!started()) return "this gateway has not joined the catalog yet, or has been retired";
-    return parts_->lease.is_valid() ? "" : Lease::kLapsedMessage;
-  });
+  node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
   add_status_metrics(parts_->context);
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
                        [this] { return parts_->facts.size(); });
@@ -325,8 +326,13 @@ Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
 Async<DrainProgress> Keeper::check_drain(std::string holder) {
   return dlvr::check_drain(parts_->context, std::move(holder));
 }
-Async<void> Keeper::revoke_holder(std::string holder, Permit permit) {
-  return dlvr::revoke_holder(parts_->revocations, std::move(holder), std::move(permit));
+Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
+  co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
+  co_await parts_->write_grants.tell_holders();
+  co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
+}
+Async<void> Keeper::write_off_gateway(std::string gateway, Permit permit) {
+  return write_off_sessions(parts_->context.catalog, parts_->session, std::move(gateway), std::move(permit));
 }
 Async<void> Keeper::retire_gateway(std::string gateway, Permit permit) {
   return dlvr::retire_gateway(parts_->context.catalog, parts_->revocations, std::move(gateway), std::move(permit));

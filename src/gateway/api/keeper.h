@@ -109,10 +109,13 @@ class Keeper {
   // Starts moving every copy off the holder, or calls that off.
   Async<void> drain(std::string holder, bool draining, Permit permit);
   Async<DrainProgress> check_drain(std::string holder);
-  // Makes every gateway shut the holder out, for good. Its copies are made again from the others.
-  Async<void> revoke_holder(std::string holder, Permit permit);
+  // Makes every gateway shut the holder out, for good. Its copies are made again from the others. Gives
+  // whether it has ever joined.
+  Async<bool> revoke_holder(std::string holder, Permit permit);
   // Stops naming the gateway to clients, and waiting for it. If it runs, it serves nobody until it is restarted.
   Async<void> retire_gateway(std::string gateway, Permit permit);
+  // See write_off_sessions().
+  Async<void> write_off_gateway(std::string gateway, Permit permit);
 
  private:
   struct Parts;

@@ -56,8 +56,8 @@ Async<Answer> post_frame(Call& call) {
   ApiContext& api = call.api;
   call.caller.note_request(call.body.size());
   const Time received = call.caller.last_received();
-  api.quotas.count_frame(call.user().name, call.arrived);
-  const Tally share = api.quotas.open_stream(call.user().name);
+  api.quotas.count_frame(call.permit.token_hash(), call.arrived);
+  const Tally share = api.quotas.open_stream(call.permit.token_hash());
   const Tally way = api.blocks.make_way();
   const auto parse = [&] {
     Json request = parse_json(call.body, "the request");

@@ -224,12 +224,18 @@ Async<Answer> check_drain(Call& call) {
 }
 
 Async<Answer> revoke_holder(Call& call) {
-  co_await call.api.keeper.revoke_holder(call.names[0], call.permit);
-  co_return done();
+  const bool has_joined = co_await call.api.keeper.revoke_holder(call.names[0], call.permit);
+  const Json answer = {{"status", "ok"}, {"has_joined", has_joined}};
+  co_return json_answer(answer);
 }
 
 Async<Answer> retire_gateway(Call& call) {
   co_await call.api.keeper.retire_gateway(call.names[0], call.permit);
+  co_return done();
+}
+
+Async<Answer> write_off_gateway(Call& call) {
+  co_await call.api.keeper.write_off_gateway(call.names[0], call.permit);
   co_return done();
 }
 
@@ -254,6 +260,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/filler/*", Rights::read, Body::none, get_filler},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},
     {"DELETE", "/v1/gateways/*", Rights::admin, Body::none, change<retire_gateway>},
+    {"DELETE", "/v1/gateways/*/sessions", Rights::admin, Body::none, change<write_off_gateway>},
     {"GET", "/v1/user", Rights::read, Body::none, get_user},
     {"GET", "/v1/status", Rights::read, Body::none, get_status},
     {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},

@@ -131,7 +131,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       co_await writer_.await_probe(resolved.request, arrived);
       start(std::move(resolved), *message.seq, arrived);
     } catch (const Fault& fault) {
-      if (fault.reason == kCutOff) co_return close();
+      if (fault.reason == kCutOff || fault.reason == Etcd::kRestored) co_return close();
       outbox_.add_refusal(message.seq, refusal_json(fault));
       flush();
     }
@@ -143,7 +143,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     }
     last_seq_ = seq;
     co_await api_.keeper.confirm(permit_);
-    if (counts_as_frame) api_.quotas.count_frame(permit_.user().name, arrived);
+    if (counts_as_frame) api_.quotas.count_frame(permit_.token_hash(), arrived);
   }
 
   void start(ResolvedRequest resolved, int64_t seq, Time arrived) {

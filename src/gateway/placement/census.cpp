@@ -10,8 +10,8 @@ std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tab
   std::vector<Holding> by_id(UINT16_MAX + 1);
   for (const BlockTable& block_table : block_tables) {
     const uint64_t bytes = block_bytes(block_table.geometry());
-    for (const Replicas& replicas : block_table.replicas()) {
-      if (!is_saved(replicas)) continue;
+    for (const BlockId block : block_table.saved_blocks()) {
+      const Replicas& replicas = block_table.replicas()[block];
       for (const HolderId home : replicas) {
         ++by_id[home].copies;
         by_id[home].bytes += bytes;
@@ -31,8 +31,8 @@ Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<cons
   for (const HolderId holder : down) is_down[holder] = true;
   Shortage shortage;
   for (const BlockTable& block_table : block_tables) {
-    for (const Replicas& replicas : block_table.replicas()) {
-      if (!is_saved(replicas)) continue;
+    for (const BlockId block : block_table.saved_blocks()) {
+      const Replicas& replicas = block_table.replicas()[block];
       const auto missing = std::ranges::count_if(replicas, [&](HolderId home) { return is_down[home]; });
       shortage.blocks_short += missing > 0;
       shortage.blocks_unreadable += missing == kCopies;
@@ -43,9 +43,8 @@ Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<cons
 
 std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders) {
   std::vector<uint64_t> by_id(UINT16_MAX + 1);
-  for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+  for (const BlockId block : block_table.saved_blocks()) {
     const Replicas& replicas = block_table.replicas()[block];
-    if (!is_saved(replicas)) continue;
     for (const HolderId home : replicas) by_id[home] += digest_term(block, block_table.fingerprints()[block]);
   }
   std::map<HolderId, uint64_t> digests;
@@ -56,7 +55,7 @@ std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std
 std::vector<BlockId> blocks_lacking(const BlockTable& block_table, HolderId holder, std::span<const BlockKey> listed) {
   const std::set<BlockKey> present(listed.begin(), listed.end());
   std::vector<BlockId> lacking;
-  for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+  for (const BlockId block : block_table.saved_blocks()) {
     if (is_home(block_table.replicas()[block], holder) && !present.contains(block_table.key_of(block)))
       lacking.push_back(block);
   }

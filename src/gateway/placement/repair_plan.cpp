@@ -78,10 +78,9 @@ class Planner {
   void survey(const BlockTable& block_table) {
     const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
     const uint64_t bytes = block_bytes(block_table.geometry());
-    for (BlockId block = 0; block < block_table.replicas().size(); ++block) {
+    for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      if (!is_saved(replicas) || !(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]]))
-        continue;
+      if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]])) continue;
       Need need{&block_table, cubes.of(block), replicas};
       add_spares(block, need);
       const std::vector<HolderId> spares = std::exchange(need.sources, {});

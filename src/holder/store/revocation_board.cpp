@@ -5,18 +5,16 @@
 namespace dlvr {
 
 wire::RecentRevocations RevocationBoard::trade(const wire::TradeRevocations& request, Time now) {
-  Time kept_since = complete_since_;
+  wire::RecentRevocations answer;
   for (const wire::SignedRevocation& revocation : request.post()) {
     const auto old =
         std::ranges::find(entries_, revocation.id(), [](const Entry& entry) { return entry.revocation.id(); });
     entries_.push_back({revocation, old == entries_.end() ? now : old->first_posted, now});
     if (old != entries_.end()) entries_.erase(old);
-    kept_since = std::max(kept_since, entries_.back().first_posted);
+    answer.add_each_kept_for_s(to_seconds(now - entries_.back().first_posted));
   }
   for (; entries_.size() > kMostKept; entries_.pop_front()) complete_since_ = entries_.front().posted;
 
-  wire::RecentRevocations answer;
-  answer.set_kept_for_s(to_seconds(now - kept_since));
   answer.set_complete_for_s(to_seconds(now - complete_since_));
   for (const Entry& entry : entries_) {
     if (to_seconds(now - entry.posted) < request.newer_than_s()) *answer.add_revocations() = entry.revocation;

@@ -22,13 +22,22 @@ wire::RecentRevocations ask(RevocationBoard& board, double newer_than_s, double 
 TEST(RevocationBoard, GivesEachRecentRevocationOnce) {
   RevocationBoard board(at(10));
   post(board, 1, 11);
-  EXPECT_EQ(post(board, 2, 12).kept_for_s(), 0);
-  EXPECT_EQ(post(board, 1, 18).kept_for_s(), 7);
+  EXPECT_EQ(post(board, 2, 12).each_kept_for_s(0), 0);
+  EXPECT_EQ(post(board, 1, 18).each_kept_for_s(0), 7);
   EXPECT_EQ(ask(board, 100, 20).revocations_size(), 2);
   const wire::RecentRevocations recent = ask(board, 5, 20);
   ASSERT_EQ(recent.revocations_size(), 1);
   EXPECT_EQ(recent.revocations(0).id(), 1);
   EXPECT_EQ(recent.complete_for_s(), 10);
+}
+
+TEST(RevocationBoard, ANewRevocationDoesNotMakeOthersYoung) {
+  RevocationBoard board(at(0));
+  post(board, 1, 1);
+  wire::TradeRevocations both;
+  for (const uint64_t id : {1, 2}) both.add_post()->set_id(id);
+  const wire::RecentRevocations answer = board.trade(both, at(5));
+  EXPECT_EQ(std::vector(answer.each_kept_for_s().begin(), answer.each_kept_for_s().end()), (std::vector{4.0, 0.0}));
 }
 
 TEST(RevocationBoard, OwnsUpToWhatItHasForgotten) {

@@ -37,7 +37,7 @@ class StorageService::Parts {
       : node_(node),
         store_(store),
         grants_(node.endpoint()),
-        writers_(node.router()),
+        writers_(node.endpoint()),
         pulse_(node.endpoint()),
         workers_(store, pulse_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
@@ -77,7 +77,7 @@ class StorageService::Parts {
     if (grant.right() != right || from_wire(grant.of()) != from_wire(of)) {
       throw Fault(FaultKind::forbidden, "bad_grant", "the grant is for something else");
     }
-    co_await writers_.require_writer(grant);
+    co_await writers_.require_unrevoked(call.from, grant);
   }
 
   Parcel<wire::Stored> stored() const {
@@ -88,6 +88,7 @@ class StorageService::Parts {
 
   Async<Parcel<wire::Stored>> put(Incoming<wire::PutBlocks> call) {
     co_await require_right(call, call.message.of(), wire::StorageGrant::PUT);
+    if (call.message.copies().empty() && call.attachment.empty()) co_return stored();  // A loader shows its grant.
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
     queued_put_bytes_ += call.attachment.size();

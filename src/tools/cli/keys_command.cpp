@@ -96,7 +96,10 @@ void add_revoke(CLI::App& keys) {
   command.add_option("holder", *holder, "Its name")->required();
   command.callback([access, holder] {
     validate_name(*holder);
-    Client(access->access()).call_json("PUT", "/v1/holders/" + *holder + "/revoked");
+    const Json answer = Client(access->access()).call_json("PUT", "/v1/holders/" + *holder + "/revoked");
+    if (answer.value("has_joined", true)) return;
+    fmt::print(stderr, "{} has never joined, as far as the catalog knows, and now never can. Check the spelling\n",
+               *holder);
   });
 }
 

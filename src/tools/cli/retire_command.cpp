@@ -68,10 +68,18 @@ const Command kRetire(Topic::operating, [](CLI::App& program) {
   CLI::App& command = *program.add_subcommand("retire", "Take a gateway out of the cluster. For a holder, see drain");
   access->add_to(command);
   command.add_option("gateway", *gateway, "Its name")->required();
+  const CLI::Option* write_off =
+      command.add_flag("--write-off")
+          ->description(
+              "Only stop waiting for it, for revocations that stay unsettled. You vouch that it is not running");
   command.footer("Example:\n  dlvr retire --dir demo gw1");
-  command.callback([access, gateway] {
+  command.callback([access, gateway, write_off] {
     validate_name(*gateway);
     Client client(access->access());
+    if (*write_off) {
+      call_for_change(client, "DELETE", "/v1/gateways/" + *gateway + "/sessions");
+      return fmt::print("Revocations no longer wait for what has run as {} until now\n", *gateway);
+    }
     call_for_change(client, "DELETE", "/v1/gateways/" + *gateway);
     fmt::print("{} is retired, and can be switched off. Starting it again brings it back\n", *gateway);
   });

@@ -51,8 +51,8 @@ class Introductions {
   SingleFlight<const Connection*> under_way_;
 };
 
-Async<> put_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHolder holder, wire::PutBlocks message, Attachment voxels,
-               HolderLinks::Answered answered) {
+Async<> put_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHolder holder, wire::PutBlocks message,
+               Attachment voxels, HolderLinks::Answered answered) {
   std::optional<Fault> failure;
   try {
     const auto connection = co_await endpoint.dial_shared(holder.address(), Role::holder, holder.name(), kDialTimeout);
@@ -91,7 +91,8 @@ HolderLinks::~HolderLinks() = default;
 
 void HolderLinks::put(const wire::IngestHolder& holder, wire::PutBlocks message, Attachment voxels, Answered answered) {
   Loop& loop = *loops_[holder.id() % loops_.size()];
-  spawn(loop.context, put_on(loop.endpoint, loop.introductions, holder, std::move(message), std::move(voxels), std::move(answered)));
+  spawn(loop.context,
+        put_on(loop.endpoint, loop.introductions, holder, std::move(message), std::move(voxels), std::move(answered)));
 }
 
 }  // namespace dlvr

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// The tokens and holders that this gateway has seen revoked. It keeps them on its own disk, since a catalog that is
+// restored or founded again has forgotten them.
+class LostKeys {
+ public:
+  explicit LostKeys(Context& context);
+
+  // Revokes again whichever of them the catalog would let in. Throws if the catalog is down.
+  Async<> revoke_again();
+
+  // Returns once all that the replica shows is on the disk, or the disk has failed or dawdles.
+  Async<> saved();
+
+ private:
+  using Entry = std::pair<std::string, std::string>;  // A kind, and a hash or a name.
+
+  void follow_directory();
+  Async<> keep_saving();
+
+  Context& context_;
+  const std::filesystem::path file_;
+  std::set<Entry> entries_;
+  std::set<std::string> tokens_;  // Those that the replica showed last.
+  size_t saved_entries_ = 0;
+  Signal changed_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,38 @@
+#include "gateway/access/revoking.h"
+
+#include <fmt/core.h>
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+
+namespace dlvr {
+
+record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn) {
+  record::Holder record;
+  if (const auto known = directory.holders.find(name); known != directory.holders.end()) {
+    record = known->second;
+  } else {
+    record.set_id(directory.holders.size());
+  }
+  record.set_revoked(true);
+  record.set_draining(true);
+  txn.puts.push_back({keys::kHolders + name, record.SerializeAsString()});
+  record::Revocation revocation;
+  revocation.set_holder(name);
+  return revocation;
+}
+
+record::Revocation remove_token(const std::string& hash, Txn& txn) {
+  txn.deletes.push_back({keys::kTokens + hash});
+  record::Revocation revocation;
+  revocation.set_token_hash(hash);
+  return revocation;
+}
+
+void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn) {
+  revocation.set_id(random_id());
+  txn.puts.push_back(
+      {fmt::format("{}{}/{:016x}", keys::kRevocations, subject, revocation.id()), revocation.SerializeAsString()});
+}
+
+}  // namespace dlvr

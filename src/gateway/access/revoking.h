@@ -1,0 +1,17 @@
+// What a revocation writes to the catalog. See gateway/access/revocations.h.
+#pragma once
+
+#include <string>
+
+#include "catalog/records/replica.h"
+
+namespace dlvr {
+
+// Each adds the change to `txn`, and gives its revocation. The holder need not have joined.
+record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn);
+record::Revocation remove_token(const std::string& hash, Txn& txn);
+
+// Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".
+void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn);
+
+}  // namespace dlvr

@@ -1,0 +1,205 @@
+#include "gateway/access/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "catalog/records/keys.h"
+#include "common/base/secret.h"
+#include "gateway/access/revoking.h"
+#include "gateway/access/token_hash.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 250ms;
+// By then every gateway that is well has dropped the same witnesses as this one.
+constexpr Duration kRollCallDelay = 10s;
+constexpr size_t kMostRemovedAtOnce = 16;
+
+std::string new_id() { return fmt::format("{:016x}", random_id()); }
+
+// This process has that port, so an earlier one that had it is dead.
+std::string place_of(const NodeConfig& config) {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  std::error_code error;
+  const std::string network = std::filesystem::read_symlink("/proc/self/ns/net", error);
+  return fmt::format("{} {} {}", boot.empty() || error ? new_id() : boot, network, config.gateway.http_listen);
+}
+
+bool is_ending(const Directory& directory, const std::string& id) {
+  return std::ranges::any_of(directory.revocations,
+                             [&](const auto& entry) { return std::ranges::count(entry.second.ends(), id) > 0; });
+}
+
+template <class Test>
+void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
+  record::Revocation revocation;
+  for (const auto& [id, session] : directory.sessions) {
+    if (is_doubtful(session) && !is_ending(directory, id)) revocation.add_ends(id);
+  }
+  if (!revocation.ends().empty()) put_revocation("session/" + revocation.ends(0), revocation, txn);
+}
+
+}  // namespace
+
+Witnesses witnesses_of(const record::Session& session) {
+  return {session.witnesses().begin(), session.witnesses().end()};
+}
+
+Session::Session(Context& context, LostKeys& lost_keys)
+    : context_(context),
+      lost_keys_(lost_keys),
+      place_(place_of(context.node.config())),
+      admin_token_hash_(hash_of_admin_token(context.node.config())),
+      id_(new_id()),
+      roll_call_at_(Clock::now() + kRollCallDelay) {
+  context.catalog.on_edition([this] { follow_directory(); });
+  spawn(context.node.loop(), keep());
+}
+
+std::vector<Witnesses> Session::possible_witnesses() const {
+  if (!is_on_record()) return {};
+  std::vector<Witnesses> lists(in_doubt_.begin(), in_doubt_.end());
+  lists.push_back(witnesses_of(context_.catalog.directory().sessions.at(id_)));
+  return lists;
+}
+
+Witnesses Session::present_holders() const {
+  const Time grace_began = context_.catalog.current_at() - context_.repair_grace();
+  Witnesses holders;
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (!member.draining && !member.has_failed_since(grace_began)) holders.insert(id);
+  }
+  return holders;
+}
+
+void Session::follow_directory() {
+  const Directory& directory = context_.catalog.directory();
+  if (directory.edition != doubt_edition_) in_doubt_.clear();
+  if (has_begun_ && !directory.gateway_urls.contains(context_.node.config().name)) is_retired_ = true;
+  for (const auto& [key, revocation] : directory.revocations) heed(revocation);
+  if (directory.sessions.contains(id_)) {
+    has_begun_ = is_on_record_ = true;
+  } else if (is_on_record_) {
+    begin_anew();
+  }
+}
+
+void Session::learn(const record::Revocation& revocation) {
+  heed(revocation);
+  if (revocation.catalog() == catalog_id_) return;
+  spdlog::warn("other gateways follow another catalog, so this one serves only if it reaches its own");
+  begin_anew();
+}
+
+void Session::heed(const record::Revocation& revocation) {
+  if (std::ranges::count(revocation.ends(), id_) == 0) return;
+  if (revocation.has_gateway()) is_retired_ = true;
+  begin_anew();
+}
+
+void Session::begin_anew() {
+  id_ = new_id();
+  is_on_record_ = false;
+}
+
+Async<> Session::keep() {
+  Catalog& catalog = context_.catalog;
+  const std::vector<KeyRange> anything = {{keys::kBeacon}};
+  const std::function edit = [this](const Directory& directory, Txn& txn) { plan(directory, txn); };
+  while (true) {
+    has_lost_catalog_ = has_lost_catalog();
+    if (has_lost_catalog_ || (has_begun_ && (!catalog.is_up() || is_as_wanted()))) {
+      co_await catalog.changed().wait(Clock::now() + kTick);
+      continue;
+    }
+    try {
+      if (!has_begun_) {
+        co_await lost_keys_.revoke_again();
+        const Snapshot snapshot = co_await catalog.etcd().read(anything);
+        catalog_id_ = snapshot.cluster;
+      }
+      const Time due = is_roll_call_due() ? roll_call_at_ : Time();
+      co_await catalog.edit(edit);
+      if (roll_call_at_ == due) roll_call_at_ = Time::max();
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::debug("recording this gateway: {}", fault.what());
+    }
+    co_await sleep_for(kTick);
+  }
+}
+
+bool Session::is_roll_call_due() const { return has_begun() && Clock::now() > roll_call_at_; }
+
+bool Session::is_from_this_place(const record::Session& session) const {
+  return session.place() == place_ && session.catalog() == catalog_id_;
+}
+
+bool Session::is_as_wanted() const {
+  const auto& sessions = context_.catalog.directory().sessions;
+  if (is_retired_) {
+    return std::ranges::none_of(sessions, [this](const auto& entry) { return is_from_this_place(entry.second); });
+  }
+  return is_on_record_ && in_doubt_.empty() && !is_roll_call_due() &&
+         witnesses_of(sessions.at(id_)) == present_holders();
+}
+
+void Session::plan(const Directory& directory, Txn& txn) {
+  for (const auto& [id, session] : directory.sessions) {
+    if (!is_from_this_place(session) || (id == id_ && !is_retired_)) continue;
+    if (txn.deletes.size() < kMostRemovedAtOnce) txn.deletes.push_back({keys::kSessions + id});
+  }
+  if (is_retired_) return;
+  if (!has_begun_) plan_start(directory, txn);
+
+  const Witnesses witnesses = present_holders();
+  const Witnesses before = is_on_record_ ? witnesses_of(directory.sessions.at(id_)) : Witnesses();
+  if (!std::ranges::includes(witnesses, before)) roll_call_at_ = Clock::now() + kRollCallDelay;
+  if (is_roll_call_due()) plan_roll_call(directory, txn);
+  if (is_on_record_ && in_doubt_.empty() && witnesses == before) return;
+  record::Session session;
+  session.set_gateway(context_.node.config().name);
+  session.set_place(place_);
+  session.set_catalog(catalog_id_);
+  session.set_admin_token_hash(admin_token_hash_);
+  session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
+  txn.puts.push_back({keys::kSessions + id_, session.SerializeAsString()});
+  in_doubt_.insert(witnesses);
+  doubt_edition_ = directory.edition;
+}
+
+// Whatever ran under this name elsewhere, or before a restore, may be running still.
+void Session::plan_start(const Directory& directory, Txn& txn) const {
+  const NodeConfig& config = context_.node.config();
+  const auto known = directory.gateway_urls.find(config.name);
+  if (known == directory.gateway_urls.end() || known->second != config.gateway.url) {
+    txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
+  }
+  end_sessions(directory, txn, [&](const record::Session& session) {
+    return session.catalog() != catalog_id_ || (session.gateway() == config.name && session.place() != place_);
+  });
+
+  if (admin_token_hash_.empty() || directory.lost_admin_tokens.contains(admin_token_hash_)) return;
+  std::set<std::string> replaced;
+  for (const auto& [id, session] : directory.sessions) {
+    if (session.gateway() == config.name) replaced.insert(session.admin_token_hash());
+  }
+  for (const std::string& hash : replaced) {
+    if (!hash.empty() && hash != admin_token_hash_) txn.puts.push_back({keys::kLostAdmins + hash, config.name});
+  }
+}
+
+// A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there.
+void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
+  const Witnesses present = present_holders();
+  end_sessions(directory, txn, [&](const record::Session& session) {
+    return !is_from_this_place(session) && !std::ranges::includes(present, witnesses_of(session));
+  });
+}
+
+}  // namespace dlvr

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/access/lost_keys.h"
+
+namespace dlvr {
+
+using Witnesses = std::set<HolderId>;
+
+Witnesses witnesses_of(const record::Session& session);
+
+// This process's record in the catalog. It serves only while it has one, and revocations wait for every session on
+// record. So two gateways with one name cannot answer for each other.
+//
+// The record names its witnesses: the holders that may renew its lease. Others go by that list, whatever they think of
+// those holders themselves.
+//
+// Another's session is taken off the record by a revocation that `ends` it. A gateway that is alive then begins a new
+// one, as soon as it reaches the catalog.
+class Session {
+ public:
+  Session(Context& context, LostKeys& lost_keys);
+
+  const std::string& id() const { return id_; }
+  // Known once it has begun.
+  ClusterId catalog_id() const { return catalog_id_; }
+
+  // Whether it has had a session, and has not been retired since.
+  bool has_begun() const { return has_begun_ && !is_retired_; }
+  bool is_on_record() const { return is_on_record_ && !is_retired_ && !has_lost_catalog(); }
+  // Whether its catalog has been restored or founded again. Only a restart helps.
+  bool has_lost_catalog() const { return has_lost_catalog_ || context_.catalog.was_replaced(); }
+
+  // Each list that the catalog may have for this session: there are several while a change is in doubt.
+  std::vector<Witnesses> possible_witnesses() const;
+  // The holders that are neither draining, nor absent beyond the grace period.
+  Witnesses present_holders() const;
+
+  // From a holder, ahead of the catalog.
+  void learn(const record::Revocation& revocation);
+
+ private:
+  Async<> keep();
+  void follow_directory();
+  void heed(const record::Revocation& revocation);
+  void begin_anew();
+  bool is_roll_call_due() const;
+  bool is_as_wanted() const;
+  void plan(const Directory& directory, Txn& txn);
+  void plan_start(const Directory& directory, Txn& txn) const;
+  void plan_roll_call(const Directory& directory, Txn& txn) const;
+  bool is_from_this_place(const record::Session& session) const;
+
+  Context& context_;
+  LostKeys& lost_keys_;
+  const std::string place_, admin_token_hash_;
+  std::string id_;
+  ClusterId catalog_id_ = 0;
+  bool has_begun_ = false, is_on_record_ = false, is_retired_ = false, has_lost_catalog_ = false;
+  std::set<Witnesses> in_doubt_;  // Sent to the catalog, and planned on `doubt_edition_`.
+  Revision doubt_edition_ = 0;
+  Time roll_call_at_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,173 @@
+"""Revocations hold whatever drains, restores and replaced machines do, and lost keys stay out."""
+
+from __future__ import annotations
+
+import contextlib
+import http.client
+import re
+import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+import node_protocol
+from harness import DLVR, Cluster, Node, StartCluster, http_call, wait_for
+from uploads import Noise, is_saved, status_of
+
+
+def status_for(token: str, gateway: Node) -> int | None:
+    """None if it hangs up."""
+    try:
+        return http_call(gateway.url, "GET", "/v1/user", token=token).status
+    except ConnectionError:
+        return None
+
+
+def token_known_everywhere(cluster: Cluster, user: str) -> str:
+    token = cluster.run("token create", user).stdout.strip()
+    wait_for(lambda: all(status_for(token, node) == 200 for node in cluster.gateways if node.running), "the token")
+    return token
+
+
+def revoke(cluster: Cluster, user: str) -> int:
+    return cluster.call("DELETE", f"/v1/tokens/{user}").status
+
+
+def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
+    cluster.gateways[0].kill()
+    cluster.restore(cluster.dir / "old.db")
+    for node in *members, cluster.gateways[0]:
+        node.restart()
+    wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the restarted gateway")
+
+
+def test_a_drain_does_not_make_a_majority_out_of_half_of_the_holders(start_cluster: StartCluster) -> None:
+    """For all that the first gateway knows, the silent nodes are serving users beyond a partition."""
+    cluster = start_cluster("--set", "repair_grace_s=600", gateways=2)
+    token_known_everywhere(cluster, "ada")
+    for node in cluster.gateways[1], *cluster.holders[3:]:
+        node.pause()
+    assert cluster.call("PUT", f"/v1/holders/{cluster.holders[5].id}/drain").status == 200
+    refusal = cluster.call("DELETE", "/v1/tokens/ada").json()
+    assert refusal.get("reason") == "unsettled"
+    assert cluster.gateways[1].id in refusal["message"]
+
+    cluster.run("retire", "--write-off", cluster.gateways[1].id)
+    assert revoke(cluster, "ada") == 404
+
+
+def test_a_replacement_does_not_answer_for_the_gateway_that_had_its_name(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    old, twin = cluster.gateways[1], cluster.gateways[1].config_file.with_name("twin.toml")
+    config = re.sub(r"(?m)^(\w*listen) = .*", r"\1 = '127.0.0.1:0'", old.config_file.read_text())
+    config = re.sub(r"(?m)^(pid_file|data_dir) = (['\"])(.*)\2", r"\1 = '\3-twin'", config)
+    twin.write_text(re.sub(r"(?m)^url = .*", "url = 'http://twin.invalid'", config))
+    old.keep_first("endpoints")
+    old.restart()
+    token = token_known_everywhere(cluster, "ada")
+    cluster.catalog[0].pause()
+    with subprocess.Popen([DLVR, "gateway", "--config", twin]) as replacement:
+        try:
+            wait_for(lambda: "http://twin.invalid" in cluster.call("GET", "/v1/gateways").json(), "the replacement")
+            assert revoke(cluster, "ada") == 200
+            assert status_for(token, old) in (401, None)
+            cluster.catalog[0].resume()
+            wait_for(lambda: status_for(token, old) == 401, "the old one to be back on record")
+        finally:
+            replacement.kill()
+
+
+@pytest.mark.parametrize("notices", [True, False])
+def test_a_gateway_that_a_restore_has_left_out_serves_no_revoked_token(
+    start_cluster: StartCluster, notices: bool
+) -> None:
+    cluster = start_cluster(gateways=2)
+    added = cluster.gateways[1]
+    token = token_known_everywhere(cluster, "ada")
+    cluster.run("retire", added.id)
+    cluster.back_up(cluster.dir / "old.db")
+    added.keep_first("endpoints")
+    added.restart()
+    wait_for(lambda: status_for(token, added) == 200, "the gateway that the back-up lacks")
+    restart_after_restore(cluster, cluster.catalog if notices else cluster.catalog[1:])
+    assert wait_for(lambda: {revoke(cluster, "ada")} - {503}, "the revocation") <= {200, 404}
+    assert status_for(token, added) in (401, None)
+
+
+def test_later_revocations_do_not_hold_up_an_earlier_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=2)
+    users = [f"user{number}" for number in range(12)]
+    for user in users:
+        token_known_everywhere(cluster, user)
+    cluster.gateways[1].kill()
+    with ThreadPoolExecutor(len(users)) as pool:
+        calls = [pool.submit(revoke, cluster, users.pop())]
+        while users and not wait([calls[0]], timeout=1).done:
+            calls.append(pool.submit(revoke, cluster, users.pop()))
+    assert {call.result() for call in calls} == {200}
+
+
+def test_a_retired_gateway_hangs_up_on_the_admins_open_connection(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    retired, admin = cluster.gateways[1], {"Authorization": f"Bearer {cluster.token}"}
+    with contextlib.closing(http.client.HTTPConnection(retired.url.removeprefix("http://"), timeout=60)) as connection:
+        connection.request("GET", "/v1/user", headers=admin)
+        connection.getresponse().read()
+        cluster.run("retire", retired.id)
+        connection.request("POST", "/v1/tokens", b'{"name": "late", "rights": "admin"}', admin)
+        with pytest.raises(ConnectionError):
+            connection.getresponse()
+    assert cluster.call("GET", "/v1/tokens").json() == []
+
+
+def test_a_restore_lets_no_lost_key_back_in(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
+    stolen = cluster.holders[3]
+    cluster.back_up(cluster.dir / "old.db")
+    assert revoke(cluster, "ada") == 200
+    cluster.run("keys revoke", stolen.id)
+    restart_after_restore(cluster, cluster.catalog)
+    assert [status_for(token, cluster.gateways[0]) for token in (lost, kept)] == [401, 200]
+    with pytest.raises((ConnectionError, ssl.SSLError)):
+        node_protocol.call(cluster.gateways[0], stolen, "Ping")
+
+
+def test_other_holders_shut_a_revoked_one_out_whatever_grants_it_has(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4)
+    other, stolen = cluster.holders[0], cluster.holders[3]
+    assert node_protocol.call(other, stolen, "Ping") == b""
+    cluster.run("keys revoke", stolen.id)
+
+    def is_shut_out() -> bool:
+        try:
+            node_protocol.call(other, stolen, "Ping")
+        except (ConnectionError, ssl.SSLError):
+            return True
+        return False
+
+    wait_for(is_shut_out, "the other holder to hang up", timeout_s=30)
+
+
+def test_a_holder_that_has_never_joined_can_be_revoked(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    assert "h9 has never joined" in cluster.run("keys revoke", "h9").stderr
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert [entry["draining"] for entry in status_of(cluster)["holders"] if entry["name"] == "h9"] == [True]
+    assert cluster.run("drain", "--cancel", "h9", check=False).returncode == 1
+    assert is_saved(Noise(cluster).put(0))
+
+
+def test_an_admin_token_that_one_gateway_has_replaced_is_refused_by_all(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, second = cluster.gateways
+    (cluster.dir / "new-token").write_text("a-new-secret\n")
+    setting = f"admin_token_file = '{cluster.dir / 'new-token'}'"
+    first.config_file.write_text(re.sub(r"(?m)^admin_token_file = .*", setting, first.config_file.read_text()))
+    first.restart()
+    wait_for(lambda: status_for("a-new-secret", first) == 200, "the new token")
+    second.restart()
+    assert wait_for(lambda: status_for(cluster.token, second), "the gateway with the old file") == 401
+    assert status_for("a-new-secret", first) == 200
