@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import base64
 
+import pytest
+
 from harness import Cluster, StartCluster, etcdctl, wait_for
 from member_proxy import proxies_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
@@ -99,7 +101,7 @@ def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: Start
     wait_for(lambda: cluster.call("GET", "/v1/datasets", token=token).status == 401, "the token to end", timeout_s=30)
 
 
-def test_a_gateway_that_outlives_a_restore_stops_writing(start_cluster: StartCluster) -> None:
+def test_a_gateway_that_outlives_a_restore_stops_serving(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     noise, backup = Noise(cluster), cluster.dir / "catalog.db"
     cluster.back_up(backup)
@@ -109,9 +111,11 @@ def test_a_gateway_that_outlives_a_restore_stops_writing(start_cluster: StartClu
         member.restart()
     wait_for(lambda: revision_after(cluster, "get", "none"), "the catalog")
     assert noise.put(0) == 503
-    noise.assert_reads_back()
+    with pytest.raises(ConnectionError):  # It cannot know what is revoked in the restored catalog.
+        noise.get(0)
     cluster.gateways[0].restart()
     wait_for(lambda: is_saved(noise.put(0)), "the restarted gateway")
+    noise.assert_reads_back([0])
 
 
 def test_a_gateway_that_stalls_through_a_restore_stops_writing(start_cluster: StartCluster) -> None:

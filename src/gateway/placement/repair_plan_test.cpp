@@ -42,9 +42,8 @@ class RepairPlanTest : public testing::Test {
 
   void record(BlockId block, const Replicas& replicas) {
     const uint32_t number = block / kPageBlocks;
-    const auto first = block_table().replicas().begin() + number * kPageBlocks;
-    const BlockId size = page_size(block_table().replicas().size(), number);
-    ReplicasPage page{std::vector<Fingerprint>(size, 5), {first, first + size}};
+    const auto before = block_table().replicas().page(number);
+    ReplicasPage page{std::vector<Fingerprint>(before.size(), 5), {before.begin(), before.end()}};
     page.replicas[block % kPageBlocks] = replicas;
     block_table().merge(number, page.encode(), block_table().revision() + 1);
   }

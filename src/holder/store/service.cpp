@@ -88,7 +88,8 @@ class StorageService::Parts {
 
   Async<Parcel<wire::Stored>> put(Incoming<wire::PutBlocks> call) {
     co_await require_right(call, call.message.of(), wire::StorageGrant::PUT);
-    if (call.message.copies().empty() && call.attachment.empty()) co_return stored();  // A loader shows its grant.
+    const bool only_shows_grant = call.message.has_geometry() && call.message.copies().empty();
+    if (only_shows_grant) co_return stored();
     if (queued_put_bytes_ > kMaxQueuedPutBytes)
       throw Fault(FaultKind::over_limit, "busy", "the holder's disk is behind");
     queued_put_bytes_ += call.attachment.size();
