@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from catalog_records import SUMMARIES, lose_catalog, records
-from harness import Cluster, Json, StartCluster, wait_for
+from harness import Cluster, Json, StartCluster, http_call, wait_for
 from record_release import BLOCK, GRID
 from test_upgrade import RELEASES, adopt, regions_are_whole
 from uploads import Noise, is_saved, status_of
@@ -64,8 +65,10 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
     for member in cluster.catalog:
         member.restart()
     wait_for(lambda: "restart every gateway" in cluster.run("recover", check=False).stderr, "the advice")
-    cluster.gateways[0].restart()  # The other one is forgotten.
-    cluster.wait_until_serving()
+    cluster.gateways[0].restart()  # The other one is forgotten, and must serve nobody.
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders), "the holders")
+    health = [partial(http_call, gateway.status_url, "GET", "/healthz") for gateway in cluster.gateways]
+    wait_for(lambda: [ask().status for ask in health] == [200, 503], "only the restarted one to serve")
     wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] >= 3 * (26 + 8), "the status to show it")
     assert "deleted again: reborn" in cluster.run("recover").stdout
     assert datasets_of(cluster) == datasets
