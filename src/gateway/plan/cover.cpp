@@ -62,4 +62,14 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
   return plan;
 }
 
+size_t least_pieces(const Assigner& assigner, const Piece& piece) {
+  if (piece.size() <= 1) return piece.size();
+  const size_t drawers = assigner.candidates(piece, kCoarsest).size();
+  if (drawers == 0 && assigner.is_lost(piece)) return 0;
+  if (drawers >= kCopies || (drawers > 0 && !assigner.is_fragile(piece))) return 1;
+  size_t count = 0;
+  for (const Piece& part : assigner.ranked_view().split(piece)) count += least_pieces(assigner, part);
+  return count;
+}
+
 }  // namespace dlvr

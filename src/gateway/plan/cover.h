@@ -37,4 +37,7 @@ struct PassPlan {
 // Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
 PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms);
 
+// How many pieces any cover at level 3 has at least. That is far quicker to find than a cover.
+size_t least_pieces(const Assigner& assigner, const Piece& piece);
+
 }  // namespace dlvr

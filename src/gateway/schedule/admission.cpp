@@ -16,6 +16,9 @@ constexpr Duration kShortestTrial = 65ms;
 // A floor that has not been tried can take this many times its forecast. See journal/admission.md.
 constexpr int kMostSurprise = 5;
 
+// For a floor that gets no trial, since its own tasks keep the loop busy until a refusal would be late.
+constexpr double kScatteredCaution = 1.5;
+
 }  // namespace
 
 // While the loop lags, even to plan a frame would make the others late. With only a few frames, the lag is not their
@@ -24,6 +27,14 @@ bool Scheduler::survives_lag(Frame& frame, Time now) {
   const bool is_shed = delivery_.is_lagging(fleet_.prices.is_overrun()) && frames_.size() > 4 &&
                        frame.request.limit_ms <= kLongestInteractiveMs;
   return !is_shed || survives(frame, kLongestInteractiveMs * 1ms, {}, now);
+}
+
+// Without regions a floor may have a task for each block. Even to plan it would then make its refusal late.
+bool Scheduler::survives_task_count(Frame& frame, Time now) {
+  const std::optional<Duration> needed = frame.work->time_for_scattered_floor(now);
+  if (!needed) return true;
+  const Time ready = now + from_seconds(kScatteredCaution * to_seconds(*needed));
+  return survives(frame, ready - frame.times.finish, kMostSurprise * *needed, now);
 }
 
 bool Scheduler::admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now) {

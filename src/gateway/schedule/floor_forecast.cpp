@@ -13,6 +13,16 @@ Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority prio
                 backlog[kGatewayLink] + more[kGatewayLink], backlog[kGatewayLoop] + more[kGatewayLoop]}));
 }
 
+std::optional<Duration> FrameWork::time_for_scattered_floor(Time now) {
+  constexpr size_t kManyTasks = 4000;
+  if (ranked_view_->whole().size() < kManyTasks) return std::nullopt;
+  const Assigner& assigner = dispatcher_.assigner();
+  const double tasks = least_pieces(assigner, ranked_view_->whole());
+  if (tasks < kManyTasks) return std::nullopt;
+  const double effort = tasks * kEffortPerTask + assigner.effort(assigner.estimate(ranked_view_->whole(), {}));
+  return with_margin(effort / fleet_.capacity(), {0, 0, 0, tasks * fleet_.loop.task_s()}, Priority::urgent, now);
+}
+
 Duration FrameWork::time_needed(const PassPlan& floor, double caution, Time now) const {
   if (floor.assignments.empty()) return {};
   Seconds demand = floor.demand;

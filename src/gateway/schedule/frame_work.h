@@ -26,6 +26,8 @@ class FrameWork {
 
   const Wishes& wishes() const { return wishes_; }
 
+  // What a floor of thousands of tasks needs at least, found without planning it. Nothing for any other.
+  std::optional<Duration> time_for_scattered_floor(Time now);
   // Books and sends nothing, so that the frame can still be refused.
   PassPlan plan_floor(Time now) const;
   // What that floor needs at this load, if the forecast of its own work is taken so many times over.

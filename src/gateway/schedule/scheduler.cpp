@@ -96,6 +96,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   fleet_.prices.note_arrival(backlog);
   frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
                                             wishes_of(*frame), seed_ + (id << 16));
+  if (!survives_task_count(*frame, now)) return;
   PassPlan floor = frame->work->plan_floor(now);
   Seconds demand = floor.demand;
   demand[kGatewayLink] = std::max(demand[kGatewayLink], delivery_.expected_png_bytes(id) / fleet_.link.bytes_per_s());

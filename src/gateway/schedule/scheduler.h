@@ -123,6 +123,7 @@ class Scheduler {
 
   // In admission.cpp. Each tells whether the frame is still there.
   bool survives_lag(Frame& frame, Time now);
+  bool survives_task_count(Frame& frame, Time now);
   bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
   bool survives_verdict(Frame& frame, Time now);
   bool survives(Frame& frame, Duration lacking, Duration needed, Time now);

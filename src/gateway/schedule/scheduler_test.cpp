@@ -102,6 +102,26 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
 }
 
+TEST_F(Endings, AFloorOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
+  const Geometry geometry{{512, 512, 512}, 16};
+  std::vector<Replicas> replicas;
+  replicas.reserve(geometry.block_count());
+  for (BlockId id = 0; id < geometry.block_count(); ++id)
+    replicas.push_back(std::array{Replicas{0, 1, 2}, Replicas{3, 4, 5}, Replicas{6, 7, 8}}[id % 3]);
+  timestep = {
+      std::make_shared<const TimestepFacts>(TimestepKey{1, 0}, geometry, std::vector<Fingerprint>(replicas.size()),
+                                            std::vector<Summary>(replicas.size())),
+      std::make_shared<const std::vector<Replicas>>(replicas)};
+  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 20'000));
+  add_test_holders(scheduler.fleet(), 1e9);
+  // The loop alone needs about the whole limit for them.
+  request(std::nullopt, static_cast<int>(20'000 * 1000 * scheduler.fleet().loop.task_s()));
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_THAT(sent, IsEmpty());
+  request(std::nullopt, delivered[0].retry_limit_ms);
+  EXPECT_EQ(scheduler.frame_count(), 1);
+}
+
 TEST_F(Endings, ALimitThatIsTooShortEvenForTheWayOutIsStillToldWhatTheFloorNeeds) {
   add_test_holders(scheduler.fleet(), 1e5);
   send_time = 250ms;

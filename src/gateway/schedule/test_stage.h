@@ -112,7 +112,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     return box.contains(IndexBox::of(at)) ? (*task.task.levels)[box.offset(at)] : kMissing;
   }
 
-  const ReadyTimestep timestep = test_timestep();
+  ReadyTimestep timestep = test_timestep();
   std::shared_ptr<const RankedView> ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep));
   Scheduler scheduler{*this, {.tuning = {.preview = 1e15}}, 1};
   const StreamId stream = scheduler.open("", *this, kTestStart);
