@@ -14,4 +14,6 @@ after the next power cut: two good members panicked, and 64 of 64 saved blocks c
 
 **Test.** `test_catalog.py::test_members_that_missed_a_restore_join_the_restored_catalog`, and `start_rule_test.cpp`.
 
+**What went wrong.** At first a running member of unknown catalog was taken for one's own. In 1 of 44 random restores and power cuts, an old member started just then, and was stuck. Running members are now asked.
+
 **Not built.** A token that the operator passes to each `restore` would change the documented steps. The time of the restore differs between members as much as between restores.

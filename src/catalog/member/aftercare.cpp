@@ -1,12 +1,15 @@
 #include "catalog/member/aftercare.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
+#include "catalog/member/wal.h"
 #include "catalog/records/checksum.h"
 #include "catalog/records/etcd_json.h"
 #include "catalog/records/keys.h"
@@ -27,13 +30,21 @@ void ask_for_recovery(const NodeConfig& config, const std::string& address) {
 }  // namespace
 
 void care_for_started_member(const NodeConfig& config) {
+  const pid_t etcd = getppid();
+  const uint64_t own_cluster = cluster_in(etcd_dir(config));
   std::vector<std::string> addresses = config.catalog.endpoints;
   std::ranges::iter_swap(addresses.begin(), std::ranges::find(addresses, own_member(config).client_address));
   for (size_t turn = 0;; ++turn) {
     std::this_thread::sleep_for(kPause);
     const std::string& address = addresses[turn % addresses.size()];
     try {
-      if (!wait_for(has_quorum(config, address))) continue;
+      const std::optional<uint64_t> cluster = wait_for(cluster_with_quorum(config, address));
+      if (!cluster) continue;
+      if (own_cluster != 0 && *cluster != own_cluster) {
+        fmt::print(stderr, "the others have another catalog, so this member stops, and joins it at its next start\n");
+        kill(etcd, SIGKILL);
+        return;
+      }
       if (std::filesystem::exists(unsure_mark(config))) ask_for_recovery(config, address);
       std::filesystem::remove(unsure_mark(config));
       if (promote_if_learner(config, address)) return;

@@ -26,11 +26,13 @@ CommandLine tls_flags(const CredentialFiles& files, const std::string& prefix) {
 
 // Without a body, it is a GET.
 Async<std::string> ask(const NodeConfig& config, std::string address, std::string path,
-                       std::shared_ptr<const std::string> body) {
+                       std::shared_ptr<const std::string> body, std::string* cluster = nullptr) {
   const auto loop = co_await asio::this_coro::executor;
   Link link(static_cast<asio::io_context&>(loop.context()), {});
   MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link);
-  co_return co_await member.post(path, body, Clock::now() + kMemberPatience);
+  std::string answer = co_await member.post(path, body, Clock::now() + kMemberPatience);
+  if (cluster != nullptr) *cluster = member.cluster_header();
+  co_return answer;
 }
 
 }  // namespace
@@ -128,17 +130,20 @@ Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {
   }
 }
 
-Async<bool> denies_its_vote(const NodeConfig& config, EtcdMember member) {
+Async<std::optional<SelfReport>> ask_self_report(const NodeConfig& config, EtcdMember member) {
+  std::string answer, cluster;
   try {
-    const std::string answer = co_await ask(config, member.peer_address, "/members", nullptr);
-    const nlohmann::json seats = nlohmann::json::parse(answer, nullptr, false);
-    const auto is_its_vote = [&](const nlohmann::json& seat) {
-      return seat.at("peerURLs").at(0) == member.peer_url() && !seat.value("isLearner", false);
-    };
-    co_return !seats.is_discarded() && std::none_of(seats.begin(), seats.end(), is_its_vote);
+    answer = co_await ask(config, member.peer_address, "/members", nullptr, &cluster);
   } catch (const Fault&) {
-    co_return false;
+    co_return std::nullopt;
   }
+  const nlohmann::json seats = nlohmann::json::parse(answer, nullptr, false);
+  const auto is_its_vote = [&](const nlohmann::json& seat) {
+    return seat.at("peerURLs").at(0) == member.peer_url() && !seat.value("isLearner", false);
+  };
+  if (seats.is_discarded()) co_return std::nullopt;
+  co_return SelfReport{std::strtoull(cluster.c_str(), nullptr, 16),
+                       std::any_of(seats.begin(), seats.end(), is_its_vote)};
 }
 
 Async<bool> is_listening(std::string address) {

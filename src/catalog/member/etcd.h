@@ -50,8 +50,12 @@ Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
 // Whether etcd has read its files, after which it answers on its peer port.
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address);
 
-// Whether the member's etcd answers that it has no vote. It does so for a moment, too, while it replays its log.
-Async<bool> denies_its_vote(const NodeConfig& config, EtcdMember member);
+// What a running etcd says of itself on its peer port, with or without a quorum.
+struct SelfReport {
+  uint64_t cluster = 0;
+  bool votes = false;  // Also false for a moment while it replays its log.
+};
+Async<std::optional<SelfReport>> ask_self_report(const NodeConfig& config, EtcdMember member);
 
 // etcd serves clients only once it has had a quorum, but its ports are open from the start.
 Async<bool> is_listening(std::string address);

@@ -50,7 +50,10 @@ bool head_start_is_over(const MemberDisk& disk, const std::vector<MemberState>& 
 }  // namespace
 
 bool could_make_majority(const MemberDisk& disk, const std::vector<MemberState>& others) {
-  const auto counts = [&](const MemberState& other) { return other.disk && !is_foreign(other, disk); };
+  const auto counts = [&](const MemberState& other) {
+    if (!other.disk || is_foreign(other, disk)) return false;
+    return other.disk->kind != MemberDisk::running || other.told.cluster != 0 || disk.cluster == 0;
+  };
   return std::cmp_greater_equal(1 + std::ranges::count_if(others, counts), majority_of(others.size() + 1));
 }
 

@@ -72,7 +72,7 @@ constexpr Duration kLongestHeadStart = std::chrono::minutes(2);
 // A member that runs as a learner takes none of the majority's places, once it has said so for this long.
 constexpr Duration kLongestReplay = std::chrono::seconds(5);
 
-// Whether enough members answer that could be of this disk's catalog.
+// Whether enough members answer that could be of this disk's catalog. One that runs counts once it has named its own.
 bool could_make_majority(const MemberDisk& disk, const std::vector<MemberState>& others);
 
 // While the others have no quorum. `waited` is for how long they could have made a majority.

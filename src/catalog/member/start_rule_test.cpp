@@ -86,6 +86,14 @@ TEST(StartRule, LogsOfAnotherCatalogDoNotCount) {
   EXPECT_EQ(next_start_step("0", restored, others, {}), StartStep::start);
 }
 
+TEST(StartRule, ARunningMemberCountsOnceItHasNamedItsCatalog) {
+  const MemberDisk disk{MemberDisk::intact, {9, 900}, "", 1};
+  std::vector<MemberState> others(4, {.disk = MemberDisk{MemberDisk::running}});
+  EXPECT_EQ(next_start_step("0", disk, others, 1000h), StartStep::wait);
+  others[0].told.cluster = others[1].told.cluster = 1;
+  EXPECT_EQ(next_start_step("0", disk, others, 1000h), StartStep::start);
+}
+
 TEST(StartRule, ALearnerTakesNoneOfTheMajoritysPlaces) {
   const MemberDisk copy{MemberDisk::copy, {2, 10}};
   std::vector<MemberState> others(3, {.name = "9", .disk = MemberDisk{MemberDisk::running}});

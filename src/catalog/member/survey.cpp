@@ -18,7 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPause = 50ms;
-constexpr Duration kVotePause = 500ms;
+constexpr Duration kSelfReportPause = 500ms;
 constexpr Duration kReportEvery = 10s;
 
 std::string describe(const std::optional<MemberDisk>& disk) {
@@ -56,7 +56,7 @@ class Survey {
       is_unopened_.push_back(true);
       denies_vote_.push_back(false);
       spawn(endpoint.loop(), keep_asking(member, others_.size() - 1));
-      spawn(endpoint.loop(), keep_asking_for_vote(member, others_.size() - 1));
+      spawn(endpoint.loop(), keep_asking_etcd(member, others_.size() - 1));
     }
   }
 
@@ -163,12 +163,16 @@ class Survey {
     }
   }
 
-  Async<> keep_asking_for_vote(EtcdMember member, size_t index) {
-    for (;; co_await sleep_for(kVotePause)) {
-      bool denies = false;
-      const std::optional<MemberDisk>& disk = others_[index].disk;
-      if (disk && disk->kind == MemberDisk::running) denies = co_await denies_its_vote(config_, member);
-      denies_vote_[index] = denies;
+  Async<> keep_asking_etcd(EtcdMember member, size_t index) {
+    MemberState& other = others_[index];
+    for (;; co_await sleep_for(kPause)) {
+      std::optional<SelfReport> report;
+      if (other.disk && other.disk->kind == MemberDisk::running) report = co_await ask_self_report(config_, member);
+      denies_vote_[index] = report && !report->votes;
+      if (!report) continue;
+      other.told.kind = MemberDisk::running;
+      other.told.cluster = report->cluster;
+      co_await sleep_for(kSelfReportPause);
     }
   }
 

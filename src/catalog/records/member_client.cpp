@@ -76,6 +76,7 @@ struct MemberClient::State {
   std::weak_ptr<Channel> streaming;
   Time stream_heard;
   int64_t certificate_expiry = 0;
+  std::string cluster_header;
 };
 
 MemberClient::MemberClient(const std::string& address, const CredentialFiles& files, Link& link)
@@ -89,6 +90,8 @@ MemberClient::MemberClient(const std::string& address, const CredentialFiles& fi
 }
 
 MemberClient::~MemberClient() = default;
+
+const std::string& MemberClient::cluster_header() const { return state_->cluster_header; }
 
 int64_t MemberClient::certificate_expiry() const { return state_->certificate_expiry; }
 
@@ -113,6 +116,7 @@ Async<std::string> MemberClient::post(std::string path, std::shared_ptr<const st
       co_await http::async_read_some(channel->tls, channel->buffer, parser, use_awaitable);
     }
     if (parser.keep_alive() && idle.size() < kMaxIdleConnections) idle.push_back(std::move(channel));
+    state_->cluster_header = parser.get()["X-Etcd-Cluster-ID"];
     if (parser.get().result() != http::status::ok) throw state_->fault(parser.get().body());
     co_return std::move(parser.get().body());
   } catch (const boost::system::system_error& error) {

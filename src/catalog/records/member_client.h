@@ -33,6 +33,9 @@ class MemberClient {
   // When bytes of a line that is not yet whole last came.
   Time stream_heard() const;
 
+  // The catalog's id in hexadecimal, if the last answer named it, as those on a peer port do.
+  const std::string& cluster_header() const;
+
  private:
   struct State;
   std::unique_ptr<State> state_;

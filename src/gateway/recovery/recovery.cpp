@@ -14,6 +14,7 @@ namespace {
 // Holders that a catalog has forgotten join it within this time (holder/store/joiner.h). One that is late loses
 // nothing, but repair would copy its blocks needlessly.
 constexpr Duration kJoinsEndAfter = std::chrono::seconds(4);
+constexpr Duration kUnsureTurn = std::chrono::seconds(1), kPauseAfterFailure = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -22,31 +23,61 @@ Recovery::Recovery(Context& context, Revocations& revocations) : context_(contex
     const size_t holders = context_.catalog.directory().holders.size();
     if (std::exchange(holders_, holders) != holders) holders_changed_ = Clock::now();
   });
+  spawn(context.node.loop(), run_when_unsure());
 }
 
 void Recovery::start(Permit permit) {
   if (report_.state == "running") return;
   report_ = {.id = fmt::format("{:016x}", random_id()), .state = "running"};
-  spawn(context_.node.loop(), run(std::move(permit)));
+  spawn(context_.node.loop(), run(std::move(permit), report_));
 }
 
-Async<> Recovery::run(Permit permit) {
+Async<> Recovery::run_when_unsure() {
+  for (Revision looked_at = 0;;) {
+    co_await sleep_for(kUnsureTurn);
+    const Revision now = context_.catalog.replica().revision();
+    if (!context_.directs() || now == looked_at) continue;
+    try {
+      co_await run_if_unsure();
+      looked_at = now;
+      continue;
+    } catch (const Fault& fault) {
+      spdlog::debug("comparing the catalog with the holders: {}", fault.what());
+    }
+    co_await sleep_for(kPauseAfterFailure);
+  }
+}
+
+Async<> Recovery::run_if_unsure() {
+  const std::vector<KeyRange> wanted = {{keys::kUnsure}};
+  const Snapshot snapshot = co_await context_.catalog.etcd().read(wanted);
+  if (snapshot.ranges.at(0).empty()) co_return;
+  spdlog::warn("the catalog has started without some of its members, so it is compared with the holders");
+  RecoveryReport report;
+  co_await run(Permit::of_cluster(), report);
+  if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
+  for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
+  Txn done{.unchanged = {{keys::kUnsure, snapshot.ranges[0][0].revision}}, .deletes = {{keys::kUnsure}}};
+  co_await context_.catalog.commit(std::move(done));
+}
+
+Async<> Recovery::run(Permit permit, RecoveryReport& report) {
   const std::function ask_for_audits = [](const Directory& /*directory*/, Txn& txn) {
     txn.puts.push_back({keys::kRecovered});
   };
   try {
-    co_await recover(permit);
+    co_await recover(permit, report);
   } catch (const Fault& fault) {
-    report_.failure = fault.what();
+    report.failure = fault.what();
   }
   try {
-    if (report_.timesteps > 0 || report_.failure.empty()) co_await context_.catalog.edit(ask_for_audits);
+    if (report.timesteps > 0 || report.failure.empty()) co_await context_.catalog.edit(ask_for_audits);
   } catch (const Fault& fault) {
-    report_.failure = fault.what();
+    report.failure = fault.what();
   }
-  report_.state = report_.failure.empty() ? "done" : "failed";
-  spdlog::info("recovery has recorded {} datasets and {} blocks. {}", report_.datasets.size(), report_.blocks,
-               report_.failure);
+  report.state = report.failure.empty() ? "done" : "failed";
+  spdlog::info("recovery has recorded {} datasets and {} blocks. {}", report.datasets.size(), report.blocks,
+               report.failure);
 }
 
 Async<> Recovery::await_holders() {
@@ -55,15 +86,15 @@ Async<> Recovery::await_holders() {
   }
 }
 
-Async<> Recovery::recover(const Permit& permit) {
+Async<> Recovery::recover(const Permit& permit, RecoveryReport& report) {
   co_await context_.catalog.catch_up();
   co_await await_holders();
   co_await record_forgotten_holders(context_, permit);
-  HolderSurvey survey = co_await survey_holders(context_, report_);
-  if (report_.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
-  require_few_absent(context_, report_);
-  co_await recover_datasets(context_, revocations_, permit, survey, report_);
-  co_await recover_blocks(context_, permit, survey, report_);
+  HolderSurvey survey = co_await survey_holders(context_, report);
+  if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
+  require_few_absent(context_, report);
+  co_await recover_datasets(context_, revocations_, permit, survey, report);
+  co_await recover_blocks(context_, permit, survey, report);
 }
 
 }  // namespace dlvr

@@ -8,6 +8,7 @@ namespace dlvr {
 
 // Puts back on record whatever the holders have and the catalog lacks: see docs/storage.md. A run keeps no state
 // outside the catalog, so another, on any gateway, carries on where it ended. It is safe beside uploads and repair.
+// The director runs one by itself after the catalog has started without a member that may have had a newer log.
 class Recovery {
  public:
   Recovery(Context& context, Revocations& revocations);
@@ -17,9 +18,11 @@ class Recovery {
   const RecoveryReport& report() const { return report_; }
 
  private:
-  Async<> run(Permit permit);
+  Async<> run_when_unsure();
+  Async<> run_if_unsure();
+  Async<> run(Permit permit, RecoveryReport& report);
   Async<> await_holders();
-  Async<> recover(const Permit& permit);
+  Async<> recover(const Permit& permit, RecoveryReport& report);
 
   Context& context_;
   Revocations& revocations_;

@@ -1,0 +1,21 @@
+# Two old disk images outvote a write whose last member is away for 10 s
+
+**Found by** the developer of the catalog's start rule, a model, by reasoning.
+
+**How it showed.** Two members miss a write, two more come back as whole images from before it, and all stop. The four start after 10 s, and a saved block gives a 404 until an operator thinks of `dlvr recover`.
+
+**Cause.** The four say exactly what they would if the fifth were lost and nothing were wrong. [No rule among the members](../catalog-members.md#why-no-rule-that-only-asks-the-others-can-work) can be safe here and also start after a power cut with one machine dead.
+
+**Fix.** The holders are the witnesses. A member that starts on a timer marks its disk, and puts a key once there is a quorum. The director then runs a recovery, until one succeeds, and removes the key.
+
+**Cost.** Each such start costs a recovery, in which an upload that was cut short may become saved. The director reads one more key a second while the catalog changes.
+
+**Test.** `test_outvoted_writes.py`.
+
+**Still open.** A new token or a drain is lost, since no holder knows of it; `test_a_new_token_is_kept` is expected to fail. Until the recovery has ended, the outvoted blocks count as unsaved, so other bytes would be accepted for them.
+
+| not built | why |
+|---|---|
+| Wait for all five | One dead machine and a power cut would stop every gateway that restarts, which the promise of two lost nodes forbids. |
+| Start only if three logs end at the same time | Two members that were down for a day look just like the images. And an image that is taken just before the others stop passes. |
+| Refuse uploads until the recovery has ended | It cannot end while holders in three groups are away, though uploads could go on. |

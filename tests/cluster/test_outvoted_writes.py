@@ -1,0 +1,44 @@
+"""Two members miss some writes, two come back as old images, and the fifth is away when the catalog starts."""
+
+from __future__ import annotations
+
+import pytest
+
+from harness import StartCluster, dlvr, wait_for
+from uploads import Noise
+
+
+@pytest.fixture(scope="module")
+def outvoted(start_module_cluster: StartCluster) -> tuple[Noise, str]:
+    cluster = start_module_cluster(holders=3)
+    images, laggards = cluster.catalog[1:3], cluster.catalog[3:]
+    Noise(cluster, side=1, name="deleted").put_all()
+    for member in images:
+        member.snapshot()
+    for member in laggards:
+        member.kill()
+    wait_for(lambda: cluster.call("DELETE", "/v1/datasets/deleted").status in (200, 404), "the deletion")
+    noise = Noise(cluster, side=2).put_all()
+    token = cluster.run("token create", "ada").stdout.strip()
+    for node in cluster.gateways + cluster.catalog:
+        node.kill()
+    for member in images:
+        member.roll_back()
+        dlvr("catalog", "--config", member.config_file, "--trust-disk")
+    for node in images + laggards + cluster.gateways:
+        node.restart()
+    cluster.wait_until_serving()
+    return noise, token
+
+
+def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[Noise, str]) -> None:
+    noise, _ = outvoted
+    wait_for(lambda: all(noise.get(block).status == 200 for block in noise.blocks), "the blocks")
+    noise.wait_until_whole()
+    assert [dataset["name"] for dataset in noise.cluster.call("GET", "/v1/datasets").json()] == ["noise"]
+
+
+@pytest.mark.xfail(strict=True, reason="only the catalog knows a new token")
+def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
+    noise, token = outvoted
+    assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
