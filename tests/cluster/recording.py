@@ -69,6 +69,7 @@ class User:
         self.gateway = gateway
         self.exchanges: list[Exchange] = []
         self.messages: list[Message] = []
+        self.hung_up_at: float | None = None
         self._filed = 0
         url = gateway.url.replace("http", "ws") + "/v1/stream"
         self._socket = websocket.create_connection(url, subprotocols=["dlvr", token], skip_utf8_validation=True)
@@ -78,6 +79,7 @@ class User:
         with contextlib.suppress(OSError, websocket.WebSocketException):
             while body := self._socket.recv():
                 self.messages.append(Message(time.time(), body))
+        self.hung_up_at = time.time()
 
     def send(self, request: Json) -> Exchange:
         frame = websocket.ABNF.create_frame(json.dumps({**request, "seq": len(self.exchanges)}), 1).format()

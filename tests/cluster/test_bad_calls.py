@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import resource
 import socket
 import subprocess
 from urllib.parse import urlsplit
@@ -48,6 +49,16 @@ def test_a_bad_websocket_handshake_is_refused_in_json(cluster: Cluster, fields: 
     upgrade = "GET /v1/stream HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
     sent = f"{upgrade}Authorization: Bearer {cluster.token}\r\n{fields}\r\n\r\n"
     assert outcome(cluster.gateways[0].url, sent.encode()) == (400, "bad_handshake")
+
+
+def test_idle_connections_without_a_token_keep_no_user_out(cluster: Cluster) -> None:
+    """Behind a proxy, all come from one address."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    address = urlsplit(cluster.gateways[0].url)
+    with contextlib.ExitStack() as stack:
+        for _ in range(1024):
+            stack.enter_context(socket.create_connection((address.hostname, address.port or 80), timeout=60))
+        assert cluster.call("GET", "/v1/user").status == 200
 
 
 def test_malformed_messages_do_not_wait_for_a_stalled_log(start_cluster: StartCluster) -> None:

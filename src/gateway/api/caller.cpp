@@ -63,10 +63,15 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
       watchdog_(api.node.loop()),
       gateway_share_(api.connections),
       descriptor_(socket().native_handle()) {
+  const auto give_way = [this] {
+    close();
+    gateway_share_ = {};
+  };
+  stranger_ = api.strangers.admit(socket().remote_endpoint().address().to_string(), api.connections > kMaxConnections,
+                                  give_way);
   if (api.connections > kMaxConnections + kMaxRefusedConnections) {
     throw boost::system::system_error(asio::error::no_descriptors);
   }
-  user_share_ = api.quotas.open_stranger(socket().remote_endpoint().address().to_string());
   socket().set_option(asio::ip::tcp::no_delay(true));
   prefer_bbr(socket());
   setsockopt(socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentKernelBytes, sizeof(int));
@@ -94,6 +99,7 @@ void Caller::belongs_to(const std::string& user) {
   if (user_ == user) return;
   user_share_ = api_.quotas.open_connection(user);
   user_ = user;
+  stranger_ = nullptr;
 }
 
 // The round trip is the least so far, since a narrow link's queue lengthens the others.

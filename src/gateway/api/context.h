@@ -6,6 +6,7 @@
 #include "gateway/api/quotas.h"
 #include "gateway/api/resolver.h"
 #include "gateway/api/send_meter.h"
+#include "gateway/api/strangers.h"
 #include "gateway/schedule/frames.h"
 
 namespace dlvr {
@@ -19,6 +20,7 @@ struct ApiContext {
   Resolver resolver;
   BlockTraffic blocks;
   Quotas quotas;
+  Strangers strangers;
   SharedSendMeter sends;
   size_t connections = 0, streams = 0;
 };

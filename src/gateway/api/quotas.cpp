@@ -30,17 +30,6 @@ Tally Quotas::open_stream(const std::string& user) {
   return take_one(user, by_user_[user].streams, kMaxUserStreams, "streams");
 }
 
-Tally Quotas::open_stranger(const std::string& address) {
-  if (strangers_.size() > 2 * size_t{kMaxConnections}) {
-    std::erase_if(strangers_, [](const auto& entry) { return entry.second == 0; });
-  }
-  size_t& open = strangers_[address];
-  if (open >= kMaxStrangers) {
-    throw Fault(FaultKind::over_limit, "too_many_connections", address + " has too many connections without a token");
-  }
-  return Tally(open);
-}
-
 void Quotas::count_frame(const std::string& user, Time now) {
   if (user.empty()) return;
   Time& paid_until = by_user_[user].frames_paid_until;

@@ -36,7 +36,6 @@ class Quotas {
  public:
   [[nodiscard]] Tally open_connection(const std::string& user);
   [[nodiscard]] Tally open_stream(const std::string& user);
-  [[nodiscard]] Tally open_stranger(const std::string& address);  // A connection that has shown no token yet.
   void count_frame(const std::string& user, Time now);
 
   // These two bound what a user costs the gateway's loop. They never throw.
@@ -54,7 +53,6 @@ class Quotas {
   };
 
   std::map<std::string, Use> by_user_;
-  std::map<std::string, size_t> strangers_;  // By address.
 };
 
 }  // namespace dlvr

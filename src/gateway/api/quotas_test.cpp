@@ -49,13 +49,5 @@ TEST(Quotas, AClosedStreamMakesRoom) {
   EXPECT_NO_THROW((void)quotas.open_stream("ada"));
 }
 
-TEST(Quotas, OneAddressCannotFillAGatewayWithoutAToken) {
-  Quotas quotas;
-  std::vector<Tally> idle(kMaxStrangers);
-  for (Tally& connection : idle) connection = quotas.open_stranger("one");
-  for (int n = 0; n < 3 * kMaxConnections; ++n) EXPECT_NO_THROW((void)quotas.open_stranger(std::to_string(n)));
-  EXPECT_THROW((void)quotas.open_stranger("one"), Fault);
-}
-
 }  // namespace
 }  // namespace dlvr
