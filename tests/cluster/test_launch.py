@@ -60,6 +60,12 @@ def test_down_leaves_nothing_and_up_brings_the_same_cluster_back(start_cluster: 
     assert cluster.call("GET", "/v1/datasets/kept").status == 200
 
 
+def test_a_new_holder_goes_to_a_group_that_had_no_node(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=5, groups=6)
+    cluster.up("--holders", 6)
+    assert cluster.holders[5].group == "g5"
+
+
 def test_a_running_cluster_gains_holders_that_take_copies(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "orphan_age_s=77", holders=3)
     block, voxels = "/v1/datasets/kept/timesteps/0/blocks/0", bytes(range(64)) * 256

@@ -25,6 +25,8 @@ class ClusterFolder {
   Path log(const std::string& node) const { return root_ / "logs" / (node + ".log"); }
   Path run() const { return root_ / "run"; }
   Path pid_file(const std::string& node) const { return run() / (node + ".pid"); }
+  // How many groups it has, since some may have no node yet. Folders of 0.2.0 lack it.
+  Path group_count() const { return configs() / "groups"; }
   // Exists once the cluster has served.
   Path founded_mark() const { return configs() / "founded"; }
 

@@ -141,6 +141,10 @@ void add_holder(const ClusterFolder& folder, std::vector<NodeConfig>& nodes, int
   nodes.push_back(std::move(node));
 }
 
+int planned_groups(const ClusterFolder& folder) {
+  return fs::exists(folder.group_count()) ? std::atoi(read_text(folder.group_count()).c_str()) : 0;
+}
+
 std::vector<NodeConfig> load_nodes(const ClusterFolder& folder, const UpOptions& options, PortPicker& ports) {
   std::vector<NodeConfig> nodes;
   std::set<std::string> groups;
@@ -160,7 +164,8 @@ std::vector<NodeConfig> load_nodes(const ClusterFolder& folder, const UpOptions&
   const int most_in_use = std::max<int64_t>({kCatalogMembers, count(Role::holder), count(Role::gateway)});
   if (options.groups) require_same("--groups", std::min(*options.groups, most_in_use), std::ssize(groups));
   while (count(Role::holder) < options.holders.value_or(0)) {
-    add_holder(folder, nodes, options.groups.value_or(std::ssize(groups)), ports);
+    add_holder(folder, nodes, options.groups.value_or(std::max<int>(planned_groups(folder), std::ssize(groups))),
+               ports);
   }
   return nodes;
 }
@@ -204,6 +209,7 @@ std::vector<NodeConfig> prepare_nodes(const ClusterFolder& folder, const UpOptio
   }
   issue_keys(folder, nodes, is_new);
   for (const NodeConfig& node : nodes) node.save(folder.config(node.name));
+  if (is_new) write_private_text(folder.group_count(), std::to_string(options.groups.value_or(kDefaultGroups)));
   return nodes;
 }
 
