@@ -127,7 +127,7 @@ paths:
   /v1/datasets/{name}/timesteps:
     post:
       summary: Add timesteps at a dataset's end, unless it has them (write rights)
-      parameters: [{$ref: "#/components/parameters/name"}]
+      parameters: [{$ref: "#/components/parameters/name"}, {$ref: "#/components/parameters/dataset_id"}]
       requestBody:
         required: true
         content:
@@ -155,7 +155,7 @@ paths:
         - {name: check_copies, in: query, description: Also ask the holders., schema: {type: string}}
       responses:
         "200":
-          description: Their ids, rising. `lacking_copies` has those that fewer than three holders confirm.
+          description: Their ids, rising. `lacking_copies` has those that fewer than three holders read back in time.
           content:
             application/json:
               schema:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from catalog_records import lose_catalog
 from harness import Answer, Cluster, Node, StartCluster, wait_for
@@ -51,6 +52,20 @@ def ready_times(cluster: Cluster) -> list[float]:
     for timestep in dataset["ready"]:
         assert (read_back(cluster, "run", timestep) == dataset["times"][timestep]).all()
     return [dataset["times"][timestep] for timestep in dataset["ready"]]
+
+
+def test_an_append_never_takes_the_number_of_a_forgotten_timestep(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    append_and_save(cluster, 10)
+    restore(cluster, holders=[])
+    assert append(cluster, 20).json().get("reason") == "too_few_holders"
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: append(cluster, 20).json()["reason"] == "not_recovered", "the holders' word")
+    cluster.run("recover")
+    append_and_save(cluster, 20)
+    assert ready_times(cluster) == [10, 20]
 
 
 def test_blocks_never_come_back_under_another_time(start_cluster: StartCluster) -> None:
@@ -110,6 +125,16 @@ def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluste
 
     only_these_run(cluster, aware)
     volume.put_all().assert_reads_back()
+
+
+@pytest.mark.xfail(strict=True, reason="until a recovery, a block that the catalog has forgotten counts as unsaved")
+def test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    saved = Noise(cluster, side=1, seed=1)
+    cluster.back_up(cluster.dir / "old.db")
+    saved.put_all()
+    restore(cluster, cluster.holders)
+    assert Noise(cluster, side=1, seed=2).put(0) == 409
 
 
 def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:

@@ -7,7 +7,9 @@ import contextlib
 import http.server
 import socket
 import threading
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 from harness import Cluster, StartCluster, dlvr
@@ -109,6 +111,18 @@ def test_a_plain_deletion_that_was_given_up_on_is_dropped(cluster: Cluster) -> N
             line.recv(1000)
     cluster.wait_until_serving()
     noise.assert_reads_back()
+
+
+def test_a_late_copy_of_an_append_spares_a_new_dataset(cluster: Cluster, tmp_path: Path) -> None:
+    series = {"shape": [16, 16, 16], "block": 16, "timesteps": 1, "times": [0]}
+    assert cluster.call("PUT", "/v1/datasets/series", series).status < 300
+    np.save(tmp_path / "t.npy", np.ones((16, 16, 16), np.float32))
+    append = "ingest", "--dataset", "series", "--wait", "0", "--append", "--time", "5", str(tmp_path / "t.npy")
+    calls = [call for call in run_and_record(cluster, *append) if "/timesteps" in call[1] and call[0] == "POST"]
+    assert calls and cluster.call("DELETE", "/v1/datasets/series").status == 200
+    assert cluster.call("PUT", "/v1/datasets/series", series).status < 300
+    replay(cluster, calls)
+    assert cluster.call("GET", "/v1/datasets/series").json()["times"] == [0]
 
 
 def test_a_deletion_that_was_refused_does_not_happen_later(start_cluster: StartCluster) -> None:

@@ -6,12 +6,25 @@
 #include "gateway/access/datasets.h"
 
 namespace dlvr {
+namespace {
+
+// Only the holders can tell a restored catalog that a timestep's number has been given out.
+Async<> trade_notes(Context& context) {
+  const bool is_spread = co_await context.notes.spread();
+  if (!is_spread) throw too_few_holders();
+}
+
+}  // namespace
 
 Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, Appendix appendix,
                                                         Permit permit) {
   co_await context.catalog.catch_up();
   const DatasetId id = context.known_dataset(name, 0)->id;
-  co_await context.notes.spread();
+  if (permit.terms().dataset.value_or(id) != id) {
+    throw Fault(FaultKind::conflict, "dataset_replaced", "the dataset has been deleted and made again in the meantime");
+  }
+  co_await trade_notes(context);
+  co_await context.notes.require_undeleted(id);
   const uint32_t on_holders = context.notes.most_timesteps(id);
   co_await context.catalog.catch_up();
 
@@ -39,7 +52,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     context.room.claim(txn.puts.back().value.size());
   };
   co_await context.catalog.edit(plan);
-  co_await context.notes.spread();
+  co_await trade_notes(context);
   co_return std::pair(current(context.catalog.directory()), first);
 }
 

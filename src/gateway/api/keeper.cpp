@@ -13,6 +13,7 @@
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/direct_ingest.h"
 #include "gateway/blocks/reading.h"
+#include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/recovery.h"

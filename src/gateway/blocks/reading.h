@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/blocks/reading_back.h"
+#include "gateway/cluster/context.h"
 
 namespace dlvr {
 
