@@ -20,7 +20,7 @@ import PIL.Image
 import pytest
 import websocket
 
-from harness import Cluster, Json, StartCluster, manifest_of
+from harness import Cluster, Json, StartCluster, manifest_of, wait_for
 
 Array = npt.NDArray[Any]
 
@@ -96,6 +96,12 @@ def picture(cluster: Cluster, request: Json) -> Array:
     assert set(manifest_of(png)["blocks"]["level"]) <= {0}
     verify(cluster, png)
     return pixels_of(png)
+
+
+def open_stream(cluster: Cluster) -> websocket.WebSocket:
+    url = cluster.gateways[0].url.replace("http", "ws", 1) + "/v1/stream"
+    header = {"Authorization": f"Bearer {cluster.token}"}
+    return websocket.create_connection(url, 60, header=header, suppress_origin=True)
 
 
 def refusal(cluster: Cluster, request: Json) -> str:
@@ -256,18 +262,27 @@ def test_more_holders_than_work(start_cluster: StartCluster) -> None:
     assert pixels_of(none).max() == 0
 
 
+def test_a_frame_of_very_long_stripes_stops_no_other(start_cluster: StartCluster) -> None:
+    """Each holder has one thread, and flat cells give each stripe of the first frame 300 million steps."""
+    cluster = start_cluster("--slowdown", "1:1", holders=3)
+    ingest(cluster, "fog", FOG)
+    ingest(cluster, "flat", np.ones((4, 64, 64), np.float32), block=64, spacing="1,1,1e-4")
+    camera = {"position": [-1, 32, 2e-4], "target": [64, 32, 2e-4], "up": [0, 0, 1], "ortho_height": 3e-4}
+    costly = face_on("flat", seq=0, limit_ms=600_000, width=512, height=72, camera=camera, transfer=white(64))
+    with contextlib.closing(open_stream(cluster)) as stream:
+        stream.send(json.dumps(costly))
+        wait_for(lambda: any(h.metrics()["dlvr_holder_backlog_seconds"] > 1 for h in cluster.holders), "its work")
+        assert pixels_of(frame(cluster, face_on("fog")))[32, 32] == brightness(1)
+
+
 def test_an_old_frame_never_replaces_a_new_one(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     ingest(cluster, "clock", *(t * FOG for t in range(10)))
     opaque_grey = {"scale": "linear", "unit_length": 1, "points": [[-1, 0, 0, 0, 9], [9, 1, 1, 1, 9]]}
     for holder in cluster.holders:
         cluster.fault("slow", holder, 100)
-    url = cluster.gateways[0].url.replace("http", "ws", 1) + "/v1/stream"
     frames: list[tuple[Json, Array]] = []
-    stream = websocket.create_connection(
-        url, 60, header={"Authorization": f"Bearer {cluster.token}"}, suppress_origin=True
-    )
-    with contextlib.closing(stream):
+    with contextlib.closing(open_stream(cluster)) as stream:
         for t in range(10):
             stream.send(json.dumps(face_on("clock", timestep=t, seq=t, width=512, height=512, transfer=opaque_grey)))
             time.sleep(0.1)

@@ -148,7 +148,7 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
     task_renderer_.prepare(slice);
     const Stopwatch::Lap lap = watch.lap();
     reading = {reading.wall_s + lap.wall_s, reading.cpu_s + lap.cpu_s};
-    task_renderer_.draw(slice);
+    task_renderer_.draw(slice, [&] { pause_turn(*slice.job, timer); });
     slice.effort = watch.lap().cpu_s * effort_per_cpu_s;
   }
   Spell spell = timer.end();
@@ -165,6 +165,23 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
   queue_.finish_turn(std::move(turn), Clock::now());
   wake();
   if (queue_.has_answers()) answers_ready_();
+}
+
+// A stripe cannot be put down, so work that should come before it is drawn by a stand-in while this thread waits.
+void DrawThreads::pause_turn(const Job& job, SpellTimer& timer) {
+  throttle_.pace();
+  Lock lock(mutex_);
+  const auto is_overtaken = [&] { return !stopping_ && !overtaken_ && queue_.has_work_before(job); };
+  if (!is_overtaken()) return;
+  --running_;
+  lock.unlock();
+  std::jthread([&] {
+    Lock own_lock(mutex_);
+    for (SpellTimer own_timer = start_timer(own_lock); is_overtaken();) take_turn(own_lock, own_timer);
+  }).join();
+  timer.end();  // The wait says nothing about the holder's speed.
+  lock.lock();
+  ++running_;
 }
 
 // It waits for the first probes, which it measures its own work by.

@@ -52,6 +52,7 @@ class DrawThreads {
   SpellTimer start_timer(Lock& lock);
   void work(const std::stop_token& stop, int number);
   void take_turn(Lock& lock, SpellTimer& timer);
+  void pause_turn(const Job& job, SpellTimer& timer);
   void read(const std::stop_token& stop, int number);
   double take_step(ReadStep& step);
   void wake();

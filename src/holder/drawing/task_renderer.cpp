@@ -14,9 +14,9 @@ namespace {
 
 constexpr size_t kOpticsKept = 24;
 
-double draw_and_pack(const Caster& caster, int index, const Job& job, std::string& packed) {
+double draw_and_pack(const Caster& caster, int index, const Job& job, std::string& packed, const Pause& pause = {}) {
   thread_local Stripe stripe;
-  const double effort = caster.draw(index, job.cancelled, stripe);
+  const double effort = caster.draw(index, job.cancelled, stripe, pause);
   if (job.cancelled || stripe.quads.empty()) return effort;
   const bool thrifty = job.task.thrifty;
   pack_stripe(stripe, thrifty ? Packing::thrifty : Packing::quick, job.subject->geometry.block_id(job.task.blocks.low),
@@ -91,12 +91,12 @@ void TaskRenderer::prepare(Slice& slice) {
   slice.failure = workspace.failure;
 }
 
-void TaskRenderer::draw(Slice& slice) {
+void TaskRenderer::draw(Slice& slice, const Pause& pause) {
   Job& job = *slice.job;
   if (job.cancelled || slice.failure) return;
   const Caster& caster = *workspace_of(job).caster;
   for (int index = job.task.first_stripe; index < job.task.end_stripe && !job.cancelled; ++index) {
-    if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, index, job, slice.packed);
+    if (slice.stripes & stripe_bit(index)) draw_and_pack(caster, index, job, slice.packed, pause);
   }
   // The next slice of the turn can then read into the same memory.
   if (slice.stripes == job.task.stripes) job.workspace.reset();

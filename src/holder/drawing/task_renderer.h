@@ -5,6 +5,7 @@
 
 #include "holder/drawing/bricks.h"
 #include "holder/queue/draw_queue.h"
+#include "image/render/work.h"
 
 namespace dlvr {
 
@@ -18,7 +19,7 @@ class TaskRenderer {
   // Decodes the slice's bricks, unless an earlier slice of its job did. Notes a failure if they cannot be had.
   void prepare(Slice& slice);
   // After prepare.
-  void draw(Slice& slice);
+  void draw(Slice& slice, const Pause& pause = {});
 
   // Draws a small built-in scene, to be timed. Returns its effort.
   double probe();

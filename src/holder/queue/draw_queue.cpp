@@ -11,6 +11,9 @@ namespace {
 // Several threads take shorter turns, so that a small order still reaches them all.
 constexpr double kTurnSeconds = 0.05, kSharedTurnSeconds = 0.002;
 
+// A stripe that takes longer has a turn of its own, so that no other task's result waits for it.
+constexpr double kLongStripeSeconds = 0.1;
+
 // A long task sends its stripes as it goes, so that its link works while it draws.
 constexpr size_t kProgressBytes = 48 << 10;
 
@@ -263,6 +266,13 @@ bool DrawQueue::has_work() const {
   return std::ranges::any_of(entries_, [this](const Entry& entry) { return can_draw(entry); });
 }
 
+bool DrawQueue::has_work_before(const Job& job) const {
+  const auto first =
+      std::ranges::find_if(entries_, [&](const Entry& entry) { return entry.job.get() == &job || can_draw(entry); });
+  return !job.cancelled && first != entries_.end() &&
+         (first->job->requester != job.requester || first->job->frame != job.frame);
+}
+
 Turn DrawQueue::start_turn() {
   Turn turn;
   double room = speed() * (threads_ > 1 ? kSharedTurnSeconds : kTurnSeconds);
@@ -273,6 +283,7 @@ Turn DrawQueue::start_turn() {
     const bool is_full = room <= 0 || room_bytes <= 0;
     if (!turn.slices.empty() && (is_full || entry.job->task.priority != turn.slices[0].job->task.priority)) break;
     const double per_bit = std::max(entry.effort_per_bit(), 1.0), bytes_per_bit = std::max(entry.bytes_per_bit(), 1.0);
+    if (!turn.slices.empty() && per_bit > kLongStripeSeconds * speed()) break;
     // A long task begins with a sample, since its estimate may be far off.
     const bool is_sample = entry.waiting == entry.job->task.stripes && entry.job->task.effort > room;
     const double bits = std::min((is_sample ? room / 4 : room) / per_bit, room_bytes / bytes_per_bit);

@@ -83,6 +83,8 @@ class DrawQueue {
   Turn start_turn();
   void finish_turn(Turn turn, Time now);
   bool has_work() const;
+  // Whether the next turn would begin with a task of another frame that comes before this job.
+  bool has_work_before(const Job& job) const;
 
   // Bricks are read in the order of their tasks, ahead of the drawing. Call start_read only if has_reading.
   bool has_reading() { return next_fetch().second != nullptr; }

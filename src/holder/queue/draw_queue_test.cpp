@@ -101,6 +101,20 @@ TEST_F(DrawQueueTest, UrgentWorkOvertakesALongTaskThatHasBegun) {
   EXPECT_LT(now - begun, 500ms);
 }
 
+TEST_F(DrawQueueTest, ALongStripeGivesWayToAnotherFrameAndNeverSharesItsTurn) {
+  add(1, 64s, 600s);
+  const Turn long_turn = queue.start_turn();
+  const Job& long_job = *long_turn.slices.at(0).job;
+  add(2, 10ms, 700s, Priority::normal, 1, 2);
+  EXPECT_FALSE(queue.has_work_before(long_job));
+  add(3, 10ms, 10s, Priority::normal, 1, 3);
+  EXPECT_TRUE(queue.has_work_before(long_job));
+  finish(queue.start_turn());
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(3));
+  EXPECT_LT(now - Time{1h}, 100ms);
+  EXPECT_FALSE(queue.has_work_before(long_job));
+}
+
 TEST_F(DrawQueueTest, DeclinesAtOnceWhatCannotBeDoneInTimeAndKeepsTheRest) {
   add(1, 600ms, 1s);
   add(2, 600ms, 1s);

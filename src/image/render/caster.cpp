@@ -33,7 +33,7 @@ class Caster::State {
         optics_(std::move(optics)),
         boxes_(geometry, view, stage_, *optics_, std::move(scene)) {}
 
-  Work draw(const std::atomic<bool>& cancelled, Stripe& stripe) const {
+  Work draw(const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) const {
     thread_local std::vector<BoxToDraw> boxes;
     boxes.clear();
     boxes_.find(stripe.index, boxes);
@@ -43,7 +43,7 @@ class Caster::State {
       all = {std::min(all.first, box.columns.first), std::max(all.end, box.columns.end)};
     stripe.first_column = all.first;
     stripe.quads.resize((all.end - all.first) * kQuadsPerColumn);
-    return march(stage_, *optics_, boxes, cancelled, stripe);
+    return march(stage_, *optics_, boxes, cancelled, stripe, pause);
   }
 
  private:
@@ -57,11 +57,12 @@ Caster::Caster(const Geometry& geometry, const View& view, std::shared_ptr<const
 
 Caster::~Caster() = default;
 
-Work Caster::draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const {
+Work Caster::draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe,
+                            const Pause& pause) const {
   stripe.index = stripe_index;
   stripe.first_column = 0;
   stripe.quads.clear();
-  const Work work = state_->draw(cancelled, stripe);
+  const Work work = state_->draw(cancelled, stripe, pause);
   crop_to_light(stripe);
   return work;
 }

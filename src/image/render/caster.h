@@ -37,10 +37,11 @@ class Caster {
 
   // Overwrites `stripe`, and returns the effort that it took (common/volume/effort.h). Returns soon after `cancelled`
   // is set, leaving the stripe unfinished.
-  double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const {
-    return draw_and_count(stripe_index, cancelled, stripe).effort;
+  double draw(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause = {}) const {
+    return draw_and_count(stripe_index, cancelled, stripe, pause).effort;
   }
-  Work draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe) const;
+  Work draw_and_count(int stripe_index, const std::atomic<bool>& cancelled, Stripe& stripe,
+                      const Pause& pause = {}) const;
 
  private:
   class State;

@@ -14,6 +14,8 @@ using StageRay = ExactMarcher::Ray;
 // What is left behind this changes a pixel by a fortieth of an 8-bit level at most.
 constexpr double kLeastTransmittance = 1e-4;
 
+constexpr int64_t kStepsBetweenPauses = 1 << 14;
+
 // A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
 StageRay ray_through(const Stage& stage, PixelPlace pixel) {
   const CameraAxes& axes = stage.axes;
@@ -96,12 +98,12 @@ class BlockTracer {
     return {inside.from, std::min(inside.to, 2 * longest_time_)};
   }
 
-  void trace(const StageRay& ray, const Stretch& inside, const std::atomic<bool>& cancelled, RayLight& light,
-             Work& work) const {
+  template <class MayGoOn>
+  void trace(const StageRay& ray, const Stretch& inside, MayGoOn may_go_on, RayLight& light, Work& work) const {
     Sample front = sample_at(onto_faces(ray.start + inside.from * ray.direction), {});
     double end = std::floor(inside.from / step_) * step_;
     for (double from = inside.from; from < inside.to && light.transmittance > kLeastTransmittance;) {
-      if (cancelled.load(std::memory_order_relaxed)) return;
+      if (!may_go_on()) return;
       end += step_;
       const double to = std::min(end, inside.to);
       const Vec3 position = ray.start + to * ray.direction;
@@ -172,6 +174,11 @@ class BlockTracer {
 
 }  // namespace
 
+bool ExactMarcher::may_go_on() {
+  if (++steps_ % kStepsBetweenPauses == 0 && pause_) pause_();
+  return !cancelled_.load(std::memory_order_relaxed);
+}
+
 Work ExactMarcher::paint(const BoxToDraw& block) {
   const BlockTracer tracer(stage_, optics_, block);
   rays_.resize(stripe_.quads.size() * kQuadPixels);
@@ -191,7 +198,7 @@ Work ExactMarcher::paint(const BoxToDraw& block) {
     const Stretch inside = tracer.stretch_of(*rays_[n]);
     if (!(inside.from < inside.to)) continue;
     ++crossings;
-    tracer.trace(*rays_[n], inside, cancelled_, light, work);
+    tracer.trace(*rays_[n], inside, [this] { return may_go_on(); }, light, work);
     quad.red[lane] += light.colour[0], quad.green[lane] += light.colour[1], quad.blue[lane] += light.colour[2];
     quad.alpha[lane] = 1 - light.transmittance;
   }

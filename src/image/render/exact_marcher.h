@@ -11,8 +11,9 @@ namespace dlvr {
 // For one stripe. All that it is given must outlive it.
 class ExactMarcher {
  public:
-  ExactMarcher(const Stage& stage, const Optics& optics, const std::atomic<bool>& cancelled, Stripe& stripe)
-      : stage_(stage), optics_(optics), cancelled_(cancelled), stripe_(stripe) {}
+  ExactMarcher(const Stage& stage, const Optics& optics, const std::atomic<bool>& cancelled, Stripe& stripe,
+               const Pause& pause)
+      : stage_(stage), optics_(optics), cancelled_(cancelled), stripe_(stripe), pause_(pause) {}
 
   // Blends one block behind the light in the stripe.
   Work paint(const BoxToDraw& block);
@@ -24,10 +25,15 @@ class ExactMarcher {
   };
 
  private:
+  // Call it before each step.
+  bool may_go_on();
+
   const Stage& stage_;
   const Optics& optics_;
   const std::atomic<bool>& cancelled_;
   Stripe& stripe_;
+  const Pause& pause_;
+  int64_t steps_ = 0;
   std::vector<std::optional<Ray>> rays_;  // As the stripe's pixels run.
 };
 

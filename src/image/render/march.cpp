@@ -185,7 +185,7 @@ DLVR_PASS void clamp_light(Stripe& stripe) {
 }
 
 Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
-                  const std::atomic<bool>& cancelled, Stripe& stripe) {
+                  const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) {
   thread_local const auto scratch = std::make_unique<Scratch>();
   // For the while, the stripe is a whole number of beams long.
   const size_t quad_count = stripe.quads.size();
@@ -194,7 +194,7 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
   stripe.quads.resize((quad_count + beam_quads - 1) / beam_quads * beam_quads);
   aim_rays(stage, stripe, scratch->rays);
   Work work{.effort = kEffortPerRay * kQuadPixels * stripe.quads.size()};
-  ExactMarcher exact(stage, optics, cancelled, stripe);
+  ExactMarcher exact(stage, optics, cancelled, stripe, pause);
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
     work +=
@@ -214,8 +214,8 @@ namespace dlvr {
 HWY_EXPORT(march_stripe);
 
 Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
-           const std::atomic<bool>& cancelled, Stripe& stripe) {
-  return HWY_DYNAMIC_DISPATCH(march_stripe)(stage, optics, boxes, cancelled, stripe);
+           const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause) {
+  return HWY_DYNAMIC_DISPATCH(march_stripe)(stage, optics, boxes, cancelled, stripe, pause);
 }
 
 }  // namespace dlvr

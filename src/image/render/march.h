@@ -44,6 +44,6 @@ inline PixelPlace pixel_of(const Stripe& stripe, int n) {
 
 // Blends `boxes`, which are in order from the front, behind the light in `stripe`, which spans all their columns.
 Work march(const Stage& stage, const Optics& optics, std::span<const BoxToDraw> boxes,
-           const std::atomic<bool>& cancelled, Stripe& stripe);
+           const std::atomic<bool>& cancelled, Stripe& stripe, const Pause& pause);
 
 }  // namespace dlvr

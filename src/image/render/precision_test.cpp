@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
-#include <future>
 #include <numbers>
 
 #include "image/render/test_picture.h"
@@ -58,7 +57,9 @@ TEST_P(PrecisionTest, LabelsKeepTheirColoursAtHardEdges) {
   const WholeVolume labels(kCube, [](const Index3& at) { return 1 + at[0] / 11; });
   constexpr double kEdge = 1e-9;
   EXPECT_LT(
-      worst(labels, {Scale::linear, 4, {{1, kRed, 1}, {1 + kEdge, kGreen, 1}, {2, kGreen, 1}, {2 + kEdge, kBlue, 1}}}),
+      worst(labels, {Scale::linear,
+                     4,
+                     {{1, kRed, 1}, {1 + kEdge, kGreen, 1}, {2, kGreen, 1}, {2 + kEdge, kBlue, 1}, {3, kBlue, 1}}}),
       0.3);
   Transfer layers{Scale::linear, 4, {}};
   for (const double label : {1, 2, 3}) {
@@ -131,17 +132,16 @@ TEST_P(PrecisionTest, AMillionStepsAddUp) {
 }
 
 // No such ray could ever be finished.
-TEST_P(PrecisionTest, ACancelStopsARayOfEndlessSteps) {
+TEST_P(PrecisionTest, ARayOfEndlessStepsPausesAndCanBeCancelled) {
   const WholeVolume slab({{32, 4, 4}, 32, {}, {{1, 1, 1e-30}}}, [](const Index3&) { return 1; });
   const Camera along{{{0, 2, 2e-30}}, {{32, 2, 2e-30}}, {{0, 0, 1}}, Lens::orthographic, 1e-30};
   const View view{1, 1, along, {Scale::linear, 32, {{0, kRed, 1}}}};
   const Caster caster(slab.geometry(), view, make_optics(view.transfer), make_scene(slab, slab.geometry().grid(), {0}));
   std::atomic<bool> cancelled = false;
   Stripe stripe;
-  auto drawing = std::async(std::launch::async, [&] { caster.draw(0, cancelled, stripe); });
-  EXPECT_EQ(drawing.wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
-  cancelled = true;
-  drawing.get();
+  int pauses = 0;
+  caster.draw(0, cancelled, stripe, [&] { cancelled = ++pauses == 3; });
+  EXPECT_EQ(pauses, 3);
 }
 
 // Rounding can put a sample just below every voxel, and so before the point that the least of them lies on.

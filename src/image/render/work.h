@@ -1,8 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 namespace dlvr {
+
+// Called every few milliseconds while blocks are drawn in double precision, where one stripe can take minutes. It may
+// wait for other work, but must not draw on the same thread.
+using Pause = std::function<void()>;
 
 // What the kernel did. A packet counts with all its lanes.
 struct Work {
