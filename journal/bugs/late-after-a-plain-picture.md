@@ -8,6 +8,6 @@
 
 **Fix.** Only floors of the same timestep and content lower the guess, and it grows with the pixels that the visible blocks cover.
 
-**Cost.** On a narrow link, the first frame of each timestep is refused unless its limit allows for 1 byte a pixel.
+**Cost.** On a narrow link, the first frame of each timestep needed a limit for 1 byte a pixel. [A later fix](floor-size-guesses.md) lifts that for like timesteps.
 
 **Test.** `APlainFloorSaysNothingOfAnotherTimestepOrOfACloserView`

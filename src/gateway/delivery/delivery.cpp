@@ -43,6 +43,8 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
   frame.shot.lost_blocks = lost_blocks;
   frame.shot.tinted = std::transform_reduce(ranking.begin(), ranking.end(), 0.0, std::plus(),
                                             [](const RankedBlock& block) { return block.pixels; });
+  frame.shot.detail = std::transform_reduce(ranking.begin(), ranking.end(), 0.0, std::plus(),
+                                            [](const RankedBlock& block) { return block.error[kCoarsest]; });
   frame.bytes = sizes_.floor_bytes(frame.shot);
   std::vector<std::pair<Outlet::Ticket, Duration>> promises;
   for (const auto& [other_id, other] : frames_) {
@@ -100,6 +102,14 @@ size_t Delivery::expected_png_bytes(FrameId id) const {
   if (frame.made.contains(PngKind::final)) return frame.bytes;
   return std::min<size_t>((frame.evidence == Evidence::refinement ? kDraftGrowth : kFloorGrowth) * frame.bytes,
                           frame.shot.most_bytes());
+}
+
+Duration Delivery::time_for_larger_floor(FrameId id) const {
+  const Frame& frame = frames_.at(id);
+  const auto time_for = [&](size_t bytes) {
+    return std::max(outlet_.time_for(bytes), link_of(frame).time_to_send(bytes));
+  };
+  return time_for(2 * frame.bytes) - time_for(frame.bytes);
 }
 
 Outlet::Slot Delivery::slot_for(const Frame& frame, size_t bytes) const {

@@ -79,6 +79,8 @@ class Delivery {
   void tick(Time now);
 
   size_t expected_png_bytes(FrameId frame) const;
+  // How much longer its floor would take to reach the client if it were twice as large as expected.
+  Duration time_for_larger_floor(FrameId frame) const;
   // By when its refusal must have left, and whether one written now would, behind all that its stream is sending.
   Time last_refusal(FrameId frame) const;
   bool can_refuse(FrameId frame, Time now) const;

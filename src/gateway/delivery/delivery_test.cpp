@@ -37,7 +37,7 @@ class DeliveryTest : public testing::Test {
     streams.push_back(stream);
     const FrameRequest request{.timestep = timestep,
                                .limit_ms = static_cast<int>(limit / 1ms),
-                               .view = {.width = side, .height = side, .camera = camera}};
+                               .view = {.width = side, .height = side, .camera = camera, .background = background}};
     delivery.add(streams.size() - 1, stream, request, true, now, now);
     lacking = delivery.admit(streams.size() - 1, ranking, lost_blocks, 100ms, now);
     return streams.size() - 1;
@@ -71,6 +71,7 @@ class DeliveryTest : public testing::Test {
   std::vector<StreamId> streams;  // By frame.
   Camera camera{.position = {{0, 0, 10}}};
   uint32_t timestep = 0;
+  Rgb background{};
   Ranking ranking;
   size_t lost_blocks = 0;
   Duration lacking{};
@@ -346,6 +347,40 @@ TEST_F(DeliveryTest, APlainFloorSaysNothingOfAnotherTimestepOrOfACloserView) {
   timestep = 0;
   ranking = {{.pixels = 1e6}};
   EXPECT_FALSE(fits_a_short_limit());
+}
+
+TEST_F(DeliveryTest, AFloorSizesLikeTimestepsButNoBusierViewAndNoOtherBackground) {
+  const StreamId stream = open(kFiveMbit);
+  const auto fits_a_short_limit = [&](float error) {
+    ranking = {{.error = {0, error, error, error}, .pixels = 1e6}};
+    delivery.release(ask(stream, 500ms));
+    return lacking <= 0s;
+  };
+  EXPECT_FALSE(fits_a_short_limit(1));
+  const FrameId first = ask(stream, 3s);
+  make(first, preview, 80'000);
+  delivery.release(first);
+  for (timestep = 0; timestep < 2; ++timestep) {
+    camera.position = {{10, 0, 0}};
+    EXPECT_TRUE(fits_a_short_limit(1.5));
+    EXPECT_FALSE(fits_a_short_limit(30));
+  }
+  timestep = 0;
+  background = {1, 1, 1};
+  EXPECT_FALSE(fits_a_short_limit(1));
+}
+
+TEST_F(DeliveryTest, AFlatFaceSaysNothingOfTheOtherSide) {
+  const StreamId stream = open(kFiveMbit);
+  ranking = {{.error = {0, 1, 1, 1}, .pixels = 1e6}};
+  const FrameId flat = ask(stream, 3s);
+  make(flat, preview, 20'000);
+  delivery.release(flat);
+  delivery.release(ask(stream, 500ms));
+  EXPECT_LE(lacking, 0s);
+  camera.position = {{0, 0, -10}};
+  ask(stream, 500ms);
+  EXPECT_GT(lacking, 0s);
 }
 
 TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierFloorsWereSmall) {

@@ -11,9 +11,12 @@ namespace {
 constexpr double kFloorBytesPerPixel = 1, kMostBytesPerPixel = 3.02;
 constexpr double kManifestBytesPerBlock = 8, kEventBytesPerBlock = 8, kOtherBytes = 4096;
 
-// How much larger than the largest so far a floor of one look and one timestep can be: from nearly the same place, and
-// from anywhere, if its blocks cover no more pixels. Another timestep's says only how large it may be at least.
+// How much larger than the largest so far a floor of one look can be, if its blocks cover no more pixels and show no
+// more detail: from nearly the same place in the same timestep, and otherwise.
 constexpr double kNearGrowth = 1.1, kFarGrowth = 2;
+// A picture with less detail says nothing of another timestep. One that covers its pixels with so few bytes is a flat
+// face, and says nothing of another side either.
+constexpr double kLeastDetail = 0.05, kFlatBytesPerPixel = 0.05;
 // Nearly the same place, as a share of the distance to the target.
 constexpr double kNearShare = 0.2;
 constexpr size_t kSamples = 512;
@@ -36,7 +39,7 @@ Shot::Shot(const FrameRequest& request)
   const View& view = request.view;
   boost::hash_combine(voxels, request.timestep);
   boost::hash_combine(voxels, request.data);
-  mix(request.dataset, view.width, view.height, view.transfer.unit_length);
+  mix(request.dataset, view.width, view.height, view.transfer.scale, view.transfer.unit_length, view.background);
   for (const TransferPoint& point : view.transfer.points) mix(point.value, point.colour, point.opacity);
   for (int axis = 0; view.clip && axis < 3; ++axis) mix(view.clip->min[axis], view.clip->max[axis]);
 }
@@ -50,10 +53,14 @@ size_t PngSizes::floor_bytes(const Shot& shot) const {
     const size_t newly_lost = shot.lost_blocks - std::min(shot.lost_blocks, earlier.lost_blocks);
     const double bytes = earlier_bytes + kEventBytesPerBlock * newly_lost;
     largest = std::max(largest, bytes);
-    if (earlier.voxels != shot.voxels) continue;
-    const double grown = bytes * std::max(shot.tinted / std::max(earlier.tinted, 1.0), 1.0);
+    const bool has_same_voxels = earlier.voxels == shot.voxels;
+    const bool is_alike = has_same_voxels && is_near(shot.camera, earlier.camera);
+    const bool is_flat = earlier_bytes < kFlatBytesPerPixel * std::min(earlier.tinted, earlier.pixels);
+    if ((is_flat && !is_alike) || (!has_same_voxels && earlier.detail < kLeastDetail)) continue;
+    const double grown = bytes * std::max(shot.tinted / std::max(earlier.tinted, 1.0), 1.0) *
+                         std::max(shot.detail / (kFarGrowth * std::max(earlier.detail, kLeastDetail)), 1.0);
     most = std::max(most, kFarGrowth * grown);
-    if (near == 0 && is_near(shot.camera, earlier.camera)) near = grown;
+    if (near == 0 && is_alike) near = grown;
   }
   const double unknown = bytes_at(shot, kFloorBytesPerPixel);
   const double bytes =

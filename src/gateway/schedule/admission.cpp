@@ -69,13 +69,14 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
 }
 
 // Refuses a frame that lacks time, unless the refusal itself would be late. The limit that it suggests allows for the
-// floor to take twice as long as it seems to need.
+// floor to take twice as long as it seems to need, and to be twice as large.
 bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time now) {
   if (lacking <= 0s || policy_.one_level || !delivery_.can_refuse(frame.id, now)) return true;
   spdlog::debug("refused in state {} after {} ms: the floor needs {} ms, {} ms too many", static_cast<int>(frame.state),
                 (now - frame.times.arrived) / 1ms, needed / 1ms, lacking / 1ms);
   FrameSink& sink = *streams_.at(frame.stream).sink;
-  const int64_t retry_limit_ms = frame.request.limit_ms + (lacking + needed * 3 / 2) / 1ms + 50;
+  const Duration more = lacking + needed * 3 / 2 + delivery_.time_for_larger_floor(frame.id);
+  const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   end(frame);
   sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));

@@ -102,6 +102,19 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
 }
 
+TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 1'800'000;
+  request_on(stream, std::nullopt, 400, 1000);
+  const Duration suggested = delivered.at(0).retry_limit_ms * 1ms;
+  const Time due = now + suggested + kGraceMs * 1ms;
+  request_on(stream, std::nullopt, suggested / 1ms, 1000);
+  run_for(due - now, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal, Received::final));
+  EXPECT_THAT(delivered[1].manifest.levels, Each(testing::Ne(kMissing)));
+  EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
+}
+
 TEST_F(Endings, AFloorOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
   const Geometry geometry{{512, 512, 512}, 16};
   std::vector<Replicas> replicas;
