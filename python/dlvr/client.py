@@ -79,7 +79,7 @@ class Client:
         `options` are a request's keys, such as timestep, limit_ms, width, camera and transfer. The gateway chooses
         what is left out. With full_detail=True the limit is ten minutes unless it is given, and anything less than
         level 0 everywhere raises NotFullDetail. Raises Refused or Late, and warns if blocks are missing.
-        The limit begins once the link has been measured, which the first large frame needs.
+        The limit begins once the link has been measured, which the first frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
         try:

@@ -10,7 +10,6 @@ from .frame import Json
 from .gateways import LONGEST_ROUND_TRIP_S, Gateways, Timing, patience_for
 
 _SLOWEST_BYTES_PER_S = 0.95 * 5e6 / 8
-_SMALL_PIXELS = 160 * 160  # Such a picture crosses the slowest link within the grace.
 _FILLER_BYTES = (96 << 10, 288 << 10, 864 << 10)
 _UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
 # A body that takes this long, and this many round trips, has timed the link and not a thread or TCP's slow start.
@@ -26,11 +25,6 @@ def _has_timed_the_link(timing: Timing, round_trip_s: float) -> bool:
     return timing.body_s > max(_LONG_ENOUGH_S, _SLOW_START_ROUND_TRIPS * round_trip_s)
 
 
-def _is_small(request: Json) -> bool:
-    width, height = request.get("width", request.get("height")), request.get("height", request.get("width"))
-    return isinstance(width, int) and isinstance(height, int) and width * height <= _SMALL_PIXELS
-
-
 class LinkGauge:
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
@@ -44,8 +38,8 @@ class LinkGauge:
         return {"Dlvr-Link-Mbit": f"{mbit:.2f}", "Dlvr-Link-Rtt-Ms": f"{1000 * link[1]:.1f}"}
 
     def prepare(self, request: Json) -> float:
-        """Measures the link if this frame needs that. Returns the seconds that were lost to silent gateways."""
-        if self._link or _is_small(request):
+        """Measures the link unless it is known. Returns the seconds that were lost to silent gateways."""
+        if self._link:
             return 0.0
         start, limit_s, lost_s = time.monotonic(), request["limit_ms"] / 1000, 0.0
         urls, patience_s = self._gateways.urls, patience_for(limit_s)

@@ -88,6 +88,8 @@ def test_a_second_gateways_refusal_does_not_beat_the_first_ones_frame(render, st
     has_refused = threading.Event()
 
     def far(method, path, body):
+        if path.startswith("/v1/filler/"):
+            return 200, b""
         has_refused.wait(60)
         return frame if method == "POST" else HANG_UP
 
@@ -99,8 +101,8 @@ def test_a_second_gateways_refusal_does_not_beat_the_first_ones_frame(render, st
     assert render(stand_in(far), stand_in(near)) == frame
 
 
-def stated_mbit(render, frame, seconds_for):
-    """What a client says of its link with a large frame's request, if a filler takes `seconds_for(its size)`."""
+def stated_mbit(render, frame, seconds_for, **settings):
+    """What a client says of its link with its first frame's request, if a filler takes `seconds_for(its size)`."""
     stated = []
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -123,12 +125,16 @@ def stated_mbit(render, frame, seconds_for):
             self.respond(frame[1])
 
     with serving(lambda near: Handler(near, ("", 0), None)) as address:
-        render(f"http://{address}", request={"dataset": "nova", "limit_ms": 10_000})
+        render(f"http://{address}", request={"dataset": "nova", "limit_ms": 10_000, **settings})
     return stated[0]
 
 
 def test_a_shapers_burst_is_not_taken_for_the_link(render, frame):
     assert stated_mbit(render, frame, lambda size: 0 if size < 128 << 10 else size / 500e3) < 30
+
+
+def test_the_link_is_stated_for_a_small_picture_too_since_its_manifest_may_be_large(render, frame):
+    assert stated_mbit(render, frame, lambda size: size / 500e3, width=32) < 30
 
 
 @pytest.mark.parametrize("render", ["command"], indirect=True)

@@ -78,7 +78,7 @@ Duration Client::measure_link(Duration limit) {
 std::string Client::render(Json request) {
   const auto stated = JsonField(request).find("limit_ms");
   const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
-  const Duration lost = gauge_.needs_measuring(request) ? measure_link(limit) : Duration();
+  const Duration lost = gauge_.link() ? Duration() : measure_link(limit);
   if (lost > kTimeToGiveUp / 2) request["limit_ms"] = remaining_limit_ms(limit - lost).value_or(kMinLimitMs);
   const auto connection_to = [this](size_t gateway) -> GatewayConnection& { return connection(gateway); };
   FrameRace race(access_, connection_to, limit, Clock::now() + limit - lost, gauge_.link());

@@ -12,8 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr double kSlowestBytesPerS = 0.95 * 5e6 / 8;
-// A picture of this size crosses the slowest link within the grace.
-constexpr double kSmallPixels = 160 * 160;
 constexpr size_t kFirstFillerBytes = 96 << 10;
 // So much may come together with the header.
 constexpr size_t kUntimedBytes = 16 << 10;
@@ -31,13 +29,6 @@ bool has_timed_the_link(const HttpAnswer& answer, Duration round_trip) {
 }
 
 }  // namespace
-
-bool LinkGauge::needs_measuring(const Json& request) const {
-  const auto side = [&](const char* name, double otherwise) {
-    return request.contains(name) && request[name].is_number() ? request[name].get<double>() : otherwise;
-  };
-  return !link_ && side("width", side("height", HUGE_VAL)) * side("height", side("width", HUGE_VAL)) > kSmallPixels;
-}
 
 void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
   // The first call pays for the connection. It also shows the round trip of a tunnel, which TCP does not.

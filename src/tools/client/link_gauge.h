@@ -1,15 +1,12 @@
 // A client's measurements of its own link, which it states with each frame's request.
 #pragma once
 
-#include "common/protocol/json.h"
 #include "tools/client/connection.h"
 
 namespace dlvr {
 
 class LinkGauge {
  public:
-  // Whether this frame's PNG could be late on the slowest link, unless the link is known.
-  bool needs_measuring(const Json& request) const;
   // Throws an unavailable Fault if the gateway is silent for `patience`.
   void measure(GatewayConnection& connection, Patience patience);
 
