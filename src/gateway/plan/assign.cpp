@@ -269,6 +269,11 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
   return with_borrowers(estimate, std::move(sharing), now);
 }
 
+double Assigner::seconds_to_send_style(const Sharing& sharing) const {
+  const auto lacks_it = [&](const Share& share) { return !holders_[share.by.holder].has_style(ranked_view_.style()); };
+  return std::ranges::count_if(sharing.shares, lacks_it) * ranked_view_.style_bytes() / fleet_.link.bytes_per_s();
+}
+
 void Assigner::book(const Sharing& sharing, Time now) {
   for (const Share& share : sharing.shares) {
     HolderModel& holder = holders_[share.by.holder];
@@ -277,6 +282,7 @@ void Assigner::book(const Sharing& sharing, Time now) {
     holder.link.book(sharing.priority, share.link_seconds, now);
     holder.expect(share.cold);
     holder.last_booked = now;
+    holder.note_style(ranked_view_.style());
     book_lender(share, sharing.priority, holders_, now);
   }
 }

@@ -90,6 +90,8 @@ class Assigner {
   // Gets these stripes done soon, without cutting the work into crumbs. `candidates` is not empty.
   Sharing share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
                 Priority priority, Time now) const;
+  // What the gateway's link needs for the transfer function, to the holders that lack it. Ask before booking.
+  double seconds_to_send_style(const Sharing& sharing) const;
   void book(const Sharing& sharing, Time now);
   // A borrower has handed work back, and is not asked again. After several, nobody is.
   void shun(HolderId borrower) { shunned_.push_back(borrower); }

@@ -21,6 +21,19 @@ bool is_better_split(const Assignment& assignment, const std::vector<Drawer>& ca
   return terms.priority != Priority::urgent && (is_in_region || sharing.finish - from_seconds(own_s) < terms.target);
 }
 
+// Orders share the link, so they all arrive about when the last does.
+void allow_for_ordering(PassPlan& plan, const PassTerms& terms) {
+  plan.finish += plan.ordering;
+  for (Assignment& assignment : plan.assignments) {
+    Sharing& sharing = assignment.sharing;
+    if (sharing.shares.empty()) continue;
+    for (Share& share : sharing.shares) share.finish += plan.ordering;
+    sharing.finish += plan.ordering;
+    sharing.soonest += plan.ordering;
+    assignment.risky = sharing.finish > terms.target;
+  }
+}
+
 }  // namespace
 
 PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms) {
@@ -53,12 +66,16 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
         waiting.push(assigner.estimate(part, cuts));
       continue;
     }
-    if (sharing.soonest <= terms.finish || cuts.is_floor()) assigner.book(sharing, terms.now);
+    if (sharing.soonest <= terms.finish || cuts.is_floor()) {
+      plan.ordering += from_seconds(assigner.seconds_to_send_style(sharing));
+      assigner.book(sharing, terms.now);
+    }
     plan.finish = std::max(plan.finish, sharing.finish);
     for (int resource = 0; resource < kResources; ++resource) plan.demand[resource] += sharing.demand[resource];
     plan.bytes += assigner.bytes(estimate);
     plan.assignments.push_back(std::move(assignment));
   }
+  allow_for_ordering(plan, terms);
   return plan;
 }
 

@@ -28,6 +28,7 @@ struct PassPlan {
   Time finish;
   Seconds demand{};
   double bytes = 0;
+  Duration ordering{};  // Until its orders have left the gateway. Its other times allow for that.
 
   // For the log.
   double error = 0;

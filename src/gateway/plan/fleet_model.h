@@ -40,7 +40,12 @@ struct HolderModel {
   Duration round_trip{};
   Backlog processor, disk, link;
   Time last_booked;
+  std::array<Style, 16> styles{};  // The last that it was sent, as many as a connection keeps.
 
+  bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }
+  void note_style(Style style) {
+    if (!has_style(style)) *std::shift_left(styles.begin(), styles.end(), 1) = style;
+  }
   bool is_warm(BrickTag brick) const { return bricks && std::ranges::binary_search(bricks->warm, brick); }
   bool is_coming(BrickTag brick) const { return bricks && std::ranges::count(bricks->coming, brick) > 0; }
   void expect(std::span<const BrickTag> coming);

@@ -50,10 +50,11 @@ Style style_of(const TimestepFacts& facts, const Transfer& transfer) {
 }  // namespace
 
 RankedView::RankedView(const TimestepFacts& facts, const View& view)
-    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view.transfer)) {}
+    : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view.transfer),
+                 std::span(view.transfer.points).size_bytes()) {}
 
-RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style)
-    : ranking_(std::move(ranking)), style_(style), marks_(make_marks(ranking_)) {
+RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes)
+    : ranking_(std::move(ranking)), style_(style), style_bytes_(style_bytes), marks_(make_marks(ranking_)) {
   const std::array keys{depth_keys(geometry, camera, 0), depth_keys(geometry, camera, 1),
                         depth_keys(geometry, camera, 2)};
   const IndexBox grid = geometry.grid();

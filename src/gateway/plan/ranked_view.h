@@ -50,11 +50,13 @@ class RankedView {
     std::array<Layers, kLevels> added{};
   };
 
-  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0);
+  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0);
   // Ranks the view.
   RankedView(const TimestepFacts& facts, const View& view);
 
   Style style() const { return style_; }
+  // Of its transfer function, which each holder is sent once.
+  size_t style_bytes() const { return style_bytes_; }
   const Ranking& ranking() const { return ranking_; }
   std::span<const Entry> entries(const Piece& piece) const {
     return std::span(entries_).subspan(piece.begin, piece.size());
@@ -75,6 +77,7 @@ class RankedView {
 
   Ranking ranking_;
   Style style_;
+  size_t style_bytes_;
   std::vector<Entry> entries_;
   std::vector<Mark> marks_;
   Piece whole_;

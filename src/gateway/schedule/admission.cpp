@@ -39,7 +39,7 @@ bool Scheduler::survives_task_count(Frame& frame, Time now) {
 
 bool Scheduler::admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now) {
   const FrameWork& work = *frame.work;
-  const bool has_trial = now + kShortestTrial < verdict_time(frame);
+  const bool has_trial = now + floor.ordering + kShortestTrial < verdict_time(frame);
   const double caution = has_trial ? 1 / std::pow(fleet_.tuning.hope, 2) : fleet_.tuning.hope;
   size_t lost_blocks = 0;
   for (const Assignment& assignment : floor.assignments) {

@@ -86,6 +86,8 @@ void FrameWork::begin(PassPlan floor, Time now) {
   floor_link_s_ = floor.demand[kGatewayLink];
   has_floor_ = wishes_.needs_floor || is_floor_worth(floor, now) || !refine(now);
   if (!has_floor_) return;
+  // A finer pass's orders would share the link with the floor's.
+  if (refine_at_ && floor.ordering > kReviewStep) refine_at_ = std::max(*refine_at_, now + floor.ordering);
   add_pass(std::move(floor), now);
   tick(now);
 }

@@ -297,6 +297,20 @@ TEST_F(HolderFaults, ATryThatHadNoHopeIsNoEventBesideOneThatHad) {
   EXPECT_THAT(manifest.events, AllOf(testing::Not(IsEmpty()), Each(Field(&Event::sent_ms, testing::Ge(100)))));
 }
 
+TEST_F(HolderFaults, AFrameWhoseTransferFunctionCannotReachItsHoldersInTimeIsRefused) {
+  ranked_view =
+      std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranked_view->ranking(), 7, 200'000);
+  scheduler.fleet().link.limit_to(1e6);
+  request_on(stream, std::nullopt, 500, 32);
+  ASSERT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
+  EXPECT_THAT(sent, IsEmpty()) << "the refusal would wait behind them";
+
+  request_on(stream, std::nullopt, delivered[0].retry_limit_ms, 32);
+  run_for(delivered[0].retry_limit_ms * 1ms, all_draw);
+  request_on(stream, std::nullopt, 500, 32);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(Ne(kMissing))) << "they have it now";
+}
+
 TEST_F(HolderFaults, ASpellOfDecliningLeavesNoHolesIfItEndsInTime) {
   request(std::nullopt);
   run_for(1s, [](const SentTask&) { return ResultKind::declined; });
