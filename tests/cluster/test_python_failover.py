@@ -36,7 +36,7 @@ def test_figures_and_movies_do_not_wait_out_a_paused_gateway(start_cluster: Star
 def test_one_url_is_enough_after_any_call(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     with dlvr.Client(cluster.gateways[0].url, cluster.token) as client:
-        assert client.datasets() == []
+        wait_for(lambda: client.datasets() == [] and len(client._gateways.urls) == 2, "the list of gateways")
         cluster.gateways[0].kill()
         assert client.upload("d", noise(8, 8, 8), progress=False)["ready"] == [0]
 
@@ -54,7 +54,8 @@ def test_a_stream_outlives_a_connection_that_dies_in_silence(start_cluster: Star
                 if data.startswith(b"GET /v1/stream"):
                     streams.append(near)
                 if near not in forgotten:
-                    (far if end is near else near).sendall(data)
+                    # The gateway's own address is spoilt, so that the client knows no way round the relay.
+                    (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
 
     with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
         stream = client.stream()
@@ -63,4 +64,5 @@ def test_a_stream_outlives_a_connection_that_dies_in_silence(start_cluster: Star
         if is_dragged:
             wait_for(lambda: stream.render("nova", width=32, limit_ms=2000) and len(streams) > 1, "a new connection")
         assert list(stream.render("nova", width=32, limit_ms=60_000))[-1].final
+        assert len(streams) > 1
         stream.close()

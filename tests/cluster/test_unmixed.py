@@ -145,6 +145,15 @@ def test_an_array_that_changes_during_its_upload_is_refused(cluster, client, nam
     client.upload(name, original, progress=False)
 
 
+def test_a_body_that_differs_from_its_checksum_is_not_saved(cluster, name):
+    cluster.call("PUT", f"/v1/datasets/{name}", {"shape": [4, 4, 4], "block": 16, "timesteps": 1})
+    body = noise(4, 4, 4).tobytes()
+    path = f"/v1/datasets/{name}/timesteps/0/blocks/0?crc32={zlib.crc32(body)}"
+    assert cluster.call("PUT", path, body[::-1]).json()["reason"] == "bad_checksum"
+    assert saved_blocks(cluster, name) == []
+    assert cluster.call("PUT", path, body).status == 200
+
+
 @pytest.mark.parametrize("later", [["--timesteps", 2, "--first-timestep", 1], ["--append", "--first-timestep", 1]])
 def test_a_later_timestep_must_have_the_same_scale_and_turning(cluster, name, ingest, later):
     values, first = noise(4, 4, 4).astype("f8") * 1e45, [] if "--append" in later else later[:2]

@@ -1,6 +1,7 @@
 #include "gateway/api/call.h"
 
 #include <fmt/core.h>
+#include <zlib.h>
 
 #include <charconv>
 #include <ranges>
@@ -42,6 +43,15 @@ void Call::require_wanted() const {
   if (Clock::now() > arrived + kUnaskedFor && caller.has_hung_up()) {
     throw boost::system::system_error(asio::error::connection_reset);
   }
+}
+
+Async<> Call::require_stated_checksum() {
+  const Json stated = query_json().value("crc32", Json());
+  if (stated.is_null()) co_return;
+  const auto sum = [this] { return crc32_z(0, reinterpret_cast<const Bytef*>(body.data()), body.size()); };
+  const uLong found = co_await off_loop(sum);
+  if (stated == std::to_string(found)) co_return;
+  throw Fault(FaultKind::bad_input, "bad_checksum", fmt::format("crc32: the body has {}, so it was not saved", found));
 }
 
 Json Call::query_json() const {

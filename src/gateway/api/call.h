@@ -29,6 +29,8 @@ struct Call {
   Async<> begin_read(size_t bytes);
   // Throws if its token has been revoked, or its client has hung up.
   void require_wanted() const;
+  // Throws if the query has a `crc32`, and the body has another.
+  Async<> require_stated_checksum();
   // The query's keys and values, as text.
   Json query_json() const;
 

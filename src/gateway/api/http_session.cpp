@@ -119,6 +119,7 @@ class Exchange {
     if (!call.transfer) api_.quotas.count_bytes(permit_.token_hash(), call.body.size() - counted_bytes, Clock::now());
     co_await api_.keeper.confirm(permit_);
     require_service();
+    if (route.body == Body::block) co_await call.require_stated_checksum();
     Answer answer = co_await route.answer(call);
     if (route.body != Body::block) transfer_ = std::move(call.transfer);
     if (!transfer_ && answer.content_type != "image/png") {
