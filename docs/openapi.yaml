@@ -78,6 +78,14 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/gateways/{name}/sessions:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    delete:
+      summary: Stop waiting for a gateway that is known not to be running (admin rights)
+      parameters: [{$ref: "#/components/parameters/as_of"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/user:
     get:
       summary: Whose token this is
@@ -331,6 +339,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
       summary: Shut a holder out for good (admin rights)
+      description: The answer also has `has_joined`, which is false for a name that was not known.
       responses: *done
   /v1/recovery:
     post:

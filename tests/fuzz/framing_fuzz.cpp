@@ -45,7 +45,8 @@ void check_swelling(std::span<const std::byte> bytes) {
     return;
   }
   const google::protobuf::LogSilencer quiet;
-  message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  // For a string that is cut short, protobuf reserves up to 50 MB, once, and touches none of it.
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
   DLVR_CHECK(message.SpaceUsedLong() <= kSlack * (kMostExtraBytes + bytes.size()));
 }
 

@@ -31,7 +31,7 @@ bool spend(const Descriptor& type, CodedInputStream& in, size_t& left) {
       continue;
     }
     int size = 0;
-    if (!in.ReadVarintSizeAsInt(&size) || !take(kBytesPerPart)) return false;
+    if (!in.ReadVarintSizeAsInt(&size) || size > in.BytesUntilLimit() || !take(kBytesPerPart)) return false;
     const FieldDescriptor* field = type.FindFieldByNumber(Wire::GetTagFieldNumber(tag));
     if (field != nullptr && field->message_type() != nullptr) {
       const auto [limit, depth_left] = in.IncrementRecursionDepthAndPushLimit(size);

@@ -30,5 +30,11 @@ TEST(ParsedSize, ManyEmptyPartsOrSmallNumbersAreRefusedAtAnyDepth) {
   EXPECT_THROW(check(fetch), Fault);
 }
 
+TEST(ParsedSize, APartCannotReachPastItsParent) {
+  // Beyond the parent's end, what looks like one long grant would be parsed as the part's own fields.
+  const std::string bytes = std::string("\x12\x04\x0a\xff\xff\x03\x1a\x80\x80\x04") + std::string(1 << 16, 'g');
+  EXPECT_THROW(require_modest(*wire::FetchBlocks::descriptor(), std::as_bytes(std::span(bytes)), 1 << 20), Fault);
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -112,8 +112,7 @@ Async<> Session::keep() {
   const std::vector<KeyRange> anything = {{keys::kBeacon}};
   const std::function edit = [this](const Directory& directory, Txn& txn) { plan(directory, txn); };
   while (true) {
-    has_lost_catalog_ = has_lost_catalog();
-    if (has_lost_catalog_ || (has_begun_ && (!catalog.is_up() || is_as_wanted()))) {
+    if (has_begun_ && (!catalog.is_up() || is_as_wanted())) {
       co_await catalog.changed().wait(Clock::now() + kTick);
       continue;
     }

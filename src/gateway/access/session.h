@@ -33,7 +33,7 @@ class Session {
   bool has_begun() const { return has_begun_ && !is_retired_; }
   bool is_on_record() const { return is_on_record_ && !is_retired_ && !has_lost_catalog(); }
   // Whether its catalog has been restored or founded again. Only a restart helps.
-  bool has_lost_catalog() const { return has_lost_catalog_ || context_.catalog.was_replaced(); }
+  bool has_lost_catalog() const { return context_.catalog.was_replaced(); }
 
   // Each list that the catalog may have for this session: there are several while a change is in doubt.
   std::vector<Witnesses> possible_witnesses() const;
@@ -60,7 +60,7 @@ class Session {
   const std::string place_, admin_token_hash_;
   std::string id_;
   ClusterId catalog_id_ = 0;
-  bool has_begun_ = false, is_on_record_ = false, is_retired_ = false, has_lost_catalog_ = false;
+  bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;
   std::set<Witnesses> in_doubt_;  // Sent to the catalog, and planned on `doubt_edition_`.
   Revision doubt_edition_ = 0;
   Time roll_call_at_;
