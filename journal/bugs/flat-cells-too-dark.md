@@ -11,3 +11,5 @@
 **Cost.** Such scenes take 20 to 80 times as long.
 
 **Test.** `PrecisionTest.AMillionStepsAddUp`.
+
+From a ratio of 10³⁷ on, the predicted effort counted as none, so admission would have let in a frame that never ends. It is now vast: `Ranking.CellsOfEndlessStepsCostMoreThanAnyFleetHas`.

@@ -105,7 +105,7 @@ class BlockTracer {
     for (double from = inside.from; from < inside.to && light.transmittance > kLeastTransmittance;) {
       if (!may_go_on()) return;
       end += step_;
-      const double to = std::min(end, inside.to);
+      const double to = end > from ? std::min(end, inside.to) : inside.to;  // Past 2^53, doubles count no steps.
       const Vec3 position = ray.start + to * ray.direction;
       const Sample back = sample_at(to < inside.to ? position : onto_faces(position), front);
       ++work.exact_steps;

@@ -141,6 +141,17 @@ std::vector<BlockId> ids_of(const Ranking& ranking) {
 const Geometry kRow{{64, 16, 16}, 16};
 const Vec3 kMiddleOfRow{{32, 8, 8}}, kBesideRow{{32, -150, 8}};
 
+TEST(Ranking, CellsOfEndlessStepsCostMoreThanAnyFleetHas) {
+  for (const double height : {1e-15, 1e-30, 1e-37, 1e-50, 1e-100}) {
+    const Geometry geometry{{16, 16, 16}, 16, {}, {{1, 1, height}}};
+    const std::vector<Summary> summaries = summarize_field(geometry, ripples);
+    const Camera along{{{-1, 8, 8 * height}}, {{8, 8, 8 * height}}, {{0, 0, 1}}, Lens::orthographic, height};
+    const Ranking ranking = Ranker(geometry, summaries).rank({64, 64, along, kFog});
+    ASSERT_EQ(ranking.size(), 1) << height;
+    EXPECT_GT(ranking[0].effort[kCoarsest], 1e15) << height;
+  }
+}
+
 TEST(Ranking, TheBackgroundChangesNoScore) {
   const Geometry geometry{{64, 64, 64}, 16};
   const std::vector<Summary> summaries = summarize_field(geometry, ripples);

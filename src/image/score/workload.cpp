@@ -148,11 +148,15 @@ std::array<float, kLevels> predict_effort(const Footprint& footprint, const Full
                        (kPerClear * in_beams + spread) * (steps + starts) * sampled +
                        (1 - kPerClear) * in_beams * steps * pieces;
 
-  const Float4 exact_steps = footprint.path * steps_by_level + footprint.rays;
+  // At least one ray is counted, since the survey can lose its way among very flat cells.
+  const Float4 exact_steps = std::max(footprint.path, 1.0f) * steps_by_level + footprint.rays;
   const Float4 with_opacity = (fullness.of_volume + cells) / 2;
   const Float4 exact = float{kEffortPerExactCrossing} * footprint.rays +
                        (float{kEffortPerExactStep} + float{kEffortPerExactMean} * with_opacity) * exact_steps;
-  return std::bit_cast<std::array<float, kLevels>>(total + exact_share * (exact - total));
+  // Absurdly flat cells overflow. They are drawn in double precision, so a NaN there stands for a vast effort.
+  const Float4 vast = Float4{} + 1e30f;
+  const Float4 mixed = (1 - exact_share) * smaller(larger(total, Float4{}), vast) + exact_share * smaller(exact, vast);
+  return std::bit_cast<std::array<float, kLevels>>(mixed);
 }
 
 }  // namespace dlvr
