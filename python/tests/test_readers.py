@@ -7,6 +7,7 @@ import locale
 import os
 import pickle
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -443,3 +444,25 @@ def test_volumes_can_be_handed_to_other_processes(tmp_path: Path) -> None:
     write_hdf5(tmp_path / "a.h5", RAMP)
     for volume in Volume(RAMP), open_volume(tmp_path / "a.h5"):
         np.testing.assert_array_equal(whole(pickle.loads(pickle.dumps(volume))), RAMP)
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_any_box_of_a_npy_file(tmp_path: Path, order: Any) -> None:
+    values = np.random.default_rng(1).random((9, 11, 1, 13, 40)).astype(">f4", order=order)
+    np.save(tmp_path / "a.npy", values)
+    for box in np.s_[0:11, 0:13, 0:40], np.s_[2:7, 1:2, 3:30], np.s_[10:11, 4:13, 37:40]:
+        np.testing.assert_array_equal(open_volume(tmp_path / "a.npy", at=4).read(box), values[4, :, 0][box])
+
+
+@pytest.mark.parametrize("write", ["np.save", "fits.writeto"])
+def test_a_file_that_shrinks_within_a_read_does_not_kill_the_process(tmp_path: Path, write: str) -> None:
+    script = f"""
+import os, numpy as np, pytest, dlvr
+from astropy.io import fits
+{write}("a.npy", np.ones((20, 20, 20), "f4"))
+volume = dlvr.open_volume("a.npy")
+dlvr.readers.FileArray._require_unchanged = lambda self: os.truncate("a.npy", 0)
+with pytest.raises(dlvr.BadVolume, match="shorter"):
+    volume.read(np.s_[0:20, 0:20, 0:20])
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env={"PYTHONPATH": str(ROOT / "python")}, check=True)

@@ -501,3 +501,17 @@ def test_a_groups_own_time_comes_before_the_files(routes):
         file["early"].attrs["time"] = 2.0
     for result in routes.commands("a.h5"):
         result.check(RAMP, times=[2])
+
+
+@pytest.mark.xfail(strict=True, reason="a contiguous array bears no mark of what its writer never reached")
+def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
+    with h5py.File("a.h5", "w") as file:
+        file.create_dataset("rho", RAMP.shape, "f4")[:2] = RAMP[:2]
+    for result in routes.commands("a.h5"):
+        result.check_refused("never written")
+
+
+@pytest.mark.xfail(strict=True, reason="without times, such names cannot be told from those that count timesteps")
+def test_numbered_components_are_no_series(routes):
+    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}), hdf5("b.h5", {"B2": -RAMP})):
+        result.check_refused("B1", "B2")

@@ -179,6 +179,15 @@ def test_another_field_cannot_be_appended(cluster, name, ingest, tmp_path):
     assert ingest("--append", "--time", 2, "--array", "pressure", "--field", "density", path).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, reason="a dataset does not record the fill values that the user gave")
+def test_a_later_timestep_must_have_the_same_fill(client, name):
+    values = np.full((4, 4, 4), -999, "f4")
+    values[0] = 1
+    client.append(name, dlvr.Volume(values, fill_values=[-999]), time=0, progress=False)
+    with pytest.raises(dlvr.Refused):
+        client.append(name, values, time=1, progress=False)
+
+
 def test_forked_workers_share_no_connection(cluster, client, name):
     steps = [noise(70, 70, 70, seed=step) for step in range(4)]
     client.upload(name, steps[0], timesteps=4, progress=False)

@@ -12,6 +12,7 @@ from ..errors import BadVolume
 from ..metadata import classic_netcdf
 from ..metadata.described import Described, LazyArray
 from ..metadata.hdf5 import require_no_mesh_blocks
+from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
 
 
@@ -19,7 +20,7 @@ def read_npy(path: Path) -> dict[str, Any]:
     array = np.load(path, mmap_mode="r")
     if path.stat().st_size > array.offset + array.nbytes:
         raise BadVolume("more follows its array. Save each array to a file of its own.")
-    return {"": array}
+    return {"": RawArray(path, array.offset, array.shape, array.dtype, not array.flags.c_contiguous)}
 
 
 def is_hdf5(path: Path) -> bool:

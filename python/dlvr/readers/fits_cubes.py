@@ -16,6 +16,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along, role_of
 from ..metadata.described import Described, LazyArray
+from .raw_array import RawArray
 
 _SIGN_BIT = 1 << 63
 
@@ -24,17 +25,14 @@ _SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV"
 UNPACKERS: dict[bytes, Any] = {b"\x1f\x8b": gzip.open, b"BZh": bz2.open, b"\xfd7zXZ": lzma.open}
 
 
-def _require_sound_packing(path: Path) -> None:
+def _require_sound_packing(path: Path, unpack: Any) -> None:
     """The checksum comes at the end, where astropy does not look."""
-    with path.open("rb") as file:
-        start = file.read(8)
-    for unpack in (unpack for magic, unpack in UNPACKERS.items() if start.startswith(magic)):
-        try:
-            with unpack(path) as file:
-                while file.read(1 << 20):
-                    pass
-        except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
-            raise BadVolume(f"it is damaged or incomplete ({error}). Copy it again.") from error
+    try:
+        with unpack(path) as file:
+            while file.read(1 << 20):
+                pass
+    except (OSError, EOFError, zlib.error, lzma.LZMAError) as error:
+        raise BadVolume(f"it is damaged or incomplete ({error}). Copy it again.") from error
 
 
 def _require_sound_values(path: Path) -> None:
@@ -50,8 +48,8 @@ def _require_sound_values(path: Path) -> None:
                 )
 
 
-def _values(hdu: Any, header: Any) -> Described:
-    stored, scale, offset = hdu.data, header.get("BSCALE", 1.0), header.get("BZERO", 0.0)
+def _values(stored: Any, header: Any) -> Described:
+    scale, offset = header.get("BSCALE", 1.0), header.get("BZERO", 0.0)
     fills = [header["BLANK"]] if "BLANK" in header and stored.dtype.kind in "iu" else []
     if stored.dtype.str[1:] == "i8" and (scale, offset) == (1, _SIGN_BIT):  # float64 would round the small ones to 0.
         unsigned = LazyArray(stored.shape, np.dtype("u8"), lambda key: stored[key].astype("u8") ^ np.uint64(_SIGN_BIT))
@@ -98,7 +96,11 @@ def _place(found: Described, header: Any) -> None:
 def read_fits(path: Path) -> dict[str, Described]:
     from astropy.io import fits
 
-    _require_sound_packing(path)
+    with path.open("rb") as file:
+        start = file.read(8)
+    unpack = next((unpack for magic, unpack in UNPACKERS.items() if start.startswith(magic)), None)
+    if unpack:
+        _require_sound_packing(path, unpack)
     cubes = {}
     with warnings.catch_warnings():
         warnings.filterwarnings("error", "File may have been truncated")
@@ -111,7 +113,10 @@ def read_fits(path: Path) -> dict[str, Described]:
         for number, hdu in enumerate(hdus):
             header = hdu.header.copy()
             if hdu.is_image and header["NAXIS"] >= 3:
-                found = _values(hdu, header)
+                stored = hdu.data
+                if not unpack and not isinstance(hdu, fits.CompImageHDU):
+                    stored = RawArray(path, hdu.fileinfo()["datLoc"], stored.shape, stored.dtype)
+                found = _values(stored, header)
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
                 found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None

@@ -40,7 +40,6 @@ class FileArray(ForkSafe):
 
     def __getitem__(self, key: Any, /) -> Any:
         stored = self._opened().array[key]
-        stored = stored.copy()  # It may be mapped.
         self._require_unchanged()
         return stored
 
