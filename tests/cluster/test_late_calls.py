@@ -14,7 +14,7 @@ import pytest
 
 from harness import Cluster, StartCluster, dlvr
 from member_proxy import proxies_for
-from uploads import Noise, status_of
+from uploads import MARGIN, Noise, status_of
 
 
 @pytest.fixture(scope="module")
@@ -123,6 +123,24 @@ def test_a_late_copy_of_an_append_spares_a_new_dataset(cluster: Cluster, tmp_pat
     assert cluster.call("PUT", "/v1/datasets/series", series).status < 300
     replay(cluster, calls)
     assert cluster.call("GET", "/v1/datasets/series").json()["times"] == [0]
+
+
+def test_a_plain_upload_that_was_given_up_on_stays_out_of_a_new_dataset(cluster: Cluster) -> None:
+    """It reaches the gateway only now, with the end of its connection, as when a cut link heals."""
+    old, gateway = Noise(cluster, side=1, name="again", seed=1), cluster.gateways[0]
+    body = old.cut(0, MARGIN)
+    head = f"PUT {old.path(0)} HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\nContent-Length: {len(body)}"
+    cluster.run("dataset delete", "again")
+    new = Noise(cluster, side=1, name="again", seed=2)
+    with socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2]))) as line:
+        gateway.pause()
+        line.sendall(f"{head}\r\n\r\n".encode() + body)
+        line.shutdown(socket.SHUT_WR)
+        gateway.resume()
+        with contextlib.suppress(ConnectionError):
+            line.recv(1000)
+    cluster.wait_until_serving()
+    new.put_all().assert_reads_back()
 
 
 def test_a_deletion_that_was_refused_does_not_happen_later(start_cluster: StartCluster) -> None:

@@ -42,9 +42,9 @@ BlockPath block_path(const Call& call) {
   return path;
 }
 
-// For a call that destroys nothing. A client that has only finished sending looks like one that has gone.
-bool has_long_hung_up(Caller& caller) {
-  return caller.has_hung_up() && Clock::now() > caller.last_received() + std::chrono::seconds(1);
+// A client that has only finished sending looks the same.
+std::function<bool()> hang_up_of(Caller& caller) {
+  return [caller = caller.shared_from_this()] { return caller->has_hung_up(); };
 }
 
 Revision revision_from(const JsonField& field) {
@@ -55,18 +55,13 @@ Revision revision_from(const JsonField& field) {
   return revision;
 }
 
-enum class Effect { adds, removes };
-
 // A call that changes what a name stands for. Its caller may have given up on it, and gone to another gateway.
-template <Async<Answer> (*kAnswer)(Call&), Effect kEffect = Effect::removes>
+template <Async<Answer> (*kAnswer)(Call&)>
 Async<Answer> change(Call& call) {
   const Json query = call.query_json();
-  Terms terms;
+  Terms terms{.is_given_up = hang_up_of(call.caller)};
   if (const auto as_of = JsonField(query).find("as_of")) terms.as_of = revision_from(*as_of);
   if (const auto id = JsonField(query).find("dataset_id")) terms.dataset = dataset_id_from_json(*id);
-  terms.is_given_up = [caller = call.caller.shared_from_this()] {
-    return kEffect == Effect::removes ? caller->has_hung_up() : has_long_hung_up(*caller);
-  };
   call.permit.narrow(std::move(terms));
   try {
     co_return co_await kAnswer(call);
@@ -265,9 +260,9 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/status", Rights::read, Body::none, get_status},
     {"GET", "/v1/datasets", Rights::read, Body::none, get_datasets},
     {"GET", "/v1/datasets/*", Rights::read, Body::none, get_dataset},
-    {"PUT", "/v1/datasets/*", Rights::write, Body::other, change<put_dataset, Effect::adds>},
+    {"PUT", "/v1/datasets/*", Rights::write, Body::other, change<put_dataset>},
     {"DELETE", "/v1/datasets/*", Rights::admin, Body::none, change<delete_dataset>},
-    {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps, Effect::adds>},
+    {"POST", "/v1/datasets/*/timesteps", Rights::write, Body::other, change<append_timesteps>},
     {"GET", "/v1/datasets/*/timesteps/*", Rights::read, Body::none, get_timestep},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*", Rights::write, Body::block, put_block},
     {"PUT", "/v1/datasets/*/timesteps/*/blocks/*/to/*", Rights::write, Body::block, put_block},
@@ -278,7 +273,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
     {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
     {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},
-    {"POST", "/v1/tokens", Rights::admin, Body::other, change<post_token, Effect::adds>},
+    {"POST", "/v1/tokens", Rights::admin, Body::other, change<post_token>},
     {"DELETE", "/v1/tokens/*", Rights::admin, Body::none, change<delete_token>},
     {"PUT", "/v1/holders/*/revoked", Rights::admin, Body::none, revoke_holder},
     {"PUT", "/v1/holders/*/drain", Rights::admin, Body::none, change<set_draining<true>>},
@@ -323,10 +318,9 @@ Async<size_t> admit_body(const Route& route, Call& call, std::optional<uint64_t>
   if (route.body != Body::block) co_return most;
 
   call.upload = block_path(call);
-  const bool is_by_name = !call.upload.dataset_id;
+  // Whoever has given up on it may have meant an earlier dataset of that name.
+  if (!call.upload.dataset_id) call.permit.narrow({.is_given_up = hang_up_of(call.caller)});
   const size_t wanted = co_await call.api.keeper.transfer_bytes(call.upload);
-  // Its caller may have meant an earlier dataset of that name.
-  if (is_by_name && has_long_hung_up(call.caller)) throw boost::system::system_error(asio::error::connection_reset);
   if (stated_bytes.value_or(wanted) != wanted) {
     throw Fault(FaultKind::bad_input, "bad_block",
                 fmt::format("the body must be {} bytes, not {}: block {} as float32, with a margin of {} voxels",
