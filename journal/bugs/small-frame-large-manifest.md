@@ -8,6 +8,6 @@
 
 **Fix.** They measure before their first frame of any size.
 
-**Cost.** A first small frame waits for that too: a few milliseconds nearby.
+**Cost.** A first small frame waits for that too: a few milliseconds nearby. That frame is now refused on that link at 300 ms too, where it had come in time.
 
 **Test.** `test_the_link_is_stated_for_a_small_picture_too_since_its_manifest_may_be_large`

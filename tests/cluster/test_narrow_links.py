@@ -184,3 +184,15 @@ def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: 
     for user in users:
         user.close()
     assert all(-1 not in levels_in_time(exchange) for exchange in exchanges)
+
+
+@pytest.mark.xfail(strict=True, reason="a request's clock starts only when it has crossed the gateway's link")
+def test_a_drag_of_requests_that_overfill_the_gateways_link_is_answered_in_time(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--gateway-mbit", 10, holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    transfer = {"scale": "log", "unit_length": 16, "points": [[1.01**n, n / 1031, 0.5, 0.5, 0.1] for n in range(1024)]}
+    user = User(cluster.gateways[0], cluster.token)
+    for _ in range(40):
+        user.send({"dataset": "nova", "width": 32, "limit_ms": 100, "transfer": transfer})
+    user.close()
+    assert all(exchange.ending and exchange.ending.at < exchange.due for exchange in user.exchanges)

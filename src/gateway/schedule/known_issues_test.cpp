@@ -1,0 +1,55 @@
+// Breaches that docs/promises.md lists. Each promise here is expected to fail, so a fix shows as a failed test.
+#include <gtest/gtest-spi.h>
+
+#include "gateway/schedule/test_stage.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+using KnownIssues = ScriptedScheduler;
+
+TEST_F(KnownIssues, AHopelessFloorThatCanNoLongerBeRefusedIsStillSent) {
+  ask_time = 200ms;
+  add_test_holders(scheduler.fleet(), 1e3);
+  request(std::nullopt);
+  const size_t hopeless_timeouts = run_to_end([](const SentTask&) { return ResultKind::declined; }).events.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopeless_timeouts, 0), "hopeless_timeouts");
+}
+
+TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesBadlyIsLate) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 2'000'000;
+  request_on(stream, std::nullopt, 2000, 1000);
+  run_to_end(all_draw);
+  const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 2200ms), "last_byte");
+}
+
+TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 10'000;
+  request_on(stream, std::nullopt, 1000, 1000);
+  run_for(1200ms, all_draw);
+  const Received::Kind ending = delivered.at(0).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
+}
+
+TEST_F(KnownIssues, AHugeFrameStopsDrawingEarlyForAGuessAtItsComposing) {
+  request_on(stream, std::nullopt, 2000, 4096);
+  run_to_end(none_answers);
+  const Time delivered_at = delivered.back().at;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_at, kTestStart + 1750ms), "delivered_at");
+}
+
+TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
+  request(std::nullopt);
+  run_for(200ms, none_answers);
+  const auto holes =
+      std::ranges::count(run_to_end([](const SentTask&) { return ResultKind::declined; }).levels, kMissing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
+}
+
+}  // namespace
+}  // namespace dlvr
