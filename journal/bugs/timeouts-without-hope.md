@@ -4,17 +4,21 @@
 
 **How it showed.** In `bench/audit.py wiped` 53 frames, and a few in other scenarios, had a `timeout` whose task had reached its holder with no time left.
 
-**Causes.** There were three.
+**Causes.** There were four.
 
-- A holder's "absent" for a region or for several blocks left no record, so the piece was sent again whatever the time, only to get one.
+- A first try is due when it is expected, so a tiny one was due at once, and handed back.
 - The planner allowed work 1.25 times the time left, the round trip included. With about one round trip left, that is many times what the holder gets.
 - A floor's first try was listed even if it was hopeless, and a later one was not.
+- A holder's "absent" for a region or for several blocks leaves no record, so the piece is sent again whatever the time.
 
-**Fix.** Each record has a rank (`Excuse`), and only a drawing's best become events. "Absent" is a `failure` of low rank, which stands only if a second try had no hope. The planner judges hope after the round trip.
+**Fix.** A first try gets 5 ms more. The planner judges hope after the round trip. Each record has a rank (`Excuse`), and only a drawing's best become events.
 
-**Cost.** Such a `failure` lists all of the task's blocks, though the holder may lack only one, or only their region.
+**Cost.** None was measured.
 
-**Still open.** A floor that is hopeless and can no longer be refused is sent all the same, and its `timeout`s are then the frame's only events.
+**What failed.** For the fourth, "absent" was recorded as a `failure` that stood only if no second try had hope. The tester of the fixes found that this blamed holders for 7 sound blocks
+of 8, and it was undone. If a holder named the block that it lacks, the others would still have no true event.
 
-**Tests.** `CopiesThatProveAbsentAtTheLastMomentAreNotAskedForAgainToGetAnExcuse`, `NoWorkIsPlannedWhoseTimeTheRoundTripTakes`, `ATryThatHadNoHopeIsNoEventBesideOneThatHad`.
+**Still open.** The fourth, and a hopeless floor that can no longer be refused. Both are in `known_issues_test.cpp`.
+
+**Tests.** `ATinyFirstTryIsNotDueAtOnce`, `NoWorkIsPlannedWhoseTimeTheRoundTripTakes`, `ATryThatHadNoHopeIsNoEventBesideOneThatHad`, `NoSoundBlockIsBlamedOnAHolderThatLacksAnother`.
 A sweep over limits, speeds and round trips with no fault passed without the fix too, and was dropped.

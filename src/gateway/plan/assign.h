@@ -35,6 +35,9 @@ struct Drawer {
 };
 
 struct Share {
+  // However small a task is, its holder has to wake up.
+  static constexpr Duration kLeastTime = std::chrono::milliseconds(5);
+
   Drawer by;
   StripeMask stripes = 0;
   double part = 0;  // Of the estimate's effort and pixels.
@@ -46,7 +49,7 @@ struct Share {
 
   // Whether its holder could not do it in this time even with nothing else to do. A floor on trial gets as much doubt.
   bool is_hopeless(Duration time_left, const Tuning& tuning) const {
-    return time_left < std::chrono::milliseconds(5) || seconds > tuning.hope * tuning.hope * to_seconds(time_left);
+    return time_left < kLeastTime || seconds > tuning.hope * tuning.hope * to_seconds(time_left);
   }
 };
 

@@ -72,7 +72,8 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     task.thrifty &= assigner_.link_share(task.priority) == 1;  // Blenders are shorter of time than of bytes.
     // A first try is due early, so that its holder hands it back while there is time to do something about it.
     const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
-    const Time due = is_early ? std::max(times_.rescue(), share.finish) : times_.finish;
+    const Time due =
+        is_early ? std::min(std::max(times_.rescue(), share.finish + Share::kLeastTime), times_.finish) : times_.finish;
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
                          task.effort, task.bytes, is_early});
@@ -166,9 +167,9 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
-    // It does not say which copy it lacks. A region is only a cache.
-    const Excuse excuse = drawing.estimate.piece.size() == 1 && attempt.region == 0 ? Excuse::full : Excuse::vague;
-    drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now, attempt.priority, excuse});
+    // It does not say which copy it lacks, so only a single block can be named. A region is only a cache.
+    if (drawing.estimate.piece.size() == 1 && attempt.region == 0)
+      drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
     drawing.lacking.push_back({holder, attempt.region});
     end(attempt);
   }
@@ -205,9 +206,7 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
     if (!drawing.replicas_failed) continue;
     for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
       for (const HolderId home : assigner_.replicas(entry)) {
-        const auto is_its = [&](const TaskFailure& s) {
-          return s.holder == home && s.kind == EventKind::failure && s.excuse == Excuse::full;
-        };
+        const auto is_its = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
         if (std::ranges::any_of(drawing.failures, is_its)) continue;
         Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
         event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);

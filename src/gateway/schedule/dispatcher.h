@@ -22,7 +22,6 @@ struct PackedPart {
 enum class Excuse : uint8_t {
   none,
   hopeless,  // It was sent with too little time.
-  vague,     // Its holder lacked a region, or one of several blocks.
   early,     // As in Attempt.
   full,
 };

@@ -274,17 +274,22 @@ TEST_F(HolderFaults, NotEvenALastTryIsSentWithoutHope) {
   for (const SentTask& task : sent) EXPECT_LT(task.task.effort / 1e6, 2 * to_seconds(task.task.time_left));
 }
 
-TEST_F(HolderFaults, CopiesThatProveAbsentAtTheLastMomentAreNotAskedForAgainToGetAnExcuse) {
+TEST_F(HolderFaults, NoSoundBlockIsBlamedOnAHolderThatLacksAnother) {
   for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
   request(std::nullopt, 500);
   run_for(sent.at(0).task.time_left + 15ms, none_answers);
-  const size_t sent_in_time = sent.size();
   for (const SentTask& task : open_tasks()) {
     if (sent[task.index].is_open()) answer(task, ResultKind::absent);
   }
-  const Manifest& manifest = run_to_end(none_answers);
-  EXPECT_EQ(sent.size(), sent_in_time);
-  EXPECT_THAT(manifest.events, AllOf(testing::Not(IsEmpty()), Each(Field(&Event::kind, EventKind::failure))));
+  EXPECT_THAT(run_to_end(none_answers).events, Each(Field(&Event::kind, EventKind::timeout)));
+}
+
+TEST_F(HolderFaults, ATinyFirstTryIsNotDueAtOnce) {
+  add_test_holders(scheduler.fleet(), 1e11);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 100ms;
+  request(std::nullopt, 100);
+  ASSERT_TRUE(std::ranges::any_of(sent, [](const SentTask& task) { return task.finest() == 0; }));
+  for (const SentTask& task : sent) EXPECT_GE(task.task.time_left, 5ms);
 }
 
 TEST_F(HolderFaults, ATryThatHadNoHopeIsNoEventBesideOneThatHad) {

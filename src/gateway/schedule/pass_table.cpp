@@ -105,10 +105,8 @@ bool PassTable::are_holes_from_faults(size_t pass) const {
       const Attempt& attempt = dispatcher_.attempts()[task];
       return attempt.owed == attempt.stripes;
     };
-    const auto is_fault = [](const TaskFailure& one) {
-      return one.kind == EventKind::failure && one.excuse == Excuse::full;
-    };
-    return drawing.replicas_failed || std::ranges::any_of(drawing.failures, is_fault) ||
+    return drawing.replicas_failed ||
+           std::ranges::count(drawing.failures, EventKind::failure, &TaskFailure::kind) > 0 ||
            (drawing.estimate.finest == kCoarsest && !drawing.tasks.empty() &&
             std::ranges::all_of(drawing.tasks, is_unanswered));
   };

@@ -20,7 +20,6 @@ struct PieceSlot {
   bool split = false;                // Its parts have taken its place.
   int tries = 0;                     // Of recovery, which waits longer after each.
   Time next_try;
-  size_t lacking_seen = 0;  // Of the planned drawing's absent copies, by recovery.
 };
 
 class PassTable {

@@ -79,11 +79,9 @@ void SlotRecovery::review(SlotId id, Time now) {
   const Drawing& drawing = dispatcher_.drawing(planned);
   if (drawing.is_complete()) return passes_.close(id);
   if (is_safe(planned, now)) return;
-  // Only a real try excuses a coarser level, so one that found no copy is made again at once.
-  const bool has_news = std::exchange(slot.lacking_seen, drawing.lacking.size()) < drawing.lacking.size();
-  const bool is_untried = dispatcher_.unclaimed(planned) && drawing.excuse() <= Excuse::vague &&
-                          (has_news || slot.tries == 0 || drawing.excuse() == Excuse::none);
-  if (!is_untried && (now < slot.next_try || allowance_ == 0)) return;
+  // Only a real try excuses a coarser level, so one that has left no record is made again at once.
+  const bool has_no_record = drawing.excuse() == Excuse::none && dispatcher_.unclaimed(planned);
+  if (!has_no_record && (now < slot.next_try || allowance_ == 0)) return;
   allowance_ = std::max(allowance_ - 1, 0);
   ++slot.tries;
   slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);
