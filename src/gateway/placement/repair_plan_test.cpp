@@ -42,8 +42,9 @@ class RepairPlanTest : public testing::Test {
 
   void record(BlockId block, const Replicas& replicas) {
     const uint32_t number = block / kPageBlocks;
-    const auto before = block_table().replicas().page(number);
-    ReplicasPage page{std::vector<Fingerprint>(before.size(), 5), {before.begin(), before.end()}};
+    const BlockId size = page_size(block_table().replicas().size(), number);
+    ReplicasPage page{std::vector<Fingerprint>(size, 5), std::vector<Replicas>(size)};
+    std::ranges::copy(block_table().replicas().page(number), page.replicas.begin());
     page.replicas[block % kPageBlocks] = replicas;
     block_table().merge(number, page.encode(), block_table().revision() + 1);
   }
