@@ -29,6 +29,11 @@ A vector marcher in doubles was considered, and estimated at a sixth of the plai
 The gateway has only a block's summary. Taking the range for one step overestimated ordinary frames 3 to 12 times, and a chance that rises with the range was little better.
 The bands' areas and volumes give a mean gradient, which does well, with a floor for jumps. Giving that gradient to the block's lowest values overestimated inside views up to 22 times.
 
+## Cost
+
+`kernel_bench --side 512 --levels 0 3`, the best of three runs in turn with the earlier program, on a busy machine: its 16 views take 1.05 times as long at level 0, and 0.99 at level 3.
+The worst single view took 1.2 times, which is within that machine's noise.
+
 ## Evidence
 
-`RandomFramesTest` found no wrong pixel in 270,000 frames of other seeds. On the way it found a dropped step (`bugs/step-below-a-bricks-range.md`), and two faults of the plain renderer (`bugs/reference-at-extremes.md`).
+`RandomFramesTest` found no wrong pixel in 115,000 frames of other seeds. A variant with 1,671 frames of 160² from inside fields with jumps of 10² to 10⁶ was off by 0.22 at most. On the way it found a dropped step (`bugs/step-below-a-bricks-range.md`), and two faults of the plain renderer (`bugs/reference-at-extremes.md`).
