@@ -8,11 +8,30 @@ const NESTED = ["camera", "transfer"];
  * The settings that differ, as "clip" or "camera.zoom".
  * @param {Settings} before @param {Settings} after @returns {string[]}
  */
-export function changedSettings(before, after, prefix = "") {
+function changedSettings(before, after, prefix = "") {
   return Object.keys({ ...before, ...after }).flatMap((key) => {
     if (!prefix && NESTED.includes(key)) return changedSettings(before[key], after[key], `${key}.`);
     return JSON.stringify(before[key]) === JSON.stringify(after[key]) ? [] : [prefix + key];
   });
+}
+
+/**
+ * Makes an edit, and gives the settings that it has changed or set, even to what they were.
+ * @param {View} view @param {(view: View) => void} edit @returns {string[]}
+ */
+export function settingsOfEdit(view, edit) {
+  const before = structuredClone(view);
+  /** @type {string[]} */
+  const assigned = [];
+  /** @param {any} settings @param {string} prefix @returns {any} */
+  const watched = (settings, prefix) =>
+    new Proxy(settings, {
+      get: (_, key) =>
+        !prefix && NESTED.includes(String(key)) ? watched(settings[key], `${String(key)}.`) : settings[key],
+      set: (_, key, value) => assigned.push(prefix + String(key)) > 0 && Reflect.set(settings, key, value),
+    });
+  edit(watched(view, ""));
+  return [...assigned, ...changedSettings(before, view)];
 }
 
 /**

@@ -7,7 +7,7 @@ const REPORTING_MS = 50;
 const MIN_LIMIT_MS = 100;
 const RECONNECT_MS = 1000;
 /** @type {Notice} */
-export const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
+const LATE = { status: "late", reason: "late", message: "no gateway answered in time" };
 /** @type {Notice} */
 const NOT_OPEN = { status: "unconnected", reason: "not_open", message: "The stream of pictures has not opened yet." };
 /** @type {Notice} */

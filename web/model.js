@@ -1,10 +1,11 @@
 import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
-import { changedSettings, withSettings } from "./edits.js";
+import { settingsOfEdit, withSettings } from "./edits.js";
 import { Refusal, patienceFor, timestepPath } from "./gateways.js";
 
 const REVERSED = "_r";
 const DEFAULT_LIMIT_MS = 2000;
+const RETRY_MS = 500;
 
 /**
  * @typedef {object} Choice An edit that a gateway has to complete.
@@ -39,8 +40,6 @@ export class Model extends EventTarget {
   /** During a "change": how long ago the edit was made. */
   spentMs = 0;
   problem = "";
-  /** Whether that problem was that no gateway answered. */
-  isCutOff = false;
   #gateways;
   #wantedAxis = "";
   #axisData = "";
@@ -83,8 +82,7 @@ export class Model extends EventTarget {
   change(edit, passing = false) {
     if (!this.view) return;
     const view = structuredClone(this.view);
-    edit(view);
-    for (const setting of changedSettings(this.view, view)) {
+    for (const setting of settingsOfEdit(view, edit)) {
       for (const choice of this.choices) choice.newer.add(setting);
     }
     this.#show(view, passing);
@@ -104,7 +102,7 @@ export class Model extends EventTarget {
         const [from, to] = [this.dataset, this.datasets.find(({ name }) => name === view.dataset)];
         const carriesOver = (/** @type {string} */ setting) =>
           from === to ||
-          /^(limit_ms|background)/.test(setting) ||
+          /^(limit_ms|background|transfer.colormap|transfer.opacity)/.test(setting) ||
           (from && to && gridOf(from) === gridOf(to) && /^(camera|clip|slice)/.test(setting));
         return withSettings(view, this.view ?? view, newer.filter(carriesOver));
       },
@@ -138,8 +136,7 @@ export class Model extends EventTarget {
   }
 
   /** @param {unknown} problem */
-  report(problem, isCutOff = false) {
-    this.isCutOff = isCutOff;
+  report(problem) {
     this.problem = problem instanceof Error ? problem.message : String(problem);
     this.dispatchEvent(new Event("problem"));
   }
@@ -186,8 +183,8 @@ export class Model extends EventTarget {
       /** @type {View | undefined} */
       let chosen;
       try {
-        chosen = await this.#resolve(request(), limitMs);
-        if (!this.choices.includes(choice)) return;
+        while (!chosen && this.choices.includes(choice)) chosen = await this.#resolve(request(), limitMs);
+        if (!chosen || !this.choices.includes(choice)) return;
         const view = merge(chosen, [...choice.newer]);
         this.choices.shift();
         this.spentMs = this.view ? performance.now() - choice.madeAt : 0;
@@ -195,10 +192,9 @@ export class Model extends EventTarget {
         this.spentMs = 0;
       } catch (error) {
         if (!this.choices.includes(choice)) return;
-        const isCutOff = !chosen && !(error instanceof Refusal);
-        this.choices = isCutOff ? [] : this.choices.slice(1);
+        this.choices.shift();
         chosen = undefined;
-        this.report(error, isCutOff);
+        this.report(error);
       }
       this.dispatchEvent(new Event("choices"));
       return chosen;
@@ -208,11 +204,20 @@ export class Model extends EventTarget {
     return made;
   }
 
-  /** @param {Partial<View>} request @param {number} limitMs @returns {Promise<View>} */
+  /**
+   * Gives nothing, after a pause, if no gateway answers.
+   * @param {Partial<View>} request @param {number} limitMs @returns {Promise<View | undefined>}
+   */
   async #resolve({ slice, ...request }, limitMs) {
-    const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs: patienceFor(limitMs) });
-    if (!this.datasets.some(({ name }) => name === request.dataset)) await this.loadCatalog();
-    return { ...answer.shorthand, slice };
+    try {
+      const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs: patienceFor(limitMs) });
+      if (!this.datasets.some(({ name }) => name === request.dataset)) await this.loadCatalog();
+      return { ...answer.shorthand, slice };
+    } catch (error) {
+      if (error instanceof Refusal) throw error;
+      if (!this.view) this.report(error);
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
   }
 
   /** @param {View} view @param {boolean} passing */

@@ -1,6 +1,6 @@
 import { button, byId } from "./dom.js";
 import { Editor } from "./editor.js";
-import { Feed, LATE, untilLate } from "./feed.js";
+import { Feed, untilLate } from "./feed.js";
 import { Refusal, timestepPath } from "./gateways.js";
 import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
@@ -81,10 +81,7 @@ export class Viewer {
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());
-    model.addEventListener("problem", () => {
-      if (model.isCutOff && model.view) stage.showFailure(LATE, model.view.limit_ms);
-      else stage.showProblem(`That did not work: ${model.problem}.`);
-    });
+    model.addEventListener("problem", () => stage.showProblem(`That did not work: ${model.problem}.`));
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
@@ -140,7 +137,7 @@ export class Viewer {
       return;
     }
     const isIdle = !view && choices.length === 0 && !this.#model.view && this.#model.choices.length === 0;
-    if (isIdle && (!this.#hasOpenedLink || !location.hash || this.#model.isCutOff)) await this.#openLink();
+    if (isIdle && (!this.#hasOpenedLink || !location.hash)) await this.#openLink();
   }
 
   /** An edit's time runs from when it is made, also while a gateway completes it. */

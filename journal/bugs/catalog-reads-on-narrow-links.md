@@ -8,7 +8,6 @@
 1 MB became 28, and none ended.
 
 **Fix.** A hedge and the deadline both count from when an answer's bytes last moved. Of two long answers to one call, the one that is behind is given up.
-Hedged reads of blocks and boxes count from their holder's last bytes too.
 
 **Cost.** A member on a very slow link that is asked first keeps a long read to itself, where another would have been quicker.
 

@@ -8,7 +8,7 @@ frames with a limit of 500 ms took 15 s. In 0.2.0, another user's ingest plans h
 **Cause.** A request was resolved before the scheduler knew of it. It awaited summaries for as long as they took, and without a timestep it awaited every
 dataset's pages. Its histogram queued behind layouts and repair plans.
 
-**Fix.** A frame that needs the catalog is refused at 130 ms unless the catalog has been heard since it came, or its limit is over 5 s. It is refused at its
+**Fix.** A frame that needs the catalog is refused at 130 ms unless the catalog has been heard since it came, or its limit is over 5 s and the catalog has been silent for under 3 s. (At first such a frame always waited, even for a catalog that was known to be down.) It is refused at its
 limit in any case. It loads only its own dataset. Long jobs have threads apart from those that frames wait for.
 
 That alone would refuse a frame straight after an upload whenever etcd syncs slowly. So the call that completes a timestep first waits, for up to 2 s, until the summaries are in memory.

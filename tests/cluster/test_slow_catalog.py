@@ -57,6 +57,11 @@ def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster
             refusal = cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 4000}).json()
             assert refusal["reason"] == "no_time"
         assert time.monotonic() - began < 2
+        wait_for(lambda: not cluster.gateways[0].metrics()["dlvr_catalog_up"], "the catalog to count as down")
+        began = time.monotonic()
+        assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 60_000}).status == 503
+        assert time.monotonic() - began < 2
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_catalog_up"], "the catalog to return")
     again = noise.request() | {"limit_ms": refusal["retry_limit_ms"]}
     assert cluster.call("POST", "/v1/frames", again).status == 200
 

@@ -354,7 +354,7 @@ def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cl
             return True
         if state in ("Refused", "Late", "Current"):
             limit_s = float(browser["limit"].get_attribute("value")) * (0.5 if state == "Current" else 1.5)
-            browser.set("limit", round(limit_s + 0.051, 1))
+            browser.set("limit", max(round(limit_s, 3), 0.1))
         return False
 
     wait_for(has_coarse_frame, "a coarse frame")

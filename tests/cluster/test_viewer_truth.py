@@ -137,6 +137,19 @@ def test_what_is_changed_while_a_gateway_chooses_stays(browser: Browser, cluster
     assert request["camera"]["elevation_deg"] == 90
 
 
+def test_an_edit_outlasts_an_outage_and_a_repeated_click_is_an_edit(browser: Browser, cluster: Cluster) -> None:
+    first = opened(browser, cluster)
+    browser["from-z"].click()
+    browser.run("tap.failing = 'resolve'")
+    browser["reset-camera"].click()
+    browser["from-z"].click()
+    browser.set("scale", "log")
+    assert browser["state"].get_attribute("data-state") == "waiting"
+    browser.run("tap.failing = ''")
+    wait_for(lambda: browser.sent[-1]["transfer"]["scale"] == "log", "the edit")
+    assert browser.wait_for_frame(first["seq"])["camera"]["elevation_deg"] == 90
+
+
 def test_signing_out_needs_no_gateway_and_reaches_every_tab(browser: Browser, cluster: Cluster, paused: None) -> None:
     opened(browser, cluster)
     url, first_tab = browser.driver.current_url, browser.driver.current_window_handle

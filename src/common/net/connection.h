@@ -76,8 +76,6 @@ class Connection {
 
   // When any bytes last arrived.
   virtual Time last_heard() const = 0;
-  // When bytes of the bulk lane last did.
-  virtual Time bulk_heard() const = 0;
 
   virtual bool is_open() const = 0;
   // Drops what is unsent, and fails the calls in progress.

@@ -152,7 +152,7 @@ Async<Attachment> TlsConnection::exchange(const Protobuf& request, Protobuf& rep
     call->wake.expires_at(was_unsent ? std::min(moved + timeout, Clock::now() + kLookAtUnsent) : moved + timeout);
     error_code woken;
     co_await call->wake.async_wait(asio::redirect_error(asio::use_awaitable, woken));
-    if (is_transfer) moved = std::max(moved, bulk_heard());
+    if (is_transfer) moved = std::max(moved, bulk_heard_.load());
     if (was_unsent || (is_transfer && framer_.holds(lane, is_request))) moved = std::max(moved, bulk_sent_);
   }
   waiting_calls_.erase(id);

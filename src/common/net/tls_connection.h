@@ -42,7 +42,6 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   size_t unsent_bytes(Lane lane) const override { return framer_.unsent_bytes(lane); }
   void read_with(Reader reader) override;
   Time last_heard() const override { return last_heard_; }
-  Time bulk_heard() const override { return bulk_heard_; }
   bool is_open() const override { return open_; }
   void close() override;
   void on_close(std::function<void()> observer) override;

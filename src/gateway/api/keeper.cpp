@@ -28,6 +28,7 @@ namespace {
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
 // With such a limit a frame can outwait an election of the catalog's leader.
 constexpr int kPatientLimitMs = 5001;
+constexpr Duration kLongestElection = std::chrono::seconds(3);
 // How long the upload that completes a timestep waits for its summaries.
 constexpr Duration kSummariesPatience = std::chrono::seconds(2);
 
@@ -100,7 +101,8 @@ struct Keeper::Parts {
     if (!frame || !needs_catalog(*dataset, timestep)) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
     std::optional<ReadyTimestep> ready = co_await result_by(frame->arrived + kFramePatience, read);
-    if (!ready && (context.etcd.heard() > frame->arrived || frame->limit_ms >= kPatientLimitMs)) {
+    const Duration allowed_silence = frame->limit_ms >= kPatientLimitMs ? kLongestElection : Duration();
+    if (!ready && context.etcd.heard() + allowed_silence > frame->arrived) {
       ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
     }
     if (!ready) throw NoTime(std::clamp(2 * frame->limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));

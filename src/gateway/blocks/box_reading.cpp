@@ -98,8 +98,7 @@ class BoxReader {
     std::ranges::rotate(order, order.begin() + scramble(batch->request.blocks().blocks(0)) % kCopies);
     std::ranges::stable_partition(order, [&](HolderId holder) { return context_.node.fleet().is_live(holder); });
     const double slow_s = batch->read_bytes / kPatientDiskBytesPerS + batch->cut_bytes / kPatientLinkBytesPerS;
-    const Hedging hedging{kCopies, kPatience + from_seconds(slow_s), Clock::now() + transfer_time(batch->read_bytes),
-                          [&](size_t n) { return context_.roster.bulk_heard(order[n]); }};
+    const Hedging hedging{kCopies, kPatience + from_seconds(slow_s), Time::max()};
     const std::function ask = [&context = context_, order, batch](size_t n) {
       return cut_on(context, order[n], batch);
     };

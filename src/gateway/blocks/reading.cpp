@@ -49,9 +49,7 @@ Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock
   std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
   std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
   const uint64_t bytes = block_bytes(geometry);
-  const Hedging hedging{
-      kCopies, kPatience + from_seconds(bytes / kPatientBytesPerSecond), Clock::now() + transfer_time(bytes),
-      [&context, saved](size_t attempt) { return context.roster.bulk_heard(saved.replicas[attempt]); }};
+  const Hedging hedging{kCopies, kPatience + from_seconds(bytes / kPatientBytesPerSecond), Time::max()};
   return first_success<std::string>(hedging, [&context, geometry, saved](size_t attempt) {
     return read_from(context, saved.replicas[attempt], geometry, saved.key);
   });

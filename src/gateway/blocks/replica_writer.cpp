@@ -43,14 +43,14 @@ void ReplicaWriter::reject(HolderId holder) {
   puts_[holder] = {Put::failed, Clock::now()};
 }
 
-// Time spent behind frames on this gateway's link, or behind other puts that the holder is answering, is not its fault.
+// Time spent behind frames on this gateway's link, or behind other puts that the holder is storing, is not its fault.
 void ReplicaWriter::note_progress(Time now) {
   for (auto& [holder, put] : puts_) {
     const Roster::Member& member = *context_.roster.find(holder);
     if (!put.is_under_way() || !member.is_live() || !member.link->connection) continue;
     const size_t unsent_bytes = member.link->connection->unsent_bytes(Lane::bulk);
     if (unsent_bytes < std::exchange(put.unsent_bytes, unsent_bytes)) put.since = now;
-    put.since = std::max(put.since, member.link->connection->bulk_heard());
+    put.since = std::max(put.since, member.stored_at);
     if (put.since > put.began) moved_ = std::max(moved_, put.since);
   }
 }
@@ -88,7 +88,7 @@ Async<> ReplicaWriter::send(std::shared_ptr<ReplicaWriter> self, HolderId holder
   try {
     const Duration timeout = transfer_time(self->voxels_.size());
     const auto reply = co_await roster.call<wire::Stored>(holder, self->put_, Lane::bulk, timeout, self->voxels_);
-    roster.note_room(holder, reply.message.room_bytes());
+    roster.note_stored(holder, reply.message.room_bytes());
     self->stored_.push_back({holder, roster.find(holder)->group, roster.find(holder)->speed()});
     self->puts_[holder].state = Put::stored;
   } catch (const Fault& fault) {

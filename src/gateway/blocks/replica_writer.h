@@ -22,7 +22,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
  private:
   struct Put {
     enum State { under_way, stored, failed } state = under_way;
-    Time since;  // Of a put under way: when bulk last left for its holder, or came from it.
+    Time since;  // Of a put under way: when bulk last left for its holder, or it stored another put.
     Time began;
     size_t unsent_bytes = 0;
     bool is_under_way() const { return state == under_way; }

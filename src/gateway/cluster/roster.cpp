@@ -92,11 +92,6 @@ const Roster::Member* Roster::find(HolderId id) const {
   return found == members_.end() ? nullptr : &found->second;
 }
 
-Time Roster::bulk_heard(HolderId id) const {
-  const Member* member = find(id);
-  return member && member->link->connection ? member->link->connection->bulk_heard() : Time();
-}
-
 wire::Source Roster::source(HolderId id) const {
   wire::Source source;
   source.set_name(members_.at(id).link->name);

@@ -27,6 +27,7 @@ class Roster {
     std::map<DatasetId, uint64_t> dataset_bytes;
     std::optional<uint64_t> cache_bytes;
     Time room_rechecked;
+    Time stored_at;  // When it last stored a put of this gateway's.
     bool had_failed = false;
     Time failure_changed = Clock::now();  // When has_failed() last did.
 
@@ -54,13 +55,14 @@ class Roster {
   Async<std::vector<Candidate>> await_candidates(uint64_t bytes);
   // Asks those again that last had no room for `bytes`, since another gateway may have had them drop blocks.
   void recheck_room(uint64_t bytes);
+  void note_stored(HolderId id, uint64_t room_bytes) {
+    members_.at(id).stored_at = Clock::now();
+    note_room(id, room_bytes);
+  }
   void note_room(HolderId id, uint64_t room_bytes) { members_.at(id).room_bytes = room_bytes; }
 
   // Is notified when a holder connects, or its liveness changes.
   Signal& changed() { return changed_; }
-
-  // When bulk last came from the holder.
-  Time bulk_heard(HolderId id) const;
 
   // Connection::call on a holder, or on the bulk lane Connection::transfer. Waits for one that is still being dialled,
   // and gives up as soon as it has failed.
