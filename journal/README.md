@@ -1,6 +1,6 @@
 # Journal
 
-One page for each key design decision: the problem, the options with their numbers, the choice, and what failed.
+One page for each key design decision: the problem, the options with their numbers, the choice, and what failed. [bugs](bugs) has one page for each bug.
 
 | area | page | the question |
 |---|---|---|
@@ -21,6 +21,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [narrow-links](narrow-links.md) | What is a byte worth, and how is a choked link noticed? |
 | | [stragglers](stragglers.md) | Who notices a slow holder, and what is sent again? |
 | speed | [ray-caster](ray-caster.md) | How are rays cast? |
+| | [rounding](rounding.md) | When is single precision not enough? |
 | | [beams](beams.md) | How much can neighbouring rays share? |
 | | [partial-images](partial-images.md) | How are they packed, and how precisely? |
 | | [holder-costs](holder-costs.md) | Where did the rest of a holder's time go? |
@@ -39,6 +40,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
 | | [deployment](deployment.md) | How do 600 machines get their keys and settings? |
 | | [recalls](recalls.md) | How does a deletion reach a gateway that is cut off? |
+| | [sessions](sessions.md) | Which gateways must a revocation wait for? |
 | users | [ingest](ingest.md) | How do volumes get in? |
 | | [loading](loading.md) | What kept loading from the links' speed? |
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |

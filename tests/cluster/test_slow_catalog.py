@@ -66,6 +66,17 @@ def test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog(start_cluster
     assert cluster.call("POST", "/v1/frames", again).status == 200
 
 
+@pytest.mark.xfail(reason="a stall that has just begun cannot be told from an election, which a long limit outlasts")
+def test_a_long_frame_is_refused_at_once_when_the_catalog_stalls(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    for member in cluster.catalog:
+        member.pause()
+    began = time.monotonic()
+    assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 5500}).status == 503
+    assert time.monotonic() - began < 0.2
+
+
 def test_a_new_gateways_frame_waits_for_no_other_dataset(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -30,6 +30,15 @@ TEST_F(KnownIssues, CopiesThatProveAbsentAtTheLastMomentAreAskedForAgainWithNoHo
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(time_left, 0s), "time_left");
 }
 
+// Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
+TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
+  request(std::nullopt);
+  next_compose_time = 400ms;
+  run_to_end(none_answers);
+  const Time sent_at = delivered.back().at;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_at, kTestStart + 2200ms), "sent_at");
+}
+
 TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesBadlyIsLate) {
   client_bytes_per_s = 625e3;
   png_bytes = 2'000'000;
