@@ -8,9 +8,12 @@
 
 **Fix.** The holders are the witnesses. A member that starts on a timer marks its disk, and puts a key once there is a quorum. The director then runs a recovery, until one succeeds, and removes the key.
 
-**Cost.** Each such start costs a recovery, in which an upload that was cut short may become saved. The director reads one more key a second while the catalog changes.
+**Cost.** Each such start costs a recovery, in which an upload that was cut short after its three copies may become saved. The director reads one more key a second while the catalog changes.
 
 **Test.** `test_outvoted_writes.py`.
+
+**What went wrong.** At first this recovery, like an operator's, took one copy for enough. A second storage tester, a model, showed that an ordinary power cut then made a refused upload saved, on one holder.
+It now takes three copies, and runs again when an absent holder returns.
 
 **Still open.** A new token or a drain is lost, since no holder knows of it; `test_a_new_token_is_kept` is expected to fail. Until the recovery has ended, the outvoted blocks count as unsaved, so other bytes would be accepted for them.
 

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import pytest
 
-from harness import StartCluster, dlvr, wait_for
+from catalog_records import HOMES
+from harness import StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise
 
 
@@ -42,3 +43,24 @@ def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[N
 def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
     noise, token = outvoted
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
+
+
+def test_the_one_copy_that_a_refused_upload_left_does_not_become_saved(start_cluster: StartCluster) -> None:
+    """The catalog loses the record of a block, and two holders lose their copies, as if they had never got them."""
+    cluster = start_cluster(holders=3)
+    noise, member = Noise(cluster, side=1).put_all(), cluster.catalog[1]
+    for node in cluster.gateways + cluster.holders[1:]:
+        node.wipe() if node.role == "holder" else node.kill()
+    wait_for(lambda: etcdctl(member, "del", "--prefix", HOMES).returncode == 0, "the record to go")
+    for node in cluster.catalog:
+        node.kill()
+    for node in cluster.catalog[1:] + cluster.gateways + cluster.holders[1:]:
+        node.restart()
+    wait_for(lambda: "recovery: noise" in cluster.gateways[0].log.read_text() or is_ready(noise), "the recovery")
+    cluster.wait_until_serving()
+    assert not is_ready(noise)
+    Noise(cluster, side=1, seed=2).put_all().assert_reads_back()
+
+
+def is_ready(noise: Noise) -> bool:
+    return bool(noise.cluster.call("GET", f"/v1/datasets/{noise.name}").json().get("ready"))

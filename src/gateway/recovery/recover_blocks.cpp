@@ -27,7 +27,8 @@ class TimestepRecovery {
         key_{dataset_->id, timestep},
         report_(report) {}
 
-  Async<> run(const Permit& permit, const std::vector<HolderId>& holders, const std::set<BlockKey>& superseded) {
+  Async<> run(const Permit& permit, const std::vector<HolderId>& holders, const std::set<BlockKey>& superseded,
+              size_t fewest_copies) {
     const std::function list_one = [&](size_t i) { return list(holders[i]); };
     co_await for_each_index(holders.size(), holders.size(), list_one);
     require_few_absent(context_, report_);
@@ -35,6 +36,7 @@ class TimestepRecovery {
     const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
+    std::erase_if(found.clear, [&](const FoundBlock& block) { return block.holders.size() < fewest_copies; });
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
@@ -178,7 +180,8 @@ class TimestepRecovery {
 
 }  // namespace
 
-Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, RecoveryReport& report) {
+Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_copies,
+                       RecoveryReport& report) {
   co_await context.catalog.load_all();
   std::vector<std::pair<DatasetPtr, uint32_t>> open;
   for (const auto& [id, found] : survey.datasets) {
@@ -193,7 +196,8 @@ Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurve
   const std::function recover = [&](size_t i) -> Async<> {
     const auto& [dataset, timestep] = open[i];
     TimestepRecovery recovery(context, dataset, timestep, report);
-    co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded);
+    co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
+                          fewest_copies);
     ++report.timesteps_done;
   };
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);

@@ -29,7 +29,7 @@ Recovery::Recovery(Context& context, Revocations& revocations) : context_(contex
 void Recovery::start(Permit permit) {
   if (report_.state == "running") return;
   report_ = {.id = fmt::format("{:016x}", random_id()), .state = "running"};
-  spawn(context_.node.loop(), run(std::move(permit), report_));
+  spawn(context_.node.loop(), run(std::move(permit), 1, report_));
 }
 
 Async<> Recovery::run_when_unsure() {
@@ -52,21 +52,33 @@ Async<> Recovery::run_if_unsure() {
   const std::vector<KeyRange> wanted = {{keys::kUnsure}};
   const Snapshot snapshot = co_await context_.catalog.etcd().read(wanted);
   if (snapshot.ranges.at(0).empty()) co_return;
+  const Revision asked = snapshot.ranges[0][0].revision;
+  const auto count_up = [this] {
+    return std::ranges::count_if(context_.roster.members(),
+                                 [](const auto& entry) { return !entry.second.has_failed(); });
+  };
+  const int64_t up = count_up();
+  if (asked == unfinished_.first && up <= unfinished_.second) co_return;
   spdlog::warn("the catalog has started without some of its members, so it is compared with the holders");
   RecoveryReport report;
-  co_await run(Permit::of_cluster(), report);
+  // Most likely nothing was lost, and a block with fewer copies is what a refused upload has left.
+  co_await run(Permit::of_cluster(), kCopies, report);
   if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  Txn done{.unchanged = {{keys::kUnsure, snapshot.ranges[0][0].revision}}, .deletes = {{keys::kUnsure}}};
+  if (!report.warnings.empty() && !report.absent_holders.empty()) {  // They may have the other copies.
+    unfinished_ = {asked, std::min(up, count_up())};
+    co_return;
+  }
+  Txn done{.unchanged = {{keys::kUnsure, asked}}, .deletes = {{keys::kUnsure}}};
   co_await context_.catalog.commit(std::move(done));
 }
 
-Async<> Recovery::run(Permit permit, RecoveryReport& report) {
+Async<> Recovery::run(Permit permit, size_t fewest_copies, RecoveryReport& report) {
   const std::function ask_for_audits = [](const Directory& /*directory*/, Txn& txn) {
     txn.puts.push_back({keys::kRecovered});
   };
   try {
-    co_await recover(permit, report);
+    co_await recover(permit, fewest_copies, report);
   } catch (const Fault& fault) {
     report.failure = fault.what();
   }
@@ -86,7 +98,7 @@ Async<> Recovery::await_holders() {
   }
 }
 
-Async<> Recovery::recover(const Permit& permit, RecoveryReport& report) {
+Async<> Recovery::recover(const Permit& permit, size_t fewest_copies, RecoveryReport& report) {
   co_await context_.catalog.catch_up();
   co_await await_holders();
   co_await record_forgotten_holders(context_, permit);
@@ -94,7 +106,7 @@ Async<> Recovery::recover(const Permit& permit, RecoveryReport& report) {
   if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
   require_few_absent(context_, report);
   co_await recover_datasets(context_, revocations_, permit, survey, report);
-  co_await recover_blocks(context_, permit, survey, report);
+  co_await recover_blocks(context_, permit, survey, fewest_copies, report);
 }
 
 }  // namespace dlvr

@@ -20,13 +20,14 @@ class Recovery {
  private:
   Async<> run_when_unsure();
   Async<> run_if_unsure();
-  Async<> run(Permit permit, RecoveryReport& report);
+  Async<> run(Permit permit, size_t fewest_copies, RecoveryReport& report);
   Async<> await_holders();
-  Async<> recover(const Permit& permit, RecoveryReport& report);
+  Async<> recover(const Permit& permit, size_t fewest_copies, RecoveryReport& report);
 
   Context& context_;
   Revocations& revocations_;
   RecoveryReport report_;
+  std::pair<Revision, int64_t> unfinished_;  // The request that a run left open, and how many holders were up.
   size_t holders_ = 0;
   Time holders_changed_ = Clock::now();
 };
