@@ -11,3 +11,6 @@
 **Cost.** One `stat` for each put. The hidden copies keep their space until an operator removes them.
 
 **Tests.** `test_failing_disks.py`: `test_blocks_saved_before_the_disks_were_mounted_move_onto_them`; `RealDiskTest.AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOverWhatItHas`.
+
+**A wrong first fix.** It insisted on reading the old folder, so a holder never took up a new disk in place of a dead one. A second storage tester, a model, showed that.
+What the old disk cannot give is now left to repair (`StoreTest.HandsOverWhatAFailedDiskStillGives`).

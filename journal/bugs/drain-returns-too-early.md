@@ -14,4 +14,7 @@ Each saved block on it must be read back by its three homes. Each copy that is o
 
 **Tests.** `test_drain.py`; `RepairPlanTest.ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain`.
 
+**A wrong first fix.** It handed such a copy to one fixed holder, which might have it already, so each drain could leave one copy fewer. A second storage tester, a model, showed that.
+All holders are now asked, and the copy goes to a group that lacks it.
+
 **Not built.** Refusing to end while the holder has copies on no record. Every interrupted upload leaves some, and they cannot be told from blocks that a restore has forgotten.

@@ -10,7 +10,7 @@ import numpy as np
 
 from harness import DLVR, Cluster, Node, StartCluster, wait_for
 from test_disks import files
-from uploads import Noise, copies_on, status_of
+from uploads import Noise, block_bytes_on, copies_on, status_of
 
 
 def retire(cluster: Cluster, holder: Node) -> None:
@@ -70,6 +70,19 @@ def test_blocks_that_a_restored_catalog_has_forgotten_can_still_be_recovered(sta
     assert cluster.run("recover", check=False).returncode in (0, 3)
     known.wait_until_whole()
     forgotten.wait_until_whole()
+
+
+def test_forgotten_blocks_keep_three_copies_when_a_group_leaves(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=4, groups=4)
+    cluster.back_up(cluster.dir / "old.db")
+    noise = Noise(cluster).put_all()
+    leaver = noise.holders(0)[0]
+    start_from(cluster, cluster.dir / "old.db")
+    retire(cluster, leaver)
+    stored = {block_bytes_on(holder) for holder in cluster.holders if holder is not leaver}
+    assert len(stored) == 1, "each of the three that are left must have every block"
+    assert cluster.run("recover", check=False).returncode in (0, 3)
+    noise.wait_until_whole()
 
 
 def test_gives_no_answer_without_the_catalog(start_cluster: StartCluster) -> None:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/base/hash.h"
+#include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/evidence.pb.h"
@@ -17,7 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkTime = 5s;
 constexpr Duration kCallTimeout = 30s;
-constexpr size_t kHeirsTried = 8;
+constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kRestartTime = 10s;  // A holder that is down for less may only be restarting.
 
 const Roster::Member& draining_member(const Context& context, const std::string& name) {
@@ -76,7 +77,6 @@ std::vector<Candidate> heirs_of(const Roster& roster, const Roster::Member& leav
   std::ranges::sort(heirs, {}, [&](const Candidate& holder) {
     return std::pair(holder.group != leaver.group, scramble(seed_of(of, 0) + holder.id));
   });
-  heirs.resize(std::min(heirs.size(), kHeirsTried));
   return heirs;
 }
 
@@ -94,19 +94,50 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   co_await context.roster.call<wire::NotedDatasets>(heir, notes, Lane::bulk, kCallTimeout);
 }
 
-// Gives how many the heir still lacks.
-Async<size_t> hand_to(Context& context, HolderId leaver, HolderId heir, Geometry geometry, std::vector<BlockKey> copies,
-                      Time until) {
+// Where the copies of one block that is on no record lie.
+struct Spread {
+  bool is_short() const { return groups.size() < std::min<size_t>(copies, kCopies); }
+
+  std::set<int> groups;  // Of the holders that stay.
+  size_t copies = 0;     // One for each of those groups before any was handed on, and those of the holders that leave.
+};
+using Spreads = std::map<BlockId, Spread>;
+
+// Adds to `relied_on` the holders that stay and have some.
+Async<Spreads> find_spreads(Roster& roster, HolderId leaver, Geometry geometry, const std::vector<BlockKey>& copies,
+                            std::set<HolderId>& relied_on) {
+  Spreads spreads;
+  wire::BlockSet all;
+  for (const BlockKey& key : copies) {
+    add_key(all, key);
+    spreads[key.block].copies = 1;
+  }
+  std::vector<const Roster::Member*> others;
+  for (const auto& [id, member] : roster.members()) {
+    if (id != leaver && !member.has_failed()) others.push_back(&member);
+  }
+  const std::function ask = [&](size_t n) -> Async<> {
+    const Roster::Member& other = *others[n];
+    const std::set<BlockId> lacking = co_await roster.lacking(other.id(), geometry, all);
+    for (auto& [block, spread] : spreads) {
+      if (lacking.contains(block)) continue;
+      spread.copies += other.draining || spread.groups.insert(other.group).second;
+      if (!other.draining) relied_on.insert(other.id());
+    }
+  };
+  co_await for_each_index(others.size(), kHoldersAtOnce, ask);
+  co_return spreads;
+}
+
+// Gives the blocks that the heir still lacks.
+Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId heir, Geometry geometry,
+                                 std::vector<BlockKey> copies, Time until) {
   Roster& roster = context.roster;
   const TimestepKey of = copies.front().of;
   const size_t batch_size = blocks_for_each_call(geometry);
   if (!context.catalog.directory().find(of.dataset)) co_await hand_on_note(context, leaver, heir, of.dataset);
 
-  wire::BlockSet all;
-  for (const BlockKey& key : copies) add_key(all, key);
-  const std::set<BlockId> lacking = co_await roster.lacking(heir, geometry, all);
-  std::erase_if(copies, [&](const BlockKey& key) { return !lacking.contains(key.block); });
-  size_t failed = 0;
+  std::set<BlockId> lacking;
   while (!copies.empty() && Clock::now() < until) {
     wire::FetchBlocks fetch;
     *fetch.mutable_geometry() = to_wire(geometry);
@@ -120,30 +151,46 @@ Async<size_t> hand_to(Context& context, HolderId leaver, HolderId heir, Geometry
     }
     const Duration timeout = transfer_time(wanted.blocks().blocks_size() * block_bytes(geometry));
     const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, timeout);
-    failed += reply.message.blocks_size();
+    lacking.insert(reply.message.blocks().begin(), reply.message.blocks().end());
   }
-  co_return failed + copies.size();
+  for (const BlockKey& key : copies) lacking.insert(key.block);
+  co_return lacking;
 }
 
-// Has another holder keep these copies of one timestep, off the record. Gives how many are left.
+// Has holders in groups that lack them keep these copies of one timestep, off the record. Gives how many are left.
 Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
   if (copies.empty()) co_return 0;
   wire::AskGeometry question;
   question.set_dataset(copies.front().of.dataset);
   const auto answer = co_await context.roster.call<wire::Geometry>(leaver.id(), question, Lane::bulk, kCallTimeout);
   const Geometry geometry = from_wire(answer.message);
-  std::string problem = "none is up and has room";
+  std::set<HolderId> relied_on;
+  Spreads spreads = co_await find_spreads(context.roster, leaver.id(), geometry, copies, relied_on);
+  std::string problem = "none that is up has room";
   for (const Candidate& heir : heirs_of(context.roster, leaver, copies.front().of, block_bytes(geometry))) {
+    std::vector<BlockKey> wanted;
+    std::ranges::copy_if(copies, std::back_inserter(wanted), [&](const BlockKey& key) {
+      return spreads[key.block].is_short() && !spreads[key.block].groups.contains(heir.group);
+    });
+    if (wanted.empty() || Clock::now() >= until) continue;
     try {
-      const size_t left = co_await hand_to(context, leaver.id(), heir.id, geometry, copies, until);
-      // A drain of the heir that began meanwhile may have listed its disk too early.
-      co_await context.catalog.catch_up();
-      if (!context.roster.find(heir.id)->draining) co_return left;
+      const std::set<BlockId> lacking = co_await hand_to(context, leaver.id(), heir.id, geometry, wanted, until);
+      relied_on.insert(heir.id);
+      for (const BlockKey& key : wanted) {
+        if (!lacking.contains(key.block)) spreads[key.block].groups.insert(heir.group);
+      }
     } catch (const Fault& fault) {
       problem = fault.what();
     }
   }
-  throw Fault(FaultKind::unavailable, "no_heir", "no holder takes the copies that are on no record: " + problem);
+  const size_t left = std::ranges::count_if(spreads, [](const auto& entry) { return entry.second.is_short(); });
+  if (left > 0 && Clock::now() < until) {
+    throw Fault(FaultKind::unavailable, "no_heir", "no holder takes the copies that are on no record: " + problem);
+  }
+  // A drain of one of those that began meanwhile may have listed its disk too early.
+  co_await context.catalog.catch_up();
+  const auto is_draining = [&](HolderId id) { return context.roster.find(id)->draining; };
+  co_return std::ranges::any_of(relied_on, is_draining) ? copies.size() : left;
 }
 
 Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) {

@@ -97,6 +97,15 @@ void try_to_remove(Disk& disk, const std::string& name) {
   }
 }
 
+void unless_media_fails(const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const std::system_error& error) {
+    if (!is_media_error(error)) throw;
+    spdlog::warn("left behind on a failed disk: {}", error.what());
+  }
+}
+
 void copy_bytes(File& from, File& to) {
   std::vector<std::byte> buffer(kWriteStepBytes);
   for (uint64_t offset = 0, size = from.size(); offset < size; offset += buffer.size()) {
@@ -149,16 +158,20 @@ bool Folder::has_its_identity() const {
 void Folder::copy_to(Disk& other) const {
   const std::vector<std::string> its_names = other.list();
   const std::set<std::string> present(its_names.begin(), its_names.end());
-  std::vector<std::string> names = disk_->list();
+  std::vector<std::string> names;
+  unless_media_fails([&] { names = has_its_identity() ? disk_->list() : names; });
   std::erase_if(names, [&](const std::string& name) {
     return present.contains(name) ||
            !(is_pack_name(name) || name.ends_with(kDamagedSuffix) || name.ends_with(DatasetNotes::kSuffix));
   });
   uint64_t bytes = 0;
-  for (const std::string& name : names) bytes += disk_->open(name, OpenMode::read)->size();
+  for (const std::string& name : names) {
+    unless_media_fails([&] { bytes += disk_->open(name, OpenMode::read)->size(); });
+  }
   if (bytes > other.free_bytes()) throw std::system_error(ENOSPC, std::generic_category());
   for (const std::string& name : names) {
-    create_file(other, name, [&](File& copy) { copy_bytes(*disk_->open(name, OpenMode::read), copy); });
+    const auto fill = [&](File& copy) { copy_bytes(*disk_->open(name, OpenMode::read), copy); };
+    unless_media_fails([&] { create_file(other, name, fill); });
   }
 }
 

@@ -182,6 +182,18 @@ TEST_F(StoreTest, FindsFilesThatAreCutShortAndADiskThatOpensThemButReadsNone) {
   EXPECT_THAT(store->blocks(), IsEmpty());
 }
 
+TEST_F(StoreTest, HandsOverWhatAFailedDiskStillGives) {
+  const SampleBatch batch({1});
+  batch.put_in(*store);
+  const auto successor = std::make_shared<FaultyDisk>();
+  disk->fail_reads(100, EIO);
+  store->folder().copy_to(*successor);
+  EXPECT_THAT(successor->list(), IsEmpty());
+  disk->fail_reads(0, 0);
+  store->folder().copy_to(*successor);
+  EXPECT_EQ(Store(successor, 0).blocks(), batch.keys);
+}
+
 // Random puts and drops, cut short by power cuts, kills and disk errors. Whatever was acknowledged or listed must stay
 // until it is dropped, and whatever is listed must be whole.
 TEST_F(StoreTest, FollowsItsModelThroughCrashesAndErrors) {
