@@ -56,6 +56,14 @@ struct TestHolder {
 
 class StorageServiceTest : public testing::Test {
  protected:
+  // As every gateway does on connecting. Until then a holder serves no other holder.
+  void SetUp() override {
+    for (const TestHolder* holder : {&a, &b, &c}) {
+      const wire::Source& source = holder->source;
+      run_until_done(loop, gateway.dial_shared(source.address(), Role::holder, source.name()))->send(wire::Writers());
+      call<wire::Inventory>(gateway, *holder, wire::TakeInventory());
+    }
+  }
   ~StorageServiceTest() override { fs::remove_all(dir); }
 
   template <class Reply = wire::Stored>
