@@ -20,5 +20,8 @@ ends, 10 s later, the sessions that still list it.
 when a holder is drained, or given up for lost. After a reboot, revocations take 3.5 s for a moment. If a gateway and half of its witnesses are
 destroyed together, revocations stay `unsettled` until the operator writes it off, where they used to go on after the grace period.
 
-**What is left.** A gateway that a restore left off the record has a list that nobody knows. The holders of the restored catalog stand in
+**What is left.** A dead gateway's list lacks the holders that came after it died, so a majority of today's holders may not be one of its list, and revocations are
+then `unsettled`. That is the safe side, but a list that has grown could start a roll call too, as one that has shrunk does.
+
+A gateway that a restore left off the record has a list that nobody knows. The holders of the restored catalog stand in
 for it, and every gateway leaves its catalog's id with each holder, which stops those of another.

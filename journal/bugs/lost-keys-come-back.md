@@ -11,3 +11,11 @@ Found by the operating tester, a model, and in the manual's own limits.
 
 **Cost.** A small synced file on each gateway. An admin token that has been replaced cannot be put back, and gateways cannot keep different
 ones across such a change. If every gateway's disk is lost with the catalog, revocations must still be repeated by hand.
+
+**Still open.** The tester of these fixes, a model, found three gaps. Each has a test in `test_sessions.py` that is expected to fail.
+
+- A gateway that was down during a token's revocation notes nothing, and takes the token after a restore until one that saw it starts. A record in the catalog
+  for each revoked token, as there is for admin tokens, would let every gateway note it.
+- A replaced admin token is not recorded as lost if that gateway's last session had been ended, and its open streams on other gateways go on. The last hash belongs
+  in the gateway's own record, and its permit should check the list.
+- A gateway without the catalog does not hear of a replaced admin token, since that is no revocation.

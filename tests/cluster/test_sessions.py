@@ -13,6 +13,7 @@ import pytest
 
 import node_protocol
 from harness import DLVR, Cluster, Node, StartCluster, http_call, wait_for
+from recording import User
 from uploads import Noise, is_saved, status_of
 
 
@@ -40,6 +41,14 @@ def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
     for node in *members, cluster.gateways[0]:
         node.restart()
     wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the restarted gateway")
+
+
+def restart_with_new_admin_token(cluster: Cluster, gateway: Node) -> None:
+    (cluster.dir / "new-token").write_text("a-new-secret\n")
+    setting = f"admin_token_file = '{cluster.dir / 'new-token'}'"
+    gateway.config_file.write_text(re.sub(r"(?m)^admin_token_file = .*", setting, gateway.config_file.read_text()))
+    gateway.restart()
+    wait_for(lambda: status_for("a-new-secret", gateway) == 200, "the new token")
 
 
 def test_a_drain_does_not_make_a_majority_out_of_half_of_the_holders(start_cluster: StartCluster) -> None:
@@ -163,11 +172,73 @@ def test_a_holder_that_has_never_joined_can_be_revoked(start_cluster: StartClust
 def test_an_admin_token_that_one_gateway_has_replaced_is_refused_by_all(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
-    (cluster.dir / "new-token").write_text("a-new-secret\n")
-    setting = f"admin_token_file = '{cluster.dir / 'new-token'}'"
-    first.config_file.write_text(re.sub(r"(?m)^admin_token_file = .*", setting, first.config_file.read_text()))
-    first.restart()
-    wait_for(lambda: status_for("a-new-secret", first) == 200, "the new token")
+    restart_with_new_admin_token(cluster, first)
     second.restart()
     assert wait_for(lambda: status_for(cluster.token, second), "the gateway with the old file") == 401
     assert status_for("a-new-secret", first) == 200
+
+
+@pytest.mark.xfail(strict=True, reason="the old token is known only from a session, which may have been ended")
+def test_an_admin_token_is_replaced_by_a_gateway_that_was_off_the_record(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, second = cluster.gateways
+    cluster.run("retire", second.id)
+    restart_with_new_admin_token(cluster, second)
+    first.restart()
+    assert wait_for(lambda: status_for(cluster.token, first), "the gateway with the old file") == 401
+
+
+@pytest.mark.xfail(strict=True, reason="the cluster's own token is checked only when a call begins")
+def test_a_replaced_admin_token_loses_its_streams_on_other_gateways(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, second = cluster.gateways
+    noise, thief = Noise(cluster, side=1).put_all(), User(first, cluster.token)
+    restart_with_new_admin_token(cluster, second)
+    wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
+    exchange = thief.send(noise.request())
+    thief.close()
+    assert exchange.ending is not None
+    assert exchange.ending.fields.get("reason") == "bad_token"
+
+
+@pytest.mark.xfail(strict=True, reason="a gateway notes only the tokens that it sees go")
+def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_restore(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    absent, witness = cluster.gateways
+    lost = token_known_everywhere(cluster, "ada")
+    cluster.back_up(cluster.dir / "old.db")
+    absent.kill()
+    assert cluster.call("DELETE", "/v1/tokens/ada", gateway=1).status == 200
+    absent.restart()
+    wait_for(lambda: status_for(lost, absent) == 401, "the gateway to be back")
+    witness.kill()
+    restart_after_restore(cluster, cluster.catalog)
+    assert status_for(lost, absent) == 401
+
+
+@pytest.mark.xfail(reason="a dead gateway's witnesses leave out the holders that have come since")
+def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gateway(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
+    drains = [f"/v1/holders/{holder.id}/drain" for holder in cluster.holders[3:]]
+    assert [cluster.call("PUT", drain, gateway=1).status for drain in drains] == [200, 200]
+    token_known_everywhere(cluster, "ada")
+    cluster.gateways[1].kill()
+    assert [cluster.call("DELETE", drain).status for drain in drains] == [200, 200]
+    for holder in cluster.holders[:2]:
+        holder.kill()
+    assert revoke(cluster, "ada") == 200
+
+
+@pytest.mark.xfail(strict=True, reason="replacing the admin token is no revocation, so holders do not carry it")
+def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, cut_off = cluster.gateways
+    cut_off.keep_first("endpoints")
+    cut_off.restart()
+    token_known_everywhere(cluster, "ada")
+    cluster.catalog[0].kill()
+    restart_with_new_admin_token(cluster, first)
+    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret").status == 200  # A later revocation holds.
+    assert status_for(cluster.token, cut_off) == 401
