@@ -21,9 +21,9 @@ TURNED = "its grid is turned against x, y and z"
 
 _NAMES_BY_ROLE = {
     "t": r"t|.*time.*",
-    "x": r"n?x([cfth]|_.*)?|n?x1[vf]?|lon|longitude",
-    "y": r"n?y([cfth]|_.*)?|n?x2[vf]?|lat|latitude",
-    "z": r"n?z([cfth]|_.*)?|n?x3[vf]?|depth|height|alt|altitude|lev|level",
+    "x": r"n?x([cfth]|_.*)?|lon|longitude",
+    "y": r"n?y([cfth]|_.*)?|lat|latitude",
+    "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
     "angle": r"theta|phi",
 }
 _PARSEC = 3.0856775814913674e16

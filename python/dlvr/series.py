@@ -73,7 +73,7 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
     for number, volume in enumerate(volumes):
         is_scaled_alike = (volume.scale, volume.offset or 0) == (first.scale, first.offset or 0)
         in_other_units = volume.stored_units and first.stored_units and volume.stored_units != first.stored_units
-        if is_scaled_alike and in_other_units and volume.scale != 1:
+        if is_scaled_alike and in_other_units:
             raise BadVolume(f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}")
         if not is_scaled_alike and not (in_other_units and stated.get("units", volume.units)):
             raise BadVolume(f"array {number} has another scale or offset than the first, but a dataset has one unit")

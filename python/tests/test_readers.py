@@ -348,6 +348,15 @@ def test_zarr_with_no_fill_value_needs_every_chunk(tmp_path: Path) -> None:
         open_volume(tmp_path)
 
 
+def test_zarr_with_nested_chunks_is_whole_until_one_goes(tmp_path: Path) -> None:
+    layout = {"shape": RAMP.shape, "chunks": (3, 4, 3), "dimension_separator": "/"}
+    zarr.open_array(str(tmp_path), mode="w", fill_value=None, **layout)[:] = RAMP
+    np.testing.assert_array_equal(whole(open_volume(tmp_path)), RAMP)
+    (tmp_path / "1/0/0").unlink()
+    with pytest.raises(BadVolume, match="incomplete"):
+        open_volume(tmp_path)
+
+
 def write_raw_vti(path: Path, values: Any) -> Path:
     image, writer = vtkCommonDataModel.vtkImageData(), vtkIOXML.vtkXMLImageDataWriter()
     image.SetDimensions(*values.shape[::-1])

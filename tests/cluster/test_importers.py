@@ -496,6 +496,30 @@ def test_unwritten_floats_with_an_offset_have_no_data(routes):
         result.check(np.where(RAMP == 1, np.nan, RAMP))
 
 
+def test_a_time_beside_the_array_comes_before_an_outer_groups(routes):
+    with h5py.File(hdf5("a.h5", {"run/late/rho": RAMP, "run/late/time": 5.0}), "a") as file:
+        file["run"].attrs["time"] = 0.0
+    for result in routes.commands("a.h5"):
+        result.check(RAMP, times=[5])
+
+
+def test_a_digit_in_a_dimensions_name_turns_nothing(routes):
+    xarray.Dataset({"rho": (("z2", "y2", "x2"), RAMP)}).to_netcdf("a.nc")
+    routes.python("a.nc").check(RAMP)
+
+
+def test_stated_units_do_not_let_other_units_in_unconverted(routes):
+    for path, units in ("g.h5", "g/cm3"), ("k.h5", "kg/m3"):
+        with h5py.File(hdf5(path, {"rho": RAMP}), "a") as file:
+            file["rho"].attrs["units"] = units
+    for result in routes.commands("--units", "g/cm3", "g.h5", "k.h5"):
+        result.check_refused()
+    client = dlvr.Client.local(routes.cluster.dir)
+    client.append("grams", dlvr.open_volume("g.h5"), times=[0], units="g/cm3", progress=False)
+    with pytest.raises(dlvr.Refused, match="kg/m3"):
+        client.append("grams", dlvr.open_volume("k.h5"), times=[1], units="g/cm3", progress=False)
+
+
 def test_a_groups_own_time_comes_before_the_files(routes):
     with h5py.File(hdf5("a.h5", {"early/rho": RAMP, "time": 9.0}), "a") as file:
         file["early"].attrs["time"] = 2.0

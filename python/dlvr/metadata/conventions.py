@@ -96,12 +96,12 @@ def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float
 
 
 def _times(variable: Variable) -> Iterator[tuple[float, str]]:
-    """What a timestep's own group says comes before an array that may be the whole file's."""
-    of_group = next(_times_in(variable.group_attributes[:-1]), None)
+    """What a nearer group says comes before an array that may be the whole file's."""
     arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
     for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
         time = float(array.values().item()) if math.prod(array.array.shape) == 1 else math.nan
-        if math.isfinite(time) and of_group in (None, time):
+        nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
+        if math.isfinite(time) and next(_times_in(nearer), time) == time:
             yield time, array.units
     yield from ((time, "") for time in _times_in([variable.attributes, *variable.group_attributes]))
 

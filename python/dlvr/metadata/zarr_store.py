@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import itertools
 import struct
 from pathlib import PurePosixPath
 from typing import Any
@@ -23,8 +24,20 @@ def _groups_above(array: Any) -> list[Any]:
     return groups
 
 
+def _lacks_chunks(array: Any) -> bool:
+    if not hasattr(array, "chunk_store"):
+        return bool(array.nchunks_initialized < array.nchunks)
+
+    # Version 2 of the library miscounts chunks in nested folders.
+    def is_stored(index: tuple[int, ...]) -> bool:
+        keys = (PurePosixPath(array.path, separator.join(map(str, index))) for separator in "./")
+        return any(str(key) in array.chunk_store for key in keys)
+
+    return not all(map(is_stored, itertools.product(*map(range, array.cdata_shape))))
+
+
 def zarr_variable(array: Any) -> Variable:
-    if array.fill_value is None and array.nchunks_initialized < array.nchunks:
+    if array.fill_value is None and _lacks_chunks(array):
         raise BadVolume("it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again.")
     return _variable(array)
 

@@ -57,7 +57,7 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
                     "the same for every timestep.",
                     has.scale, has.offset, wanted->scale, wanted->offset));
   }
-  if (in_other_units && has.scale != 1) {
+  if (in_other_units) {
     clash(fmt::format("conversion: the dataset was loaded from values in {}, not {}", has.units, wanted->units));
   }
 }

@@ -46,7 +46,7 @@ bool holds_numbers(hid_t object) {
          !text_attribute(object, "NAME").starts_with("This is a netCDF dimension but not");
 }
 
-std::optional<Handle> find_numbers(const std::vector<Handle>& groups, const std::string& name) {
+std::optional<Handle> find_numbers(std::span<const Handle> groups, const std::string& name) {
   for (const Handle& group : groups) {
     if (name.empty() || H5Oexists_by_name(group, name.c_str(), H5P_DEFAULT) <= 0) continue;
     if (Handle found(H5Oopen(group, name.c_str(), H5P_DEFAULT)); holds_numbers(found)) return found;
@@ -207,13 +207,14 @@ void read_time(hid_t array, const std::vector<Dimension>& dimensions, const std:
       if (time.size() == 1 && std::isfinite(time[0]) && !volume.time) volume.time = time[0];
     }
   };
-  // What a timestep's own group says comes before an array that may be the whole file's.
-  for (size_t n = 0; n + 1 < groups.size(); ++n) take_attribute(groups[n]);
-  const std::optional<double> of_group = volume.time;
-  for (const char* name : kTimeNames) {
-    const auto time = find_numbers(groups, name);
-    if (!time || H5Sget_simple_extent_npoints(Handle(H5Dget_space(*time))) != 1) continue;
-    if (!of_group || line_of(*time)[0] == *of_group) return take(*time, 0);
+  // What a nearer group says comes before an array that may be the whole file's.
+  for (const Handle& group : groups) {
+    for (const char* name : kTimeNames) {
+      const auto time = find_numbers({&group, 1}, name);
+      if (!time || H5Sget_simple_extent_npoints(Handle(H5Dget_space(*time))) != 1) continue;
+      if (!volume.time || line_of(*time)[0] == *volume.time) return take(*time, 0);
+    }
+    take_attribute(group);
   }
   volume.time.reset();
   take_attribute(array);
