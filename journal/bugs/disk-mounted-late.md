@@ -14,3 +14,4 @@
 
 **A wrong first fix.** It insisted on reading the old folder, so a holder never took up a new disk in place of a dead one. A second storage tester, a model, showed that.
 What the old disk cannot give is now left to repair (`StoreTest.HandsOverWhatAFailedDiskStillGives`).
+It also wanted room for a second copy of all that repair had put in the bare folder. When room is short, those packs are now left out (`StoreTest.NeedsNoRoomToHandOverWhatTheOtherFolderHas`).

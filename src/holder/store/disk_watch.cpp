@@ -80,7 +80,7 @@ std::string DiskWatch::take_up_folder(Whereabouts whereabouts) {
   if (is_another) std::filesystem::create_directories(dir);
   const auto changed = std::filesystem::last_write_time(dir);
   if (std::exchange(last_change_, changed) == changed) {
-    if (is_another) store_.folder().copy_to(*open_disk(dir));
+    if (is_another) store_.folder().copy_to(open_disk(dir));
     spdlog::warn("starting again, on the data folder as it is now");
     start_again_();
   }

@@ -9,6 +9,7 @@
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "holder/store/dataset_notes.h"
+#include "holder/store/index.h"
 #include "holder/store/listing.h"
 
 namespace dlvr {
@@ -155,8 +156,25 @@ bool Folder::has_its_identity() const {
   return found && found->store_id == store_id_;
 }
 
-void Folder::copy_to(Disk& other) const {
-  const std::vector<std::string> its_names = other.list();
+// Repair may have filled this folder with what the other has under other names.
+void Folder::leave_out_held(std::vector<std::string>& names, const std::shared_ptr<Disk>& other) const {
+  std::set<ItemKey> held;
+  uint64_t damaged = 0;
+  for (const auto& pack : Folder(other).load(damaged)) {
+    for (size_t slot = 0; slot < pack->flags.size(); ++slot) {
+      if (pack->flags[slot] == Pack::kListed) held.emplace(pack->table.of, pack->table.items[slot]);
+    }
+  }
+  std::erase_if(names, [&](const std::string& name) {
+    const std::shared_ptr<Pack> pack = is_pack_name(name) ? try_to_load_pack(name) : nullptr;
+    return pack && std::ranges::all_of(pack->table.items, [&](const PackItem& item) {
+             return item.finest > 0 || held.contains(ItemKey(pack->table.of, item));
+           });
+  });
+}
+
+void Folder::copy_to(const std::shared_ptr<Disk>& other) const {
+  const std::vector<std::string> its_names = other->list();
   const std::set<std::string> present(its_names.begin(), its_names.end());
   std::vector<std::string> names;
   unless_media_fails([&] { names = has_its_identity() ? disk_->list() : names; });
@@ -164,14 +182,18 @@ void Folder::copy_to(Disk& other) const {
     return present.contains(name) ||
            !(is_pack_name(name) || name.ends_with(kDamagedSuffix) || name.ends_with(DatasetNotes::kSuffix));
   });
-  uint64_t bytes = 0;
-  for (const std::string& name : names) {
-    unless_media_fails([&] { bytes += disk_->open(name, OpenMode::read)->size(); });
-  }
-  if (bytes > other.free_bytes()) throw std::system_error(ENOSPC, std::generic_category());
+  const auto fits = [&] {
+    uint64_t bytes = 0;
+    for (const std::string& name : names) {
+      unless_media_fails([&] { bytes += disk_->open(name, OpenMode::read)->size(); });
+    }
+    return bytes <= other->free_bytes();
+  };
+  if (!fits()) leave_out_held(names, other);
+  if (!fits()) throw std::system_error(ENOSPC, std::generic_category());
   for (const std::string& name : names) {
     const auto fill = [&](File& copy) { copy_bytes(*disk_->open(name, OpenMode::read), copy); };
-    unless_media_fails([&] { create_file(other, name, fill); });
+    unless_media_fails([&] { create_file(*other, name, fill); });
   }
 }
 

@@ -83,7 +83,7 @@ TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOve
   EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::replaced);
   EXPECT_THAT([&] { after.put_in(hidden); }, fails_with("disk_failed"));
 
-  hidden.folder().copy_to(*open_disk(dir / "data"));
+  hidden.folder().copy_to(open_disk(dir / "data"));
   Store successor(StoreOptions{dir / "data"});
   EXPECT_EQ(successor.blocks(), before.keys);
   for (const BlockKey& key : before.keys) expect_whole(successor, key);
