@@ -115,7 +115,7 @@ def test_a_gateway_that_outlives_a_restore_stops_serving(start_cluster: StartClu
         noise.get(0)
     cluster.gateways[0].restart()
     wait_for(lambda: is_saved(noise.put(0)), "the restarted gateway")
-    noise.assert_reads_back([0])
+    noise.put_all().assert_reads_back()
 
 
 def test_a_gateway_that_stalls_through_a_restore_stops_writing(start_cluster: StartCluster) -> None:

@@ -242,3 +242,17 @@ def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_clu
     restart_with_new_admin_token(cluster, first)
     assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret").status == 200  # A later revocation holds.
     assert status_for(cluster.token, cut_off) == 401
+
+
+@pytest.mark.xfail(strict=True, reason="only the same boot and address prove that an earlier session is dead")
+def test_a_gateway_that_has_moved_does_not_wait_for_its_own_old_session(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
+    gateway = cluster.gateways[0]
+    token_known_everywhere(cluster, "ada")
+    for node in gateway, *cluster.holders[:2]:
+        node.kill()
+    gateway.config_file.write_text(re.sub(r"(http_listen = .127\.0\.0)\.1", r"\1.2", gateway.config_file.read_text()))
+    gateway.url = gateway.url.replace("127.0.0.1", "127.0.0.2")
+    gateway.restart()
+    wait_for(lambda: status_for(cluster.token, gateway) == 200, "the gateway")
+    assert revoke(cluster, "ada") == 200
