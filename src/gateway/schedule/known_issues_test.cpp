@@ -57,6 +57,15 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
+TEST_F(KnownIssues, ARefusedTrialLeavesABacklogThatCountsAgainstOthers) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  request(1);
+  run_for(200ms, [](const SentTask&) { return ResultKind::declined; });
+  ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));
+  const double backlog_s = scheduler.fleet().backlog(Priority::urgent, now)[kHolders];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_s, 0.01), "backlog_s");
+}
+
 TEST_F(KnownIssues, AHugeFrameStopsDrawingEarlyForAGuessAtItsComposing) {
   request_on(stream, std::nullopt, 2000, 4096);
   run_to_end(none_answers);
