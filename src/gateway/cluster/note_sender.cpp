@@ -103,14 +103,16 @@ Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
   }
 }
 
-Async<bool> NoteSender::spread() {
+Async<bool> NoteSender::spread(Duration for_busy) {
   const Revision edition = catalog_.directory().edition;
-  const Time deadline = Clock::now() + kSpreadPatience;
+  const Time began = Clock::now();
   start_updates();
   while (true) {
-    std::set<int> groups;
+    std::set<int> groups, hoped_for;
     bool awaits_live = false;
     for (const auto& [id, member] : roster_.members()) {
+      if (is_up_to_date(id, edition) || (updating_.contains(id) && !member.has_failed()))
+        hoped_for.insert(member.group);
       if (is_up_to_date(id, edition)) {
         groups.insert(member.group);
       } else if (member.is_live() && updating_.contains(id)) {
@@ -118,6 +120,8 @@ Async<bool> NoteSender::spread() {
       }
     }
     const bool is_spread = groups.size() >= kCopies;
+    const bool awaits_busy = !is_spread && hoped_for.size() >= kCopies;
+    const Time deadline = began + std::max(kSpreadPatience, awaits_busy ? for_busy : Duration());
     if ((is_spread && !awaits_live) || updating_.empty() || Clock::now() >= deadline) co_return is_spread;
     co_await updated_.wait(std::min(deadline, Clock::now() + kLookAgain));
   }

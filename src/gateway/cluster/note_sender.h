@@ -24,8 +24,8 @@ class NoteSender {
   Async<bool> describe(HolderId holder, DatasetId dataset);
 
   // Tells all holders of the datasets as they are now. Waits a moment at most, until all that are live know. Gives
-  // whether holders in three groups do.
-  Async<bool> spread();
+  // whether holders in three groups do. For that it waits up to `for_busy`, while enough are up and only slow.
+  Async<bool> spread(Duration for_busy = {});
 
   // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
   uint32_t most_timesteps(DatasetId dataset) const;
