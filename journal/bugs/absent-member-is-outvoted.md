@@ -13,7 +13,7 @@
 **Test.** `test_outvoted_writes.py`.
 
 **What went wrong.** At first this recovery, like an operator's, took one copy for enough. A second storage tester, a model, showed that an ordinary power cut then made a refused upload saved, on one holder.
-It now takes three copies, and runs again when an absent holder returns.
+It now takes copies in three groups, and runs again when an absent holder returns. Three copies were not enough, as a third tester, a model, showed: a substitute can leave two in one group.
 
 **Still open.** A new token or a drain is lost, since no holder knows of it; `test_a_new_token_is_kept` is expected to fail. Until the recovery has ended, the outvoted blocks count as unsaved, so other bytes would be accepted for them.
 

@@ -19,3 +19,5 @@ That alone would refuse a frame straight after an upload whenever etcd syncs slo
 summaries, and to refuse every such request at once would be needless. The refusal then comes at the limit.
 
 **Tests.** `test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog`, `test_a_new_gateways_frame_waits_for_no_other_dataset`
+
+**Still open.** A later tester, a model, saw frames of 2 s refused only at their limit in the first 1.5 s after three members were paused. By reading, replies of the other two count as the catalog being heard.

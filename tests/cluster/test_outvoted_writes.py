@@ -45,16 +45,24 @@ def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
 
 
-def test_the_one_copy_that_a_refused_upload_left_does_not_become_saved(start_cluster: StartCluster) -> None:
-    """The catalog loses the record of a block, and two holders lose their copies, as if they had never got them."""
-    cluster = start_cluster(holders=3)
+@pytest.mark.parametrize("left_on", [["h0"], ["h0", "h3", "h1"]], ids=["one copy", "two groups"])
+def test_what_a_refused_upload_left_does_not_become_saved(start_cluster: StartCluster, left_on: list[str]) -> None:
+    """The catalog loses the record of a block, and its copies lie where a refused upload would have left them."""
+    cluster = start_cluster(holders=4)
     noise, member = Noise(cluster, side=1).put_all(), cluster.catalog[1]
-    for node in cluster.gateways + cluster.holders[1:]:
-        node.wipe() if node.role == "holder" else node.kill()
+    for node in cluster.gateways + cluster.holders:
+        node.kill()
+    [pack] = cluster.node("h2").dir.glob("*.blocks")
+    content = pack.read_bytes()
+    for holder in cluster.holders:
+        for stale in holder.dir.glob("*.blocks"):
+            stale.unlink()
+        if holder.id in left_on:
+            (holder.dir / pack.name).write_bytes(content)
     wait_for(lambda: etcdctl(member, "del", "--prefix", HOMES).returncode == 0, "the record to go")
     for node in cluster.catalog:
         node.kill()
-    for node in cluster.catalog[1:] + cluster.gateways + cluster.holders[1:]:
+    for node in cluster.catalog[1:] + cluster.gateways + cluster.holders:
         node.restart()
     wait_for(lambda: "recovery: noise" in cluster.gateways[0].log.read_text() or is_ready(noise), "the recovery")
     cluster.wait_until_serving()

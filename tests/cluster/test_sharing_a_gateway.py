@@ -161,9 +161,9 @@ def test_blocks_yield_a_narrow_link_to_frames_and_still_arrive(start_cluster: St
 def test_reads_that_were_hung_up_on_hold_up_nobody(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
-    cluster.run("synth", "--dataset", "wide", "--shape", "2048,1024,1", "--block", 256, "--wait", 0)
+    cluster.run("synth", "--dataset", "wide", "--shape", "2048,2048,1", "--block", 256, "--wait", 0)
     cluster.down()
-    cluster.up("--gateway-mbit", 20)  # Beside frames, each of these reads is worth 22 s of it.
+    cluster.up("--gateway-mbit", 20)  # Beside frames, each of these reads is worth 45 s of it.
     headers = {"Authorization": f"Bearer {new_token(cluster, 'restless')}"}
     assert cluster.call("POST", "/v1/frames", SMALL).status == 200
     with meanwhile(lambda _: cluster.call("POST", "/v1/frames", SMALL)):
@@ -171,8 +171,8 @@ def test_reads_that_were_hung_up_on_hold_up_nobody(start_cluster: StartCluster) 
             for _ in range(4):
                 line = lines.enter_context(contextlib.closing(connect(cluster)))
                 line.request("GET", "/v1/datasets/wide/timesteps/0/voxels", headers=headers)
-            wait_for(lambda: bytes_held(cluster) >= 4 * 4 * 2048 * 1024, "the reads to begin")
+            wait_for(lambda: bytes_held(cluster) >= 2 * 4 * 2048**2, "the reads to begin")
         began = time.monotonic()
         assert cluster.call("GET", "/v1/datasets/nova/timesteps/0/voxels").status == 200
-        assert time.monotonic() - began < 45
-        wait_for(lambda: bytes_held(cluster) == 0, "the reads to end", 45)
+        assert time.monotonic() - began < 30
+        wait_for(lambda: bytes_held(cluster) == 0, "the reads to end", 30)

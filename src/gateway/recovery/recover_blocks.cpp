@@ -28,7 +28,7 @@ class TimestepRecovery {
         report_(report) {}
 
   Async<> run(const Permit& permit, const std::vector<HolderId>& holders, const std::set<BlockKey>& superseded,
-              size_t fewest_copies) {
+              size_t fewest_groups) {
     const std::function list_one = [&](size_t i) { return list(holders[i]); };
     co_await for_each_index(holders.size(), holders.size(), list_one);
     require_few_absent(context_, report_);
@@ -36,7 +36,7 @@ class TimestepRecovery {
     const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
-    std::erase_if(found.clear, [&](const FoundBlock& block) { return block.holders.size() < fewest_copies; });
+    std::erase_if(found.clear, [&](const FoundBlock& block) { return groups_with(block) < fewest_groups; });
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
@@ -63,6 +63,13 @@ class TimestepRecovery {
     const FoundBlock* found;
     std::vector<HolderId> untried;
   };
+
+  // A refused upload can leave three copies in two groups.
+  size_t groups_with(const FoundBlock& block) const {
+    std::set<int> groups;
+    for (const HolderId holder : block.holders) groups.insert(context_.roster.find(holder)->group);
+    return groups.size();
+  }
 
   std::string title() const { return fmt::format("{}, timestep {}", dataset_->description.name, key_.timestep); }
 
@@ -180,7 +187,7 @@ class TimestepRecovery {
 
 }  // namespace
 
-Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_copies,
+Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
                        RecoveryReport& report) {
   co_await context.catalog.load_all();
   std::vector<std::pair<DatasetPtr, uint32_t>> open;
@@ -197,7 +204,7 @@ Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurve
     const auto& [dataset, timestep] = open[i];
     TimestepRecovery recovery(context, dataset, timestep, report);
     co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
-                          fewest_copies);
+                          fewest_groups);
     ++report.timesteps_done;
   };
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);

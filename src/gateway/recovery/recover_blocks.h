@@ -7,8 +7,8 @@ namespace dlvr {
 
 // Records the blocks that holders have of the catalog's datasets, and that it lacks. A holder of each reads and checks
 // it, and makes its summary again. It changes no record of a saved block, and leaves out a block that fewer than
-// `fewest_copies` holders have.
-Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_copies,
+// `fewest_groups` groups have.
+Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
                        RecoveryReport& report);
 
 }  // namespace dlvr

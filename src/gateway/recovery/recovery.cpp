@@ -73,12 +73,12 @@ Async<> Recovery::run_if_unsure() {
   co_await context_.catalog.commit(std::move(done));
 }
 
-Async<> Recovery::run(Permit permit, size_t fewest_copies, RecoveryReport& report) {
+Async<> Recovery::run(Permit permit, size_t fewest_groups, RecoveryReport& report) {
   const std::function ask_for_audits = [](const Directory& /*directory*/, Txn& txn) {
     txn.puts.push_back({keys::kRecovered});
   };
   try {
-    co_await recover(permit, fewest_copies, report);
+    co_await recover(permit, fewest_groups, report);
   } catch (const Fault& fault) {
     report.failure = fault.what();
   }
@@ -98,7 +98,7 @@ Async<> Recovery::await_holders() {
   }
 }
 
-Async<> Recovery::recover(const Permit& permit, size_t fewest_copies, RecoveryReport& report) {
+Async<> Recovery::recover(const Permit& permit, size_t fewest_groups, RecoveryReport& report) {
   co_await context_.catalog.catch_up();
   co_await await_holders();
   co_await record_forgotten_holders(context_, permit);
@@ -106,7 +106,7 @@ Async<> Recovery::recover(const Permit& permit, size_t fewest_copies, RecoveryRe
   if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
   require_few_absent(context_, report);
   co_await recover_datasets(context_, revocations_, permit, survey, report);
-  co_await recover_blocks(context_, permit, survey, fewest_copies, report);
+  co_await recover_blocks(context_, permit, survey, fewest_groups, report);
 }
 
 }  // namespace dlvr

@@ -20,9 +20,9 @@ class Recovery {
  private:
   Async<> run_when_unsure();
   Async<> run_if_unsure();
-  Async<> run(Permit permit, size_t fewest_copies, RecoveryReport& report);
+  Async<> run(Permit permit, size_t fewest_groups, RecoveryReport& report);
   Async<> await_holders();
-  Async<> recover(const Permit& permit, size_t fewest_copies, RecoveryReport& report);
+  Async<> recover(const Permit& permit, size_t fewest_groups, RecoveryReport& report);
 
   Context& context_;
   Revocations& revocations_;
