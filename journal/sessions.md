@@ -13,15 +13,12 @@ While a change of that list is in doubt, the gateway needs half of each version,
 | Refuse to start under a name that is in use | A dead predecessor cannot be told from one that is cut off, so no machine could be replaced. |
 | End the predecessor by a revocation at every start | Each restart would need a majority of holders before the next deletion. The same boot, network and port prove it dead. |
 
-A dead gateway's list never changes, and a fleet that is replaced bit by bit would leave no majority of it. So a gateway that drops a holder
-ends, 10 s later, the sessions that still list it.
+A dead gateway's list never changes, and a fleet that is replaced bit by bit would leave no majority of it. So a gateway that drops or adds a holder
+ends, 10 s later, the sessions that have not followed.
 
 **Costs.** One write at each gateway's start, and one by each gateway when the holders change. A gateway without the catalog stops serving
-when a holder is drained, or given up for lost. After a reboot, revocations take 3.5 s for a moment. If a gateway and half of its witnesses are
+when a holder is added, drained, or given up for lost. After a crash of its machine, revocations take 3.5 s for a moment. If a gateway and half of its witnesses are
 destroyed together, revocations stay `unsettled` until the operator writes it off, where they used to go on after the grace period.
-
-**What is left.** A dead gateway's list lacks the holders that came after it died, so a majority of today's holders may not be one of its list, and revocations are
-then `unsettled`. That is the safe side, but a list that has grown could start a roll call too, as one that has shrunk does.
 
 A gateway that a restore left off the record has a list that nobody knows. The holders of the restored catalog stand in
 for it, and every gateway leaves its catalog's id with each holder, which stops those of another.

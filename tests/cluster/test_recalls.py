@@ -14,7 +14,7 @@ from harness import Cluster, StartCluster, http_call, wait_for
 from recording import User
 from uploads import Noise, meanwhile, status_of
 
-LEASE_S, HOLD_S = 3, 0.5
+LEASE_S = 3
 
 
 def cluster_with_one_thread_to_the_catalog(start_cluster: StartCluster) -> Cluster:
@@ -95,16 +95,10 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(start_cluster: St
         Noise(cluster, name="doomed", side=2, seed=2).put_all()
         cluster.run("token revoke", "ada")
         exchanges = admin.send(doomed.request()), ada.send(kept.request())
-        back_at = time.time()
-    for user, exchange, reason in zip((admin, ada), exchanges, ("no_such_dataset", "bad_token"), strict=True):
-        user.wait_for_endings()
-        assert not exchange.frames
-        if exchange.ending:
-            assert exchange.ending.fields["reason"] == reason
-        else:  # It may hang up instead, but only once it has waited in vain for its lease.
-            assert (user.hung_up_at or 0) >= back_at + HOLD_S
+    for user in admin, ada:
         user.close()
-    cluster.wait_until_serving()
+    assert not any(exchange.frames for exchange in exchanges)
+    assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["no_such_dataset", "bad_token"]
     assert doomed.frame(gateway=1).status == 404
     assert cluster.call("GET", "/v1/user", gateway=1, token=token).status == 401
     assert kept.draws_whole(gateway=1)

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import http.client
+import os
 import re
+import shutil
+import signal
 import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -12,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import node_protocol
-from harness import DLVR, Cluster, Node, StartCluster, http_call, wait_for
+from harness import DLVR, Cluster, Node, StartCluster, etcdctl, http_call, wait_for
 from recording import User
 from uploads import Noise, is_saved, status_of
 
@@ -49,6 +52,17 @@ def restart_with_new_admin_token(cluster: Cluster, gateway: Node) -> None:
     gateway.config_file.write_text(re.sub(r"(?m)^admin_token_file = .*", setting, gateway.config_file.read_text()))
     gateway.restart()
     wait_for(lambda: status_for("a-new-secret", gateway) == 200, "the new token")
+
+
+def sessions_on_record(cluster: Cluster) -> list[str]:
+    return etcdctl(
+        cluster.catalog[0], "get", "--prefix", "--keys-only", "dlvr/1/live/directory/session/"
+    ).stdout.split()
+
+
+def listen_at_another_address(gateway: Node) -> None:
+    gateway.config_file.write_text(re.sub(r"(http_listen = .127\.0\.0)\.1", r"\1.2", gateway.config_file.read_text()))
+    gateway.url = gateway.url.replace("127.0.0.1", "127.0.0.2")
 
 
 def test_a_drain_does_not_make_a_majority_out_of_half_of_the_holders(start_cluster: StartCluster) -> None:
@@ -178,7 +192,6 @@ def test_an_admin_token_that_one_gateway_has_replaced_is_refused_by_all(start_cl
     assert status_for("a-new-secret", first) == 200
 
 
-@pytest.mark.xfail(strict=True, reason="the old token is known only from a session, which may have been ended")
 def test_an_admin_token_is_replaced_by_a_gateway_that_was_off_the_record(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
@@ -188,7 +201,6 @@ def test_an_admin_token_is_replaced_by_a_gateway_that_was_off_the_record(start_c
     assert wait_for(lambda: status_for(cluster.token, first), "the gateway with the old file") == 401
 
 
-@pytest.mark.xfail(strict=True, reason="the cluster's own token is checked only when a call begins")
 def test_a_replaced_admin_token_loses_its_streams_on_other_gateways(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
@@ -201,7 +213,6 @@ def test_a_replaced_admin_token_loses_its_streams_on_other_gateways(start_cluste
     assert exchange.ending.fields.get("reason") == "bad_token"
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway notes only the tokens that it sees go")
 def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_restore(
     start_cluster: StartCluster,
 ) -> None:
@@ -218,7 +229,6 @@ def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_res
     assert status_for(lost, absent) == 401
 
 
-@pytest.mark.xfail(reason="a dead gateway's witnesses leave out the holders that have come since")
 def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gateway(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
     drains = [f"/v1/holders/{holder.id}/drain" for holder in cluster.holders[3:]]
@@ -226,12 +236,13 @@ def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gatewa
     token_known_everywhere(cluster, "ada")
     cluster.gateways[1].kill()
     assert [cluster.call("DELETE", drain).status for drain in drains] == [200, 200]
+    # Until then, it and two of its three witnesses could be serving beyond a partition.
+    wait_for(lambda: len(sessions_on_record(cluster)) == 1, "the roll call", timeout_s=60)
     for holder in cluster.holders[:2]:
         holder.kill()
     assert revoke(cluster, "ada") == 200
 
 
-@pytest.mark.xfail(strict=True, reason="replacing the admin token is no revocation, so holders do not carry it")
 def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, cut_off = cluster.gateways
@@ -244,15 +255,69 @@ def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_clu
     assert status_for(cluster.token, cut_off) == 401
 
 
-@pytest.mark.xfail(strict=True, reason="only the same boot and address prove that an earlier session is dead")
 def test_a_gateway_that_has_moved_does_not_wait_for_its_own_old_session(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
     gateway = cluster.gateways[0]
     token_known_everywhere(cluster, "ada")
     for node in gateway, *cluster.holders[:2]:
         node.kill()
-    gateway.config_file.write_text(re.sub(r"(http_listen = .127\.0\.0)\.1", r"\1.2", gateway.config_file.read_text()))
-    gateway.url = gateway.url.replace("127.0.0.1", "127.0.0.2")
+    listen_at_another_address(gateway)
     gateway.restart()
     wait_for(lambda: status_for(cluster.token, gateway) == 200, "the gateway")
     assert revoke(cluster, "ada") == 200
+
+
+@pytest.mark.parametrize("was_stopped", [True, False])
+def test_a_copy_of_a_gateways_folder_proves_only_a_clean_stop(start_cluster: StartCluster, was_stopped: bool) -> None:
+    """As after a reboot, neither the port nor the lock is that of the earlier run."""
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
+    gateway = cluster.gateways[0]
+    token_known_everywhere(cluster, "ada")
+    os.kill(gateway.pid, signal.SIGTERM if was_stopped else signal.SIGKILL)
+    wait_for(lambda: not gateway.running, "the gateway to end")
+    for holder in cluster.holders[:2]:
+        holder.kill()
+    shutil.copytree(gateway.dir.rename(cluster.dir / "original"), gateway.dir)
+    listen_at_another_address(gateway)
+    gateway.restart()
+    wait_for(lambda: status_for(cluster.token, gateway) == 200, "the gateway")
+    assert revoke(cluster, "ada") == (200 if was_stopped else 503)
+
+
+def test_gateways_on_ports_of_the_systems_choice_keep_each_others_sessions(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    before = set(sessions_on_record(cluster))
+    for gateway in cluster.gateways:
+        config = re.sub(r"(?m)^http_listen = .*", "http_listen = '127.0.0.1:0'", gateway.config_file.read_text())
+        gateway.config_file.write_text(config)
+        gateway.restart()
+    wait_for(lambda: len(set(sessions_on_record(cluster)) - before) == 2, "a session for each", timeout_s=30)
+
+
+def test_a_stalled_gateway_shows_nothing_to_an_admin_token_that_was_replaced(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, stalled = cluster.gateways
+    stalled.keep_first("endpoints")
+    stalled.restart()
+    token_known_everywhere(cluster, "ada")
+    stalled.pause()
+    cluster.catalog[0].kill()
+    restart_with_new_admin_token(cluster, first)
+    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret").status == 200
+    with contextlib.closing(http.client.HTTPConnection(stalled.url.removeprefix("http://"), timeout=60)) as connection:
+        connection.request("GET", "/v1/datasets", headers={"Authorization": f"Bearer {cluster.token}"})
+        stalled.resume()
+        with contextlib.suppress(ConnectionError):
+            assert connection.getresponse().status == 401
+
+
+def test_revoked_tokens_stay_out_after_a_restore_under_new_keys(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway, lost = cluster.gateways[0], token_known_everywhere(cluster, "ada")
+    cluster.back_up(cluster.dir / "old.db")
+    assert revoke(cluster, "ada") == 200
+    notes = wait_for(lambda: list((gateway.dir / "revoked-1").glob("?" * 16)), "the gateway's notes")
+    gateway.kill()
+    notes[0].rename(notes[0].with_name("0123456789abcdef"))  # They are named after the authority.
+    restart_after_restore(cluster, cluster.catalog)
+    assert status_for(lost, gateway) == 401

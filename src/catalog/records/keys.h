@@ -18,14 +18,15 @@ inline const std::string kBeacon = kLive + "beacon";
 
 // The small records, which a gateway reads in one go at its start.
 inline const std::string kDirectory = kLive + "directory/";
-inline const std::string kEdition = kDirectory + "edition";    // Every change to the next ten compares and touches it.
+inline const std::string kEdition = kDirectory + "edition";  // Every change to the next eleven compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
 inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": empty. Only these are dropped whole.
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
 inline const std::string kTokens = kDirectory + "token/";      // + the token's SHA-256: record::Token
 inline const std::string kGateways = kDirectory + "gateway/";  // + name: its URL
 inline const std::string kSessions = kDirectory + "session/";  // + its id: record::Session
-inline const std::string kLostAdmins = kDirectory + "lost-admin/";  // + a replaced admin token's SHA-256: who said so
+inline const std::string kAdmins = kDirectory + "admin/";      // + a gateway's name: its last admin token's SHA-256
+inline const std::string kLostTokens = kDirectory + "lost-token/";  // + a revoked or replaced token's SHA-256: empty
 inline const std::string kRevocations = kDirectory + "recall/";     // + "SUBJECT/ID": record::Revocation
 inline const std::string kDamaged = kDirectory + "damaged/";        // + a member's address: its id in etcd, in decimal
 inline const std::string kRecovered = kDirectory + "recovered";     // Empty. Touching it has every holder audited.

@@ -114,6 +114,8 @@ void Directory::apply(const KeyValue& change) {
     repair_revision = revision;
   } else if (const std::optional<DatasetId> dataset = keys::parse_dataset(keys::kDeleted, change.key)) {
     deleted.insert(*dataset);
+  } else if (change.key.starts_with(keys::kLostTokens)) {
+    lost_tokens.insert(change.key.substr(keys::kLostTokens.size()));
   }
   note_change(*this, change);
   update(datasets, keys::kDatasets, change, decode_dataset);
@@ -124,7 +126,7 @@ void Directory::apply(const KeyValue& change) {
   const auto as_text = [](auto&, const KeyValue& entry) { return entry.value; };
   update(sessions, keys::kSessions, change,
          [](auto&, const KeyValue& entry) { return parsed<record::Session>(entry); });
-  update(lost_admin_tokens, keys::kLostAdmins, change, as_text);
+  update(admin_tokens, keys::kAdmins, change, as_text);
   update(gateway_urls, keys::kGateways, change, as_text);
   update(damaged_members, keys::kDamaged, change, as_text);
 }
@@ -134,6 +136,10 @@ DatasetPtr Directory::find(DatasetId id) const {
     if (dataset->id == id) return dataset;
   }
   return nullptr;
+}
+
+bool Directory::has_admin_token(const std::string& hash) const {
+  return std::ranges::any_of(admin_tokens, [&](const auto& entry) { return entry.second == hash; });
 }
 
 Revision Directory::last_change_of(const std::string& key) const {
@@ -233,7 +239,10 @@ void Replica::learn(const record::Revocation& revocation) {
 
 void Replica::forget_revoked() {
   for (const record::Revocation& revocation : revoked_) {
-    if (revocation.has_token_hash()) directory_.users.erase(revocation.token_hash());
+    if (revocation.has_token_hash()) {
+      directory_.users.erase(revocation.token_hash());
+      directory_.lost_tokens.insert(revocation.token_hash());
+    }
     if (!revocation.has_dataset()) continue;
     std::erase_if(directory_.datasets, [&](const auto& entry) { return entry.second->id == revocation.dataset(); });
   }

@@ -30,6 +30,7 @@ using DatasetPtr = std::shared_ptr<const DatasetEntry>;
 struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
+  bool has_admin_token(const std::string& hash) const;
   // Of a dataset, holder, token or gateway, present or not. It may be too high. A dataset's growth need not count.
   Revision last_change_of(const std::string& key) const;
 
@@ -39,7 +40,8 @@ struct Directory {
   std::map<std::string, User> users;              // By their token's hash.
   std::map<std::string, std::string> gateway_urls;
   std::map<std::string, record::Session> sessions;
-  std::map<std::string, std::string> lost_admin_tokens;   // By hash.
+  std::map<std::string, std::string> admin_tokens;        // Their hashes, by gateway. Never removed.
+  std::set<std::string> lost_tokens;                      // The hashes of those revoked or replaced. Never removed.
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;

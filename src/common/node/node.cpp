@@ -131,6 +131,7 @@ void Node::run() {
     std::abort();
   }
   spdlog::info("stopping");
+  for (const auto& last_step : last_steps_) last_step();
   spdlog::default_logger()->flush();
   std::_Exit(0);
 }

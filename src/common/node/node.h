@@ -44,6 +44,9 @@ class Node {
   // `dlvr up` waits for that on every gateway.
   void add_health_check(std::function<std::string()> problem);
 
+  // Adds what to do at SIGTERM or SIGINT, once the loop has stopped for good.
+  void on_stop(std::function<void()> last_step) { last_steps_.push_back(std::move(last_step)); }
+
   // Listens on `listen`, and runs the loop on this thread. SIGTERM and SIGINT end the process on
   // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
   [[noreturn]] void run();
@@ -60,6 +63,7 @@ class Node {
   std::unique_ptr<Fleet> fleet_;
   std::atomic<double> fault_slowdown_ = 1;
   std::vector<std::function<std::string()>> health_checks_;
+  std::vector<std::function<void()>> last_steps_;
 };
 
 }  // namespace dlvr

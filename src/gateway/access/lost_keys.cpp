@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char *kToken = "token", *kAdminToken = "admin-token", *kHolder = "holder";
+constexpr const char *kToken = "token", *kHolder = "holder";
 constexpr Duration kDiskPatience = 1s, kRetryPause = 10s;
 
 // A name means a holder only under one authority, and a folder may have served another cluster.
@@ -32,55 +32,73 @@ std::string check_of(const std::string& kind, const std::string& name) {
 }  // namespace
 
 LostKeys::LostKeys(Context& context) : context_(context), file_(file_of(context.node)) {
-  std::istringstream lines(std::filesystem::exists(file_) ? read_text(file_) : "");
-  for (std::string line; std::getline(lines, line);) {
-    Entry entry;
-    std::string sum;
-    std::istringstream(line) >> entry.first >> entry.second >> sum;
-    if (sum == check_of(entry.first, entry.second)) {
-      entries_.insert(std::move(entry));
-    } else {
-      spdlog::error("{} has a damaged line, which is left out", file_.string());
-    }
+  if (std::filesystem::exists(file_.parent_path())) {
+    for (const auto& file : std::filesystem::directory_iterator(file_.parent_path())) read(file);
   }
   saved_entries_ = entries_.size();
   context.catalog.on_edition([this] { follow_directory(); });
   spawn(context.node.loop(), keep_saving());
 }
 
+// Tokens outlast a change of authority.
+void LostKeys::read(const std::filesystem::path& file) {
+  std::istringstream lines(read_text(file));
+  for (std::string line; std::getline(lines, line);) {
+    Entry entry;
+    std::string sum;
+    std::istringstream(line) >> entry.first >> entry.second >> sum;
+    if (sum != check_of(entry.first, entry.second)) {
+      spdlog::error("{} has a damaged line, which is left out", file.string());
+    } else if (file == file_ || entry.first == kToken) {
+      entries_.insert(std::move(entry));
+    }
+  }
+}
+
 void LostKeys::follow_directory() {
   const Directory& directory = context_.catalog.directory();
+  // A gateway of 0.2.0 revokes a token without recording it as lost.
   for (const std::string& hash : std::exchange(tokens_, {})) {
     if (!directory.users.contains(hash)) entries_.emplace(kToken, hash);
   }
   for (const auto& [hash, user] : directory.users) tokens_.insert(hash);
-  for (const auto& [hash, gateway] : directory.lost_admin_tokens) entries_.emplace(kAdminToken, hash);
+  for (const std::string& hash : directory.lost_tokens) entries_.emplace(kToken, hash);
   for (const auto& [name, holder] : directory.holders) {
     if (holder.revoked()) entries_.emplace(kHolder, name);
   }
   changed_.notify_all();
 }
 
+void LostKeys::plan_revoking_again(const Directory& directory, Txn& txn) const {
+  for (const auto& [kind, name] : entries_) {
+    if (txn.puts.size() + txn.deletes.size() >= kMaxTxnOperations / 2) return;
+    if (kind == kHolder) {
+      const auto holder = directory.holders.find(name);
+      if (holder != directory.holders.end() && holder->second.revoked()) continue;
+      spdlog::warn("the catalog has forgotten that holder {} was revoked, so it is revoked again", name);
+      put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
+      return;  // It may take the next id.
+    }
+    if (const auto user = directory.users.find(name); user != directory.users.end()) {
+      spdlog::warn("the catalog has forgotten that {}'s token was revoked, so it is revoked again", user->second.name);
+      put_revocation("user/" + user->second.name, remove_token(name, txn), txn);
+    } else if (directory.lost_tokens.contains(name)) {
+      continue;
+    } else if (directory.has_admin_token(name)) {
+      replace_admin_token(name, txn);
+    } else {
+      txn.puts.push_back({keys::kLostTokens + name});
+    }
+  }
+}
+
 Async<> LostKeys::revoke_again() {
   bool has_changed = true;
   const std::function plan = [&](const Directory& directory, Txn& txn) {
-    for (const auto& [kind, name] : entries_) {
-      const auto holder = directory.holders.find(name);
-      if (kind == kToken && directory.users.contains(name)) {
-        put_revocation("user/" + directory.users.at(name).name, remove_token(name, txn), txn);
-      } else if (kind == kHolder && (holder == directory.holders.end() || !holder->second.revoked())) {
-        put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
-      } else if (kind == kAdminToken && !directory.lost_admin_tokens.contains(name)) {
-        txn.puts.push_back({keys::kLostAdmins + name, context_.node.config().name});
-      } else {
-        continue;
-      }
-      spdlog::warn("the catalog has forgotten that {} {} was revoked, so it is revoked again", kind, name);
-      has_changed = true;
-      return;
-    }
+    plan_revoking_again(directory, txn);
+    has_changed = !txn.puts.empty();
   };
-  while (std::exchange(has_changed, false)) co_await context_.catalog.edit(plan);
+  while (has_changed) co_await context_.catalog.edit(plan);
 }
 
 Async<> LostKeys::saved() {

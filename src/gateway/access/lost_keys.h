@@ -9,7 +9,7 @@
 
 namespace dlvr {
 
-// The tokens and holders that this gateway has seen revoked. It keeps them on its own disk, since a catalog that is
+// The tokens and holders that this gateway knows to be revoked. It keeps them on its own disk, since a catalog that is
 // restored or founded again has forgotten them.
 class LostKeys {
  public:
@@ -24,7 +24,9 @@ class LostKeys {
  private:
   using Entry = std::pair<std::string, std::string>;  // A kind, and a hash or a name.
 
+  void read(const std::filesystem::path& file);
   void follow_directory();
+  void plan_revoking_again(const Directory& directory, Txn& txn) const;
   Async<> keep_saving();
 
   Context& context_;

@@ -28,19 +28,31 @@ struct Terms {
 // change, so that revoking the token ends what it had begun.
 class Permit {
  public:
-  // The cluster's own token, which cannot be revoked.
-  static Permit of_cluster() { return {{"", Rights::admin}, "", nullptr}; }
+  // For what a gateway does of its own accord.
+  static Permit of_cluster() { return of_admin("", nullptr); }
+  // The cluster's own token, until it is replaced.
+  static Permit of_admin(std::string hash, const Catalog* catalog) {
+    return {{"", Rights::admin}, std::move(hash), catalog};
+  }
 
   Permit() = default;
-  Permit(User user, std::string token_hash, const Catalog* catalog)
-      : user_(std::move(user)), token_hash_(std::move(token_hash)), catalog_(catalog) {}
+  Permit(User user, std::string hash, const Catalog* catalog)
+      : user_(std::move(user)),
+        hash_(std::move(hash)),
+        token_hash_(user_.name.empty() ? "" : hash_),
+        catalog_(catalog) {}
 
   const User& user() const { return user_; }
-  // Empty for the cluster's own token.
+  const std::string& hash() const { return hash_; }
+  // The same, but empty for the cluster's own token, which has no user's limits.
   const std::string& token_hash() const { return token_hash_; }
 
   // As far as this gateway knows.
-  bool is_revoked() const { return catalog_ != nullptr && !catalog_->directory().users.contains(token_hash_); }
+  bool is_revoked() const {
+    if (catalog_ == nullptr) return false;
+    const Directory& directory = catalog_->directory();
+    return token_hash_.empty() ? directory.lost_tokens.contains(hash_) : !directory.users.contains(hash_);
+  }
   static Fault revoked() { return {FaultKind::unauthenticated, "bad_token", "this token has been revoked"}; }
   void require() const {
     if (is_revoked()) throw revoked();
@@ -60,7 +72,7 @@ class Permit {
 
  private:
   User user_;
-  std::string token_hash_;
+  std::string hash_, token_hash_;
   const Catalog* catalog_ = nullptr;
   Terms terms_;
 };

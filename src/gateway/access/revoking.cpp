@@ -24,9 +24,14 @@ record::Revocation shut_out_holder(const Directory& directory, const std::string
 
 record::Revocation remove_token(const std::string& hash, Txn& txn) {
   txn.deletes.push_back({keys::kTokens + hash});
+  txn.puts.push_back({keys::kLostTokens + hash});
   record::Revocation revocation;
   revocation.set_token_hash(hash);
   return revocation;
+}
+
+void replace_admin_token(const std::string& hash, Txn& txn) {
+  put_revocation("admin/" + hash, remove_token(hash, txn), txn);
 }
 
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn) {

@@ -11,6 +11,9 @@ namespace dlvr {
 record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn);
 record::Revocation remove_token(const std::string& hash, Txn& txn);
 
+// Adds the change and its revocation.
+void replace_admin_token(const std::string& hash, Txn& txn);
+
 // Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn);
 

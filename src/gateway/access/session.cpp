@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <fstream>
-
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "gateway/access/revoking.h"
@@ -15,20 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 250ms;
-// By then every gateway that is well has dropped the same witnesses as this one.
-constexpr Duration kRollCallDelay = 10s;
 constexpr size_t kMostRemovedAtOnce = 16;
 
 std::string new_id() { return fmt::format("{:016x}", random_id()); }
-
-// This process has that port, so an earlier one that had it is dead.
-std::string place_of(const NodeConfig& config) {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  std::error_code error;
-  const std::string network = std::filesystem::read_symlink("/proc/self/ns/net", error);
-  return fmt::format("{} {} {}", boot.empty() || error ? new_id() : boot, network, config.gateway.http_listen);
-}
 
 bool is_ending(const Directory& directory, const std::string& id) {
   return std::ranges::any_of(directory.revocations,
@@ -39,24 +26,19 @@ template <class Test>
 void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
   record::Revocation revocation;
   for (const auto& [id, session] : directory.sessions) {
-    if (is_doubtful(session) && !is_ending(directory, id)) revocation.add_ends(id);
+    if (is_doubtful(id, session) && !is_ending(directory, id)) revocation.add_ends(id);
   }
   if (!revocation.ends().empty()) put_revocation("session/" + revocation.ends(0), revocation, txn);
 }
 
 }  // namespace
 
-Witnesses witnesses_of(const record::Session& session) {
-  return {session.witnesses().begin(), session.witnesses().end()};
-}
-
 Session::Session(Context& context, LostKeys& lost_keys)
     : context_(context),
       lost_keys_(lost_keys),
-      place_(place_of(context.node.config())),
+      place_(context.node),
       admin_token_hash_(hash_of_admin_token(context.node.config())),
-      id_(new_id()),
-      roll_call_at_(Clock::now() + kRollCallDelay) {
+      id_(new_id()) {
   context.catalog.on_edition([this] { follow_directory(); });
   spawn(context.node.loop(), keep());
 }
@@ -112,6 +94,7 @@ Async<> Session::keep() {
   const std::vector<KeyRange> anything = {{keys::kBeacon}};
   const std::function edit = [this](const Directory& directory, Txn& txn) { plan(directory, txn); };
   while (true) {
+    if (has_begun()) roll_call_.follow(catalog.directory(), present_holders(), Clock::now());
     if (has_begun_ && (!catalog.is_up() || is_as_wanted())) {
       co_await catalog.changed().wait(Clock::now() + kTick);
       continue;
@@ -122,9 +105,9 @@ Async<> Session::keep() {
         const Snapshot snapshot = co_await catalog.etcd().read(anything);
         catalog_id_ = snapshot.cluster;
       }
-      const Time due = is_roll_call_due() ? roll_call_at_ : Time();
+      const Time began = Clock::now();
       co_await catalog.edit(edit);
-      if (roll_call_at_ == due) roll_call_at_ = Time::max();
+      roll_call_.note_held(began);
       continue;
     } catch (const Fault& fault) {
       spdlog::debug("recording this gateway: {}", fault.what());
@@ -133,10 +116,10 @@ Async<> Session::keep() {
   }
 }
 
-bool Session::is_roll_call_due() const { return has_begun() && Clock::now() > roll_call_at_; }
+bool Session::is_roll_call_due() const { return has_begun() && roll_call_.is_due(Clock::now()); }
 
 bool Session::is_from_this_place(const record::Session& session) const {
-  return session.place() == place_ && session.catalog() == catalog_id_;
+  return place_.has_had(session) && session.catalog() == catalog_id_;
 }
 
 bool Session::is_as_wanted() const {
@@ -158,14 +141,12 @@ void Session::plan(const Directory& directory, Txn& txn) {
 
   const Witnesses witnesses = present_holders();
   const Witnesses before = is_on_record_ ? witnesses_of(directory.sessions.at(id_)) : Witnesses();
-  if (!std::ranges::includes(witnesses, before)) roll_call_at_ = Clock::now() + kRollCallDelay;
   if (is_roll_call_due()) plan_roll_call(directory, txn);
   if (is_on_record_ && in_doubt_.empty() && witnesses == before) return;
   record::Session session;
   session.set_gateway(context_.node.config().name);
-  session.set_place(place_);
+  session.mutable_marks()->Add(place_.marks().begin(), place_.marks().end());
   session.set_catalog(catalog_id_);
-  session.set_admin_token_hash(admin_token_hash_);
   session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
   txn.puts.push_back({keys::kSessions + id_, session.SerializeAsString()});
   in_doubt_.insert(witnesses);
@@ -179,25 +160,27 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
   if (known == directory.gateway_urls.end() || known->second != config.gateway.url) {
     txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
   }
-  end_sessions(directory, txn, [&](const record::Session& session) {
-    return session.catalog() != catalog_id_ || (session.gateway() == config.name && session.place() != place_);
+  end_sessions(directory, txn, [&](const std::string& /*id*/, const record::Session& session) {
+    return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
 
-  if (admin_token_hash_.empty() || directory.lost_admin_tokens.contains(admin_token_hash_)) return;
-  std::set<std::string> replaced;
-  for (const auto& [id, session] : directory.sessions) {
-    if (session.gateway() == config.name) replaced.insert(session.admin_token_hash());
+  if (admin_token_hash_.empty() || directory.lost_tokens.contains(admin_token_hash_)) return;
+  const auto last = directory.admin_tokens.find(config.name);
+  if (last != directory.admin_tokens.end()) {
+    if (last->second == admin_token_hash_) return;
+    if (!directory.lost_tokens.contains(last->second)) replace_admin_token(last->second, txn);
   }
-  for (const std::string& hash : replaced) {
-    if (!hash.empty() && hash != admin_token_hash_) txn.puts.push_back({keys::kLostAdmins + hash, config.name});
-  }
+  txn.puts.push_back({keys::kAdmins + config.name, admin_token_hash_});
 }
 
-// A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there.
 void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
   const Witnesses present = present_holders();
-  end_sessions(directory, txn, [&](const record::Session& session) {
-    return !is_from_this_place(session) && !std::ranges::includes(present, witnesses_of(session));
+  Witnesses up = present;
+  std::erase_if(up, [this](HolderId id) { return context_.roster.find(id)->has_failed(); });
+  end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
+    if (is_from_this_place(session) || !roll_call_.is_due(id, Clock::now())) return false;
+    const Witnesses listed = witnesses_of(session);
+    return !std::ranges::includes(present, listed) || !std::ranges::includes(listed, up);
   });
 }
 

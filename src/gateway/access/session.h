@@ -6,12 +6,10 @@
 #include <vector>
 
 #include "gateway/access/lost_keys.h"
+#include "gateway/access/place.h"
+#include "gateway/access/roll_call.h"
 
 namespace dlvr {
-
-using Witnesses = std::set<HolderId>;
-
-Witnesses witnesses_of(const record::Session& session);
 
 // This process's record in the catalog. It serves only while it has one, and revocations wait for every session on
 // record. So two gateways with one name cannot answer for each other.
@@ -57,13 +55,14 @@ class Session {
 
   Context& context_;
   LostKeys& lost_keys_;
-  const std::string place_, admin_token_hash_;
+  const Place place_;
+  const std::string admin_token_hash_;
   std::string id_;
   ClusterId catalog_id_ = 0;
   bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;
   std::set<Witnesses> in_doubt_;  // Sent to the catalog, and planned on `doubt_edition_`.
   Revision doubt_edition_ = 0;
-  Time roll_call_at_;
+  RollCall roll_call_;
 };
 
 }  // namespace dlvr

@@ -33,7 +33,7 @@ Async<Permit> Tokens::authenticate(std::string token) {
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
-    if (!catalog_.directory().lost_admin_tokens.contains(hash)) co_return Permit::of_cluster();
+    if (!catalog_.directory().lost_tokens.contains(hash)) co_return Permit::of_admin(hash, &catalog_);
     throw Fault(FaultKind::unauthenticated, "bad_token",
                 "this admin token has been replaced on another gateway: write the new one to this gateway's file");
   }

@@ -34,6 +34,9 @@ wire::Writers WriteGrants::writers() const {
   for (const auto& [hash, user] : context_.catalog.directory().users) {
     if (user.rights >= Rights::write) writers.add_ids(writer_id(hash));
   }
+  for (const auto& [gateway, hash] : context_.catalog.directory().admin_tokens) {
+    if (!context_.catalog.directory().lost_tokens.contains(hash)) writers.add_ids(writer_id(hash));
+  }
   for (const auto& [name, holder] : context_.catalog.directory().holders) {
     if (holder.revoked()) writers.add_revoked_holders(name);
   }
@@ -46,12 +49,12 @@ std::string WriteGrants::grant(const TimestepKey& timestep, const Permit& permit
     grants_.clear();
     grants_expire_ = Clock::now() + kGrantReuse;
   }
-  std::string& grant = grants_[{timestep, permit.token_hash()}];
+  std::string& grant = grants_[{timestep, permit.hash()}];
   if (!grant.empty()) return grant;
   wire::StorageGrant payload;
   *payload.mutable_of() = to_wire(timestep);
   payload.set_right(wire::StorageGrant::PUT);
-  if (!permit.token_hash().empty()) payload.set_writer(writer_id(permit.token_hash()));
+  payload.set_writer(writer_id(permit.hash()));
   payload.set_edition(context_.catalog.directory().edition);
   return grant = sign_grant(context_.node.endpoint().credentials(), payload, Context::kGrantLifetime + kGrantReuse);
 }

@@ -121,6 +121,8 @@ class Exchange {
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
     Answer answer = co_await route.answer(call);
+    // The cluster's own token may have come this far without a lease.
+    if (only_reads_ || route.method == "GET") permit_.require();
     if (route.body != Body::block) transfer_ = std::move(call.transfer);
     if (!transfer_ && answer.content_type != "image/png") {
       api_.quotas.count_bytes(permit_.token_hash(), answer.body.size(), Clock::now());

@@ -1,0 +1,36 @@
+#include "gateway/access/roll_call.h"
+
+#include <algorithm>
+
+namespace dlvr {
+
+Witnesses witnesses_of(const record::Session& session) {
+  return {session.witnesses().begin(), session.witnesses().end()};
+}
+
+void RollCall::follow(const Directory& directory, const Witnesses& present, Time now) {
+  const bool has_changed = present_ != present;
+  for (const auto& [id, session] : directory.sessions) {
+    if (!has_changed && !awaited_.contains(id)) continue;
+    const Awaited fresh{witnesses_of(session), now + kDelay};
+    Awaited& awaited = awaited_.try_emplace(id, fresh).first->second;
+    const bool was_in_step = has_changed && present_ == fresh.listed;
+    if (was_in_step || awaited.listed != fresh.listed) awaited = fresh;
+  }
+  if (has_changed) present_ = present;
+}
+
+bool RollCall::is_due(Time now) const {
+  return std::ranges::any_of(awaited_, [&](const auto& entry) { return entry.second.due <= now; });
+}
+
+bool RollCall::is_due(const std::string& session, Time now) const {
+  const auto found = awaited_.find(session);
+  return found != awaited_.end() && found->second.due <= now;
+}
+
+void RollCall::note_held(Time began) {
+  std::erase_if(awaited_, [&](const auto& entry) { return entry.second.due <= began; });
+}
+
+}  // namespace dlvr

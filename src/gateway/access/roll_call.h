@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "catalog/records/replica.h"
+#include "common/base/time.h"
+
+namespace dlvr {
+
+using Witnesses = std::set<HolderId>;
+
+Witnesses witnesses_of(const record::Session& session);
+
+// A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there. So once
+// the holders have changed, each session is looked at, and ended if it has not followed. This says when.
+class RollCall {
+ public:
+  // By then a gateway that is well has followed.
+  static constexpr Duration kDelay = std::chrono::seconds(10);
+
+  // Call it often. The first call counts as a change.
+  void follow(const Directory& directory, const Witnesses& present, Time now);
+
+  bool is_due(Time now) const;
+  bool is_due(const std::string& session, Time now) const;
+  // Those that were due then have been looked at.
+  void note_held(Time began);
+
+ private:
+  struct Awaited {
+    Witnesses listed;
+    Time due;  // Further changes do not put it off, unless it has followed those before.
+  };
+
+  std::optional<Witnesses> present_;
+  std::map<std::string, Awaited> awaited_;  // By session.
+};
+
+}  // namespace dlvr
