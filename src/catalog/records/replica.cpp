@@ -103,6 +103,12 @@ void Directory::apply(const KeyValue& change) {
     edition = revision;
   } else if (change.key == keys::kRecovered) {
     recovered_revision = revision;
+  } else if (change.key == keys::kUnsure) {
+    unsure_revision = revision;
+  } else if (change.key == keys::kForgetful) {
+    forgetful_revision = revision;
+  } else if (change.key == keys::kIdentity) {
+    identity = change.value;
   } else if (change.key == keys::kFence) {
     fence = parsed<record::Fence>(change);
     fence_revision = revision;

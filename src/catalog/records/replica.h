@@ -54,7 +54,8 @@ struct Directory {
   Revision director_revision = 0;
   record::Repair repair;
   Revision repair_revision = 0;
-  Revision recovered_revision = 0;
+  Revision recovered_revision = 0, unsure_revision = 0, forgetful_revision = 0;
+  std::string identity;
 };
 
 class Replica {
