@@ -20,4 +20,4 @@ summaries, and to refuse every such request at once would be needless. The refus
 
 **Tests.** `test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog`, `test_a_new_gateways_frame_waits_for_no_other_dataset`
 
-**Still open.** A later tester, a model, saw frames of 2 s refused only at their limit in the first 1.5 s after three members were paused. By reading, replies of the other two count as the catalog being heard.
+A later find is in [its own file](minority-counts-as-the-catalog.md).

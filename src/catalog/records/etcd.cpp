@@ -21,6 +21,10 @@ constexpr double kSlowestWriteBytesPerSecond = 1e6;
 constexpr size_t kMaxBytesDecodedOnLoop = 64 << 10;
 // No leader is replaced sooner. It is etcd's default election time-out.
 constexpr Duration kShortestElection = 1s;
+// No refusal is as long.
+constexpr size_t kLeastLongAnswerBytes = 1 << 10;
+// For a call on a new connection, with one to spare.
+constexpr int kRoundTripsToBeHeard = 4;
 
 // The long answers to one call's attempts. They share a link, so only the one that is furthest goes on.
 class Arrivals {
@@ -107,14 +111,18 @@ Async<Etcd::Reply> Etcd::ask(std::string path, std::string request, std::set<siz
   const std::function post = [this, path, body, hedging, order, arrivals](size_t attempt) -> Async<Reply> {
     if (attempt > 0 && attempt % order.size() == 0) co_await sleep_for(kPauseBetweenRounds);
     Reply reply{order[attempt % order.size()]};
+    const Time began = Clock::now();
     const MemberClient::Progress progress = [this, arrivals, attempt](size_t bytes) {
-      arrivals->note(attempt, bytes, heard_ = Clock::now());
-      return heard_ + kCallTimeout;
+      const Time now = Clock::now();
+      if (bytes >= kLeastLongAnswerBytes) heard_ = now;
+      arrivals->note(attempt, bytes, now);
+      return now + kCallTimeout;
     };
     const Time deadline = std::max(hedging.deadline, arrivals->last_moved() + kCallTimeout);
     reply.text = co_await members_[reply.member]->post(path, body, deadline, progress);
     arrivals->end();
-    heard_ = Clock::now();
+    quickest_answer_ = std::min(quickest_answer_, Clock::now() - began);
+    if (path == "/v3/kv/txn") heard_ = Clock::now();
     co_return reply;
   };
   Reply reply;
@@ -125,6 +133,32 @@ Async<Etcd::Reply> Etcd::ask(std::string path, std::string request, std::set<siz
   }
   for (size_t i = 0; order[i] != reply.member; ++i) ask_last(order[i]);
   co_return reply;
+}
+
+Async<bool> Etcd::is_majority_silent(Time deadline) {
+  struct RollCall {
+    size_t answers = 0;
+    Signal changed;
+
+    static Async<> ask(std::shared_ptr<RollCall> roll, MemberClient& member) {
+      try {
+        co_await member.get("/version", Clock::now() + kShortestElection);
+      } catch (const Fault&) {
+        co_return;
+      }
+      ++roll->answers;
+      roll->changed.notify_all();
+    }
+  };
+  if (quickest_answer_ > (deadline - Clock::now()) / kRoundTripsToBeHeard) co_return false;
+  const auto roll = std::make_shared<RollCall>();
+  const auto loop = co_await asio::this_coro::executor;
+  for (const auto& member : members_) spawn(loop, RollCall::ask(roll, *member));
+  while (2 * roll->answers <= members_.size()) {
+    if (Clock::now() >= deadline) co_return true;
+    co_await roll->changed.wait(deadline);
+  }
+  co_return false;
 }
 
 void Etcd::ask_last(size_t member) {

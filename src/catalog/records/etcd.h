@@ -59,8 +59,11 @@ class Etcd {
   bool watches_answering_member() const { return watched_ == order_.front(); }
   // When bytes last came of changes that are too many to come at once.
   Time watch_heard() const { return members_[watched_]->stream_heard(); }
-  // When bytes of an answer to any other call last came.
+  // When bytes last came of an answer that takes a majority. A leader renews leases without one.
   Time heard() const { return heard_; }
+  // Whether so many members fail to say a word by then that the rest could elect no leader. It gives false for members
+  // that are too far away to tell.
+  Async<bool> is_majority_silent(Time deadline);
   // Makes watch() throw.
   void restart_watch() { members_[watched_]->stop_stream(); }
 
@@ -98,6 +101,7 @@ class Etcd {
   Revision newest_ = 0;  // That a read or a watch has shown.
   Time read_at_;         // When the latest read that worked began.
   Time heard_;
+  Duration quickest_answer_ = Duration::max();
   bool restored_ = false;
   size_t watched_ = 0;
 };

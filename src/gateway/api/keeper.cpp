@@ -26,7 +26,7 @@ namespace {
 
 // A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
-// With such a limit a frame can outwait an election of the catalog's leader.
+// With such a limit a frame can outwait an election of the catalog's leader, if enough members are there to vote.
 constexpr int kPatientLimitMs = 5001;
 constexpr Duration kLongestElection = std::chrono::seconds(3);
 // How long the upload that completes a timestep waits for its summaries.
@@ -100,9 +100,11 @@ struct Keeper::Parts {
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
     if (!frame || !needs_catalog(*dataset, timestep)) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };
-    std::optional<ReadyTimestep> ready = co_await result_by(frame->arrived + kFramePatience, read);
-    const Duration allowed_silence = frame->limit_ms >= kPatientLimitMs ? kLongestElection : Duration();
-    if (!ready && context.etcd.heard() + allowed_silence > frame->arrived) {
+    const Time verdict = frame->arrived + kFramePatience;
+    bool can_outwait = frame->limit_ms >= kPatientLimitMs && context.etcd.heard() + kLongestElection > frame->arrived;
+    if (can_outwait) can_outwait = !co_await context.etcd.is_majority_silent(verdict);
+    std::optional<ReadyTimestep> ready = co_await result_by(verdict, read);
+    if (!ready && (can_outwait || context.etcd.heard() > frame->arrived)) {
       ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
     }
     if (!ready) throw NoTime(std::clamp(2 * frame->limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
