@@ -15,6 +15,6 @@ Loans keep a fixed time, since their frame has one.
 **Tests.** `ATransferOutlastsItsPatienceWhileItsBytesMove`, `ATransferThatGetsNoAnswerTimesOutThoughOtherLanesAreBusy`
 
 **What failed.** At first any bulk from a holder counted as progress of a put, and of a hedged read. The frames' tester, a model, froze one disk beside a reader, and uploads then took 30 s in place of 3.
-Now only a stored put counts, and reads are hedged by time as before. `test_a_put_passes_over_a_holder_that_only_reads` holds that. On 20 Mbit/s a read of 8 MB then takes three times as long as its bytes need, probably since all three holders send it.
+Now only a stored put counts. `test_a_put_passes_over_a_holder_that_only_reads` holds that. Reads have [a rule of their own](reads-sent-three-times.md).
 
 **Not chosen.** To count all bytes that leave would let a holder with a hung disk take puts for ever.

@@ -18,6 +18,7 @@ import dlvr
 from harness import Cluster, Json, StartCluster, manifest_of
 from harness import dlvr as run_dlvr
 from recording import Exchange, User
+from uploads import Noise
 
 SIDE = 1280
 SLOWEST_BYTES_PER_S = 5e6 / 8
@@ -184,6 +185,25 @@ def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: 
     for user in users:
         user.close()
     assert all(-1 not in levels_in_time(exchange) for exchange in exchanges)
+
+
+def test_a_block_that_is_slow_in_coming_is_read_from_one_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=1, block=128).put_all()
+    cluster.down()
+    cluster.up("--gateway-mbit", 20)
+
+    def read_bytes() -> list[float]:
+        return [holder.metrics()["dlvr_holder_read_bytes"] for holder in cluster.holders]
+
+    def is_read_once() -> bool:
+        before = read_bytes()
+        answer = noise.get(0)
+        assert answer.status == 200, answer.json()
+        return sum(now - then > len(noise.cut(0)) / 2 for now, then in zip(read_bytes(), before, strict=True)) == 1
+
+    # A holder that has just started may be reading for itself, or be slow to begin.
+    assert any(is_read_once() for _ in range(4))
 
 
 @pytest.mark.xfail(strict=True, reason="a request's clock starts only when it has crossed the gateway's link")

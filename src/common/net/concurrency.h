@@ -99,7 +99,8 @@ Async<Result> first_success(Hedging hedging, std::function<Async<Result>(size_t)
   while (!race->result) {
     Time moved;
     for (const size_t index : race->running) moved = std::max(moved, hedging.moved ? hedging.moved(index) : Time());
-    const Time now = Clock::now(), deadline = hedging.deadline + (std::max(moved, began) - began);
+    const Duration put_off = std::min(std::max(moved, began) - began, Time::max() - hedging.deadline);
+    const Time now = Clock::now(), deadline = hedging.deadline + put_off;
     const Time next_start = std::max(race->may_start ? Time() : last_start, moved) + hedging.patience;
     const bool has_more = race->started < hedging.attempts;
     if ((!has_more && race->running.empty()) || now >= deadline) throw race->fault;

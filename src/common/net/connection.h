@@ -76,6 +76,9 @@ class Connection {
 
   // When any bytes last arrived.
   virtual Time last_heard() const = 0;
+  // When bytes last came of a long reply on the bulk lane, if that was to one of the first so many calls.
+  virtual Time bulk_reply_heard(uint32_t calls) const = 0;
+  virtual uint32_t calls_made() const = 0;
 
   virtual bool is_open() const = 0;
   // Drops what is unsent, and fails the calls in progress.

@@ -83,6 +83,8 @@ class Deframer {
   void feed(std::span<const std::byte> bytes);
 
   uint64_t bytes_fed(Lane lane) const { return bytes_fed_[static_cast<size_t>(lane)]; }
+  // Of the packet that has come in part. It is empty between packets.
+  const PacketHeader& arriving(Lane lane) const { return lanes_[static_cast<size_t>(lane)].header; }
 
  private:
   struct Partial {

@@ -248,7 +248,7 @@ void TlsConnection::read_next() {
                              try {
                                const uint64_t bulk_bytes = deframer_.bytes_fed(Lane::bulk);
                                deframer_.feed(std::span(read_buffer_).first(bytes));
-                               if (deframer_.bytes_fed(Lane::bulk) > bulk_bytes) bulk_heard_ = Clock::now();
+                               if (deframer_.bytes_fed(Lane::bulk) > bulk_bytes) note_bulk();
                              } catch (const Fault& fault) {
                                return on_loop([this, fault] { abandon(fault); }, true);
                              }
@@ -260,6 +260,14 @@ void TlsConnection::read_next() {
                              };
                              on_loop(go_on, true);
                            });
+}
+
+void TlsConnection::note_bulk() {
+  bulk_heard_ = Clock::now();
+  const PacketHeader& arriving = deframer_.arriving(Lane::bulk);
+  if (arriving.kind != PacketKind::reply) return;
+  bulk_reply_ = arriving.call;
+  reply_heard_ = Clock::now();
 }
 
 // One-way messages are the many and large ones, so they are parsed here.

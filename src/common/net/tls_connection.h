@@ -42,6 +42,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   size_t unsent_bytes(Lane lane) const override { return framer_.unsent_bytes(lane); }
   void read_with(Reader reader) override;
   Time last_heard() const override { return last_heard_; }
+  Time bulk_reply_heard(uint32_t calls) const override { return bulk_reply_ <= calls ? reply_heard_.load() : Time(); }
+  uint32_t calls_made() const override { return last_call_; }
   bool is_open() const override { return open_; }
   void close() override;
   void on_close(std::function<void()> observer) override;
@@ -70,6 +72,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   // On the socket's thread.
   void read_next();
+  void note_bulk();
   void take_packet(Lane lane, Packet packet);
   void write(std::vector<std::byte> bytes);
   void log_dropped(const std::exception& error) const;
@@ -94,7 +97,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   bool open_ = true;
   bool writing_ = false;
   size_t records_per_write_ = 1;
-  std::atomic<Time> last_heard_ = Clock::now(), bulk_heard_ = Time();
+  std::atomic<Time> last_heard_ = Clock::now(), bulk_heard_ = Time(), reply_heard_ = Time();
+  std::atomic<uint32_t> bulk_reply_ = 0;  // The call whose reply was arriving then.
   Time bulk_sent_;
   UplinkMeter::Spell spell_;
   int64_t unmetered_bytes_ = 0;  // Written, but not yet known to have left.

@@ -7,6 +7,7 @@
 #include "common/protocol/copy.h"
 #include "common/protocol/voxels.pb.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/hedged_read.h"
 
 namespace dlvr {
 namespace {
@@ -98,13 +99,10 @@ class BoxReader {
     std::ranges::rotate(order, order.begin() + scramble(batch->request.blocks().blocks(0)) % kCopies);
     std::ranges::stable_partition(order, [&](HolderId holder) { return context_.node.fleet().is_live(holder); });
     const double slow_s = batch->read_bytes / kPatientDiskBytesPerS + batch->cut_bytes / kPatientLinkBytesPerS;
-    const Hedging hedging{kCopies, kPatience + from_seconds(slow_s), Time::max()};
-    const std::function ask = [&context = context_, order, batch](size_t n) {
-      return cut_on(context, order[n], batch);
-    };
+    const std::function ask = [&context = context_, batch](HolderId holder) { return cut_on(context, holder, batch); };
     Attachment cut;
     try {
-      cut = co_await first_success<Attachment>(hedging, ask);
+      cut = co_await hedged_read(context_, order, kPatience + from_seconds(slow_s), ask);
     } catch (const Fault& fault) {
       co_return fault.what();
     }

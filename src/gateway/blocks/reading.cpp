@@ -5,6 +5,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/hedged_read.h"
 
 namespace dlvr {
 namespace {
@@ -48,10 +49,9 @@ Async<std::string> read_from(Context& context, HolderId holder, Geometry geometr
 Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock saved) {
   std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
   std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
-  const uint64_t bytes = block_bytes(geometry);
-  const Hedging hedging{kCopies, kPatience + from_seconds(bytes / kPatientBytesPerSecond), Time::max()};
-  return first_success<std::string>(hedging, [&context, geometry, saved](size_t attempt) {
-    return read_from(context, saved.replicas[attempt], geometry, saved.key);
+  const Duration patience = kPatience + from_seconds(block_bytes(geometry) / kPatientBytesPerSecond);
+  return hedged_read<std::string>(context, saved.replicas, patience, [&context, geometry, saved](HolderId holder) {
+    return read_from(context, holder, geometry, saved.key);
   });
 }
 
