@@ -13,12 +13,17 @@
 
 **Fix.** A first try gets 5 ms more. The planner judges hope after the round trip. Each record has a rank (`Excuse`), and only a drawing's best become events.
 
-**Cost.** None was measured.
+For the fourth, a holder's "absent" now names the blocks that it lacks, and those get a `failure`. A lost region gets one if no other try had hope.
+The sound blocks beside a lost one are asked for again. If under two round trips are left, their first try stands as a `timeout` that ends with the frame.
+`7406 wiped` then had no untrue event among 23,773.
+
+**Cost.** None was measured. A result has one more field.
 
 **What failed.** For the fourth, "absent" was recorded as a `failure` that stood only if no second try had hope. The tester of the fixes found that this blamed holders for 7 sound blocks
-of 8, and it was undone. If a holder named the block that it lacks, the others would still have no true event.
+of 8, and it was undone.
 
-**Still open.** The fourth, and a hopeless floor that can no longer be refused. Both are in `known_issues_test.cpp`.
+**Still open.** A hopeless floor that can no longer be refused. It is in `known_issues_test.cpp`.
 
-**Tests.** `ATinyFirstTryIsNotDueAtOnce`, `NoWorkIsPlannedWhoseTimeTheRoundTripTakes`, `ATryThatHadNoHopeIsNoEventBesideOneThatHad`, `NoSoundBlockIsBlamedOnAHolderThatLacksAnother`.
+**Tests.** `ATinyFirstTryIsNotDueAtOnce`, `NoWorkIsPlannedWhoseTimeTheRoundTripTakes`, `ATryThatHadNoHopeIsNoEventBesideOneThatHad`, `NoSoundBlockIsBlamedOnAHolderThatLacksAnother`,
+`CopiesThatProveAbsentAtTheLastMomentAreBlamedAloneAndNotAskedForAgain`.
 A sweep over limits, speeds and round trips with no fault passed without the fix too, and was dropped.

@@ -98,6 +98,7 @@ struct TaskResult {
   float effort = 0;  // What they took.
   // Known only at the gateway: the size of stripes that went to blenders. `packed` then only refers to them.
   size_t bytes_elsewhere = 0;
+  std::vector<BlockId> lacking;  // If it is absent: the task's whole blocks that its holder does not have.
 };
 
 // Those that a holder has in memory, and those that its read backlog counts.

@@ -244,6 +244,7 @@ wire::TaskResult to_wire(TaskResult result) {
   message.set_stripes(result.stripes);
   message.set_packed(std::move(result.packed));
   message.set_effort(result.effort);
+  message.mutable_lacking()->Add(result.lacking.begin(), result.lacking.end());
   return message;
 }
 
@@ -254,7 +255,9 @@ TaskResult from_wire(wire::TaskResult message) {
           static_cast<ResultKind>(message.kind()),
           message.stripes(),
           std::move(*message.mutable_packed()),
-          static_cast<float>(bounded(message.effort(), 1e14))};
+          static_cast<float>(bounded(message.effort(), 1e14)),
+          0,
+          {message.lacking().begin(), message.lacking().end()}};
 }
 
 }  // namespace dlvr

@@ -167,14 +167,33 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});
     end(attempt);
   } else if (result.kind != ResultKind::progress) {
-    // It does not say which copy it lacks, so only a single block can be named. A region is only a cache.
-    if (drawing.estimate.piece.size() == 1 && attempt.region == 0)
-      drawing.failures.push_back({EventKind::failure, holder, attempt.sent, now});
-    drawing.lacking.push_back({holder, attempt.region});
+    note_absent(attempt, std::move(result.lacking), now);
     end(attempt);
   }
   cancel_needless(drawing);
   return attempt.drawing;
+}
+
+// A holder is blamed only for the copies that it lacks. The other blocks are asked for again if there is time, and
+// otherwise this was the try during which their time ran out.
+void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now) {
+  Drawing& drawing = drawings_[attempt.drawing];
+  drawing.lacking.push_back({attempt.holder, attempt.region});
+  std::ranges::sort(lacking);
+  const auto is_lacking = [&](const RankedView::Entry& entry) {
+    return std::ranges::binary_search(lacking, ranked_view_.ranking()[entry.rank].id);
+  };
+  const Piece& piece = drawing.estimate.piece;
+  const Duration shortest_try = 2 * (fleet_.holders()[attempt.holder].round_trip + Share::kLeastTime);
+  if (attempt.region) {
+    drawing.failures.push_back(
+        {EventKind::failure, attempt.holder, attempt.sent, now, attempt.priority, Excuse::early});
+  } else if (piece.size() == 1 || std::ranges::all_of(ranked_view_.entries(piece), is_lacking)) {
+    drawing.failures.push_back({EventKind::failure, attempt.holder, attempt.sent, now});
+  } else if (now + shortest_try > times_.finish) {
+    drawing.failures.push_back({EventKind::timeout, attempt.holder, attempt.sent, Time::max(), attempt.priority,
+                                std::min(Excuse::early, excuse_of_running(attempt)), std::move(lacking)});
+  }
 }
 
 std::vector<DrawingId> Dispatcher::lose(HolderId holder, Time now) {
@@ -206,7 +225,9 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
     if (!drawing.replicas_failed) continue;
     for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
       for (const HolderId home : assigner_.replicas(entry)) {
-        const auto is_its = [&](const TaskFailure& s) { return s.holder == home && s.kind == EventKind::failure; };
+        const auto is_its = [&](const TaskFailure& s) {
+          return s.holder == home && s.kind == EventKind::failure && s.excuse == Excuse::full;
+        };
         if (std::ranges::any_of(drawing.failures, is_its)) continue;
         Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
         event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);
@@ -243,11 +264,17 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
   std::vector<Event> events;
   for (const TaskFailure& failure : failures) {
     for (Level level = 0; level < kLevels; ++level) {
-      if (blocks[level].empty()) continue;
-      Event event{failure.kind, fleet_.name(failure.holder), level, blocks[level]};
-      event.sent_ms = milliseconds_between(arrived, failure.sent);
-      event.ended_ms = milliseconds_between(arrived, failure.ended);
-      events.push_back(std::move(event));
+      const auto add = [&](EventKind kind, bool are_lacking) {
+        Event event{kind, fleet_.name(failure.holder), level};
+        std::ranges::copy_if(blocks[level], std::back_inserter(event.blocks), [&](BlockId block) {
+          return std::ranges::binary_search(failure.lacking, block) == are_lacking;
+        });
+        event.sent_ms = milliseconds_between(arrived, failure.sent);
+        event.ended_ms = milliseconds_between(arrived, std::min(failure.ended, now));
+        if (!event.blocks.empty()) events.push_back(std::move(event));
+      };
+      add(failure.kind, false);
+      add(EventKind::failure, true);
     }
   }
   return events;

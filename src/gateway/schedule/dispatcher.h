@@ -22,7 +22,7 @@ struct PackedPart {
 enum class Excuse : uint8_t {
   none,
   hopeless,  // It was sent with too little time.
-  early,     // As in Attempt.
+  early,     // As in Attempt, or its holder lacked only a region or some of the blocks.
   full,
 };
 
@@ -33,6 +33,7 @@ struct TaskFailure {
   Time sent, ended;
   Priority priority = Priority::normal;
   Excuse excuse = Excuse::full;
+  std::vector<BlockId> lacking;  // In rising order. For these a timeout is a failure.
 };
 
 // A piece, at certain levels, on its way to being a partial image.
@@ -124,6 +125,7 @@ class Dispatcher {
  private:
   Task task_for(const Drawing& drawing, const Share& share) const;
   void expect_bytes(Priority priority, double bytes);
+  void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);
   void cancel_needless(const Drawing& drawing);
   void cancel(TaskId id);

@@ -284,6 +284,30 @@ TEST_F(HolderFaults, NoSoundBlockIsBlamedOnAHolderThatLacksAnother) {
   EXPECT_THAT(run_to_end(none_answers).events, Each(Field(&Event::kind, EventKind::timeout)));
 }
 
+TEST_F(HolderFaults, CopiesThatProveAbsentAtTheLastMomentAreBlamedAloneAndNotAskedForAgain) {
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
+  request(std::nullopt, 500);
+  run_for(sent.at(0).task.time_left + 15ms, none_answers);
+  const auto is_lost = [&](BlockId block) { return block == 0 || is_home(3, block); };
+  for (const SentTask& task : open_tasks()) {
+    if (!sent[task.index].is_open()) continue;
+    sent[task.index].answered = true;
+    TaskResult result{task.frame, task.task.id, ResultKind::absent};
+    for (BlockId block = 0; block < timestep.replicas->size(); ++block) {
+      if (is_lost(block) && level_in(task, block) != kMissing) result.lacking.push_back(block);
+    }
+    scheduler.take(task.holder, result, now);
+  }
+  const Manifest& manifest = run_to_end(none_answers);
+  for (const SentTask& task : sent) EXPECT_GT(task.task.time_left, 0s);
+  for (const BlockId block : manifest.ids) {
+    const EventKind kind = is_lost(block) ? EventKind::failure : EventKind::timeout;
+    EXPECT_THAT(events_of(manifest, block), testing::Contains(Field(&Event::kind, kind))) << block;
+    EXPECT_TRUE(is_lost(block) ||
+                std::ranges::count(events_of(manifest, block), EventKind::failure, &Event::kind) == 0);
+  }
+}
+
 TEST_F(HolderFaults, ATinyFirstTryIsNotDueAtOnce) {
   add_test_holders(scheduler.fleet(), 1e11);
   for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 100ms;

@@ -18,18 +18,6 @@ TEST_F(KnownIssues, AHopelessFloorThatCanNoLongerBeRefusedIsStillSent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopeless_timeouts, 0), "hopeless_timeouts");
 }
 
-TEST_F(KnownIssues, CopiesThatProveAbsentAtTheLastMomentAreAskedForAgainWithNoHope) {
-  for (HolderModel& holder : scheduler.fleet().holders()) holder.round_trip = 40ms;
-  request(std::nullopt, 500);
-  run_for(sent.at(0).task.time_left + 15ms, none_answers);
-  for (const SentTask& task : open_tasks()) {
-    if (sent[task.index].is_open()) answer(task, ResultKind::absent);
-  }
-  run_to_end(none_answers);
-  const Duration time_left = sent.back().task.time_left;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(time_left, 0s), "time_left");
-}
-
 // Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
 TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   request(std::nullopt);

@@ -235,6 +235,9 @@ void DrawService::send_answers() {
       spdlog::debug("{} {} frame {} task {}", answer.result.kind == ResultKind::declined ? "declined" : "absent",
                     gateway->second.connection->peer().name, answer.result.frame, answer.result.task);
     }
+    for (const BlockKey& block : answer.suspects) {
+      if (!store_.has(block)) answer.result.lacking.push_back(block.block);
+    }
     part_router_.divert(gateway->second.connection, answer.result);
     results[answer.requester].push_back(std::move(answer.result));
   }

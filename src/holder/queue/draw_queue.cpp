@@ -396,6 +396,9 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
   totals_.answered += result.effort;
   if (uplink_.bytes_per_s > 0) uplink_.unsent_for[entry.job->requester] += result.packed.size();
   answers_.push_back({entry.job->requester, std::move(result)});
+  if (kind != ResultKind::absent || entry.job->task.region) return;
+  for (const Fetch& fetch : entry.job->fetches)
+    answers_.back().suspects.push_back({fetch.key.of, fetch.key.corner, fetch.key.fingerprint});
 }
 
 HolderLoad DrawQueue::load() const {

@@ -37,6 +37,7 @@ struct Turn {
 struct QueueAnswer {
   Requester requester = 0;
   TaskResult result;
+  std::vector<BlockKey> suspects;  // If a copy is absent: the whole blocks that the task reads.
 };
 
 // Effort that was drawn, by what became of it.

@@ -203,6 +203,15 @@ TEST_F(ReadingTest, AnAbsentBrickEndsAllItsTasksAndIsTriedAfreshLater) {
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(2, 4));
 }
 
+TEST_F(ReadingTest, ATaskWhoseCopyIsAbsentNamesTheBlocksThatItReads) {
+  add(1, 1);
+  ReadStep step = queue.start_read();
+  step.failure = ResultKind::absent;
+  queue.finish_read(step, now);
+  EXPECT_THAT(queue.take_answers().at(0).suspects,
+              ElementsAre(testing::Field(&BlockKey::block, step.fetch->key.corner)));
+}
+
 TEST_F(ReadingTest, ReadingAheadTakesOnlyAnIdleDiskAndIsNeitherAnsweredNorCounted) {
   warm_up();
   purpose = Purpose::fetch_seen;
