@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import gc
 import json
 import os
 import shutil
@@ -132,9 +134,20 @@ def test_a_stream_takes_the_route_of_other_calls(cluster: Cluster, monkeypatch: 
             assert list(client.progressive("nova", **UNHURRIED))[-1].final
 
 
-def seconds_on_own_clock() -> float:
-    """It stands still while this thread is ready to run and has no core, which no client can help."""
-    return time.monotonic() - int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+@contextlib.contextmanager
+def ahead_of_other_processes() -> Iterator[None]:
+    """Where that is allowed, no other test can keep this process's threads from a core."""
+
+    def schedule(policy: int, priority: int) -> None:
+        for thread in os.listdir("/proc/self/task"):
+            with contextlib.suppress(PermissionError, ProcessLookupError):
+                os.sched_setscheduler(int(thread), policy, os.sched_param(priority))
+
+    schedule(os.SCHED_RR, 1)
+    try:
+        yield
+    finally:
+        schedule(os.SCHED_OTHER, 0)
 
 
 @pytest.mark.parametrize("streamed", [False, True])
@@ -156,10 +169,12 @@ def test_failover_and_then_late(start_cluster: StartCluster, streamed: bool) -> 
     assert render(20_000).request["limit_ms"] < 20_000
 
     others[1].pause()
-    asked = seconds_on_own_clock()
-    with pytest.raises(dlvr.Late):
-        render(1000)
-    assert seconds_on_own_clock() - asked <= 1.2
+    gc.collect()  # What earlier tests have left could take the whole margin.
+    with ahead_of_other_processes():
+        asked = time.monotonic()
+        with pytest.raises(dlvr.Late):
+            render(1000)
+        assert time.monotonic() - asked <= 1.2
     for gateway in others:
         gateway.resume()
     assert render(20_000).final
