@@ -70,6 +70,8 @@ export class Feed {
   #silenceTimer = 0;
   #watching = false;
   #heardAt = 0;
+  /** By when this socket must have brought something, for the requests that it has taken since it last did. */
+  #answerDue = Infinity;
   #inbox = Promise.resolve();
 
   /** @param {import("./gateways.js").Gateways} gateways @param {Listener} listener */
@@ -93,6 +95,8 @@ export class Feed {
     // A frame that came in time may still be being decoded.
     this.#lateTimer = setTimeout(() => this.#inbox.then(late), untilLate(ask.askedAt, request.limit_ms));
     this.#timeSilence(ask);
+    // A firewall that forgets a connection tells neither end, and a page cannot ping.
+    if (performance.now() > this.#answerDue) this.#moveOn();
     this.#send(request.limit_ms - Math.ceil(spentMs));
     this.#watch();
     if (this.#obstacle) this.#fail(ask, this.#obstacle);
@@ -132,12 +136,14 @@ export class Feed {
       this.#answersCalls = false;
       this.#obstacle = undefined;
       this.#failuresInARow = 0;
+      this.#heardAt = performance.now();
       const ask = this.#awaited;
       if (ask) this.#send(Math.floor(ask.askedAt + ask.request.limit_ms - performance.now()));
       this.#listener.connected(this.#url);
     };
     socket.onmessage = ({ data }) => {
       const arrivedAt = (this.#heardAt = performance.now());
+      this.#answerDue = Infinity;
       // Decoding takes a varying time, so messages queue to keep their order.
       const take = () => (typeof data === "string" ? this.#takeNotice(data) : this.#takeFrame(data, arrivedAt));
       this.#inbox = this.#inbox.then(take).catch(console.error);
@@ -176,6 +182,7 @@ export class Feed {
     this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
     this.#socket.close();
     this.#socket = undefined;
+    this.#answerDue = Infinity;
     this.#gateways.leave(this.#url);
     setTimeout(() => this.#connect(), ++this.#failuresInARow > this.#gateways.urls.length ? RECONNECT_MS : 0);
   }
@@ -185,6 +192,7 @@ export class Feed {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
     this.#socket.send(JSON.stringify({ ...ask.request, limit_ms: Math.max(limitMs, MIN_LIMIT_MS), seq: ask.seq }));
+    this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
 
   /** A stalled gateway closes no socket, so while a frame is awaited it has to show signs of life. */

@@ -1,6 +1,8 @@
 import { clamp } from "./numbers.js";
 
 const CALL_TIMEOUT_MS = 4000;
+const ROUND_TRIPS_OF_A_NEW_CALL = 3; // TCP, TLS and HTTP.
+const TIMED_CALLS = 5;
 
 /**
  * How long a gateway may give no sign of life, when a picture is due within this limit.
@@ -39,6 +41,11 @@ export class Gateways {
   #closing = new AbortController();
   /** Is aborted when the user signs out. */
   closed = this.#closing.signal;
+  /**
+   * How long the last few calls waited for their answers. The least is about a round trip.
+   * @type {number[]}
+   */
+  #waitsMs = [];
 
   /** @param {string} token */
   constructor(token) {
@@ -67,9 +74,10 @@ export class Gateways {
     if (this.url === failed) this.url = this.urls[(this.urls.indexOf(failed) + 1) % this.urls.length];
   }
 
-  /** @param {string} url @param {number} patienceMs */
+  /** @param {string} url @param {number} patienceMs Beyond the round trips. */
   async isAlive(url, patienceMs) {
-    return fetch(`${url}/healthz`, { signal: timeout(patienceMs) }).then(
+    const roundTripMs = this.#waitsMs.length > 0 ? Math.min(...this.#waitsMs) : 0;
+    return fetch(`${url}/healthz`, { signal: timeout(patienceMs + ROUND_TRIPS_OF_A_NEW_CALL * roundTripMs) }).then(
       (answer) => answer.ok,
       () => false,
     );
@@ -94,12 +102,14 @@ export class Gateways {
     const check = async () => this.urls.length === 1 || (await this.isAlive(url, silenceMs)) || hangUp();
     const watch = setInterval(check, silenceMs / 2);
     try {
+      const sentAt = performance.now();
       const answer = await fetch(url + path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.token}` },
         body: body && JSON.stringify(body),
         signal: timeout(patienceMs, controller),
       });
+      this.#waitsMs = [...this.#waitsMs, performance.now() - sentAt].slice(-TIMED_CALLS);
       if (answer.ok) return await read(answer);
       const notice = await answer.json().catch(() => undefined);
       if (notice?.status === "refused") throw new Refusal(answer.status, notice);

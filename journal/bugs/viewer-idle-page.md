@@ -8,4 +8,4 @@
 
 **Fix.** The state becomes "Deleted" or "Refused", with the cause. The first look is repeated like any other.
 
-**Test.** `test_an_idle_page_tells_that_its_dataset_or_token_has_gone`
+**Test.** `test_an_idle_page_tells_that_its_dataset_or_token_has_gone` and `test_a_page_opens_though_its_first_look_at_the_datasets_fails`

@@ -226,3 +226,66 @@ def test_play_skips_no_frame_that_is_being_drawn_and_a_clip_handle_stops_at_the_
         browser["play"].click()
     browser.driver.execute_async_script("setTimeout(arguments[0])")
     assert browser.sent[-1]["timestep"] == 1
+
+
+def test_a_page_opens_though_its_first_look_at_the_datasets_fails(browser: Browser, cluster: Cluster) -> None:
+    failing = f"{{ {HOLD_CALLS} }} tap.failing = 'datasets$';"
+    browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": failing})
+    browser.sign_in(f"{cluster.gateways[0].url}/#dataset=run&limit_ms=30000", cluster.token)
+    wait_for(browser["app"].is_displayed, "the page")
+    assert browser.sent == []
+    browser.run("tap.failing = ''")
+    wait_for(lambda: browser.sent, "a request")
+    browser.wait_for_frame()
+
+
+def test_a_symlog_bar_is_never_that_of_another_linear_width(browser: Browser, cluster: Cluster) -> None:
+    def show(linear_width: float) -> None:
+        style = json.dumps({"scale": "symlog", "range": [-100, 100], "linear_width": linear_width})
+        browser.run("location.hash = arguments[0]", f"dataset=run&limit_ms=30000&transfer={style}")
+        wait_for(lambda: browser.sent[-1]["transfer"].get("linear_width") == linear_width, "its request")
+        browser.wait_for_frame()
+
+    opened(browser, cluster)
+    show(0.01)
+    wait_for(browser["colour-bar"].is_displayed, "the first bar")
+    ticks = browser["colour-bar-ticks"].text
+    hold(browser, "histogram")
+    show(50)
+    assert not browser["colour-bar"].is_displayed()
+    release(browser)
+    wait_for(lambda: browser["colour-bar-ticks"].text not in ("", ticks), "the second bar")
+
+
+def test_the_banner_of_missing_blocks_goes_when_holders_return(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    load(cluster, "run", [1])
+    first = opened(browser, cluster)
+    for holder in cluster.holders:
+        holder.kill()
+    browser.set("limit", 5)
+    browser.wait_for_frame(first["seq"])
+    assert browser["missing"].is_displayed()
+    for holder in cluster.holders:
+        holder.restart()
+    browser.wait_for_state("final")
+    assert not browser["missing"].is_displayed()
+
+
+def test_a_stream_that_has_died_in_silence_is_replaced(browser: Browser, cluster: Cluster) -> None:
+    first = opened(browser, cluster)
+    browser.run("tap.socket.send = () => {}")
+    browser.set("limit", 1)
+    browser.wait_for_state("late")
+    browser.set("limit", 30)
+    browser.wait_for_frame(first["seq"])
+
+
+def test_a_distant_gateway_is_not_taken_for_stalled(browser: Browser, cluster: Cluster) -> None:
+    browser.driver.set_network_conditions(latency=700, throughput=-1)
+    first = opened(browser, cluster)
+    browser.run("tap.first = tap.socket; tap.keeping = true")
+    browser.set("limit", 2)
+    browser.wait_for_state("late")
+    assert browser.sent[-1]["seq"] > first["seq"]
+    assert browser.run("return tap.socket === tap.first")
