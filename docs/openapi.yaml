@@ -550,6 +550,8 @@ components:
             offset: {type: number}
             flipped: {enum: ["", x, y, z, xy, xz, yz, xyz]}
             transposed: {type: boolean}
+            turned_by_file: {type: boolean}
+            fills: {type: array, items: {type: number}, maxItems: 65536}
         id: {type: string, readOnly: true}
         ready: {type: array, items: {type: integer}, readOnly: true}
     Histogram:

@@ -55,6 +55,6 @@ holds the two commands to the same bits, so that either can resume the other's u
 
 ## Known gaps
 
-An absent Zarr chunk or an unwritten HDF5 chunk cannot be told from one that holds only the fill value. Curvature is looked
+What is absent from [Zarr](bugs/zarr-absent-chunk.md) or [HDF5](bugs/hdf5-never-written.md) cannot always be told from the fill value. Curvature is looked
 for along three lines of each coordinate array, not everywhere. A spherical grid whose file lists only unnamed, even
 coordinates, as Athena++'s VTK does, looks like a box.

@@ -8,5 +8,5 @@
 - **Cost.** Arrays with unlike names need `--field`.
 - **Test.** `tests/cluster/test_importers.py`: `test_a_series_is_of_one_field_in_one_unit`;
   `tests/cluster/test_unmixed.py`: `test_another_field_cannot_be_appended`.
-- **What failed.** Refusing every other name would refuse `rho_0001` and `rho_0002`. So `B1` and `B2` without times
-  load, with a warning.
+- **What failed.** Refusing every other name would refuse `rho_0001` and `rho_0002`. See also
+  [numbered components](numbered-components.md).

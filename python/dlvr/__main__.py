@@ -96,7 +96,7 @@ def _add_ingest(commands: Any) -> None:
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
     add("--axes", choices=["zyx", "xyz"], help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
-    add("--sparse", action="store_true", help="HDF5: what was never written holds the array's fill value")
+    add("--sparse", action="store_true", help="HDF5 and Zarr: what was never written holds the array's fill value")
     add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import numpy.typing as npt
@@ -45,6 +45,16 @@ def role_of(name: str) -> str:
     return next((role for role, names in _NAMES_BY_ROLE.items() if re.fullmatch(names, name.lower())), "")
 
 
+def _numbered_roles(names: Sequence[str]) -> list[str]:
+    """x2 is y beside x1 and x3, and x beside y2 and z2. Alone, it says nothing."""
+    found = [re.fullmatch(r"n?([xyz])([0-9]+)[cfv]?", name.lower()) for name in names]
+    letters, numbers = ([match[part] if match else "" for match in found] for part in (1, 2))
+    if sorted(filter(None, letters)) == list("xyz"):
+        return letters
+    roles = [{"x1": "x", "x2": "y", "x3": "z"}.get("".join(name), "") for name in zip(letters, numbers, strict=True)]
+    return roles if sorted(filter(None, roles)) == list("xyz") else [""] * len(names)
+
+
 @dataclass(frozen=True)
 class Extent:
     """How the voxels along one axis are placed."""
@@ -64,6 +74,8 @@ class Extent:
         rounding = float(np.spacing(np.abs(stored).max())) if stored.dtype.kind == "f" else 0
         error = np.abs(points - (points[0] + step * np.arange(len(points)))).max()
         is_even = step != 0 and bool(error <= TOLERANCE * abs(step) + rounding)
+        if not is_even and not np.all(np.diff(points) < 0):  # Such as longitudes that wrap. They do not descend.
+            step = abs(step)
         return cls(float(points[0]) - (0 if are_edges else step / 2), step, units, is_even)
 
 
@@ -79,6 +91,13 @@ class Axis:
     @property
     def descends(self) -> bool:
         return self.extent is not None and (self.extent.step or 0) < 0
+
+
+def with_numbered_roles(axes: list[Axis], names: Sequence[str]) -> list[Axis]:
+    """Gives an array's axes the roles of names such as x1, x2 and x3, unless something else has told any of them."""
+    if any(axis.role in ("x", "y", "z") for axis in axes):
+        return axes
+    return [replace(axis, role=axis.role or role) for axis, role in zip(axes, _numbered_roles(names), strict=True)]
 
 
 def axes_along(start: npt.ArrayLike, steps: npt.ArrayLike, units: Sequence[str] = ("", "", "")) -> list[Axis] | None:

@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from .errors import BadVolume
 from .frame import Json
+from .kinship import Kinship, kinship_of
 from .volume import Sliceable, Volume
 
 _BLOCKS = 16, 32, 64, 128, 256
@@ -41,17 +42,30 @@ def _placed(volume: Volume, place: Json) -> Volume:
     return replace(volume, **place) if min(place.get("spacing", [1])) < 0 else volume
 
 
+def _as_version(number: str) -> list[int]:
+    return [int(part) for part in number.split(".")]
+
+
 def _require_numbered_in_order(paths: Sequence[str]) -> None:
-    """For files with no times of their own. Refuses s10 before s2, which is how a shell sorts them."""
-    for earlier, later in itertools.pairwise(paths):
-        ours, theirs = _NUMBER.split(earlier), _NUMBER.split(later)
-        if ours[::2] != theirs[::2]:
+    """For files with no times. Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does."""
+    parts = [_NUMBER.split(path) for path in paths]
+    numbers = [(place, text) for some in parts for place, text in enumerate(some) if place % 2]
+    # Where run3.10 is among them, the point parts two whole numbers.
+    pairs = {place for place, text in numbers if re.search(r"\.\d+0$", text)}
+    fractions = {place for place, text in numbers if "." in text} - pairs
+    versions = [[_as_version(text) for text in some[1::2]] for some in parts]
+    rise_as_versions = versions == sorted(versions)
+    for (earlier, later), (ours, theirs) in zip(itertools.pairwise(paths), itertools.pairwise(parts), strict=True):
+        if ours[::2] != theirs[::2] or ours == theirs:
             continue
-        a, b = next(((a, b) for a, b in zip(ours[1::2], theirs[1::2], strict=True) if a != b), ("0", "0"))
-        if float(a) > float(b) and (a < b or a.startswith(b)):
+        place = next(place for place, text in enumerate(ours) if text != theirs[place])
+        a, b = ours[place], theirs[place]
+        falls = float(a) > float(b) if place in fractions else _as_version(a) > _as_version(b)
+        if falls and (a < b or a.startswith(b) or rise_as_versions):
+            example = "" if place in fractions else ", for example with $(ls -v PATTERN)"
             raise BadVolume(
-                f"{earlier} comes before {later}, as a shell sorts names. List the files in the order of time, for "
-                "example with $(ls -v PATTERN), or load them one at a time with --first-timestep."
+                f"{earlier} comes before {later}, as names are sorted. List the files in the order of time{example}, "
+                "or load them one at a time with --first-timestep."
             )
 
 
@@ -59,9 +73,11 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
     """Names may count timesteps, as rho_0001 and rho_0002 do. A `stated` field says that any names mean one thing."""
     named = [volume for volume in volumes if volume.field and "field" not in stated]
     others = [volume for volume in named if volume.field != named[0].field]
-    for volume in others:
-        is_at_once = volume.time is not None and volume.time == named[0].time
-        if is_at_once or re.sub(r"[0-9]+", "0", volume.field) != re.sub(r"[0-9]+", "0", named[0].field):
+    kinships = [kinship_of(volume.field, named[0].field) for volume in others]
+    has_times = "times" in stated or all(volume.time is not None for volume in volumes)
+    most = Kinship.UNCLEAR if has_times or Kinship.COUNTED in kinships else Kinship.COUNTED
+    for volume, kinship in zip(others, kinships, strict=True):
+        if kinship > most or (volume.time is not None and volume.time == named[0].time):
             raise BadVolume(
                 f"one array is {named[0].field!r} and another {volume.field!r}, but a dataset is one field. If they "
                 "are the same, name it with --field, or field=."
@@ -79,12 +95,28 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
             raise BadVolume(f"array {number} has another scale or offset than the first, but a dataset has one unit")
 
 
-def _conversion(volume: Volume) -> Json:
+def _require_no_forgotten_fill(volumes: Sequence[Volume], fills: set[float]) -> None:
+    """The fill value NaN says that an array's others are as they are meant."""
+    for number, volume in enumerate(volumes):
+        forgotten = sorted(fills.difference(map(float, volume.fill_values)))
+        if forgotten and all(map(math.isfinite, volume.fill_values)) and volume.holds_any(forgotten):
+            raise BadVolume(
+                f"array {number} holds some of {forgotten}, which mean no data in another. Give it those fill_values "
+                "too, or if they are true data in this one, the fill value nan."
+            )
+
+
+def _conversion(volumes: Sequence[Volume]) -> Json:
     """What the dataset records, so that later timesteps are held to it."""
+    volume, given = volumes[0], [float(fill) for volume in volumes for fill in volume.fill_values]
+    fills = set(filter(math.isfinite, given))
+    _require_no_forgotten_fill(volumes, fills)
     labels = {"field": volume.field, "units": volume.stored_units}
     known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
     turning = {"flipped": volume.flipped, "transposed": volume.transposed}
-    return known | turning | {"scale": volume.scale, "offset": volume.offset or 0}
+    turning["turned_by_file"] = any(volume.turned_by_file for volume in volumes)
+    compared = {"fills": sorted(fills)} if fills.issuperset(given) else {}
+    return known | turning | compared | {"scale": volume.scale, "offset": volume.offset or 0}
 
 
 def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
@@ -103,7 +135,7 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
         if facts(volume) != facts(volumes[0]):
             raise BadVolume(f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}")
     _require_one_quantity(volumes, stated)
-    return facts(volumes[0]) | {"conversion": _conversion(volumes[0])}
+    return facts(volumes[0]) | {"conversion": _conversion(volumes)}
 
 
 def _own_times(volumes: Sequence[Volume]) -> Json:

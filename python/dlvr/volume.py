@@ -59,7 +59,7 @@ class Volume:
     time: float | None = None
     length_units: str = ""
     time_units: str = ""
-    sparse: bool = False  # What an HDF5 array's writer left out is its fill value, and no sign of an unfinished file.
+    sparse: bool = False  # What an HDF5 or Zarr array lacks is its fill value, and no sign of an unfinished file.
 
     def __post_init__(self) -> None:
         if not (math.isfinite(self.scale) and self.scale and math.isfinite(self.offset or 0)):
@@ -118,6 +118,12 @@ class Volume:
             raise BadVolume(f"{self.name}: {error}") from None
         return checksums
 
+    def holds_any(self, fill_values: Sequence[float]) -> bool:
+        """Whether these further fill values would change it."""
+        marked = replace(self._encoding, fill_values=(*self._encoding.fill_values, *fill_values))
+        pieces = (self._stored(box) for box in boxes(self.shape, _PIECE_SHAPE))
+        return any(np.any(np.isnan(marked.decode(piece)) != np.isnan(self._encoding.decode(piece))) for piece in pieces)
+
     def _report_no_data(self) -> None:
         unlimited = self._encoding.without_range()
         pieces = (unlimited.decode(self._stored(box)) for box in boxes(self.shape, _PIECE_SHAPE))
@@ -157,6 +163,8 @@ class Volume:
         roles = self._source.own_roles or [axis.role for axis in self._source.axes]
         is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
         self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
+        is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
+        self.turned_by_file = is_reordered or any(axis.descends for axis in axes)
 
         irregularity = self._source.irregularity
         if self.axes is None and any(axis.role == "angle" for axis in axes):
@@ -188,8 +196,8 @@ class Volume:
         try:
             if self._must_be_written and self._source.is_unwritten(tuple(key)):
                 raise BadVolume(
-                    "it is incomplete: all or part of its array was never written. If the writer left that out on "
-                    "purpose, give --sparse, or sparse=True."
+                    "it is incomplete: all or part of its array was never written, or not copied. If the writer left "
+                    "that out on purpose, or this is a sparse copy, give --sparse, or sparse=True."
                 )
             stored = _as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.

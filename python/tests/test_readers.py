@@ -246,7 +246,7 @@ def test_ome_zarr_and_a_path_that_leads_into_a_store(tmp_path: Path) -> None:
         assert volume.spacing == [2, 1, 4]
 
 
-def read_with_newer_libraries(folder: Path, writing: str) -> Any:
+def read_with_newer_libraries(folder: Path, writing: str, stderr: int | None = None) -> Any:
     """`writing` saves the array `ramp` as "volume"."""
     np.save(folder / "ramp.npy", RAMP)
     script = f"""
@@ -258,7 +258,7 @@ np.savez("read", values=volume.read(tuple(slice(0, n) for n in volume.shape)), s
          origin=volume.origin or [])
 """
     environment = os.environ | {"PYTHONPATH": str(ROOT / "python")}
-    subprocess.run([NEWER_PYTHON, "-c", script], cwd=folder, env=environment, check=True)
+    subprocess.run([NEWER_PYTHON, "-c", script], cwd=folder, env=environment, check=True, stderr=stderr)
     return np.load(folder / "read.npz")
 
 
@@ -266,6 +266,20 @@ np.savez("read", values=volume.read(tuple(slice(0, n) for n in volume.shape)), s
 def test_sharded_zarr_v3(tmp_path: Path) -> None:
     writing = 'zarr.create_array("volume", data=ramp, chunks=(1, 2, 1), shards=(2, 4, 2))'
     np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("layout", ["chunks=(2, 4, 3)", "chunks=(1, 2, 3), shards=(2, 4, 3)"])
+def test_zarr_v3_may_leave_out_its_background_but_not_lose_a_dense_chunk(tmp_path: Path, layout: str) -> None:
+    read = read_with_newer_libraries(tmp_path, f'zarr.create_array("volume", data=ramp * (ramp > 310), {layout})')
+    assert not (tmp_path / "volume/c/0/0/0").exists()
+    np.testing.assert_array_equal(read["values"], RAMP * (RAMP > 310))
+    writing = (
+        f'zarr.create_array("volume", data=ramp + 1, {layout}, overwrite=True); import os; os.remove("volume/c/1/0/0")'
+    )
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, writing, subprocess.PIPE)
+    assert b"it is incomplete" in failure.value.stderr
 
 
 @needs_newer_libraries
@@ -338,6 +352,30 @@ def test_a_falling_spectrum_is_made_to_rise(tmp_path: Path) -> None:
     fits.writeto(tmp_path / "a.fits", RAMP[::-1], fits.Header({"CTYPE3": "VRAD", "CDELT3": -1000.0}))
     with pytest.warns(UserWarning, match="no common unit"):
         np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
+
+
+def test_a_falling_spectrum_behind_an_axis_of_polarisation_is_made_to_rise(tmp_path: Path) -> None:
+    header = fits.Header({"CTYPE1": "RA---SIN", "CTYPE3": "STOKES", "CTYPE4": "FREQ", "CDELT4": -1000.0})
+    fits.writeto(tmp_path / "a.fits", RAMP[::-1, None], header)
+    with pytest.warns(UserWarning, match="no common unit"):
+        np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
+
+
+def test_fits_that_is_turned_by_a_whole_turn_is_not_turned(tmp_path: Path) -> None:
+    for degrees in 360.0, -360.0, 30.0:
+        header = fits.Header({"CDELT1": 2.0, "CDELT2": 1.0, "CDELT3": 1.0, "CROTA2": degrees})
+        fits.writeto(tmp_path / f"{degrees}.fits", RAMP, header)
+    for name in "360.0.fits", "-360.0.fits":
+        np.testing.assert_array_equal(whole(open_volume(tmp_path / name)), RAMP)
+    with pytest.raises(BadVolume, match="turned"):
+        open_volume(tmp_path / "30.0.fits")
+
+
+def test_a_damaged_zarr_chunk_is_bad_input(tmp_path: Path) -> None:
+    zarr.array(np.random.default_rng(1).random((20, 20, 20)), chunks=10, store=str(tmp_path))
+    (tmp_path / "1.0.0").write_bytes(b"no chunk" * 20)
+    with pytest.raises(BadVolume, match="cannot be read"):
+        whole(open_volume(tmp_path))
 
 
 def test_zarr_with_no_fill_value_needs_every_chunk(tmp_path: Path) -> None:

@@ -527,7 +527,28 @@ def test_a_groups_own_time_comes_before_the_files(routes):
         result.check(RAMP, times=[2])
 
 
-@pytest.mark.xfail(strict=True, reason="a contiguous array bears no mark of what its writer never reached")
+def test_a_contiguous_array_with_holes_is_refused(routes):
+    values = np.ones((2, 16, 128, 128), "f4")
+    values[:, 8:] = 0
+    with h5py.File("a.h5", "w", userblock_size=512) as file:
+        file["whole"] = values[0]
+        file.create_dataset("begun", values[0].shape, "f4")[:8] = 1
+        file.create_dataset("run", values.shape, "f4")[0] = values[0]
+        routes.upload(file["whole"]).check(values[0])
+    status = Path("a.h5").stat()
+    if status.st_blksize > 4096 or 512 * status.st_blocks >= status.st_size:
+        pytest.skip("this file system does not tell what was never written")
+    for result in routes.commands("--array", "begun", "a.h5"):
+        result.check_refused("never written", "--sparse")
+    for options in ["whole"], ["begun", "--sparse"]:
+        for result in routes.commands("--array", *options, "a.h5"):
+            result.check(values[0])
+    with h5py.File("a.h5") as file:
+        routes.upload(dlvr.Volume(file["run"], at=0)).check(values[0])
+        routes.upload(dlvr.Volume(file["run"], at=1)).check_refused("never written")
+
+
+@pytest.mark.xfail(strict=True, reason="with no hole in it, the file is that of a whole array that ends in zeros")
 def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
     with h5py.File("a.h5", "w") as file:
         file.create_dataset("rho", RAMP.shape, "f4")[:2] = RAMP[:2]
@@ -535,7 +556,137 @@ def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
         result.check_refused("never written")
 
 
-@pytest.mark.xfail(strict=True, reason="without times, such names cannot be told from those that count timesteps")
-def test_numbered_components_are_no_series(routes):
-    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}), hdf5("b.h5", {"B2": -RAMP})):
+def zarr_without_empty_chunks(values, chunks):
+    zarr.array(values, chunks=chunks, store="store", overwrite=True, write_empty_chunks=False)
+
+
+def test_a_dense_zarr_array_needs_every_chunk_and_a_background_does_not(routes):
+    zarr_without_empty_chunks(RAMP + 1, (2, 4, 3))
+    Path("store/1.0.0").unlink()
+    for result in routes.python("store"), routes.upload(zarr.open("store", mode="r")):
+        result.check_refused("incomplete", "--sparse")
+    routes.python("--sparse", "store").check(np.where(RAMP // 200 == 1, 0, RAMP + 1))
+    routes.python("--fill", 0, "store").check(np.where(RAMP // 200 == 1, np.nan, RAMP + 1))
+
+    run = np.stack([0 * RAMP, np.where(RAMP > 310, RAMP, 0), RAMP + 1])
+    zarr_without_empty_chunks(run, (1, 2, 4, 3))
+    routes.python("--first-axis-is-time", "store").check(*run)
+
+
+@pytest.mark.xfail(strict=True, reason="the store is that of a whole array with more background")
+def test_a_zarr_array_with_a_background_that_has_lost_a_chunk_is_refused(routes):
+    zarr_without_empty_chunks(np.where(RAMP > 10, RAMP, 0), (2, 4, 3))
+    Path("store/1.0.0").unlink()
+    routes.python("store").check_refused("incomplete")
+
+
+def series_of(*names):
+    return [hdf5(f"{n}.h5", {name: RAMP + n}) for n, name in enumerate(names)]
+
+
+@pytest.mark.parametrize("names", [("B1", "B2"), ("Ni56", "Ni58"), ("vx1_0001", "vx2_0002"), ("B_1", "B_2")])
+def test_numbered_components_are_no_series(routes, names):
+    for result in routes.commands(*series_of(*names)):
+        result.check_refused(*names, "--field")
+    for result in routes.commands("--field", "one", *series_of(*names)):
+        result.check(RAMP, RAMP + 1)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("t0", "t1"),
+        ("1", "2"),
+        ("rho_Step_1", "rho_Step_2"),
+        ("rho09", "rho10"),
+        ("rho100", "rho200"),
+        ("B1_t0.5", "B1_t1.0"),
+        ("rho_8", "rho_9", "rho_10"),
+    ],
+)
+def test_numbers_that_count_timesteps_make_a_series(routes, names):
+    for result in routes.commands(*series_of(*names)):
+        result.check(*(RAMP + n for n in range(len(names))))
+
+
+def test_times_make_a_series_only_of_names_that_may_count_them(routes):
+    for result in routes.commands("--times", "0,1", *series_of("rho_1", "rho_2")):
+        result.check(RAMP, RAMP + 1)
+    for result in routes.commands("--times", "0,1", *series_of("B1", "B2")):
         result.check_refused("B1", "B2")
+
+
+@pytest.mark.parametrize("dims", [("x1", "x2", "x3"), ("x1v", "x2v", "x3v"), ("x2", "y2", "z2")])
+def test_three_numbered_dimensions_are_x_y_and_z(routes, dims):
+    for order in (0, 1, 2), (2, 1, 0), (1, 0, 2):
+        numbered = field(RAMP.T, dims, **{dims[0]: [0, 2, 4], dims[1]: np.arange(4), dims[2]: np.arange(5)})
+        for result in routes.python_routes(numbered.transpose(*(dims[axis] for axis in order))):
+            result.check(RAMP, spacing=[2, 1, 1])
+        routes.native("a.nc").check_refused(PYTHON)
+
+
+@pytest.mark.parametrize("dims", [("x0", "x1", "x2"), ("k", "j", "x2"), ("x1", "x2", "k")])
+def test_fewer_numbered_dimensions_turn_nothing(routes, dims):
+    for result in routes.python_routes(field(RAMP, dims)):
+        result.check(RAMP)
+
+
+@pytest.mark.parametrize("place", ["attribute", "array"])
+def test_a_files_own_time_counts_through_xarray_too(routes, place):
+    for time in 2, 1:
+        file = field(RAMP + time, z=np.arange(5.0)).to_dataset()
+        (file.assign_attrs if place == "attribute" else file.assign)(time=time).to_netcdf(f"{time}.nc")
+    for result in routes.libraries("2.nc"):
+        result.check(RAMP + 2, times=[2])
+    with xarray.open_dataset("2.nc") as late, xarray.open_dataset("1.nc") as early:
+        routes.upload(late.rho, early.rho.load().T).check(RAMP + 1, RAMP + 2, times=[1, 2])
+        routes.upload(late.rho[1:4]).check(RAMP[1:4] + 2, times=[2])
+        joined = xarray.concat([early.rho, late.rho], "step")
+        routes.upload(joined[1]).check(RAMP + 2, times=[])
+
+
+def test_a_vectors_components_are_no_coordinates(routes):
+    z, y, x = -np.indices(RAMP.shape, "f4")
+    infall = {"step/velocity/x": x, "step/velocity/y": y, "step/velocity/z": z}
+    for result in routes.commands("--array", "velocity/x", hdf5("a.h5", infall)):
+        result.check(x, spacing=[1, 1, 1])
+    hdf5("b.h5", infall | {"step/x": [0, 2, 4], "step/y": [0, 1, 2, 3], "step/z": [4, 3, 2, 1, 0]})
+    with h5py.File("b.h5") as file:
+        zarr.copy_all(file, zarr.open_group("store", mode="w"))
+    for result in *routes.commands("--array", "velocity/z", "b.h5"), routes.python("--array", "velocity/z", "store"):
+        result.check(z[::-1], spacing=[2, 1, 1])
+
+
+@pytest.mark.parametrize("indexing", ["ij", "xy"])
+def test_a_mesh_of_coordinates_shows_the_order_of_the_axes(routes, indexing):
+    x, y, z = np.meshgrid([0, 2, 4], np.arange(4), np.arange(5), indexing=indexing)
+    native, python = routes.commands(
+        "--array", "rho", hdf5("a.h5", {"rho": x // 2 + 10 * y + 100 * z, "X": x, "Y": y, "Z": z})
+    )
+    python.check(RAMP, spacing=[2, 1, 1])
+    if indexing == "ij":
+        native.check(RAMP, spacing=[2, 1, 1])
+    else:
+        native.check_refused("yxz", PYTHON)
+
+
+def test_coordinates_that_wrap_do_not_descend(routes):
+    field(z=[9.0, 8, 6, 3, 0], y=np.arange(4.0), x=[359.0, 0, 1]).to_netcdf("a.nc")
+    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,1,1", "a.nc"):
+        result.check(RAMP[::-1])
+
+
+def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
+    def load(numbers):
+        for n, number in enumerate(numbers.split()):
+            np.save(f"s{number}.npy", RAMP + n)
+        return routes.commands(*(f"s{number}.npy" for number in numbers.split()))
+
+    for result in *load("0.25 0.5 10.0 2.0"), *load("0.5 0.25 2.0 10.0"):
+        result.check_refused("order of time")
+        assert "ls -v" not in result.said
+    for result in load("3.1 3.10 3.2"):
+        result.check_refused("s3.10.npy", "ls -v")
+    for numbers in "0.25 0.5 10.0", "0.25 0.50 1.00", "3.2 3.9 3.10", "2.0 1.5 1.25":
+        for result in load(numbers):
+            result.check(RAMP, RAMP + 1, RAMP + 2)

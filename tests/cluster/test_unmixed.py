@@ -11,6 +11,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
+import xarray
 
 import dlvr
 from harness import DLVR
@@ -179,13 +180,91 @@ def test_another_field_cannot_be_appended(cluster, name, ingest, tmp_path):
     assert ingest("--append", "--time", 2, "--array", "pressure", "--field", "density", path).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a dataset does not record the fill values that the user gave")
+def test_another_component_cannot_be_appended(ingest, tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.update({array: noise(4, 4, 4) for array in ("B1_1", "B2_2", "B1_2")})
+    assert ingest("--append", "--time", 0, "--array", "B1_1", path).returncode == 0
+    assert "the dataset holds 'B1_1'" in ingest("--append", "--time", 1, "--array", "B2_2", path).stderr
+    assert ingest("--append", "--time", 1, "--array", "B1_2", path).returncode == 0
+
+
 def test_a_later_timestep_must_have_the_same_fill(client, name):
     values = np.full((4, 4, 4), -999, "f4")
     values[0] = 1
     client.append(name, dlvr.Volume(values, fill_values=[-999]), time=0, progress=False)
     with pytest.raises(dlvr.Refused):
         client.append(name, values, time=1, progress=False)
+
+
+@pytest.mark.parametrize("how", [["--timesteps", 4], ["--append"]])
+def test_a_fill_that_was_first_given_later_is_not_forgotten_either(cluster, name, ingest, how):
+    whole = noise(4, 4, 4)
+    gappy = np.where(whole < np.median(whole), np.float32(-999), whole)
+
+    def load(timestep, *words):
+        return ingest(*how, "--first-timestep", timestep, *words)
+
+    assert load(0, whole).returncode == 0
+    assert load(1, "--fill=-999", "--fill", 1e20, gappy).returncode == 0
+    for words in [], ["--fill", 1e20]:
+        assert "fill value -999" in load(2, *words, gappy).stderr
+    assert ready(cluster, name) == [0, 1]
+    assert load(2, "--fill", 1e20, "--fill=-999", gappy).returncode == 0
+    np.testing.assert_array_equal(read_back(cluster, name, 2), np.where(gappy == -999, np.nan, gappy))
+    assert load(3, "--fill", "nan", gappy).returncode == 0
+    np.testing.assert_array_equal(read_back(cluster, name, 3), gappy)
+
+
+def test_a_fill_is_not_forgotten_within_one_call(client, name):
+    whole, gappy = np.ones((4, 4, 4), "f4"), np.full((4, 4, 4), -999, "f4")
+    gappy[0] = 1
+    marked = dlvr.Volume(gappy, fill_values=[-999])
+    with pytest.raises(dlvr.BadVolume, match="array 0 holds"):
+        client.upload(name, gappy, marked, progress=False)
+    assert client.upload(name, whole, marked, progress=False)["ready"] == [0, 1]
+
+
+@pytest.fixture
+def unrecorded(cluster, name):
+    """A dataset as release 0.2.0 left it, with no word of how its first timestep was read."""
+    description = {"shape": [4, 4, 4], "block": 16, "timesteps": 1, "field": "rho", "units": "g"}
+    assert cluster.call("PUT", f"/v1/datasets/{name}", description).status == 200
+    assert cluster.call("PUT", f"/v1/datasets/{name}/timesteps/0/blocks/0", noise(4, 4, 4).tobytes()).status == 200
+
+
+def netcdf(path, array="rho", dims="zyx", z=(0.5, 1.5, 2.5, 3.5)):
+    centres = dict.fromkeys("xy", np.arange(4) + 0.5) | {"z": np.array(z)}
+    coordinates = {axis: (axis, values, {"units": "km"}) for axis, values in centres.items()}
+    xarray.Dataset({array: (tuple(dims), noise(4, 4, 4), {"units": "g"})}, coordinates).to_netcdf(path)
+    return path
+
+
+@pytest.mark.usefixtures("unrecorded")
+def test_an_unrecorded_dataset_takes_files_with_a_unit_of_length(cluster, name, ingest, tmp_path):
+    assert ingest(netcdf(tmp_path / "a.nc")).returncode == 0
+    assert ingest("--append", "--first-timestep", 1, tmp_path / "a.nc").returncode == 0
+    assert ready(cluster, name) == [0, 1]
+
+
+@pytest.mark.usefixtures("unrecorded")
+def test_an_unrecorded_dataset_refuses_what_may_have_been_read_otherwise(cluster, name, ingest, tmp_path):
+    def append(*words, **file):
+        return ingest("--append", "--first-timestep", 1, *words, netcdf(tmp_path / "a.nc", **file))
+
+    assert "turn its array" in append(z=(3.5, 2.5, 1.5, 0.5)).stderr
+    assert "turn its array" in append(dims="xyz").stderr
+    assert "the dataset holds 'rho'" in append(array="pressure").stderr
+    assert "records no scale" in append("--scale", 1000).stderr
+    assert ready(cluster, name) == [0]
+    assert append("--axes", "zyx", dims="xyz").returncode == 0
+    np.testing.assert_array_equal(read_back(cluster, name, 1), read_back(cluster, name, 0))
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.2.0 kept no trace of the scale that it was given")
+@pytest.mark.usefixtures("unrecorded")
+def test_an_unrecorded_dataset_refuses_another_scale(client, name):
+    with pytest.raises(dlvr.Refused):
+        client.append(name, dlvr.Volume(noise(4, 4, 4), scale=10), first_timestep=1, units="g", progress=False)
 
 
 def test_forked_workers_share_no_connection(cluster, client, name):

@@ -33,6 +33,9 @@ class Variable:
     path: str = ""
     is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # This and the next are those of Described.
     filling: Any = 0
+    find_above: Callable[[str], Variable | None] = lambda name: None  # As `find`, but not in its own group.
+    # With its units, for an array that its library has cut off from what lies around it.
+    time_in_its_file: Callable[[], tuple[float | None, str]] = lambda: (None, "")
 
     @property
     def units(self) -> str:
@@ -68,10 +71,11 @@ def interpret(variable: Variable, order: str | None) -> Described:
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _open_pmd, _carpet, _ome:
             convention(variable, found)
-        if not any(axis.extent for axis in axes[-3:]):
+        found.axes = grid.with_numbered_roles(found.axes, variable.dimensions)
+        if not any(axis.extent for axis in found.axes[-3:]):
             found.own_roles = [axis.role for axis in found.axes]
             _coordinate_arrays(variable, found, order)
-    found.time, found.time_units = next(_times(variable), (None, ""))
+    found.time, found.time_units = next(times_of(variable), None) or variable.time_in_its_file()
     return found
 
 
@@ -95,7 +99,7 @@ def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float
                 yield float(value[0])
 
 
-def _times(variable: Variable) -> Iterator[tuple[float, str]]:
+def times_of(variable: Variable) -> Iterator[tuple[float, str]]:
     """What a nearer group says comes before an array that may be the whole file's."""
     arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
     for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
@@ -141,26 +145,46 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
             found.irregularity = grid.CURVED
 
 
+def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int], least_surplus: int) -> list[Axis]:
+    """Empty if the arrays do not fit. An axis has no extent if it is curved."""
+    shapes = [array.array.shape for array in arrays]
+    if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
+        return []
+    surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
+    if not least_surplus <= min(surplus) <= max(surplus) <= 1:
+        return []
+    axes = []
+    for axis, array in enumerate(arrays):
+        extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
+        if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
+            extent = replace(extent, start=extent.start - extent.step / 2)
+        axes.append(Axis(roles[axis], extent))
+    return axes
+
+
 def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:
     """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges."""
+    if variable.name.lower() in ("x", "y", "z"):  # It and those beside it are a vector's components.
+        variable = replace(variable, find=variable.find_above)
     sizes, named = found.shape[-3:], "".join(axis.role for axis in found.axes[-3:])
-    orders = [order] if order else [named] if sorted(named) == list("xyz") else ["zyx", "xyz"]
+    stated = order or (named if sorted(named) == list("xyz") else None)
     spellings = ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper)
-    for least_surplus, (prefix, spell), roles in itertools.product((0, -1), spellings, orders):
-        arrays = list(filter(None, (variable.numbers_named(prefix + spell(role)) for role in roles)))
-        shapes = [array.array.shape for array in arrays]
-        if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
-            continue
-        surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
-        if not least_surplus <= min(surplus) <= max(surplus) <= 1:
-            continue
-        for axis, array in enumerate(arrays):
-            extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
-            if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
-                extent = replace(extent, start=extent.start - extent.step / 2)
-            found.axes[axis - 3] = Axis(roles[axis], extent)
-            found.irregularity = found.irregularity if extent else grid.CURVED
-        return
+    for least_surplus, (prefix, spell) in itertools.product((0, -1), spellings):
+        by_role = {role: array for role in "xyz" if (array := variable.numbers_named(prefix + spell(role)))}
+        orders = [stated] if stated else ["zyx", "xyz"]
+        is_mesh = not stated and all(len(array.array.shape) == 3 for array in by_role.values())
+        orders += ["yxz", "yzx", "xzy", "zxy"] * is_mesh  # Such arrays show by themselves which way they run.
+        tries = ([by_role[role] for role in roles if role in by_role] for roles in orders)
+        fits = [
+            axes
+            for arrays, roles in zip(tries, orders, strict=True)
+            if (axes := _axes_by_arrays(arrays, roles, sizes, least_surplus))
+        ]
+        if fits:
+            straight = next((axes for axes in fits if all(axis.extent for axis in axes)), None)
+            found.axes[-3:] = straight or fits[0]
+            found.irregularity = found.irregularity if straight else grid.CURVED
+            return
 
 
 def _open_pmd(variable: Variable, found: Described) -> None:

@@ -34,6 +34,10 @@ class LazyArray:
         return self.read(key)
 
 
+def as_slices(key: Any) -> list[slice]:
+    return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
+
+
 def nothing_is_unwritten(key: Any) -> bool:
     return False
 

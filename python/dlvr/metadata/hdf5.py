@@ -11,12 +11,18 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from ..encoding import Encoding, netcdf_default_fill, text_of
 from ..errors import BadVolume
 from .conventions import Variable
+from .described import as_slices
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
 _MESH_BLOCK_MARKS = "refine level", "NumMeshBlocks", "LogicalLocations", "GridData", "Chombo_global", "grid_left_index"
+
+# File systems with larger blocks, such as ZFS and those on a network, may store written zeros as holes too.
+_LARGEST_PLAIN_BLOCK = 4096
 
 
 def require_no_mesh_blocks(file: Any) -> None:
@@ -48,7 +54,7 @@ def _finder_of_unwritten(array: Any) -> Callable[[Any], bool]:
     if array.is_virtual:
         return _finder_of_unmapped(array)
     if array.chunks is None:
-        return lambda key: not array.external and array.id.get_storage_size() == 0
+        return lambda key: not array.external and (array.id.get_storage_size() == 0 or _has_hole(array, key))
     if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
         return lambda key: False
 
@@ -61,14 +67,29 @@ def _finder_of_unwritten(array: Any) -> Callable[[Any], bool]:
         return False
 
     def is_unwritten(key: Any) -> bool:
-        cuts = zip(_as_slices(key), array.chunks, strict=True)
+        cuts = zip(as_slices(key), array.chunks, strict=True)
         return any(map(is_absent, itertools.product(*(range(c.start // n * n, c.stop, n) for c, n in cuts))))
 
     return is_unwritten
 
 
-def _as_slices(key: Any) -> list[slice]:
-    return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
+def _has_hole(array: Any, key: Any) -> bool:
+    """What a writer never reached of a contiguous array is a hole in the file."""
+    start = array.id.get_offset()
+    if start is None or array.file.driver != "sec2" or not hasattr(os, "SEEK_HOLE"):
+        return False
+    file = array.file.id.get_vfd_handle()
+    if os.fstat(file).st_blksize > _LARGEST_PLAIN_BLOCK:
+        return False
+    if array.file.mode != "r":
+        array.file.flush()
+    corners = [(cut.start, cut.stop - 1) for cut in as_slices(key)]
+    first, last = start + np.ravel_multi_index(corners, array.shape) * array.id.get_type().get_size()
+    position = os.lseek(file, 0, os.SEEK_CUR)  # HDF5 may count on it.
+    try:
+        return bool(os.lseek(file, first, os.SEEK_HOLE) <= last)
+    finally:
+        os.lseek(file, position, os.SEEK_SET)
 
 
 def _finder_of_unmapped(array: Any) -> Callable[[Any], bool]:
@@ -110,9 +131,9 @@ def _variable(array: Any) -> Variable:
     scales = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
 
-    def find(name: str) -> Variable | None:
+    def find(name: str, skipped: int = 0) -> Variable | None:
         attached = [scale for scale, its_name in zip(scales, names, strict=True) if its_name == name]
-        for other in (*attached, *(group.get(name) for group in groups)):
+        for other in (*attached, *(group.get(name) for group in groups[skipped:])):
             if isinstance(other, h5py.Dataset) and other.shape is not None:
                 is_bare = text_of(other.attrs.get("NAME", "")).startswith("This is a netCDF dimension but not")
                 return None if is_bare else _variable(other)
@@ -124,7 +145,8 @@ def _variable(array: Any) -> Variable:
         return Encoding.of(array.attrs, array.dtype, unwritten)
 
     above = [group.attrs for group in groups]
-    return Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename)
+    variable = Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename)
+    return replace(variable, find_above=lambda name: find(name, 1))
 
 
 def _require_whole(array: Any) -> None:

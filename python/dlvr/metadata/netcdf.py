@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -9,12 +10,15 @@ from typing import Any
 import numpy as np
 
 from ..encoding import Encoding, netcdf_default_fill
+from ..pieces import boxes
 from .classic_netcdf import require_whole
-from .conventions import Variable
+from .conventions import Variable, times_of
 from .described import LazyArray
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
 _LIMITS = "valid_range", "valid_min", "valid_max"
+_AS_NUMBERS = {"decode_times": False, "decode_timedelta": False}
+_PIECE_SHAPE = 64, 128, 512
 
 
 def netcdf_variable(array: Any) -> Variable:
@@ -36,15 +40,17 @@ def _netcdf_variable(array: Any) -> Variable:
             array.set_auto_mask(masks)
             array.set_auto_scale(scales)
 
-    def find(name: str) -> Variable | None:
-        return next((_netcdf_variable(group.variables[name]) for group in groups if name in group.variables), None)
+    def find(name: str, skipped: int = 0) -> Variable | None:
+        others = (group.variables[name] for group in groups[skipped:] if name in group.variables)
+        return next(map(_netcdf_variable, others), None)
 
     def encoding() -> Encoding:
         return Encoding.of(attributes, dtype, netcdf_default_fill(attributes, dtype))
 
     attributes, dtype = array.__dict__, np.dtype(array.dtype)
     stored, above = LazyArray(array.shape, dtype, read_stored), [group.__dict__ for group in groups]
-    return Variable(stored, array.name, array.dimensions, attributes, encoding, find, above, groups[0].filepath())
+    variable = Variable(stored, array.name, array.dimensions, attributes, encoding, find, above, groups[0].filepath())
+    return replace(variable, find_above=lambda name: find(name, 1))
 
 
 def xarray_variable(array: Any) -> Variable:
@@ -59,7 +65,39 @@ def xarray_variable(array: Any) -> Variable:
 
     variable = _xarray_variable(array, str(getattr(array, "name", None) or ""))
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
-    return replace(variable, attributes={**array.attrs, "coordinates": auxiliary}, find=find)
+    attributes = {**array.attrs, "coordinates": auxiliary}
+    return replace(variable, attributes=attributes, find=find, time_in_its_file=lambda: _time_in_its_file(array))
+
+
+def _time_in_its_file(array: Any) -> tuple[float | None, str]:
+    """xarray keeps the first file's name when it joins several, so only the same values show that it is its own."""
+    import xarray
+
+    path, name = Path(array.encoding.get("source", "")), getattr(array, "name", None)
+    if not path.is_file() or sum(n > 1 for n in array.shape) > 3:
+        return None, ""
+    with contextlib.suppress(OSError, ValueError), xarray.open_dataset(path, cache=False, **_AS_NUMBERS) as file:
+
+        def find(name: str) -> Variable | None:
+            return _xarray_variable(file.variables[name], name) if name in file.variables else None
+
+        if variable := find(str(name)):
+            time = next(times_of(replace(variable, find=find, group_attributes=[file.attrs])), None)
+            if time and _is_cut_from(array, file[name]):
+                return time
+    return None, ""
+
+
+def _is_cut_from(array: Any, whole: Any) -> bool:
+    """A part is found by its coordinates."""
+    ours = array.squeeze(drop=True)
+    cuts = {name: ours[name].values for name in ours.dims if name in ours.indexes}
+    try:
+        theirs = whole.sel(cuts).squeeze(drop=True).transpose(*ours.dims).variable
+    except (KeyError, IndexError):
+        return False
+    pieces = boxes(ours.shape, _PIECE_SHAPE[: ours.ndim])
+    return ours.shape == theirs.shape and all(ours.variable[box].equals(theirs[box]) for box in pieces)
 
 
 def _as_numbers(times: Any) -> Any:

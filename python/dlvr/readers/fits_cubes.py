@@ -70,7 +70,8 @@ def _place(found: Described, header: Any) -> None:
             found.axes[-1] = Axis("angle")
         else:
             found.axes[-1] = Axis(extent=Extent(0, 1))  # Not all have one, so the user hears that there is no scale.
-            for n, kind in enumerate(kinds, 1):
+            for n in range(1, count + 1):
+                kind = str(header.get(f"CTYPE{n}", "")).strip()
                 step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
                 if step < 0 and kind.upper().startswith(_SPECTRAL_KINDS):
                     found.axes[-n] = Axis(extent=Extent(0, -1))
@@ -85,7 +86,7 @@ def _place(found: Described, header: Any) -> None:
         matrix = world.pixel_scale_matrix
     start = world.wcs.crval + matrix @ (0.5 - world.wcs.crpix)
     axes = axes_along(start, matrix.T, [str(header.get(f"CUNIT{n}", "")).strip() for n in (1, 2, 3)])
-    if axes is None or any(header.get(f"CROTA{n}") for n in (1, 2, 3)):
+    if axes is None or any((header.get(f"CROTA{n}") or 0) % 360 for n in (1, 2, 3)):
         found.irregularity = TURNED
         return
     for number, axis in enumerate(axes):

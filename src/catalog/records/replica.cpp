@@ -26,7 +26,9 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       record.time_units()};
   if (record.has_conversion()) {
     const record::Conversion& how = record.conversion();
-    description.conversion = {how.field(), how.units(), how.scale(), how.offset(), how.flipped(), how.transposed()};
+    description.conversion = {how.field(),   how.units(),      how.scale(),         how.offset(),
+                              how.flipped(), how.transposed(), how.turned_by_file()};
+    description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
   return std::make_shared<DatasetEntry>(
       DatasetEntry{std::move(description), record.id(), record.cluster_edge(), entry.value, record.appended()});
@@ -85,6 +87,8 @@ std::string DatasetEntry::encode() const {
     how.set_offset(conversion->offset);
     how.set_flipped(conversion->flipped);
     how.set_transposed(conversion->transposed);
+    how.set_turned_by_file(conversion->turned_by_file);
+    if (conversion->fills) how.mutable_fills()->Add(conversion->fills->begin(), conversion->fills->end());
   }
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);

@@ -1,8 +1,9 @@
 #include "common/protocol/appendix.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
@@ -35,10 +36,42 @@ void require_same_fields(const Json& has, const Json& wanted) {
   if (!differences.empty()) clash(differences);
 }
 
+// Release 0.2.0 kept no unit of length, whatever a file said.
+void require_same_fields(const Dataset& dataset, Dataset wanted) {
+  if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
+  require_same_fields(plain_fields(dataset), plain_fields(std::move(wanted)));
+}
+
+// For a dataset that does not say how its files were read, as none of release 0.2.0 does.
+void require_no_guess(const Dataset& dataset, const Conversion& wanted, bool names_units) {
+  if (wanted.turned_by_file) {
+    clash(
+        "conversion: this file's axes or coordinates turn its array, and the dataset does not record that its other "
+        "timesteps were turned. Load them all under a new name, or upload the bare array from Python.");
+  }
+  if (wanted.scale != 1 && !names_units && !dataset.units.empty()) {
+    clash(fmt::format("units: the dataset has {}, and records no scale. If {} leads to those units, state them too.",
+                      dataset.units, wanted.scale));
+  }
+}
+
+void require_every_fill(const Conversion& has, const Conversion& wanted) {
+  if (!has.fills || !wanted.fills) return;
+  const std::set<double> given(wanted.fills->begin(), wanted.fills->end());
+  const auto forgotten = std::ranges::find_if(*has.fills, [&](double fill) { return !given.contains(fill); });
+  if (forgotten == has.fills->end()) return;
+  clash(
+      fmt::format("conversion: the dataset was loaded with the fill value {}. Give it for every timestep, or if it is "
+                  "true data in this one, give the fill value nan.",
+                  *forgotten));
+}
+
 // Files in other units may be brought to the dataset's by another scale, if the loader `names_units`.
 void require_same_conversion(const Dataset& dataset, const std::optional<Conversion>& wanted, bool names_units) {
-  if (!dataset.conversion || !wanted) return;
+  if (!wanted) return;
+  if (!dataset.conversion) return require_no_guess(dataset, *wanted, names_units);
   const Conversion& has = *dataset.conversion;
+  require_every_fill(has, *wanted);
   if (has.flipped != wanted->flipped) {
     clash(fmt::format(
         "conversion: the dataset was loaded with a negative spacing along {}, and this with one along {}. "
@@ -63,9 +96,10 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
 }
 
 void require_same_quantity(const Dataset& dataset, const std::optional<Conversion>& wanted) {
-  if (!dataset.conversion || !wanted || wanted->field == dataset.field) return;
-  const std::string& has = dataset.conversion->field.empty() ? dataset.field : dataset.conversion->field;
-  if (may_name_one_field(has, wanted->field)) return;
+  if (!wanted || wanted->field == dataset.field) return;
+  const bool is_recorded = dataset.conversion && !dataset.conversion->field.empty();
+  const std::string& has = is_recorded ? dataset.conversion->field : dataset.field;
+  if (kinship_of(has, wanted->field) != Kinship::other) return;
   clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
                     wanted->field));
 }
@@ -88,15 +122,15 @@ Appendix::Appendix(Json request) : stated_(std::move(request)) {
 }
 
 uint32_t Appendix::add_to(Dataset& dataset) const {
-  const Json has = plain_fields(dataset);
-  Json wanted = has;
+  Json wanted = plain_fields(dataset);
   for (const auto& [key, value] : stated_.items()) {
     if (!value.is_null()) wanted[key] = value;
   }
   const Dataset described = dataset_from_json(dataset.name, wanted);
-  require_same_fields(has, plain_fields(described));
+  require_same_fields(dataset, described);
   require_same_quantity(dataset, described.conversion);
   require_same_conversion(dataset, described.conversion, JsonField(stated_).find("units").has_value());
+  record_new_fills(dataset, described);
 
   if (times_.empty() != dataset.times.empty()) {
     clash(times_.empty() ? "times: the dataset has them, so give a new timestep's time instead of its number"
@@ -134,11 +168,17 @@ uint32_t Appendix::add_times_to(std::vector<double>& times) const {
   return first;
 }
 
+void record_new_fills(Dataset& dataset, const Dataset& wanted) {
+  if (!dataset.conversion || !wanted.conversion || !wanted.conversion->fills) return;
+  const std::set<double> fills(wanted.conversion->fills->begin(), wanted.conversion->fills->end());
+  dataset.conversion->fills.emplace(fills.begin(), fills.end());
+}
+
 void require_same_description(Dataset dataset, uint32_t appended, const Dataset& wanted) {
   if (wanted.timesteps < dataset.timesteps && wanted.timesteps + appended >= dataset.timesteps) {
     dataset.timesteps = wanted.timesteps;
   }
-  require_same_fields(plain_fields(dataset), plain_fields(wanted));
+  require_same_fields(dataset, wanted);
   require_same_conversion(dataset, wanted.conversion, /*names_units=*/true);
   if (dataset.times.empty() != wanted.times.empty()) {
     clash(wanted.times.empty() ? "times: the dataset has them, and none were given" : "times: the dataset has none");

@@ -30,4 +30,7 @@ class Appendix {
 // its last `appended` timesteps.
 void require_same_description(Dataset dataset, uint32_t appended, const Dataset& wanted);
 
+// For a `wanted` that agrees with the dataset. Its first timesteps may have had no gaps, and needed no fill value.
+void record_new_fills(Dataset& dataset, const Dataset& wanted);
+
 }  // namespace dlvr

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 namespace dlvr {
 
@@ -9,12 +11,21 @@ struct Conversion {
   std::string field, units;  // As the files name them. Each may be empty.
   double scale = 1, offset = 0;
   // How the user turned the array, beyond what its file says.
-  std::string flipped;      // Some of "xyz", in that order.
-  bool transposed = false;  // x and z are swapped.
+  std::string flipped;          // Some of "xyz", in that order.
+  bool transposed = false;      // x and z are swapped.
+  bool turned_by_file = false;  // Its names of axes or its coordinates turned it.
+  // The stored values that the user says mean no data. Nothing if they are not to be compared.
+  std::optional<std::vector<double>> fills;
   bool operator==(const Conversion&) const = default;
 };
 
-// Names may count timesteps, as rho_0001 and rho_0002 do. An empty one may be of any field.
-bool may_name_one_field(const std::string& a, const std::string& b);
+// Whether two arrays' names are of one field. Numbers in them may count timesteps, or components and species.
+enum class Kinship {
+  same,     // Or one is empty.
+  counted,  // rho_0001 and rho_0002, rho_9 and rho_10, or step1 and step2.
+  unclear,  // rho_1 and rho_2, which are like B_1 and B_2.
+  other,    // rho and p, B1 and B2, or Ni56 and Ni58.
+};
+Kinship kinship_of(const std::string& a, const std::string& b);
 
 }  // namespace dlvr

@@ -12,6 +12,7 @@ namespace dlvr {
 namespace {
 
 constexpr size_t kMaxNameLength = 128;
+constexpr size_t kMaxFills = 1 << 16;
 
 void require(bool holds, const std::string& message) {
   if (!holds) throw Fault(FaultKind::bad_input, "bad_input", message);
@@ -45,6 +46,8 @@ void validate(const Dataset& dataset) {
     require_short(conversion->field, "conversion.field");
     require_short(conversion->units, "conversion.units");
     require(std::isfinite(conversion->scale) && std::isfinite(conversion->offset), "conversion: must be finite");
+    require(!conversion->fills || conversion->fills->size() <= kMaxFills,
+            fmt::format("conversion.fills: more than {}", kMaxFills));
   }
   require(dataset.times.empty() || dataset.times.size() == dataset.timesteps, "times: must have one for each timestep");
   require(std::ranges::all_of(dataset.times, [](double time) { return std::isfinite(time); }), "times: must be finite");

@@ -8,7 +8,7 @@ namespace dlvr {
 namespace {
 
 Conversion conversion_from_json(const JsonField& field) {
-  field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed"});
+  field.allow_only({"field", "units", "scale", "offset", "flipped", "transposed", "turned_by_file", "fills"});
   Conversion conversion;
   if (const auto name = field.find("field")) conversion.field = name->text();
   if (const auto units = field.find("units")) conversion.units = units->text();
@@ -19,6 +19,11 @@ Conversion conversion_from_json(const JsonField& field) {
     conversion.flipped = flipped->text();
   }
   if (const auto transposed = field.find("transposed")) conversion.transposed = transposed->boolean();
+  if (const auto turned = field.find("turned_by_file")) conversion.turned_by_file = turned->boolean();
+  if (const auto fills = field.find("fills")) {
+    conversion.fills.emplace();
+    for (const JsonField& fill : fills->items()) conversion.fills->push_back(fill.number());
+  }
   return conversion;
 }
 
@@ -64,9 +69,14 @@ Json to_json(const Dataset& dataset) {
                {"time_units", dataset.time_units},
                {"times", dataset.times}};
   if (const auto& conversion = dataset.conversion) {
-    json["conversion"] = {{"field", conversion->field},     {"units", conversion->units},
-                          {"scale", conversion->scale},     {"offset", conversion->offset},
-                          {"flipped", conversion->flipped}, {"transposed", conversion->transposed}};
+    json["conversion"] = {{"field", conversion->field},
+                          {"units", conversion->units},
+                          {"scale", conversion->scale},
+                          {"offset", conversion->offset},
+                          {"flipped", conversion->flipped},
+                          {"transposed", conversion->transposed},
+                          {"turned_by_file", conversion->turned_by_file}};
+    if (conversion->fills) json["conversion"]["fills"] = *conversion->fills;
   }
   return json;
 }

@@ -47,7 +47,8 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     }
     DatasetEntry grown = *dataset;
     first = appendix.add_to(grown.description);
-    if (grown.description.timesteps == before) return;
+    if (grown.description.timesteps == before && grown.description.conversion == dataset->description.conversion)
+      return;
     permit.require();
     grown.appended += grown.description.timesteps - before;
     require_room_for(grown, directory);

@@ -33,9 +33,19 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
   validate(description);
   const std::string subject = subject_of(description.name);
   bool has_room = false;
+  const auto put = [&](const DatasetEntry& dataset, const Directory& directory, Txn& txn) {
+    require_room_for(dataset, directory);
+    txn.puts.push_back({keys::kDatasets + description.name, dataset.encode()});
+    if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
+  };
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     if (const auto found = directory.datasets.find(description.name); found != directory.datasets.end()) {
-      return require_same_description(found->second->description, found->second->appended, description);
+      DatasetEntry dataset = *found->second;
+      require_same_description(dataset.description, dataset.appended, description);
+      record_new_fills(dataset.description, description);
+      if (dataset.description.conversion == found->second->description.conversion) return;
+      permit.require_for(keys::kDatasets + description.name, directory);
+      return put(dataset, directory, txn);
     }
     if (revocations.is_pending(subject)) return;  // Some gateway may still draw the name's last bearer.
     permit.require_for(keys::kDatasets + description.name, directory);
@@ -43,10 +53,7 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     // A new id each time: an earlier attempt may have worked, and been deleted since.
-    const DatasetEntry dataset{description, random_id(), edge};
-    require_room_for(dataset, directory);
-    txn.puts.push_back({keys::kDatasets + description.name, dataset.encode()});
-    if (!std::exchange(has_room, true)) context.room.claim(txn.puts.back().value.size());
+    put({description, random_id(), edge}, directory, txn);
   };
   while (true) {
     co_await revocations.settled(subject);

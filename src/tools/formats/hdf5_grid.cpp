@@ -113,7 +113,7 @@ Dimension dimension_of(hid_t array, unsigned axis, const std::vector<Handle>& gr
 struct Extent {
   double start = 0, step = 0;  // From the outer face of the first voxel. The step is 0 if it is unknown.
   std::string units;
-  bool is_even = true;
+  bool is_even = true, is_straight = true;
 };
 
 Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
@@ -122,41 +122,61 @@ Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
   const double step = (line.back() - line.front()) / static_cast<double>(line.size() - 1);
   const auto is_near = [&](double a, double b) { return std::abs(a - b) <= kTolerance * std::abs(step); };
   for (const double share : {0.5, 1.0}) {
-    if (!std::ranges::equal(line, line_of(coordinates, axis, share), is_near)) return {.is_even = false};
+    if (!std::ranges::equal(line, line_of(coordinates, axis, share), is_near))
+      return {.is_even = false, .is_straight = false};
   }
   const double up = boost::iequals(text_attribute(coordinates, "positive"), "down") ? -1 : 1;
   Extent extent{up * (line.front() - (are_edges ? 0 : step / 2)), up * step, text_attribute(coordinates, "units")};
   for (size_t n = 0; n < line.size(); ++n)
     extent.is_even &= is_near(line[n], line.front() + step * static_cast<double>(n));
+  // Longitudes that wrap do not descend.
+  if (!extent.is_even &&
+      std::ranges::adjacent_find(line, [&](double a, double b) { return up * a <= up * b; }) != line.end()) {
+    extent.step = std::abs(extent.step);
+  }
   return extent;
+}
+
+// From the arrays with these names, one for each axis in the field's order. Fewer than three if they do not fit.
+std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::vector<uint64_t>& sizes,
+                                     const std::string& prefix, const std::string& letters, bool may_be_staggered) {
+  // Arrays with three axes show by themselves which way they run, so they may be in any order.
+  const bool must_be_mesh = !boost::iequals(letters, "zyx") && !boost::iequals(letters, "xyz");
+  std::vector<Extent> extents;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const auto array = find_numbers(groups, prefix + letters[axis]);
+    const std::vector<uint64_t> lengths = array ? sizes_of(*array) : std::vector<uint64_t>{};
+    if (!array || (lengths.size() != 3 && (lengths.size() != 1 || must_be_mesh))) break;
+    const size_t along = axis % lengths.size();
+    if (const uint64_t surplus = lengths[along] - sizes[axis]; surplus <= 1) {
+      extents.push_back(extent_of(*array, along, surplus == 1));
+    } else if (may_be_staggered && lengths[along] + 1 == sizes[axis]) {
+      extents.push_back(extent_of(*array, along, false));
+      extents.back().start -= extents.back().step / 2;  // The field lies on the cells' faces.
+    }
+  }
+  return extents;
 }
 
 // From arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or edges. In the array's order,
 // which must be one of `orders`. Empty if there are none that fit.
-std::vector<Extent> extents_from_arrays(const std::vector<Handle>& groups, const std::vector<uint64_t>& sizes,
+std::vector<Extent> extents_from_arrays(std::span<const Handle> groups, const std::vector<uint64_t>& sizes,
                                         const std::vector<std::string>& orders, bool may_be_staggered,
                                         std::string& order_found) {
   for (const auto& [prefix, is_upper] :
        {std::pair{"node_coords/", true}, {"cell_coords/", true}, {"", false}, {"", true}}) {
+    std::vector<Extent> found;
     for (const std::string& order : orders) {
-      std::vector<Extent> extents;
-      for (size_t axis = 0; axis < 3; ++axis) {
-        const auto array =
-            find_numbers(groups, prefix + (is_upper ? boost::to_upper_copy(order) : order).substr(axis, 1));
-        const std::vector<uint64_t> lengths = array ? sizes_of(*array) : std::vector<uint64_t>{};
-        if (!array || (lengths.size() != 1 && lengths.size() != 3)) break;
-        const size_t along = axis % lengths.size();
-        if (const uint64_t surplus = lengths[along] - sizes[axis]; surplus <= 1) {
-          extents.push_back(extent_of(*array, along, surplus == 1));
-        } else if (may_be_staggered && lengths[along] + 1 == sizes[axis]) {
-          extents.push_back(extent_of(*array, along, false));
-          extents.back().start -= extents.back().step / 2;  // The field lies on the cells' faces.
-        }
-      }
+      const std::vector<Extent> extents =
+          extents_by_names(groups, sizes, prefix, is_upper ? boost::to_upper_copy(order) : order, may_be_staggered);
       if (extents.size() < 3) continue;
+      const bool is_straight = std::ranges::all_of(extents, &Extent::is_straight);
+      if (!found.empty() && !is_straight) continue;
+      found = extents;
       order_found = order;
-      return extents;
+      if (is_straight) break;
     }
+    if (!found.empty()) return found;
   }
   return {};
 }
@@ -281,9 +301,16 @@ void read_grid(hid_t array, const Selection& selection, const ReadOptions& optio
                      ", or, if they are Cartesian, state their order with --axes");
   }
   if (!has_coordinates) {
-    const auto orders = order.empty() ? std::vector<std::string>{"zyx", "xyz"} : std::vector{order};
-    extents = extents_from_arrays(groups, sizes, orders, /*may_be_staggered=*/false, order);
-    if (extents.empty()) extents = extents_from_arrays(groups, sizes, orders, /*may_be_staggered=*/true, order);
+    const auto orders =
+        order.empty() ? std::vector<std::string>{"zyx", "xyz", "yxz", "yzx", "xzy", "zxy"} : std::vector{order};
+    // An array named x and those beside it are a vector's components.
+    const bool is_component = volume.field.size() == 1 && boost::icontains("xyz", volume.field);
+    const auto around = std::span(groups).subspan(is_component ? 1 : 0);
+    extents = extents_from_arrays(around, sizes, orders, /*may_be_staggered=*/false, order);
+    if (extents.empty()) extents = extents_from_arrays(around, sizes, orders, /*may_be_staggered=*/true, order);
+    if (!order.empty() && order != "zyx" && order != "xyz") {
+      throw for_python(fmt::format("its coordinates put its axes in the order {}", order));
+    }
   }
   volume.x_is_first_axis = options.x_is_first_axis ? is_named_xyz : order == "xyz";
   if (order != "xyz") {

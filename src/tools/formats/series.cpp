@@ -3,33 +3,58 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <regex>
+#include <set>
 
-#include "common/protocol/conversion.h"
 #include "tools/source/raw.h"
 
 namespace dlvr {
 namespace {
 
-// Whether the two are like s10 and s2, which a shell sorts in that order.
-bool are_sorted_as_text(const std::string& earlier, const std::string& later) {
-  static const std::regex number(R"(\d+(\.\d+)?)");
-  if (std::regex_replace(earlier, number, "0") != std::regex_replace(later, number, "0")) return false;
-  using Numbers = std::sregex_token_iterator;
-  const auto [ours, theirs] = std::mismatch(Numbers(earlier.begin(), earlier.end(), number), Numbers(),
-                                            Numbers(later.begin(), later.end(), number), Numbers());
-  if (ours == Numbers() || theirs == Numbers()) return false;
-  const std::string a = *ours, b = *theirs;
-  return std::stod(a) > std::stod(b) && (a < b || a.starts_with(b));
+// As two whole numbers, which is how `ls -v` reads it.
+std::pair<double, double> as_version(const std::string& number) {
+  const size_t point = number.find('.');
+  return {std::stod(number.substr(0, point)), point == std::string::npos ? -1 : std::stod(number.substr(point + 1))};
 }
 
+// Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does.
 void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) {
-  const auto pair = std::ranges::adjacent_find(paths, are_sorted_as_text);
-  if (pair == paths.end()) return;
-  throw bad_file(pair[0],
-                 fmt::format("it comes before {}, as a shell sorts names. List the files in the order of time, "
-                             "for example with $(ls -v PATTERN), or load them one at a time with --first-timestep.",
-                             pair[1].string()));
+  static const std::regex number(R"(\d+(\.\d+)?)"), pair_of_numbers(R"(\d+\.\d+0)");
+  std::vector<std::string> patterns;
+  std::vector<std::vector<std::string>> numbers;
+  std::set<size_t> with_points, pairs;  // Where run3.10 is among them, the point parts two whole numbers.
+  for (const std::filesystem::path& path : paths) {
+    const std::string& text = path.native();
+    patterns.push_back(std::regex_replace(text, number, "0"));
+    const auto& some = numbers.emplace_back(std::sregex_token_iterator(text.begin(), text.end(), number),
+                                            std::sregex_token_iterator());
+    for (size_t place = 0; place < some.size(); ++place) {
+      if (some[place].find('.') != std::string::npos) with_points.insert(place);
+      if (std::regex_match(some[place], pair_of_numbers)) pairs.insert(place);
+    }
+  }
+  const bool rise_as_versions = std::ranges::is_sorted(numbers, [](const auto& a, const auto& b) {
+    return std::ranges::lexicographical_compare(a, b, {}, as_version, as_version);
+  });
+  for (size_t n = 1; n < paths.size(); ++n) {
+    if (patterns[n - 1] != patterns[n] || numbers[n - 1] == numbers[n]) continue;
+    const size_t place = std::ranges::mismatch(numbers[n - 1], numbers[n]).in2 - numbers[n].begin();
+    const std::string &a = numbers[n - 1][place], &b = numbers[n][place];
+    const bool is_fraction = with_points.contains(place) && !pairs.contains(place);
+    const bool falls = is_fraction ? std::stod(a) > std::stod(b) : as_version(a) > as_version(b);
+    if (!falls || (a > b && !a.starts_with(b) && !rise_as_versions)) continue;
+    throw bad_file(paths[n - 1],
+                   fmt::format("it comes before {}, as names are sorted. List the files in the order of time{}, or "
+                               "load them one at a time with --first-timestep.",
+                               paths[n].string(), is_fraction ? "" : ", for example with $(ls -v PATTERN)"));
+  }
+}
+
+Fault other_field(const std::filesystem::path& path, const std::string& field, const std::string& first) {
+  return bad_file(path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If they are "
+                                    "the same, name it with --field.",
+                                    field, first));
 }
 
 }  // namespace
@@ -39,6 +64,7 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
     : options_(std::move(options)), first_(open_volume_file(paths.front(), options_)) {
   shape_ = first_.array->shape();
   first_.array.reset();
+  std::map<Kinship, std::pair<std::filesystem::path, std::string>> kin;  // A file of each kind, with its field.
   for (const std::filesystem::path& path : paths) {
     const VolumeFile file = open_volume_file(path, options_);
     if (file.array->shape() != shape_) {
@@ -49,7 +75,7 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
         file.length_units != first_.length_units) {
       throw bad_file(path, fmt::format("its origin, spacing or units are not those of {}", paths.front().string()));
     }
-    if (!stated.field) require_one_field(path, file);
+    if (!stated.field) kin.try_emplace(require_one_field(path, file), path, file.field);
     timesteps_.push_back({path, 0, file.time, file.time_units, file.array->files()});
     for (uint32_t timestep = 1; timestep < file.timesteps; ++timestep) {
       timesteps_.push_back(
@@ -57,6 +83,10 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
     }
   }
   put_in_order(paths, stated.times);
+  if (kin.contains(Kinship::unclear) && !kin.contains(Kinship::counted) && !stated.times && times_.empty()) {
+    const auto& [path, field] = kin.at(Kinship::unclear);
+    throw other_field(path, field, first_.field);
+  }
   for (const Place& place : timesteps_) {
     if (check_values(*open_volume_file(place.path, options_, place.timestep).array, place.path, options_, threads))
       continue;
@@ -65,17 +95,16 @@ FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOpti
   }
 }
 
-void FileSeries::require_one_field(const std::filesystem::path& path, const VolumeFile& file) {
+Kinship FileSeries::require_one_field(const std::filesystem::path& path, const VolumeFile& file) {
   if (first_.field.empty()) first_.field = file.field;
-  if (file.field.empty() || file.field == first_.field) return;
-  if ((file.time && file.time == first_.time) || !may_name_one_field(file.field, first_.field)) {
-    throw bad_file(path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If they are "
-                                     "the same, name it with --field.",
-                                     file.field, first_.field));
-  }
+  if (file.field.empty() || file.field == first_.field) return Kinship::same;
+  const Kinship kinship = kinship_of(file.field, first_.field);
+  if ((file.time && file.time == first_.time) || kinship == Kinship::other)
+    throw other_field(path, file.field, first_.field);
   if (warnings_.empty()) {
     warnings_.push_back(fmt::format("'{}' and '{}' are taken for timesteps of one field", first_.field, file.field));
   }
+  return kinship;
 }
 
 void FileSeries::put_in_order(const std::vector<std::filesystem::path>& paths, bool times_are_stated) {

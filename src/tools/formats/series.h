@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/protocol/conversion.h"
 #include "tools/formats/volume_file.h"
 
 namespace dlvr {
@@ -36,7 +37,7 @@ class FileSeries {
     std::vector<FileStamp> files;  // As they were when they were checked.
   };
 
-  void require_one_field(const std::filesystem::path& path, const VolumeFile& file);
+  Kinship require_one_field(const std::filesystem::path& path, const VolumeFile& file);
   void put_in_order(const std::vector<std::filesystem::path>& paths, bool times_are_stated);
 
   ReadOptions options_;

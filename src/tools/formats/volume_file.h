@@ -43,6 +43,7 @@ struct VolumeFile {
   // What the options have changed of that, as in a Conversion.
   std::string flipped;
   bool transposed = false;
+  bool turned_by_file = false;
 };
 
 // Opens .npy, BOV, HDF5, NetCDF-4 or raw. Throws a bad_input Fault that names the file, the cause and the cure.
