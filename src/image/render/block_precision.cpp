@@ -79,12 +79,15 @@ bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optic
 
 }  // namespace
 
-bool floats_suffice(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
-                    const Rounding& rounding) {
+Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
+                        const Rounding& rounding) {
   // No data drops a step whole, so however near a sample is to its edge, the side that it falls on shows.
-  if (!rounding.hides_in_pixels && has_no_data(brick.voxels, voxels)) return false;
-  return whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
-         allows_cells(brick, brick.cells_around(voxels), optics, rounding);
+  const bool edges_show = !rounding.hides_in_pixels && has_no_data(brick.voxels, voxels);
+  if (edges_show && !rounding.is_scattered) return Precision::doubles;
+  const bool values_fit = whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
+                          allows_cells(brick, brick.cells_around(voxels), optics, rounding);
+  if (!values_fit) return Precision::doubles;
+  return edges_show ? Precision::checked : Precision::floats;
 }
 
 }  // namespace dlvr

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "image/render/optics.h"
+#include "image/render/march.h"
 #include "image/rounding/rounding_rule.h"
 
 namespace dlvr {
 
-// Whether the vector kernel draws some of a brick's voxels within the margin. `whole` is the sensitivity of all the
+// The cheapest that draws some of a brick's voxels within the margin. `whole` is the sensitivity of all the
 // brick's values.
-bool floats_suffice(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
-                    const Rounding& rounding);
+Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
+                        const Rounding& rounding);
 
 }  // namespace dlvr

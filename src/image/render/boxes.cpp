@@ -83,7 +83,7 @@ BoxFinder::Verdict BoxFinder::judge(const Paint& paint, const Index3& block) con
   if (std::min({own.size(0), own.size(1), own.size(2)}) <= 0) return {.is_known = true};
   const Rounding rounding = rule_.at(rule_.leeway_in(block), brick.voxels.level, paint.span);
   return {true, !paint.occupancy.has_clear_cells || paint.occupancy.tints(brick.cells_around(own)),
-          !floats_suffice(brick, own, optics_, paint.sensitivity, rounding)};
+          precision_for(brick, own, optics_, paint.sensitivity, rounding)};
 }
 
 // Threads that race here only repeat each other's work.
@@ -114,7 +114,7 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
   blocks = {blocks.begin(), outside.begin()};
   if (box.count() == 1 || draws_as_one(blocks, box, *paint)) {
     BoxToDraw drawn = describe(box, *paint, stripe_index);
-    drawn.is_exact = box.count() == 1 && verdict_on(*paint, box.low).is_exact;
+    if (box.count() == 1) drawn.precision = verdict_on(*paint, box.low).precision;
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
     return;
   }
@@ -140,7 +140,7 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
   if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;
   return std::ranges::none_of(blocks, [&](const Block& block) {
     const Verdict verdict = verdict_on(paint, block.at);
-    return verdict.is_exact || (!block.paint && verdict.is_tinted);
+    return verdict.precision != Precision::floats || (!block.paint && verdict.is_tinted);
   });
 }
 

@@ -31,10 +31,10 @@ class BoxFinder {
     double span;              // As RoundingRule::at takes it.
   };
 
-  // What a brick adds in one block. A block is exact if single precision is not enough for it. One that is clear may be
-  // so too: then the kernel's rounding could tint it.
+  // What a brick adds in one block. One that is clear may need doubles too: then the kernel's rounding could tint it.
   struct Verdict {
-    bool is_known : 1 = false, is_tinted : 1 = false, is_exact : 1 = false;
+    bool is_known : 1 = false, is_tinted : 1 = false;
+    Precision precision = Precision::floats;
   };
 
   struct Block {

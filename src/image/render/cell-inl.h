@@ -40,6 +40,7 @@ DLVR_PASS void sample_in_cells(const Sampling sampling, uint64_t chosen, Batch<k
     Floats terms[8], corner[3];
     unrolled<8>([&](int n) { terms[n] = splat(first[n % 2 + n / 2 % 2 * grid.row + n / 4 * grid.plane]); });
     take_differences(terms);
+    terms[0] -= splat(sampling.centre);
     unrolled<3>([&](int axis) { corner[axis] = splat(route.corner[axis][berth]); });
     sample_beam(sampling, station, batch, [&](const Position& position, int) {
       const auto [x, y, z] = position.along;
@@ -54,7 +55,7 @@ DLVR_PASS void sample_in_cells(const Sampling sampling, uint64_t chosen, Batch<k
 class Octants {
  public:
   // `first` is the lowest of the 3x3x3 voxels.
-  inline Octants(const Grid& grid, const float* first) {
+  inline Octants(const Grid& grid, const float* first, float centre) {
     const auto plane = [&](auto row, __m256* corners) {
       // The last row is loaded from a voxel earlier, so as never to read past the brick.
       const __m256 low = row(0), middle = row(grid.row), high = row(2 * grid.row - 1);
@@ -67,6 +68,7 @@ class Octants {
     plane([&](int64_t n) { return _mm256_broadcast_ps(reinterpret_cast<const __m128*>(own + n)); }, terms_);
     plane([&](int64_t n) { return _mm256_loadu2_m128(first + n, above + n); }, terms_ + 4);
     take_differences(terms_);
+    terms_[0] = terms_[0] - _mm256_set1_ps(centre);
     unrolled<8>([&](int n) {
       const auto sign = [&](unsigned lane) { return std::popcount(lane & n) % 2 ? -0.0f : 0.0f; };
       const __m256 signs = _mm256_setr_ps(sign(0), sign(1), sign(2), sign(3), sign(4), sign(5), sign(6), sign(7));
@@ -107,7 +109,7 @@ DLVR_PASS void sample_around_voxels(const Sampling sampling, uint64_t chosen, Ba
     const int64_t berth = sampling.stations[station].berth();
     const float* first = sampling.grid.values + route.window[berth];
     sampling.grid.prefetch_below(first);
-    const Octants octants(sampling.grid, first);
+    const Octants octants(sampling.grid, first, sampling.centre);
     Floats middle[3];
     unrolled<3>([&](int axis) { middle[axis] = splat(route.corner[axis][berth]) + splat(1); });
     sample_beam(sampling, station, batch, [&](const Position& position, int) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "common/volume/effort.h"
 #include "image/rounding/rounding_rule.h"
@@ -180,14 +181,31 @@ bool ExactMarcher::may_go_on() {
 }
 
 Work ExactMarcher::paint(const BoxToDraw& block) {
+  std::vector<int> pixels(first_pixel_of(block.columns.end) - first_pixel_of(block.columns.first));
+  std::iota(pixels.begin(), pixels.end(), first_pixel_of(block.columns.first));
+  return paint_pixels(block, pixels);
+}
+
+Work ExactMarcher::repaint(const BoxToDraw& block, std::span<const PixelQuad> before, std::span<int> pixels) {
+  const int first = first_pixel_of(block.columns.first), end = first_pixel_of(block.columns.end);
+  std::ranges::sort(pixels);
+  pixels = {pixels.begin(), std::unique(pixels.begin(), pixels.end())};
+  pixels = {std::ranges::lower_bound(pixels, first), std::ranges::lower_bound(pixels, end)};
+  for (const int n : pixels) {
+    for (const auto channel : {&PixelQuad::red, &PixelQuad::green, &PixelQuad::blue, &PixelQuad::alpha}) {
+      (stripe_.quads[n / kQuadPixels].*channel)[n % kQuadPixels] =
+          (before[(n - first) / kQuadPixels].*channel)[n % kQuadPixels];
+    }
+  }
+  return paint_pixels(block, pixels);
+}
+
+Work ExactMarcher::paint_pixels(const BoxToDraw& block, std::span<const int> pixels) {
   const BlockTracer tracer(stage_, optics_, block);
   rays_.resize(stripe_.quads.size() * kQuadPixels);
-  const auto first_pixel_of = [&](int column) {
-    return (column - stripe_.first_column) * kQuadsPerColumn * kQuadPixels;
-  };
   Work work;
   int64_t crossings = 0;
-  for (int n = first_pixel_of(block.columns.first); n < first_pixel_of(block.columns.end); ++n) {
+  for (const int n : pixels) {
     PixelQuad& quad = stripe_.quads[n / kQuadPixels];
     const int lane = n % kQuadPixels;
     const PixelPlace pixel = pixel_of(stripe_, n);

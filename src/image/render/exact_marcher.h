@@ -18,6 +18,10 @@ class ExactMarcher {
   // Blends one block behind the light in the stripe.
   Work paint(const BoxToDraw& block);
 
+  // The same for some pixels alone, behind the light that they had `before`, which is the quads of the block's columns.
+  // Pixels count through the stripe's quads, and may repeat.
+  Work repaint(const BoxToDraw& block, std::span<const PixelQuad> before, std::span<int> pixels);
+
   // On the stage.
   struct Ray {
     Vec3 start, direction;
@@ -25,6 +29,9 @@ class ExactMarcher {
   };
 
  private:
+  int first_pixel_of(int column) const { return (column - stripe_.first_column) * kQuadsPerColumn * kQuadPixels; }
+  Work paint_pixels(const BoxToDraw& block, std::span<const int> pixels);
+
   // Call it before each step.
   bool may_go_on();
 

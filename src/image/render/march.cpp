@@ -18,6 +18,7 @@
 #include <hwy/highway.h>
 
 #include "image/render/blending-inl.h"
+#include "image/render/doubts-inl.h"
 #include "image/render/timing-inl.h"
 #include "image/render/voxel_offsets-inl.h"
 #include "image/render/window-inl.h"
@@ -32,6 +33,9 @@ struct Scratch {
   Candidates candidates;
   Route route;
   std::tuple<Batch<1>, Batch<2>, Batch<4>, Batch<8>> batches;
+  // For a checked box: the quads as they were before it, and the pixels to draw again.
+  std::vector<PixelQuad> before;
+  std::vector<int> doubtful;
 };
 
 // Beams are checked for being opaque after each leg, and each leg costs a station. So legs are short only where rays
@@ -47,7 +51,8 @@ template <int kPackets>
 class BoxPainter {
  public:
   BoxPainter(const Stage& stage, const Optics& optics, const BoxToDraw& box, Scratch& scratch, Stripe& stripe)
-      : logarithmic_(optics.curve.scale == Scale::log),
+      : spans_ratios_(optics.curve.scale == Scale::log && optics.centre == 0),
+        centre_(optics.centre),
         box_(box),
         site_(box, stage),
         planes_(box, stage),
@@ -130,16 +135,20 @@ class BoxPainter {
 
   void paint_batch(int first_packet, const Stations& stations) {
     time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
-    sample_stations({site_.grid, planes_, scratch_.crossings, stations}, batch_);
+    const Sampling sampling{site_.grid, centre_, planes_, scratch_.crossings, stations};
+    sample_stations(sampling, batch_);
+    if (box_.precision == Precision::checked)
+      list_doubtful_rays(sampling, site_, box_.slip, batch_, first_packet, scratch_.doubtful);
     const ReachableOptics& optics = *box_.optics;
     TintedSteps tinted;
-    sort_steps(optics, logarithmic_, stations, batch_, tinted);
+    sort_steps(optics, spans_ratios_, stations, batch_, tinted);
     const Run<kPackets> beams{batch_, {}, stripe_.quads.data(), first_packet};
     work_.pieces += kRays * blend_steps(optics, gains_, tinted, beams);
     batch_[-1] = batch_[stations.count - 1];
   }
 
-  bool logarithmic_;
+  bool spans_ratios_;  // A logarithmic piece may cover values that are too far apart for its series.
+  float centre_;
   const BoxToDraw& box_;
   Site site_;
   FacePlanes planes_;
@@ -197,8 +206,19 @@ Work march_stripe(const Stage& stage, const Optics& optics, std::span<const BoxT
   ExactMarcher exact(stage, optics, cancelled, stripe, pause);
   for (const BoxToDraw& box : boxes) {
     if (cancelled.load(std::memory_order_relaxed)) break;
-    work +=
-        box.is_exact ? exact.paint(box) : paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
+    if (box.precision == Precision::doubles) {
+      work += exact.paint(box);
+      continue;
+    }
+    if (box.precision == Precision::checked) {
+      const auto at = [&](int column) {
+        return stripe.quads.begin() + (column - stripe.first_column) * kQuadsPerColumn;
+      };
+      scratch->before.assign(at(box.columns.first), at(box.columns.end));
+    }
+    scratch->doubtful.clear();
+    work += paint_box(beam_packets(box), stage, optics, box, cancelled, *scratch, stripe);
+    if (!scratch->doubtful.empty()) work += exact.repaint(box, scratch->before, scratch->doubtful);
   }
   stripe.quads.resize(quad_count);
   clamp_light(stripe);

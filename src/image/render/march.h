@@ -11,8 +11,14 @@
 
 namespace dlvr {
 
+enum class Precision : uint8_t {
+  floats,
+  checked,  // Floats, but for the rays whose samples rounding may have put on the wrong side of an edge of the data.
+  doubles,
+};
+
 // Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
-// If there are such faces, single precision is enough, and kLeastBeamPixels fit.
+// If there are such faces, Precision::floats is enough, and kLeastBeamPixels fit.
 struct BoxToDraw {
   const Brick* brick;
   const Occupancy* occupancy;  // Null if there is nothing to skip.
@@ -24,8 +30,8 @@ struct BoxToDraw {
   float pitch;  // Between neighbouring rays, in steps of the brick's level.
   // Rays that are up to this many pixels apart never pass two inner faces of one axis within a step.
   float widest_beam_pixels;
-  float slip;             // How far a sample can be from its place, in voxels of the brick.
-  bool is_exact = false;  // It is drawn in double precision.
+  float slip;  // How far a sample can be from its place, in voxels of the brick.
+  Precision precision = Precision::floats;
 };
 
 // From corner to corner of a quad.

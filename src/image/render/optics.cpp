@@ -17,8 +17,8 @@ float first_float_above(double value) {
 
 }  // namespace
 
-Optics::Optics(const Transfer& transfer) : curve(transfer), sensitivities(transfer) {
-  for (const OpticsPiece& piece : cut_into_pieces(curve)) add(piece);
+Optics::Optics(const Transfer& transfer) : curve(transfer), centre(centre_of(transfer)), sensitivities(transfer) {
+  for (const OpticsPiece& piece : cut_into_pieces(curve, centre)) add(piece);
   const size_t count = curve.points.size();
   for (size_t n = 0; n <= count; ++n) {
     if (curve.is_clear(n)) continue;
@@ -49,7 +49,7 @@ bool Optics::tints_all(const ValueRange& voxels) const {
 
 ReachableOptics Optics::reachable(const Brick& brick, double step_length) const {
   const auto [low, high] = with_overshoot(brick.range.low, brick.range.high);
-  ReachableOptics reachable{parts_within(parts_, {to_float(low), to_float(high)}),
+  ReachableOptics reachable{parts_within(parts_, {to_float(low - centre), to_float(high - centre)}),
                             to_float(sensitivities.depth_per_length() * step_length)};
   for (const OpticsPart& part : reachable.parts) {
     reachable.most_opacity = std::max(reachable.most_opacity, part.most_opacity);

@@ -11,7 +11,7 @@
 
 namespace dlvr {
 
-// Each tinted value that the kernel may meet lies in one part.
+// Each tinted value that the kernel may meet lies in one part. Its values are measured from Optics::centre.
 struct OpticsPart {
   ValueRange tinted;
   ValueRange covered;  // As in OpticsPiece. Empty for a shell.
@@ -46,6 +46,7 @@ class Optics {
   ReachableOptics reachable(const Brick& brick, double step_length) const;
 
   Curve curve;
+  float centre;  // See centre_of().
   SensitivityTable sensitivities;
   // Rising, with clear values between them. One that lies between two neighbouring floats has low > high, and still
   // meets the ranges that hold both.

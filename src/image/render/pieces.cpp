@@ -24,28 +24,29 @@ bool has_pieces(const Curve& curve, size_t next) {
 }
 
 // Where pieces meet: at the first float from each point on, and within wide logarithmic slopes.
-std::vector<float> find_cuts(const Curve& curve) {
+std::vector<float> find_cuts(const Curve& curve, double centre) {
   std::vector<float> cuts{-kLargest, kLargest};
   for (size_t next = 0; next < curve.points.size(); ++next) {
     const double low = curve.point_before(next).value, high = curve.points[next].value;
-    cuts.push_back(round_up(high));
+    cuts.push_back(round_up(high - centre));
     if (curve.scale != Scale::log || !has_pieces(curve, next)) continue;
     const double width = log_ratio(low, high), parts = std::ceil(width / std::log(kMaxPieceRatio));
-    for (int n = 1; n < parts; ++n) cuts.push_back(round_up(low * std::exp(width * n / parts)));
+    for (int n = 1; n < parts; ++n) cuts.push_back(round_up(low * std::exp(width * n / parts) - centre));
   }
   std::ranges::sort(cuts);
   cuts.erase(std::unique(cuts.begin(), cuts.end()), cuts.end());
   return cuts;
 }
 
-OpticsPiece make_piece(const Curve& curve, float start, float end) {
-  const size_t next = curve.next_point(start), count = curve.points.size();
-  TransferPoint near = curve.on_slope(next, start), far = curve.on_slope(next, end);
-  if (far.opacity < near.opacity || next == 0) std::swap(near, far);
+OpticsPiece make_piece(const Curve& curve, double centre, float start, float end) {
+  const size_t next = curve.next_point(centre + start), count = curve.points.size();
+  TransferPoint near = curve.on_slope(next, centre + start), far = curve.on_slope(next, centre + end);
+  const bool is_anchored_at_end = far.opacity < near.opacity || next == 0;
+  if (is_anchored_at_end) std::swap(near, far);
   const bool sloped = next > 0 && next < count && (near.opacity != far.opacity || near.colour != far.colour);
   OpticsPiece piece{.start = start,
                     .end = end,
-                    .anchor = static_cast<float>(near.value),
+                    .anchor = is_anchored_at_end ? end : start,
                     .logarithmic = sloped && curve.scale == Scale::log};
   if (sloped) piece.scale = to_float(piece.logarithmic ? near.value : 1 / (far.value - near.value));
   const double far_x = piece.logarithmic ? log_ratio(near.value, far.value) : 1;
@@ -60,15 +61,15 @@ OpticsPiece make_piece(const Curve& curve, float start, float end) {
 }
 
 // Past the anchor a piece goes on while it stays on its slope and keeps half its opacity.
-ValueRange covered_by(const OpticsPiece& piece, const Curve& curve) {
+ValueRange covered_by(const OpticsPiece& piece, const Curve& curve, double centre) {
   ValueRange covered = piece.tinted;
   if (!piece.logarithmic) return covered;
-  const size_t next = curve.next_point(piece.start);
+  const size_t next = curve.next_point(centre + piece.start);
   const bool downward = piece.anchor == piece.start;
-  const double room = std::abs(log_ratio(piece.anchor, curve.points[next - downward].value));
+  const double room = std::abs(log_ratio(centre + piece.anchor, curve.points[next - downward].value));
   const double x =
       std::min({room, std::log(kMaxPieceRatio), std::abs(double{piece.opacity} / piece.opacity_slope)}) / 2;
-  if (x > 0.1) (downward ? covered.low : covered.high) = to_float(piece.scale * std::exp(downward ? -x : x));
+  if (x > 0.1) (downward ? covered.low : covered.high) = to_float(piece.scale * std::exp(downward ? -x : x) - centre);
   return covered;
 }
 
@@ -98,18 +99,18 @@ std::optional<Shell::Flank> as_flank(const OpticsPiece& piece) {
 
 }  // namespace
 
-std::vector<OpticsPiece> cut_into_pieces(const Curve& curve) {
-  const std::vector<float> cuts = find_cuts(curve);
+std::vector<OpticsPiece> cut_into_pieces(const Curve& curve, double centre) {
+  const std::vector<float> cuts = find_cuts(curve, centre);
   std::vector<OpticsPiece> pieces;
   for (size_t n = 1; n < cuts.size(); ++n) {
-    if (!has_pieces(curve, curve.next_point(cuts[n - 1]))) continue;
-    OpticsPiece piece = make_piece(curve, cuts[n - 1], cuts[n]);
+    if (!has_pieces(curve, curve.next_point(centre + cuts[n - 1]))) continue;
+    OpticsPiece piece = make_piece(curve, centre, cuts[n - 1], cuts[n]);
     if (piece.most_opacity <= 0) continue;
     // Empty space often holds exactly the value at which opacity starts to rise.
     const bool starts_clear = piece.anchor == piece.start && piece.opacity == 0;
     if (piece.end == kLargest) piece.end = kInfinity;
     piece.tinted = {starts_clear ? next_up(piece.start) : piece.start, next_down(piece.end)};
-    piece.covered = covered_by(piece, curve);
+    piece.covered = covered_by(piece, curve, centre);
     pieces.push_back(piece);
   }
   return pieces;

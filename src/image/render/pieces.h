@@ -1,4 +1,5 @@
-// A transfer function, cut into parts whose mean over any range of values has a closed form.
+// A transfer function, cut into parts whose mean over any range of values has a closed form. Their
+// values are measured from a centre, as the kernel's samples are.
 #pragma once
 
 #include <array>
@@ -51,7 +52,7 @@ struct Shell {
 };
 
 // Rising. It leaves out clear stretches, and those that do not fit floats, which the kernel is never given.
-std::vector<OpticsPiece> cut_into_pieces(const Curve& curve);
+std::vector<OpticsPiece> cut_into_pieces(const Curve& curve, double centre);
 
 std::optional<Shell> as_shell(const OpticsPiece& first, const OpticsPiece& second);
 

@@ -39,6 +39,16 @@ class PrecisionTest : public testing::TestWithParam<int64_t> {
     return error;
   }
 
+  // Of the steps in the picture's middle stripe.
+  static double share_in_doubles(const WholeVolume& volume, const View& view, Level level) {
+    const Geometry& geometry = volume.geometry();
+    const Caster caster(geometry, view, make_optics(view.transfer),
+                        make_scene(volume, geometry.grid(), uniform_levels(geometry, level)));
+    Stripe stripe;
+    const Work work = caster.draw_and_count(stripe_count(view.height) / 2, false, stripe);
+    return 1.0 * work.exact_steps / (work.exact_steps + work.samples);
+  }
+
   static double worst(const WholeVolume& volume, const Transfer& transfer) {
     return worst(volume, {24, 24, kOblique, transfer});
   }
@@ -160,13 +170,54 @@ TEST_P(PrecisionTest, OrdinaryFramesStayInSinglePrecision) {
   const Transfer shells{
       Scale::log, 2, {{0.04, kRed, 0}, {0.05, kRed, 3}, {0.06, kRed, 0}, {4, kBlue, 0}, {5, kBlue, 12}}};
   const View view{64, 64, kOblique, shells, Box{{}, {{33, 33, 16.5}}}};
-  for (Level level = 0; level < kLevels; ++level) {
-    const Caster caster(kCube, view, make_optics(shells),
-                        make_scene(masked, kCube.grid(), uniform_levels(kCube, level)));
-    Stripe stripe;
-    const Work work = caster.draw_and_count(4, false, stripe);
-    EXPECT_GT(work.samples, 0);
-    EXPECT_EQ(work.exact_steps, 0);
+  for (Level level = 0; level < kLevels; ++level) EXPECT_EQ(share_in_doubles(masked, view, level), 0);
+}
+
+TEST_P(PrecisionTest, LayersInAFieldWithAnOffsetStayInSinglePrecision) {
+  const Camera inside{kMiddle + Vec3{{2.1, 1.2, 3.3}}, kMiddle, {{0, 0, 1}}};
+  for (const auto& [offset, swing] : {std::pair{290.0, 7.0}, {101325, 100}, {1, 1e-4}, {-500, 1}, {3e20, 1e17}}) {
+    const WholeVolume field(kCube,
+                            [middle = offset, size = swing](const Index3& at) { return middle + size * wave(at); });
+    for (const Scale scale : {Scale::linear, Scale::log}) {
+      if (scale == Scale::log && offset < 0) continue;
+      Transfer layers{scale, 1, {}};
+      if (offset > 0) layers.points.push_back({offset / 1000, kRed, 0});
+      for (const double place : {-0.5, 0.0, 0.5}) {
+        const double peak = offset + place * swing, width = swing / 20;
+        layers.points.insert(layers.points.end(),
+                             {{peak - width, place < 0 ? kRed : kBlue, 0}, {peak, kBlue, 2}, {peak + width, kBlue, 0}});
+      }
+      for (const View& view :
+           {View{24, 24, kOblique, layers, Box{{}, {{33, 33, 16.5}}}}, View{24, 24, inside, layers}}) {
+        for (const Level level : {0, 2}) {
+          SCOPED_TRACE(testing::Message() << offset << " at level " << int{level});
+          EXPECT_EQ(share_in_doubles(field, view, level), 0);
+          EXPECT_LT(worst(field, view, level), 0.3);
+        }
+      }
+    }
+  }
+}
+
+TEST_P(PrecisionTest, AMaskedVolumeFromInsideOrAlongAnAxisIsMostlyInSinglePrecision) {
+  const WholeVolume masked(kCube, [](const Index3& at) { return is_in_clump(at) ? NAN : wave(at); });
+  const Transfer transfer{Scale::linear, 16, {{-1, kRed, 1}, {1, kBlue, 4}}};
+  for (const Vec3& offset : {Vec3{{2.1, 1.2, 3.3}}, Vec3{{90.2, 0, 0}}, Vec3{{4.2, 0, 0}}}) {
+    const View view{1024, 1024, {kMiddle + offset, kMiddle, {{0, 0, 1}}}, transfer};
+    for (Level level = 0; level < kLevels; ++level) EXPECT_LT(share_in_doubles(masked, view, level), 0.01);
+  }
+}
+
+// Rays that lean a little from an axis fall behind their whole steps, so that rings of them sample on planes of
+// centres.
+TEST_P(PrecisionTest, SamplesNearAnAxisFallOnTheRightSideOfNoData) {
+  const WholeVolume slats(kCube, [](const Index3& at) { return at[0] % 4 == 0 ? NAN : 1; });
+  const Vec3 eye{{-79.495, 8.2, 8.3}};
+  for (const double lean : {0.0098, 0.0101, 0.0104, 0.0107}) {
+    const Camera camera{eye, eye + Vec3{{1, 0.8 * lean, 0.6 * lean}}, {{0, 0, 1}}, Lens::perspective, 0.03};
+    const View view{32, 32, camera, {Scale::linear, 16, {{1, kRed, 1}}}};
+    EXPECT_LT(share_in_doubles(slats, view, 0), 0.4) << lean;
+    EXPECT_LT(worst(slats, view), 0.3) << lean;
   }
 }
 

@@ -69,6 +69,7 @@ struct FacePlanes {
 // What every sampler needs.
 struct Sampling {
   Grid grid;
+  float centre;  // It is taken off the voxels, since a rounded sample would already have lost its digits.
   const FacePlanes& planes;
   const Crossing* crossings;
   Stations stations;
@@ -136,7 +137,9 @@ struct Pair {
   Floats left, right;
 };
 
-inline Floats mix_row(Pair pair, const Spot& spot) { return mix(pair.left, pair.right, spot.weight[0]); }
+inline Floats mix_row(Pair pair, const Spot& spot, float centre) {
+  return hn::MulAdd(spot.weight[0], pair.right - pair.left, pair.left - splat(centre));
+}
 
 // row(y, z) gives the value along each of the cell's four edges in x.
 template <class Row>
@@ -146,12 +149,12 @@ inline Floats mix_rows(Row row, const Spot& spot) {
 }
 
 // The same from the edges' ends. It loses no digits at a weight of 1, where the other voxel can only make it no data.
-inline Floats mix_up_to_faces(const Pair (&pairs)[4], const Spot& spot) {
+inline Floats mix_up_to_faces(const Pair (&pairs)[4], const Spot& spot, float centre) {
   const auto along = [&](int axis, Floats from, Floats to) {
     const Floats weight = spot.weight[axis];
     return hn::IfThenElse(weight == splat(1), hn::MulAdd(from, hn::Zero(kFloats), to), mix(from, to, weight));
   };
-  const auto row = [&](int n) { return along(0, pairs[n].left, pairs[n].right); };
+  const auto row = [&](int n) { return along(0, pairs[n].left - splat(centre), pairs[n].right - splat(centre)); };
   return along(2, along(1, row(0), row(1)), along(1, row(2), row(3)));
 }
 
@@ -226,9 +229,9 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
       unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + lanes[4 * n + 3 - n]); });
       Pair pairs[4];
       load_pairs(rows, lanes, pairs);
-      if constexpr (kOntoPlanes) return mix_up_to_faces(pairs, spot_among(sampling.planes, position));
+      if constexpr (kOntoPlanes) return mix_up_to_faces(pairs, spot_among(sampling.planes, position), sampling.centre);
       const Spot spot(position);
-      return mix_rows([&](int y, int z) { return mix_row(pairs[y + 2 * z], spot); }, spot);
+      return mix_rows([&](int y, int z) { return mix_row(pairs[y + 2 * z], spot, sampling.centre); }, spot);
     });
   });
 }

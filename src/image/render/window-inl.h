@@ -29,7 +29,7 @@ struct Window {
   }
 
   // `place` holds each lane's x + 4y + 16z in the window.
-  inline Floats sample(Ints place, const Spot& spot) const {
+  inline Floats sample(Ints place, const Spot& spot, float centre) const {
     const __mmask16 in_third_plane = hn::TestBit(place, splat_int(2 * kLanes)).raw;
     const auto corner = [&](int offset, int z) {
       const __m512i index = (place + splat_int(offset)).raw;
@@ -37,7 +37,7 @@ struct Window {
       return Floats{kDeep ? _mm512_mask_permutexvar_ps(near, in_third_plane, index, planes[z + 2]) : near};
     };
     const auto row = [&](int y, int z) {
-      return mix_row({corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}, spot);
+      return mix_row({corner(y * kWindowSide, z), corner(y * kWindowSide + 1, z)}, spot, centre);
     };
     return mix_rows(row, spot);
   }
@@ -60,7 +60,7 @@ DLVR_PASS void sample_through_windows(const Sampling sampling, uint64_t chosen, 
     sample_beam(sampling, station, batch, [&](const Position& position, int) {
       const Spot spot(position);
       const Floats place = place_of(spot.cell[0] + bias, spot.cell[1], spot.cell[2]);
-      return window.sample(hn::BitCast(kInts, place), spot);
+      return window.sample(hn::BitCast(kInts, place), spot, sampling.centre);
     });
   });
 }

@@ -21,7 +21,8 @@ Sensitivity worst_of(const Sensitivity& a, const Sensitivity& b) {
 }
 
 // The points' opacities are in the kernel's unit.
-Sensitivity stretch_between(const TransferPoint& a, const TransferPoint& b, Scale scale, double depth_per_length) {
+Sensitivity stretch_between(const TransferPoint& a, const TransferPoint& b, Scale scale, double centre,
+                            double depth_per_length) {
   const auto [least, most] = std::minmax(a.opacity, b.opacity);
   if (most == 0) return {};
   if (!fits_floats(a, b, scale)) return {.opacity = kInfinity};
@@ -32,7 +33,8 @@ Sensitivity stretch_between(const TransferPoint& a, const TransferPoint& b, Scal
   // The width of a linear slope that is as steep as this one gets, and the share of this one that a rounding moves by.
   const double width = scale == Scale::log ? a.value * log_ratio(a.value, b.value) : b.value - a.value;
   const double size = scale == Scale::log ? a.value : std::max(std::abs(a.value), std::abs(b.value));
-  const double moved = kFloatRounding * size / width;
+  const double held = centre == 0 ? size : std::max(std::abs(a.value - centre), std::abs(b.value - centre));
+  const double moved = kFloatRounding * held / width;
   if (moved * colour_change > kMostRoundingError) return {.opacity = kInfinity};
   stretch.slope = (most - least + most * colour_change) * depth_per_length / width;
   stretch.relative_slope = stretch.slope * size;
@@ -49,6 +51,18 @@ double opacity_unit_of(const Transfer& transfer) {
     if (point.opacity > 0) least = std::min(least, point.opacity), most = std::max(most, point.opacity);
   }
   return most > 0 ? std::clamp(1.0, least, most) : 1;
+}
+
+float centre_of(const Transfer& transfer) {
+  const std::vector<TransferPoint>& points = transfer.points;
+  double low = kInfinity, high = -kInfinity;
+  for (size_t n = 1; n < points.size(); ++n) {
+    if (points[n - 1].opacity > 0 || points[n].opacity > 0)
+      low = std::min(low, points[n - 1].value), high = points[n].value;
+  }
+  const double least = low > 0 ? low : -high, most = low > 0 ? high : -low;
+  const bool is_offset = low < high && least >= kLeastValue && most <= std::min(2 * least, kLargestValue);
+  return is_offset ? static_cast<float>((low + high) / 2) : 0;
 }
 
 double log_ratio(double from, double to) {
@@ -70,14 +84,14 @@ std::pair<double, double> with_overshoot(double low, double high) {
 }
 
 SensitivityTable::SensitivityTable(const Transfer& transfer) : logarithmic_(transfer.scale == Scale::log) {
-  const double unit = opacity_unit_of(transfer);
+  const double unit = opacity_unit_of(transfer), centre = centre_of(transfer);
   depth_per_length_ = unit / transfer.unit_length;
   const size_t count = transfer.points.size(), leaves = count + 1;
   tree_.resize(2 * leaves);
   for (size_t n = 0; n < leaves; ++n) {
     TransferPoint a = transfer.points[std::max<size_t>(n, 1) - 1], b = transfer.points[std::min(n, count - 1)];
     a.opacity /= unit, b.opacity /= unit;
-    tree_[leaves + n] = stretch_between(a, b, transfer.scale, depth_per_length_);
+    tree_[leaves + n] = stretch_between(a, b, transfer.scale, centre, depth_per_length_);
     if (n < count) values_.push_back(b.value);
   }
   for (size_t n = leaves - 1; n > 0; --n) tree_[n] = worst_of(tree_[2 * n], tree_[2 * n + 1]);

@@ -18,6 +18,10 @@ constexpr double kFloatRounding = 0x1p-24;
 // The vector kernel counts opacities in this unit: 1, unless all are larger or all are smaller, and then the nearest.
 double opacity_unit_of(const Transfer& transfer);
 
+// The vector kernel measures values from this one, so that an offset costs none of their digits. It is zero unless all
+// the points beside any opacity lie within a factor of two. Then taking it off is exact for every float near them.
+float centre_of(const Transfer& transfer);
+
 // ln(to / from), for any two positive doubles.
 double log_ratio(double from, double to);
 
