@@ -1,7 +1,7 @@
 # A rule for single precision
 
 The vector kernel works in floats, and 0.2.0 patched that case by case: it measured values from a centre, gave sub-float slopes their own pieces, and redid
-single steps in doubles near thin slopes. Each patch had holes, and the centre made new bugs of its own. All three are gone. One rule (`src/image/rounding`) now says
+single steps in doubles near thin slopes. Each patch had holes, and the centre made new bugs of its own. One rule (`src/image/rounding`) now says
 whether floats are enough for a block, and a plain marcher draws the others in doubles. `docs/ray-caster.md` states the rule.
 
 ## What was tried
@@ -23,6 +23,20 @@ changes. On a plane of centres they do meet, for a whole face, so there the whol
 about 10⁻⁵ voxels of a jump of some thousands to one. No test has found one.
 
 A vector marcher in doubles was considered, and estimated at a sixth of the plain one's cost. That is still 15 times the kernel's, so it would not have spared the rule.
+
+## Ordinary frames that it made slow
+
+The rule was first measured on the synthetic volumes' benchmark views alone. A wider survey drew 15 kinds of field (offset, signed, log, labels, masks, fills, noise) at 256³ and 201³,
+in five styles, from seven of the viewer's cameras, and 120 random views of a 512³ supernova with clip boxes and eyes at random places.
+
+| kind | effort against floats | cure |
+|---|---|---|
+| [Layers in a field with an offset](bugs/offset-fields-take-doubles.md) | 12 to 83 times | A centre, where taking it off is exact |
+| [No data, from inside or along an axis](bugs/masked-fields-take-doubles.md) | 2 to 38 times | Floats, and doubles for doubtful rays |
+| [A clip face or an eye near a plane of centres, and dense close views](bugs/clipped-views-take-doubles.md) | up to 71 times, in 24 of the 120 views | Pinned samples, and a bound on times |
+
+None of the first survey's frames now costs, or is predicted to cost, 1.3 times what floats would. Of the 120 views, none does in blocks of 32. In blocks of 128, four close views
+of thin shells still do at level 0, two of them only in the prediction.
 
 ## Predicting it
 

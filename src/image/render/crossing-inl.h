@@ -112,7 +112,9 @@ DLVR_PASS void cross_bundle(const Site site, const Rays& rays, const Rays::Beams
   bundle.last_entry = reduce_each([&](int n) { return load(by_lane[n].last_entry); }, Greatest());
   bundle.first_exit = reduce_each([&](int n) { return load(by_lane[n].first_exit); }, Earliest());
   bundle.last_exit = reduce_each([&](int n) { return load(by_lane[n].last_exit); }, Greatest());
-  bundle.all_inside_from = hn::IfThenElse(mask_of(whole), bundle.last_entry, splat(kInfinity));
+  constexpr float kPastEye = 1e-30f;  // Samples at the eye count as at the rim, where they can be pinned.
+  bundle.all_inside_from =
+      hn::IfThenElse(mask_of(whole), hn::Max(bundle.last_entry, splat(kPastEye)), splat(kInfinity));
   // Each bound is rounded exactly as a lane's own position is, so it holds without slack.
   unrolled<3>([&](int axis) {
     bundle.least_start[axis] = site.in_brick(load(&beams.least.start[axis][first]), axis);

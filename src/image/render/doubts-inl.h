@@ -11,14 +11,13 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
-// Whether some of the cells within `reach` of a place have data, and others none. A sample that was put on one of
-// `planes` has no choice of cells across it.
-HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const FacePlanes* planes, const float (&place)[3],
-                                            float reach) {
+// Whether some of the cells within `reach` of a place have data, and others none. No sample lies past the
+// faces among `pins`.
+HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, const float (&place)[3], float reach) {
   IndexBox cells;
   for (int axis = 0; axis < 3; ++axis) {
-    const float lowest = planes ? std::fmax(planes->places[axis][0], 0.0f) : 0;
-    const float highest = std::fmin(planes ? planes->places[axis][1] : NAN, site.size[axis] - 1.0f) - 1;
+    const float lowest = std::fmax(pins ? pins->low[axis].cell : NAN, 0.0f);
+    const float highest = std::fmin(pins ? pins->high[axis].cell : NAN, site.size[axis] - 2.0f);
     const auto cell_of = [&](float along) { return static_cast<int>(std::max(std::min(along, highest), lowest)); };
     cells.low[axis] = cell_of(place[axis] - reach);
     cells.high[axis] = cell_of(place[axis] + reach) + 1;
@@ -42,18 +41,18 @@ DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, flo
   const float reach = 2 * slip;
   for (int64_t station = 0; station < sampling.stations.count; ++station) {
     const int64_t first = sampling.stations[station].beam() * kPackets;
-    const FacePlanes* planes = sampling.stations[station].bits & Route::kAtRim ? &sampling.planes : nullptr;
+    const Pins* pins = sampling.stations[station].bits & Route::kAtRim ? &sampling.pins : nullptr;
     for (int packet = 0; packet < kPackets; ++packet) {
       const Position position = position_of<kPackets>(sampling.crossings + first, batch[station], packet);
       const auto from_plane = [&](int axis) { return hn::Abs(position.along[axis] - hn::Round(position.along[axis])); };
       // The rounding rule has already judged the sample at the eye.
-      const Mask is_past_eye = load(batch[station].times[packet]) > hn::Zero(kFloats);
+      const Mask is_past_eye = position.time > hn::Zero(kFloats);
       const uint64_t near = bits_of(hn::And(is_past_eye, fold<3>(from_plane, Least()) <= splat(reach)));
       if (HWY_LIKELY(near == 0)) continue;
       alignas(64) float along[3][kLanes];
       unrolled<3>([&](int axis) { store(position.along[axis], along[axis]); });
       for_each_bit(near, [&](int64_t lane) {
-        if (is_at_edge_of_data(site, planes, {along[0][lane], along[1][lane], along[2][lane]}, reach))
+        if (is_at_edge_of_data(site, pins, {along[0][lane], along[1][lane], along[2][lane]}, reach))
           pixels.push_back((first_packet + first + packet) * kLanes + lane);
       });
     }

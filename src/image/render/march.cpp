@@ -55,7 +55,7 @@ class BoxPainter {
         centre_(optics.centre),
         box_(box),
         site_(box, stage),
-        planes_(box, stage),
+        pins_(box, stage),
         gains_(box.optics->depth_per_step),
         leg_steps_(leg_steps_for(*box.optics)),
         beams_(measure_beams<kPackets>(scratch.rays)),
@@ -135,7 +135,7 @@ class BoxPainter {
 
   void paint_batch(int first_packet, const Stations& stations) {
     time_stations(site_.scale, &scratch_.rays.packets[first_packet], scratch_.crossings, stations, batch_);
-    const Sampling sampling{site_.grid, centre_, planes_, scratch_.crossings, stations};
+    const Sampling sampling{site_.grid, centre_, pins_, scratch_.crossings, stations};
     sample_stations(sampling, batch_);
     if (box_.precision == Precision::checked)
       list_doubtful_rays(sampling, site_, box_.slip, batch_, first_packet, scratch_.doubtful);
@@ -151,7 +151,7 @@ class BoxPainter {
   float centre_;
   const BoxToDraw& box_;
   Site site_;
-  FacePlanes planes_;
+  Pins pins_;
   Gains gains_;
   int leg_steps_;
   const Rays::Beams& beams_;

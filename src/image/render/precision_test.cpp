@@ -110,6 +110,23 @@ TEST_P(PrecisionTest, SamplesOnAPlaneOfCentresIgnoreHugeNeighbours) {
   }
 }
 
+// A clip box or a camera that is placed at random often lies so near to a plane.
+TEST_P(PrecisionTest, AFaceOrAnEyeNearAPlaneOfCentresStaysInSinglePrecision) {
+  const WholeVolume clumps(kCube, [](const Index3& at) { return (2 + wave(at)) * (at[2] % 2 ? 1000 : 1); });
+  const Transfer transfer{Scale::log, 1, {{1, kRed, 0}, {2, kGreen, 1}, {3, kBlue, 1.5}}};
+  for (const double beside : {-1e-3, -2e-4, 2e-4, 1e-3}) {
+    const Vec3 place{{12.2, 13.1, 30.5 + beside}};
+    const Camera from_below{kMiddle + Vec3{{70, 50, -60}}, kMiddle, {{0, 0, 1}}};
+    for (const View& view :
+         {View{32, 32, kOblique, transfer, Box{{}, {{33, 33, place[2]}}}},
+          View{32, 32, from_below, transfer, Box{{{0, 0, place[2] - 14}}, {{33, 33, 33}}}},
+          View{32, 32, {place, place + Vec3{{1, 1, 0}}, {{0, 0, 1}}, Lens::perspective, 1}, transfer}}) {
+      EXPECT_EQ(share_in_doubles(clumps, view, 0), 0) << beside;
+      EXPECT_LT(worst(clumps, view), 0.3) << beside;
+    }
+  }
+}
+
 TEST_P(PrecisionTest, FacesBesideNoDataAreNotSpeckled) {
   const WholeVolume masked(kCube, [](const Index3& at) { return is_in_clump(at) ? NAN : wave(at); });
   const Transfer transfer{Scale::linear, 2, {{-1, kRed, 1}, {1, kBlue, 4}}};
@@ -171,6 +188,17 @@ TEST_P(PrecisionTest, OrdinaryFramesStayInSinglePrecision) {
       Scale::log, 2, {{0.04, kRed, 0}, {0.05, kRed, 3}, {0.06, kRed, 0}, {4, kBlue, 0}, {5, kBlue, 12}}};
   const View view{64, 64, kOblique, shells, Box{{}, {{33, 33, 16.5}}}};
   for (Level level = 0; level < kLevels; ++level) EXPECT_EQ(share_in_doubles(masked, view, level), 0);
+}
+
+TEST_P(PrecisionTest, ACloseViewOfADenseCutOutStaysInSinglePrecision) {
+  const WholeVolume field({{512, 33, 33}, 256}, wave);
+  const Vec3 middle{{250.3, 16.2, 16.1}}, half{{4, 4, 4}};
+  const Transfer dense{Scale::linear, 1, {{-1, kRed, 25}, {1, kBlue, 25}}};
+  const View view{96, 96, {middle + Vec3{{9, 8, 7}}, middle, {{0, 0, 1}}}, dense, Box{middle - half, middle + half}};
+  for (const Level level : {0, 3}) {
+    EXPECT_EQ(share_in_doubles(field, view, level), 0);
+    EXPECT_LT(worst(field, view, level), 0.3);
+  }
 }
 
 TEST_P(PrecisionTest, LayersInAFieldWithAnOffsetStayInSinglePrecision) {

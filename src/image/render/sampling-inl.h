@@ -43,25 +43,38 @@ struct Grid {
   }
 };
 
-// Those faces of a box, inside the clip box, that lie on planes of voxel centres. Voxels past such a plane have no
-// weight in a sample on it, however large they are, and every ray uses the cell on the box's side of it.
-struct FacePlanes {
-  float places[3][2];  // In the brick, with axes in the Grid's order. NaN for the other faces.
-  float reach;         // A sample that is this near to one is put on it.
+// Where all rays sample at one place along an axis, on or near a plane of voxel centres: at a face of the box inside
+// the clip box, or at the eye. The field can kink on such a plane, so these samples take their cell and weight from
+// double precision. On the plane itself every ray uses the cell on the box's side, and voxels past it have no weight.
+struct Pins {
+  struct Pin {
+    float place = NAN, cell = NAN, weight = NAN;  // NaN if none is needed.
+  };
+
+  Pin low[3], high[3], eye[3];  // In the brick, with axes in the Grid's order.
+  float reach;                  // A sample that is this near to a face is put on it.
   bool any = false;
 
-  FacePlanes(const BoxToDraw& drawn, const Stage& stage) : reach(4 * drawn.slip) {
+  Pins(const BoxToDraw& drawn, const Stage& stage) : reach(kPinReachSlips * drawn.slip) {
+    const auto holds_eye = [&](int axis) {
+      return drawn.low[axis] <= stage.eye[axis] && stage.eye[axis] <= drawn.high[axis];
+    };
+    const bool starts_at_eye = !stage.orthographic && holds_eye(0) && holds_eye(1) && holds_eye(2);
     for (int n = 0; n < 3; ++n) {
       const int axis = stage.axis_order()[n];
-      double faces[] = {drawn.low[axis], drawn.high[axis]};
-      if (stage.clip)
-        faces[0] = std::max(faces[0], stage.clip->min[axis]), faces[1] = std::min(faces[1], stage.clip->max[axis]);
-      for (int side = 0; side < 2; ++side) {
-        const double place = (faces[side] - drawn.brick_corner[axis]) / (1 << drawn.brick->voxels.level) - 0.5;
-        const bool is_on_plane = std::abs(place - std::round(place)) <= kOnPlane;
-        places[n][side] = is_on_plane ? std::round(place) : NAN;
-        any |= is_on_plane;
-      }
+      const auto pin_at = [&](double on_stage, std::optional<float> weight_on_plane) -> Pin {
+        const double place = (on_stage - drawn.brick_corner[axis]) / (1 << drawn.brick->voxels.level) - 0.5;
+        const float plane = std::round(place), cell = std::floor(place);
+        const double clearance = std::abs(place - plane);
+        if (clearance > kClearSlips * drawn.slip || (clearance <= kOnPlane && !weight_on_plane)) return {};
+        any = true;
+        if (clearance <= kOnPlane) return {plane, plane - *weight_on_plane, *weight_on_plane};
+        return {static_cast<float>(place), cell, static_cast<float>(place - cell)};
+      };
+      low[n] = pin_at(std::max<double>(drawn.low[axis], stage.clip ? stage.clip->min[axis] : 0), 0);
+      high[n] = pin_at(std::min<double>(drawn.high[axis], stage.clip ? stage.clip->max[axis] : kInfinity), 1);
+      // Floats hold an eye on a plane as it is.
+      if (starts_at_eye) eye[n] = pin_at(stage.eye[axis], std::nullopt);
     }
   }
 };
@@ -70,20 +83,20 @@ struct FacePlanes {
 struct Sampling {
   Grid grid;
   float centre;  // It is taken off the voxels, since a rounded sample would already have lost its digits.
-  const FacePlanes& planes;
+  const Pins& pins;
   const Crossing* crossings;
   Stations stations;
 };
 
 // Where a packet's lanes sample, in the brick.
 struct Position {
-  Floats along[3];
+  Floats time, along[3];
 };
 
 template <int kPackets>
 inline Position position_of(const Crossing* beam, const typename Batch<kPackets>::Samples& samples, int packet) {
   const Floats time = load(samples.times[packet]);
-  Position position;
+  Position position{time};
   unrolled<3>([&](int axis) {
     position.along[axis] = hn::MulAdd(time, load(beam[packet].direction[axis]), load(beam[packet].start[axis]));
   });
@@ -117,18 +130,18 @@ struct Spot {
   }
 };
 
-// Samples near a box's faces on planes are put on them. On a high face that takes a weight of 1.
-inline Spot spot_among(const FacePlanes& planes, Position position) {
-  Mask on_high_face[3];
-  unrolled<3>([&](int axis) {
-    Floats& along = position.along[axis];
-    const Floats low = splat(planes.places[axis][0]), high = splat(planes.places[axis][1]);
-    on_high_face[axis] = hn::Abs(along - high) <= splat(planes.reach);
-    along = hn::IfThenElse(hn::Abs(along - low) <= splat(planes.reach), low, along);
-    along = hn::IfThenElse(on_high_face[axis], high - splat(1), along);
-  });
+inline Spot spot_among(const Pins& pins, const Position& position) {
   Spot spot(position);
-  unrolled<3>([&](int axis) { spot.weight[axis] = hn::IfThenElse(on_high_face[axis], splat(1), spot.weight[axis]); });
+  unrolled<3>([&](int axis) {
+    const auto put_on = [&](const Pins::Pin& pin, Mask chosen) {
+      const Mask pinned = hn::And(chosen, hn::Abs(position.along[axis] - splat(pin.place)) <= splat(pins.reach));
+      spot.cell[axis] = hn::IfThenElse(pinned, splat(pin.cell), spot.cell[axis]);
+      spot.weight[axis] = hn::IfThenElse(pinned, splat(pin.weight), spot.weight[axis]);
+    };
+    const Mask all = hn::FirstN(kFloats, kLanes);
+    put_on(pins.low[axis], all), put_on(pins.high[axis], all);
+    put_on(pins.eye[axis], position.time == hn::Zero(kFloats));
+  });
   return spot;
 }
 
@@ -205,8 +218,8 @@ inline void load_pairs(const float* const (&rows)[4], const int32_t* offsets, Pa
 #endif
 }
 
-// For rays that are too far apart for a window, and for those that may be at a face on a plane.
-template <int kPackets, bool kOntoPlanes>
+// For rays that are too far apart for a window, and for those that may be pinned.
+template <int kPackets, bool kWithPins>
 DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Batch<kPackets>& batch) {
   const Grid& grid = sampling.grid;
   // The offsets go through memory, a pass ahead, so that reading them back does not wait for the store.
@@ -215,7 +228,7 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
     const Crossing* beam = sampling.crossings + sampling.stations[station].beam() * kPackets;
     for (int packet = 0; packet < kPackets; ++packet) {
       Position position = position_of<kPackets>(beam, batch[station], packet);
-      if constexpr (kOntoPlanes) std::ranges::copy(spot_among(sampling.planes, position).cell, position.along);
+      if constexpr (kWithPins) std::ranges::copy(spot_among(sampling.pins, position).cell, position.along);
       const auto [x, y, z] = position.along;
       const Ints offset = whole_part(x) + whole_part(y) * splat_int(grid.row) + whole_part(z) * splat_int(grid.plane);
       store(hn::Min(hn::Max(offset, hn::Zero(kInts)), splat_int(grid.last_cell)), offsets[station][packet]);
@@ -229,7 +242,7 @@ DLVR_PASS void sample_lane_by_lane(const Sampling sampling, uint64_t chosen, Bat
       unrolled<kLanes / 4>([&](int n) { grid.prefetch_below(grid.values + lanes[4 * n + 3 - n]); });
       Pair pairs[4];
       load_pairs(rows, lanes, pairs);
-      if constexpr (kOntoPlanes) return mix_up_to_faces(pairs, spot_among(sampling.planes, position), sampling.centre);
+      if constexpr (kWithPins) return mix_up_to_faces(pairs, spot_among(sampling.pins, position), sampling.centre);
       const Spot spot(position);
       return mix_rows([&](int y, int z) { return mix_row(pairs[y + 2 * z], spot, sampling.centre); }, spot);
     });

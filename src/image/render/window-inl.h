@@ -74,7 +74,7 @@ inline void sample_stations(const Sampling& sampling, Batch<kPackets>& batch) {
     if (chosen) sample(sampling, chosen, batch);
     left &= ~chosen;
   };
-  if (sampling.planes.any) take(Route::kAtRim, sample_lane_by_lane<kPackets, true>);
+  if (sampling.pins.any) take(Route::kAtRim, sample_lane_by_lane<kPackets, true>);
   take(Route::kScattered, sample_lane_by_lane<kPackets, false>);
 #if HWY_TARGET <= HWY_AVX2
   take(Route::kInCell, sample_in_cells<kPackets>);

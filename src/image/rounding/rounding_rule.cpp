@@ -27,6 +27,10 @@ constexpr RoundingRule::Clearance kFarFromPlanes{0.5, 0.5, 0.5, 0.5};
 // In radians. Beyond it, the samples of neighbouring rays no longer keep to one plane.
 constexpr double kNearAxis = 0.05;
 
+// A time at a face rounds four times, each by a share of itself. So near the eye it slips less than a position does.
+// The ray's start has an error too, for which this share of a position's slip is always kept.
+constexpr double kSlipPerTime = 4 * kFloatRounding, kLeastSlipOfTimes = 1.0 / 8;
+
 // Each step rounds a pixel's sums once.
 constexpr double kMostSteps = 8192;
 
@@ -85,7 +89,10 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
   } else {
     tilts_ = distances_from_axes(axes.forward);
   }
-  const double farthest = length(drawn_.min - eye_) + longest_ray_;
+  Vec3 reach{};
+  for (int axis = 0; axis < 3; ++axis)
+    reach[axis] = std::max(eye_[axis] - drawn_.min[axis], drawn_.max[axis] - eye_[axis]);
+  farthest_ = length(reach);
   for (int axis = 0; axis < 3; ++axis) {
     on_low_face_[axis] = unless_on_plane(clearance_of(axis, drawn_.min[axis]));
     on_high_face_[axis] = unless_on_plane(clearance_of(axis, drawn_.max[axis]));
@@ -95,7 +102,7 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
       on_axis_[axis] = kFarFromPlanes;  // No ray runs along it.
     } else if (geometry.spacing[axis] == step_) {
       // Steps that are whole voxels keep the eye's own place between the planes.
-      on_axis_[axis] = clearance_of(axis, eye_[axis], tilt * (corner + tilt * farthest));
+      on_axis_[axis] = clearance_of(axis, eye_[axis], tilt * (corner + tilt * farthest_));
     }
   }
 }
@@ -130,20 +137,20 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
 
 Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const {
   const double slip = kSlipPerSpan * span, voxel = 1 << level, block_edge = geometry_.block * voxel_edge_;
-  // However steep the field is past a plane, a sample's slip changes its step by no more than a share of the way there.
-  // The slip along one axis is at most half of the whole.
-  const auto is_clear = [&](const Clearance& clearance) {
-    return slip / voxel <= 2 * kMostRoundingError * clearance[level];
-  };
+  // Pinned samples have no slip. But no sample may be pinned across the plane, and their differences still round.
+  const bool faces_are_clear =
+      leeway.on_faces[level] >= std::max((kPinReachSlips + 1) * slip / voxel, kInterpolationError / kMostRoundingError);
+  const bool axis_is_clear = leeway.on_axis[level] >= kClearSlips * slip / voxel;
   const bool moves_across_planes = leeway.along_axis >= slip;
-  const bool keeps_off_planes = is_clear(leeway.on_faces) && (moves_across_planes || is_clear(leeway.on_axis));
+  const bool keeps_off_planes = faces_are_clear && (moves_across_planes || axis_is_clear);
   // So close up a whole ray can be off by more than it may, and all its samples with it.
   const bool is_magnified = !(leeway.sideways + (tilts_ ? 0 : 4 * nudge_ * block_edge) >= slip);
   const bool is_scattered = keeps_off_planes && !is_magnified, hides = is_scattered && (tilts_ || moves_across_planes);
   const double sample_error =
       is_scattered ? kScatteredInterpolation * kInterpolationError + (hides ? 0 : kScatteredSlip * slip / voxel)
                    : kInterpolationError + slip / voxel;
-  Rounding rounding{is_scattered, hides, slip * step_, sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
+  const double time_slip = std::clamp(kSlipPerTime * farthest_, kLeastSlipOfTimes * slip * step_, slip * step_);
+  Rounding rounding{is_scattered, hides, time_slip, sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
                     longest_ray_};
   if (!(span / voxel <= kMostSteps && depth_per_length_ * step_ * voxel <= kMostDepthPerStep))
     rounding.slip = kInfinity;

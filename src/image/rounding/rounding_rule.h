@@ -16,6 +16,13 @@ constexpr double kOnPlane = 1e-9;
 // A position comes from a ray's start, its direction and a time. Each is a float, and none is larger than the span.
 constexpr double kSlipPerSpan = 1.5 * kFloatRounding;
 
+// However steep the field is past a plane of voxel centres, a sample's slip changes its step by no more than a share of
+// the way there. The slip along one axis is at most half of the whole. So this many slips from a plane are enough.
+constexpr double kClearSlips = 1 / (2 * kMostRoundingError);
+
+// Where a face or the eye is nearer than that, the kernel pins the samples within this many slips of it to its place.
+constexpr double kPinReachSlips = 4;
+
 // How the rounding of single precision acts on one block at one level. Lengths are in the dataset's units.
 struct Rounding {
   // Whether no group of samples keeps close to a plane of voxel centres, or to each other.
@@ -23,7 +30,7 @@ struct Rounding {
   // Whether a misplaced sample can show only where the picture jumps within a hundredth of a pixel, so that either side
   // is right.
   bool hides_in_pixels = false;
-  double slip = 0;          // How far a sample or a face can be from its place.
+  double slip = 0;          // How far along its ray a step's end can be from its place.
   double sample_error = 0;  // As a share of the difference between neighbouring voxels.
   double reach = 0;         // The length of ray that one such error acts on.
   double longest_ray = 0;
@@ -63,6 +70,7 @@ class RoundingRule {
   Geometry geometry_;
   Box drawn_;  // The volume inside the clip box.
   Vec3 eye_;
+  double farthest_;  // From the eye to any of that.
   double step_, voxel_edge_, longest_ray_, depth_per_length_;
   // What a hundredth of a pixel moves a ray by, in steps. Under perspective, that is for each unit of distance.
   double nudge_;

@@ -100,6 +100,23 @@ void expect_well_formed(const Ranking& ranking) {
   }
 }
 
+TEST(Ranking, AnOffsetOrAMaskAddsLittleToTheExpectedEffort) {
+  const Geometry geometry{{64, 64, 64}, 16};
+  const auto effort_of = [&](float offset, bool is_masked) {
+    const auto summaries = summarize_field(geometry, [&](int x, int y, int z) {
+      return is_masked && x % 16 == 3 && y % 16 == 3 ? NAN : offset + ripples(x, y, z);
+    });
+    const Transfer layer{Scale::linear, 1, {{offset + 0.2, {}, 0}, {offset + 0.25, {}, 2}, {offset + 0.3, {}, 0}}};
+    View inside = view_from({{20.2, 30.1, 33.3}}, {{64, 32, 32}}, layer);
+    inside.width = inside.height = 1024;
+    double effort = 0;
+    for (const RankedBlock& block : Ranker(geometry, summaries).rank(inside)) effort += block.effort[0];
+    return effort;
+  };
+  EXPECT_LT(effort_of(290, false), 1.5 * effort_of(0, false));
+  EXPECT_LT(effort_of(0, true), 1.5 * effort_of(0, false));
+}
+
 class RankingAtScale : public testing::TestWithParam<double> {};
 
 TEST_P(RankingAtScale, ListsEveryBlockThatARayMeetsAndFewOthers) {
