@@ -21,6 +21,10 @@ The tester of these fixes, a model, found the first four of these gaps. The othe
 | Its streams on other gateways went on. | Its permits and grants are checked like a user's. | `test_a_replaced_admin_token_loses_its_streams_on_other_gateways` |
 | A gateway without the catalog did not hear of it. | Replacing it is a revocation. | `test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token` |
 | The admin token needs no lease, so a gateway that woke from a stall would answer one call before it checked again. | Reads check before they answer. | `test_a_stalled_gateway_shows_nothing_to_an_admin_token_that_was_replaced` |
+| A gateway that stayed down from the revocation until the restore had seen no record. | Holders keep the hashes too, and a restored gateway asks them before it takes a user's token. A holder never sees a valid token's hash, so it cannot revoke one. | `test_a_gateway_that_has_been_down_since_a_revocation_learns_of_it_after_a_restore` |
 | A new site has another authority, and so a new file of notes. | Tokens are read from all files. | `test_revoked_tokens_stay_out_after_a_restore_under_new_keys` |
 
-That costs about 100 bytes of catalog for each token that was ever revoked.
+That costs about 100 bytes of catalog for each token that was ever revoked, and as much on each holder. Just after a restore, users need half of the holders.
+
+**Still open.** A revoked holder's name is no secret, so holders cannot be believed about it, and only gateways note it.
+`test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore` is expected to fail.

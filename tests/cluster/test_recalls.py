@@ -151,6 +151,19 @@ def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(s
             assert noise.draws_whole(gateway=1)
 
 
+@pytest.mark.xfail(strict=True, reason="holders keep revocations in memory, so after a restart they cannot vouch")
+def test_frames_go_on_after_all_holders_have_restarted_without_the_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    noise = Noise(cluster, side=2).put_all()
+    wait_for(noise.draws_whole, "a frame")
+    for node in *cluster.catalog, *cluster.holders:
+        node.kill()
+    wait_for(lambda: http_call(cluster.gateways[0].status_url, "GET", "/healthz").status == 503, "the lease to end")
+    for holder in cluster.holders:
+        holder.restart()
+    wait_for(noise.draws_whole, "a frame", timeout_s=15)
+
+
 def test_recalls_do_not_wait_for_a_retired_gateway(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "gateway.urls=[]", gateways=2)
     doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")

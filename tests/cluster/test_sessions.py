@@ -229,6 +229,43 @@ def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_res
     assert status_for(lost, absent) == 401
 
 
+@pytest.mark.parametrize("holders_are_late", [False, True])
+def test_a_gateway_that_has_been_down_since_a_revocation_learns_of_it_after_a_restore(
+    start_cluster: StartCluster, holders_are_late: bool
+) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
+    absent = cluster.gateways[0]
+    lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
+    cluster.back_up(cluster.dir / "old.db")
+    absent.kill()
+    assert cluster.call("DELETE", "/v1/tokens/ada", gateway=1).status == 200
+    for node in cluster.gateways[1], *cluster.holders:
+        node.kill()
+    restart_after_restore(cluster, cluster.catalog if holders_are_late else [*cluster.catalog, *cluster.holders])
+    if holders_are_late:
+        assert status_for(lost, absent) is None
+        for holder in cluster.holders:
+            holder.restart()
+    assert wait_for(lambda: status_for(lost, absent), "an answer") == 401
+    assert status_for(kept, absent) == 200
+    wait_for(lambda: [user["name"] for user in cluster.call("GET", "/v1/tokens").json()] == ["bob"], "the catalog")
+
+
+@pytest.mark.xfail(strict=True, reason="only the gateways that have seen it keep a holder's revocation")
+def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=4, gateways=2)
+    absent, stolen = cluster.gateways[0], cluster.holders[3]
+    cluster.back_up(cluster.dir / "old.db")
+    absent.kill()
+    assert cluster.call("PUT", f"/v1/holders/{stolen.id}/revoked", gateway=1).status == 200
+    cluster.gateways[1].kill()
+    restart_after_restore(cluster, cluster.catalog)
+    with pytest.raises((ConnectionError, ssl.SSLError)):
+        node_protocol.call(absent, stolen, "Ping")
+
+
 def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gateway(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
     drains = [f"/v1/holders/{holder.id}/drain" for holder in cluster.holders[3:]]

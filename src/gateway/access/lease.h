@@ -23,6 +23,7 @@ class Lease {
 
   Lease(Context& context, Session& session);
 
+  const Session& session() const { return session_; }
   // See Session.
   bool has_begun() const { return session_.has_begun(); }
   bool is_valid() const { return session_.is_on_record() && Clock::now() < renewed_at() + kTerm; }

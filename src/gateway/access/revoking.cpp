@@ -1,6 +1,7 @@
 #include "gateway/access/revoking.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
@@ -32,6 +33,16 @@ record::Revocation remove_token(const std::string& hash, Txn& txn) {
 
 void replace_admin_token(const std::string& hash, Txn& txn) {
   put_revocation("admin/" + hash, remove_token(hash, txn), txn);
+}
+
+void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn) {
+  if (const auto user = directory.users.find(hash); user != directory.users.end()) {
+    spdlog::warn("the catalog has forgotten that {}'s token was revoked, so it is revoked again", user->second.name);
+    return put_revocation("user/" + user->second.name, remove_token(hash, txn), txn);
+  }
+  if (directory.lost_tokens.contains(hash)) return;
+  if (directory.has_admin_token(hash)) return replace_admin_token(hash, txn);
+  txn.puts.push_back({keys::kLostTokens + hash});
 }
 
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn) {

@@ -14,6 +14,9 @@ record::Revocation remove_token(const std::string& hash, Txn& txn);
 // Adds the change and its revocation.
 void replace_admin_token(const std::string& hash, Txn& txn);
 
+// For a lost token that the catalog may have forgotten. Adds whatever it lacks, revocations included.
+void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn);
+
 // Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn);
 

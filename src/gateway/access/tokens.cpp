@@ -26,6 +26,7 @@ Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
     : catalog_(context.catalog),
       lease_(lease),
       revocations_(revocations),
+      copies_(context, lease.session()),
       admin_hash_(hash_of_admin_token(context.node.config())) {}
 
 Async<Permit> Tokens::authenticate(std::string token) {
@@ -33,7 +34,8 @@ Async<Permit> Tokens::authenticate(std::string token) {
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
-    if (!catalog_.directory().lost_tokens.contains(hash)) co_return Permit::of_admin(hash, &catalog_);
+    const Permit permit = Permit::of_admin(hash, &catalog_);
+    if (!permit.is_revoked() && !copies_.is_lost(hash)) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token",
                 "this admin token has been replaced on another gateway: write the new one to this gateway's file");
   }
@@ -42,8 +44,9 @@ Async<Permit> Tokens::authenticate(std::string token) {
     co_await catalog_.catch_up_unless_down();
     co_await lease_.require();
   }
+  if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard();
   const auto found = catalog_.directory().users.find(hash);
-  if (found == catalog_.directory().users.end()) {
+  if (found == catalog_.directory().users.end() || copies_.is_lost(hash)) {
     throw Fault(FaultKind::unauthenticated, "bad_token", "the token is missing, unknown or revoked");
   }
   co_return Permit(found->second, hash, &catalog_);
@@ -76,6 +79,7 @@ Async<> Tokens::revoke(std::string user, Permit permit) {
     return remove_token(*hash, txn);
   };
   co_await revocations_.withdraw("user/" + user, plan);
+  co_await copies_.spread();
   if (!hash) throw Fault(FaultKind::not_found, "no_such_user", "there is no token for that user");
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "gateway/access/lease.h"
+#include "gateway/access/lost_token_copies.h"
 #include "gateway/access/permit.h"
 #include "gateway/access/revocations.h"
 
@@ -24,6 +25,7 @@ class Tokens {
   Catalog& catalog_;
   const Lease& lease_;
   Revocations& revocations_;
+  LostTokenCopies copies_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
 };
 

@@ -11,6 +11,7 @@
 #include "holder/store/copier.h"
 #include "holder/store/evidence_service.h"
 #include "holder/store/loader_pulse.h"
+#include "holder/store/lost_token_notes.h"
 #include "holder/store/revocation_board.h"
 #include "holder/store/scrub.h"
 #include "holder/store/writer_lists.h"
@@ -42,6 +43,7 @@ class StorageService::Parts {
         workers_(store, pulse_.counting(std::move(pace))),
         copier_(node.endpoint(), workers_),
         evidence_(node, workers_),
+        lost_tokens_(node, workers_),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
     serve({Role::gateway, Role::holder}, &Parts::read);
@@ -196,6 +198,7 @@ class StorageService::Parts {
   StorageWorkers workers_;
   Copier copier_;
   EvidenceService evidence_;
+  LostTokenNotes lost_tokens_;
   DiskWatch watch_;
   RevocationBoard revocations_{Clock::now()};
   std::set<ConnectionPtr> gateways_;

@@ -1,0 +1,16 @@
+# Gateways hang up if most holders restart while the whole catalog is down (open)
+
+A lead from reading, by a model. With the catalog down, over half of the holders are restarted together. Every gateway then hangs up until the catalog is back.
+
+**Cause.** Holders keep revocations in memory. To a gateway, this looks just like a partition beyond which a revocation was settled through those holders, which then
+restarted and forgot it. `test_holders_that_restarted_cannot_vouch_for_a_gateway` is that very case, and there it must not serve.
+
+**Not fixed.** These were thought through, and none was built.
+
+| option | why not |
+|---|---|
+| Holders keep revocations on disk. | A disk that is put back from an image taken after the gateway's last question looks whole, and has forgotten. An old disk must never cause a wrong answer. |
+| Ask the other gateways. | The one that settled it may have started later, and be on no record that this one has. |
+| Count a holder that was silent for less than a term, since nothing can have been settled so soon. | It is sound, but covers only restarts of under 2 s. |
+
+**Test.** `test_recalls.py::test_frames_go_on_after_all_holders_have_restarted_without_the_catalog`, expected to fail.
