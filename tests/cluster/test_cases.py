@@ -88,13 +88,24 @@ def verify(cluster: Cluster, png: bytes, *options: object) -> None:
 
 
 def picture(cluster: Cluster, request: Json) -> Array:
-    """A frame at full detail, which has been held to the reference in every pixel.
+    """An ordinary frame at full detail, which has been held to the reference in every pixel.
 
-    It asks for full detail, since an ordinary frame's levels follow what the gateway has measured of the holders.
+    Its levels follow what the gateway has measured, which a stall of this machine can spoil for a while. So a coarser
+    frame is asked for again, but it too must equal the reference, have no holes, and tell what limited it.
     """
-    png = frame(cluster, {**request, "full_detail": True})
-    assert set(manifest_of(png)["blocks"]["level"]) <= {0}
-    verify(cluster, png)
+
+    def at_level_0() -> bytes | None:
+        png = frame(cluster, request)
+        verify(cluster, png)
+        manifest = manifest_of(png)
+        levels = set(manifest["blocks"]["level"])
+        assert -1 not in levels
+        assert levels <= {0} or "limited_by" in manifest
+        return png if levels <= {0} else None
+
+    give_up = time.monotonic() + 30
+    while not (png := at_level_0()):
+        assert time.monotonic() < give_up, "the frames stay coarse"
     return pixels_of(png)
 
 

@@ -1,4 +1,5 @@
 // Views from on or a hair beside the faces, edges and corners of blocks, in media so dense that a hair shows.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -113,6 +114,18 @@ TEST_P(OddViewsTest, AnEyeAHairInsideADenseBlockSeesThatHair) {
       }
     }
   }
+}
+
+// An expected failure, which shows that no renderer can meet the margin here. This ray leaves a face at a slope of
+// 3e-12, so the rounding of the eye's place decides how far it runs in dense fog.
+TEST(OddViewsKnownIssue, ALastBitOfTheCameraChangesTheReferenceLittle) {
+  const WholeVolume fog({{32, 32, 32}, 16}, [](const Index3&) { return 1.0f; });
+  const auto red_from = [&](double x) {
+    const View view{1, 1, {{{x, 0, 7}}, {{32 + 1e-10, 32, 7}}, {{0, 0, 1}}}, {Scale::linear, 1, {{1, {1, 1, 1}, 500}}}};
+    return Reference(fog, view).pixel(uniform_levels(fog.geometry(), 0), 0, 0)[0];
+  };
+  const double inside = std::nextafter(32.0, 0.0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(red_from(inside), red_from(std::nextafter(inside, 0.0)), 2), "red_from");
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, OddViewsTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
