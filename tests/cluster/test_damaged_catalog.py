@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import re
 from functools import partial
 
@@ -9,7 +10,7 @@ import pytest
 
 from catalog_records import HOMES, SUMMARIES, database_of, flip_in, has_started, put, records
 from harness import Cluster, Node, StartCluster, etcdctl, manifest_of, wait_for
-from uploads import Noise, block_bytes_on, is_saved, status_of
+from uploads import Noise, block_bytes_on, in_parallel, is_saved, status_of
 
 BLOCK = 21
 CHECKSUM_BYTES = 13
@@ -138,10 +139,9 @@ def test_copies_whose_record_is_missing_are_set_aside_and_taken_back(start_clust
     assert [block_bytes_on(holder) for holder in cluster.holders] == [stored] * 3
 
 
-def test_other_content_is_kept_for_its_time(
-    start_cluster: StartCluster,
-) -> None:
-    cluster = start_cluster("--set", "orphan_age_s=1", holders=3)
+def test_content_that_was_saved_once_is_never_dropped(start_cluster: StartCluster) -> None:
+    """The catalog loses its record without a sign, and other content takes its place."""
+    cluster = start_cluster("--set", "orphan_age_s=1", "--set", "set_aside_s=0", holders=3)
     assert is_saved(Noise(cluster, side=1, seed=1).put(0))
     stored = saved_bytes(cluster)
     assert etcdctl(cluster.catalog[0], "del", "--prefix", HOMES).returncode == 0
@@ -151,8 +151,21 @@ def test_other_content_is_kept_for_its_time(
     wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in cluster.holders), "the marks")
     forget_passing_marks(cluster)
     assert [set_aside_on(holder) for holder in cluster.holders] == [stored] * 3
+    later.wait_until_whole()
+
+
+def test_the_loser_of_a_race_is_kept_for_its_time(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "orphan_age_s=1", holders=3, gateways=2)
+    for race in itertools.count():  # Until the loser has got as far as the holders.
+        rivals = [Noise(cluster, side=1, name=f"race{race}", seed=seed) for seed in (1, 2)]
+        statuses = in_parallel(lambda n, rivals=rivals: rivals[n].put(0, gateway=n), (0, 1))
+        assert 409 in statuses and race < 100
+        if all((holder.dir / "set-aside").exists() for holder in cluster.holders):
+            break
+    forget_passing_marks(cluster)
+    assert all(map(set_aside_on, cluster.holders))
 
     cluster.down()
     cluster.up("--set", "set_aside_s=1")
-    wait_for(lambda: not any(map(set_aside_on, cluster.holders)), "the old content to go")
-    later.wait_until_whole()
+    wait_for(lambda: not any(map(set_aside_on, cluster.holders)), "the loser to go")
+    rivals[statuses[0] == 409].wait_until_whole()

@@ -13,6 +13,7 @@ Async<> mark_superseded(Context& context, TimestepKey timestep, std::vector<Bloc
   std::map<HolderId, wire::SetAside> by_holder;
   for (const BlockChange& upload : uploads) {
     for (const HolderId holder : upload.replicas) {
+      by_holder[holder].set_refused(true);
       add_key(*by_holder[holder].mutable_superseded(), {timestep, upload.block, upload.fingerprint});
     }
   }

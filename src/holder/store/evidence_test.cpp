@@ -95,6 +95,8 @@ class SetAsideTest : public testing::Test {
     *unsaved.add_unsaved() = *superseded.add_superseded() = *take_back.add_take_back() = batch.set();
     unsaved.set_drop_expired(true);
     superseded.set_drop_expired(true);
+    refused = superseded;
+    refused.set_refused(true);
   }
 
   SetAsideMarks restarted() { return {store, 1h, 24h}; }
@@ -102,7 +104,7 @@ class SetAsideTest : public testing::Test {
   const SetAsideMarks::Date start{1000h};
   const SampleBatch batch{{5}};
   Store store{std::make_shared<FaultyDisk>(), 0};
-  wire::SetAside unsaved, superseded, take_back;
+  wire::SetAside unsaved, superseded, refused, take_back;
 };
 
 TEST_F(SetAsideTest, AnUnsavedCopyIsNeverDropped) {
@@ -115,8 +117,14 @@ TEST_F(SetAsideTest, AnUnsavedCopyIsNeverDropped) {
   EXPECT_THAT(marks.apply(take_back, start + 10000h).unsaved(), IsEmpty());
 }
 
-TEST_F(SetAsideTest, ASupersededCopyGoesOnlyWhenItIsNamedAgainAfterItsTime) {
+TEST_F(SetAsideTest, ASupersededCopyStaysUnlessItsUploadWasRefused) {
   restarted().apply(superseded, start);
+  EXPECT_EQ(restarted().apply(superseded, start + 10000h).superseded_size(), 1);
+  EXPECT_TRUE(store.has(batch.keys[0]));
+}
+
+TEST_F(SetAsideTest, ARefusedCopyGoesOnlyWhenItIsNamedAgainAfterItsTime) {
+  restarted().apply(refused, start);
   restarted().apply(superseded, start + 23h);
   EXPECT_EQ(restarted().apply(unsaved, start + 25h).superseded_size(), 1);
   EXPECT_TRUE(store.has(batch.keys[0]));
@@ -125,9 +133,9 @@ TEST_F(SetAsideTest, ASupersededCopyGoesOnlyWhenItIsNamedAgainAfterItsTime) {
 }
 
 TEST_F(SetAsideTest, TakingACopyBackStartsItsTimeAgain) {
-  restarted().apply(superseded, start);
+  restarted().apply(refused, start);
   restarted().apply(take_back, start + 1h);
-  restarted().apply(superseded, start + 25h);
+  restarted().apply(refused, start + 25h);
   EXPECT_TRUE(store.has(batch.keys[0]));
 }
 

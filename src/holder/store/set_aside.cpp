@@ -17,7 +17,7 @@ SetAsideMarks::SetAsideMarks(Store& store, Duration orphan_age, Duration keep)
   on_disk_ = file.SerializeAsString();
   for (const wire::SupersededCopies::Mark& mark : file.marks()) {
     marks_[{from_wire(mark.of()), mark.block(), mark.fingerprint()}] = {Date(std::chrono::seconds(mark.since_unix_s())),
-                                                                        true};
+                                                                        true, mark.refused()};
   }
 }
 
@@ -44,7 +44,8 @@ std::vector<ItemKey> SetAsideMarks::change(const wire::SetAside& request, Date n
   for (const BlockKey& key : from_wire(request.superseded())) {
     Mark& mark = marks_[key];
     if (!mark.superseded) mark = {now, true};
-    if (request.drop_expired() && now - mark.since >= keep_) expired.emplace_back(key);
+    if (request.refused()) mark.refused = true;
+    if (request.drop_expired() && mark.refused && now - mark.since >= keep_) expired.emplace_back(key);
   }
   return expired;
 }
@@ -58,6 +59,7 @@ wire::SupersededCopies SetAsideMarks::superseded() const {
     *entry.mutable_of() = to_wire(key.of);
     entry.set_block(key.block);
     entry.set_fingerprint(key.fingerprint);
+    entry.set_refused(mark.refused);
     entry.set_since_unix_s(std::chrono::ceil<std::chrono::seconds>(mark.since.time_since_epoch()).count());
   }
   return file;

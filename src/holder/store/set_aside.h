@@ -28,7 +28,7 @@ class SetAsideMarks {
  private:
   struct Mark {
     Date since;
-    bool superseded = false;
+    bool superseded = false, refused = false;
   };
 
   bool is_overdue(const Mark& mark, Date now) const { return !mark.superseded && now - mark.since >= orphan_age_; }
