@@ -81,6 +81,8 @@ def test_a_list_of_hosts_makes_a_cluster_that_can_grow_and_be_renewed(site: Site
     for number in range(3):
         calls = site.install(site.host(number))
         assert {"apt-get install -y ./dlvr.deb", "systemctl disable --now etcd"} <= set(calls)
+        unit = site.folder / site.host(number) / "etc/systemd/system/dlvr@holder.service.d/dlvr-mounts.conf"
+        assert f'RequiresMountsFor="{site.folder}/data/holder{number}"' in unit.read_text()
     site.load()
     assert site.draws()
 

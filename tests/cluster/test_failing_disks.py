@@ -92,6 +92,19 @@ def test_blocks_saved_before_the_disks_were_mounted_move_onto_them(start_cluster
     noise.wait_until_whole()
 
 
+@pytest.mark.xfail(strict=True, reason="only root can look under a mount, and an empty disk may be a new one")
+def test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REGIONS, holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    for holder in cluster.holders:
+        holder.kill()
+        holder.dir.rename(holder.dir.with_suffix(".hidden"))
+        holder.dir.mkdir()
+        holder.restart()
+    cluster.wait_until_serving()
+    noise.assert_reads_back()
+
+
 def test_a_spare_copy_stays_until_the_homes_have_read_theirs_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=1", *NO_REGIONS)
     noise = Noise(cluster, side=1).put_all()

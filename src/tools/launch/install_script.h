@@ -26,6 +26,11 @@ for role in catalog gateway holder; do
   cp -R "$role/." "$target"
   chown -R dlvr: "$target"
   chmod -R go= "$target"
+  # A node that started before its disk was mounted would write under the mount.
+  data_dir=$(sed -n 's/^data_dir = .\(.*\).$/\1/p' "$target/node.toml")
+  unit="${DESTDIR:-}/etc/systemd/system/dlvr@$role.service.d"
+  mkdir -p "$unit"
+  printf '[Unit]\nRequiresMountsFor="%s"\n' "$data_dir" >"$unit/dlvr-mounts.conf"
   systemctl enable "dlvr@$role"
   systemctl restart "dlvr@$role"
 done
