@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster, StartCluster, wait_for
+from harness import Cluster, Node, StartCluster, wait_for
 from uploads import MARGIN, Noise, block_bytes_on, director_of, in_parallel, is_saved, meanwhile, status_of
 
 
@@ -101,10 +101,16 @@ def test_is_ready_on_every_gateway_at_once(start_cluster: StartCluster) -> None:
         assert cluster.call("GET", f"/v1/datasets/{noise.name}").json()["ready"] == [0]
 
 
+def all_block_bytes_on(holder: Node) -> float:
+    """With those that are set aside, which a copy may be before a test has looked."""
+    metrics = holder.metrics()
+    return metrics['dlvr_stored_bytes{kind="blocks"}'] + metrics['dlvr_stored_bytes{kind="set_aside"}']
+
+
 def start_upload(stage: str, cluster: Cluster, noise: Noise) -> socket.socket:
     """Starts uploading block 1 to three holders through gateway 0, and stops it at a stage."""
     *quick, last = cluster.holders
-    before = block_bytes_on(last)
+    before = all_block_bytes_on(last)
     body = noise.cut(1, MARGIN)
     host, port = cluster.gateways[0].url.removeprefix("http://").split(":")
     upload = socket.create_connection((host, int(port)), timeout=120)
@@ -115,12 +121,12 @@ def start_upload(stage: str, cluster: Cluster, noise: Noise) -> socket.socket:
     if stage != "recorded":
         last.pause()
     upload.sendall(body[1000:])
-    wait_for(lambda: all(block_bytes_on(holder) > before for holder in quick), "two copies")
+    wait_for(lambda: all(all_block_bytes_on(holder) > before for holder in quick), "two copies")
     if stage == "on three holders":
         for member in cluster.catalog:
             member.pause()
         last.resume()
-        wait_for(lambda: block_bytes_on(last) > before, "the third copy")
+        wait_for(lambda: all_block_bytes_on(last) > before, "the third copy")
     elif stage == "recorded":
         wait_for(lambda: noise.get(1, gateway=1).status == 200, "the record")
     return upload
@@ -179,7 +185,7 @@ def test_a_commit_that_clean_up_has_overtaken_is_not_believed(start_cluster: Sta
     with start_upload("on two holders", cluster, noise) as upload:
         member.pause()
         cluster.holders[-1].resume()
-        wait_for(lambda: block_bytes_on(cluster.holders[-1]) > saved_bytes, "the third copy")
+        wait_for(lambda: all_block_bytes_on(cluster.holders[-1]) > saved_bytes, "the third copy")
         wait_for(lambda: all(block_bytes_on(holder) == saved_bytes for holder in cluster.holders), "the clean-up")
         member.resume()
         status = int(upload.recv(12).split()[1])
