@@ -15,10 +15,16 @@
 **What went wrong.** At first this recovery, like an operator's, took one copy for enough. A second storage tester, a model, showed that an ordinary power cut then made a refused upload saved, on one holder.
 It now takes copies in three groups, and runs again when an absent holder returns. Three copies were not enough, as a third tester, a model, showed: a substitute can leave two in one group.
 
-**Still open.** A new token or a drain is lost, since no holder knows of it; `test_a_new_token_is_kept` is expected to fail. Until the recovery has ended, the outvoted blocks count as unsaved, so other bytes would be accepted for them.
+**Tokens and drains.** No holder knows of those, so at first they were lost. Now each gateway keeps them on its disk, and syncs them before it acknowledges one. At its next start on the same catalog it records again
+a token that is neither there nor on record as revoked, and a drain that has been begun or cancelled more often than the catalog says. It also keeps the newest revision that it has seen, which
+tells for certain that writes are gone. [Uploads cannot replace the outvoted blocks](forgotten-block-is-replaced.md) meanwhile.
+
+That needs one gateway that saw the change, with its disk. Until it has started, the others do not know the token, and cannot revoke it.
 
 | not built | why |
 |---|---|
 | Wait for all five | One dead machine and a power cut would stop every gateway that restarts, which the promise of two lost nodes forbids. |
 | Start only if three logs end at the same time | Two members that were down for a day look just like the images. And an image that is taken just before the others stop passes. |
 | Refuse uploads until the recovery has ended | It cannot end while holders in three groups are away, though uploads could go on. |
+| Holders keep the tokens | A holder can be stolen, and its word would make an admin. |
+| Bring tokens back after a restore too | A back-up is a way to be rid of them, and 0.2.0's manual says to make them again, which would be refused. |

@@ -6,10 +6,10 @@
 
 **Cause.** Since [an append needs holders in three groups](append-after-a-restore.md), it gave them 2 s to write their notes, which wait behind blocks.
 
-**Fix.** It waits up to 30 s while holders in three groups are up and still at work. If they fail after the catalog's change, the refusal says that the timesteps have been added.
+**Fix.** Notes have a thread of their own, so they wait for no blocks. An append waits as long as holders in three groups are up and still at work. If they fail after the catalog's change, the refusal says that the timesteps have been added.
 
-**Cost.** None.
+**Cost.** One more thread on each holder.
 
 **Test.** `test_busy_holders.py`.
 
-**Still open.** Notes have no thread of their own, so a holder that is busy for over 30 s still causes the refusal.
+**A wrong first fix.** It only waited longer, for 30 s. A slow holder can have minutes of blocks queued.

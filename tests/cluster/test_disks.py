@@ -240,7 +240,7 @@ def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster
 
 
 def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartCluster) -> None:
-    """The back-up has the dataset but not its voxels, so other voxels can be saved under the same id."""
+    """The back-up has the dataset, and its blocks are lost, so other voxels can be saved under the same id."""
     cluster, backup = start_cluster(), "catalog.db"
     description = {"shape": [BLOCK * side for side in GRID], "block": BLOCK, "timesteps": 1}
     assert cluster.call("PUT", "/v1/datasets/rot", description).status < 300
@@ -252,6 +252,8 @@ def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartClust
 
     cluster.down()
     cluster.restore(cluster.dir / backup)
+    for pack in files(cluster.holders, ".blocks"):
+        pack.unlink()
     for node in cluster.nodes:
         if node is not sleeper:
             node.restart()

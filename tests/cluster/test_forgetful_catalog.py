@@ -2,17 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
+import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from catalog_records import lose_catalog
-from harness import Answer, Cluster, Node, StartCluster, wait_for
+from harness import Answer, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 from read_back import noise, read_back
+from test_recovery import lose_catalog_and_take_name
 from uploads import Noise, is_saved
 
 SERIES = {"shape": [16, 16, 16], "block": 16, "timesteps": 1, "times": [0]}
+FORGETFUL, UNSURE = "dlvr/1/live/directory/forgetful", "dlvr/1/live/directory/unsure"
 
 
 def only_these_run(cluster: Cluster, holders: list[Node]) -> None:
@@ -33,6 +39,25 @@ def restore(cluster: Cluster, holders: list[Node]) -> None:
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     only_these_run(cluster, holders)
+
+
+def restore_unnoticed(cluster: Cluster, holders: list[Node]) -> None:
+    """As if the catalog and the gateways had all come back from old images, which leaves no sign."""
+    restore(cluster, holders)
+    wait_for(lambda: etcdctl(cluster.catalog[0], "del", FORGETFUL).returncode == 0, "the mark to go")
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+
+
+@contextlib.contextmanager
+def held_up(files: list[Path]) -> Iterator[None]:
+    """A lease holds up whoever opens the file."""
+    with contextlib.ExitStack() as stack:
+        for path in files:
+            file = stack.enter_context(path.open("rb"))
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            wait_for(lambda file=file: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0, "a lease")
+        yield
 
 
 def append(cluster: Cluster, time: float) -> Answer:
@@ -75,7 +100,7 @@ def test_blocks_never_come_back_under_another_time(start_cluster: StartCluster) 
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, cluster.holders[:3])
     append_and_save(cluster, 10)
-    restore(cluster, cluster.holders[3:])
+    restore_unnoticed(cluster, cluster.holders[3:])
     wait_for(lambda: append(cluster, 20).status == 200, "the append")
     append_and_save(cluster, 30)
     only_these_run(cluster, cluster.holders)
@@ -116,7 +141,7 @@ def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluste
     cluster.run("dataset delete", "noise", check=False)  # It cannot tell a majority of the holders.
     notes = [note for holder in aware for note in holder.dir.glob("*.dataset")]
     wait_for(lambda: all(b"noise" not in note.read_bytes() for note in notes), "the notes")
-    restore(cluster, cluster.holders[3:])
+    restore_unnoticed(cluster, cluster.holders[3:])
     volume.put_all()
     only_these_run(cluster, cluster.holders)
     done = cluster.run("recover", check=False)
@@ -127,7 +152,6 @@ def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluste
     volume.put_all().assert_reads_back()
 
 
-@pytest.mark.xfail(strict=True, reason="until a recovery, a block that the catalog has forgotten counts as unsaved")
 def test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     saved = Noise(cluster, side=1, seed=1)
@@ -135,6 +159,110 @@ def test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten(start_
     saved.put_all()
     restore(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
+    saved.assert_reads_back()
+
+
+def test_a_load_after_a_restore_meets_the_forgotten_blocks(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """Each block has one copy left. The same file goes in again, and another does not."""
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=3)
+    values = noise(32, 32, 32)
+    np.save(tmp_path / "saved.npy", values)
+    np.save(tmp_path / "other.npy", values + 1)
+    load = "ingest", "--dataset", "run", "--block", 16, "--wait", 0
+    assert cluster.call("PUT", "/v1/datasets/run", {"shape": [32] * 3, "block": 16, "timesteps": 1}).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run(*load, tmp_path / "saved.npy")
+    for holder in cluster.holders[1:]:
+        holder.wipe()
+    restore(cluster, cluster.holders)
+    assert cluster.run(*load, tmp_path / "other.npy", check=False).returncode != 0
+    cluster.run(*load, tmp_path / "saved.npy")
+    assert (read_back(cluster, "run", 0) == values).all()
+
+
+def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    assert is_saved(saved.put(0))
+    restore(cluster, cluster.holders[3:])
+    assert other.put(0) == 503
+    only_these_run(cluster, cluster.holders[2:])
+    assert other.put(0) == 409
+    assert is_saved(other.put(1))
+    saved.assert_reads_back([0])
+
+    cluster.run("recover", check=False)
+    only_these_run(cluster, cluster.holders[3:])
+    assert is_saved(other.put(2))
+
+
+@pytest.mark.parametrize("sign", ["the gateway has seen more", "the disks are copies"])
+def test_other_bytes_are_refused_after_all_members_are_put_back(start_cluster: StartCluster, sign: str) -> None:
+    cluster = start_cluster(holders=3)
+    saved, gateway = Noise(cluster, side=2, seed=1), cluster.gateways[0]
+    for member in cluster.catalog:
+        member.snapshot()
+    saved.put_all()
+    seen = gateway.dir / "seen-1/revision/revision"
+    if sign == "the gateway has seen more":
+        before = seen.read_bytes()
+        cluster.run("token create", "ada")
+        wait_for(lambda: seen.read_bytes() != before, "the gateway to note its revision")
+        gateway.kill()
+    else:
+        gateway.wipe()
+    for member in cluster.catalog:
+        member.roll_back()
+        if sign == "the gateway has seen more":  # As whole images, they look intact.
+            dlvr("catalog", "--config", member.config_file, "--trust-disk")
+    for member in cluster.catalog:
+        member.restart()
+    if sign == "the disks are copies":
+        wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "their mark")
+    gateway.restart()
+    cluster.wait_until_serving()
+    assert Noise(cluster, side=2, seed=2).put(0) == 409
+    saved.assert_reads_back()
+
+
+@pytest.mark.xfail(strict=True, reason="holders cannot tell a saved copy from one whose upload was refused")
+def test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    saved = Noise(cluster, side=1, seed=1)
+    cluster.back_up(cluster.dir / "old.db")
+    saved.put_all()
+    restore_unnoticed(cluster, cluster.holders)
+    assert Noise(cluster, side=1, seed=2).put(0) == 409
+
+
+def test_other_bytes_are_refused_while_a_recovery_is_unfinished(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    saved = Noise(cluster, side=2, seed=1).put_all()
+    lose_catalog(cluster)
+    packs = [pack for holder in cluster.holders for pack in holder.dir.glob("*.blocks")]
+    with held_up(packs):
+        assert cluster.call("POST", "/v1/recovery").status < 300
+        wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the dataset")
+        cluster.gateways[0].kill()
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert Noise(cluster, side=2, seed=2).put(0) == 409
+    saved.assert_reads_back()
+
+
+@pytest.mark.parametrize("loss", ["restored", "emptied"])
+def test_a_forgotten_datasets_name_is_not_given_out_again(start_cluster: StartCluster, loss: str) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.back_up(cluster.dir / "old.db")
+    saved = Noise(cluster, side=1).put_all()
+    restore(cluster, cluster.holders) if loss == "restored" else lose_catalog(cluster)
+    created = cluster.call("PUT", "/v1/datasets/noise", {"shape": [16] * 3, "block": 16, "timesteps": 1})
+    assert (created.status, created.json()["reason"]) == (409, "not_recovered")
+    Noise(cluster, side=1, name="another").put_all()
+    cluster.run("recover")
+    saved.assert_reads_back()
 
 
 def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:
@@ -156,7 +284,7 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     # The same as an upload that reaches its holders, and is refused for want of a catalog.
     cluster.back_up(cluster.dir / "old.db")
     refused.put_all()
-    restore(cluster, late)
+    restore_unnoticed(cluster, late)
     saved.put_all()
     for holder in late:
         holder.kill()
@@ -180,9 +308,9 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
 def test_a_name_that_a_recovery_gave_outlasts_the_next_one(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     old = Noise(cluster, side=1, seed=1).put_all()
-    lose_catalog(cluster)
-    new = Noise(cluster, side=1, seed=2).put_all()
+    new = lose_catalog_and_take_name(old)
     assert cluster.run("recover", check=False).returncode == 3
+    new.put_all()
     (old.name,) = {entry["name"] for entry in cluster.call("GET", "/v1/datasets").json()} - {"noise"}
     notes = [note for note in cluster.dir.glob("data/*/*.dataset") if note.stem in old.name]
     wait_for(lambda: all(old.name.encode() in note.read_bytes() for note in notes), "the notes")

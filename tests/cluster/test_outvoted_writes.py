@@ -6,12 +6,12 @@ import pytest
 
 from catalog_records import HOMES
 from harness import StartCluster, dlvr, etcdctl, wait_for
-from uploads import Noise
+from uploads import Noise, status_of
 
 
 @pytest.fixture(scope="module")
 def outvoted(start_module_cluster: StartCluster) -> tuple[Noise, str]:
-    cluster = start_module_cluster(holders=3)
+    cluster = start_module_cluster(holders=4)
     images, laggards = cluster.catalog[1:3], cluster.catalog[3:]
     Noise(cluster, side=1, name="deleted").put_all()
     for member in images:
@@ -21,6 +21,7 @@ def outvoted(start_module_cluster: StartCluster) -> tuple[Noise, str]:
     wait_for(lambda: cluster.call("DELETE", "/v1/datasets/deleted").status in (200, 404), "the deletion")
     noise = Noise(cluster, side=2).put_all()
     token = cluster.run("token create", "ada").stdout.strip()
+    cluster.run("drain", "h3")
     for node in cluster.gateways + cluster.catalog:
         node.kill()
     for member in images:
@@ -32,6 +33,11 @@ def outvoted(start_module_cluster: StartCluster) -> tuple[Noise, str]:
     return noise, token
 
 
+def test_a_drain_is_kept(outvoted: tuple[Noise, str]) -> None:
+    holders = status_of(outvoted[0].cluster)["holders"]
+    assert [holder["name"] for holder in holders if holder["draining"]] == ["h3"]
+
+
 def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[Noise, str]) -> None:
     noise, _ = outvoted
     wait_for(lambda: all(noise.get(block).status == 200 for block in noise.blocks), "the blocks")
@@ -39,10 +45,26 @@ def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[N
     assert [dataset["name"] for dataset in noise.cluster.call("GET", "/v1/datasets").json()] == ["noise"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the catalog knows a new token")
 def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
     noise, token = outvoted
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
+
+
+def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4, gateways=2)
+    token = cluster.run("token create", "ada").stdout.strip()
+    cluster.run("drain", "h3")
+    absent = cluster.gateways[1]
+    seen = absent.dir / "seen-1/records/records"
+    wait_for(lambda: all(name in seen.read_bytes() for name in (b"ada", b"h3")), "the gateway to note both")
+    absent.kill()
+    cluster.run("token revoke", "ada")
+    cluster.run("drain", "--cancel", "h3")
+    cluster.run("recover")  # So the catalog may have lost writes, for all that the absent gateway knows.
+    absent.restart()
+    cluster.wait_until_serving()
+    assert cluster.call("GET", "/v1/user", token=token, gateway=1).status == 401
+    assert not any(holder["draining"] for holder in status_of(cluster, gateway=1)["holders"])
 
 
 @pytest.mark.parametrize("left_on", [["h0"], ["h0", "h3", "h1"]], ids=["one copy", "two groups"])

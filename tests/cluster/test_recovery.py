@@ -109,12 +109,26 @@ def test_the_losers_of_races_do_not_come_back(start_cluster: StartCluster) -> No
         rivals[is_saved(statuses[1])].assert_reads_back([block])
 
 
+def lose_catalog_and_take_name(old: Noise) -> Noise:
+    """It can be taken only while no holder tells of its bearer. Once one does, nothing is saved under it."""
+    cluster = old.cluster
+    for holder in cluster.holders:
+        holder.kill()
+    lose_catalog(cluster)
+    new = Noise(cluster, side=old.side, seed=2)
+    for holder in cluster.holders:
+        holder.restart()
+    cluster.wait_until_serving()
+    assert new.put(0) == 409
+    return new
+
+
 def test_a_name_that_was_used_again_keeps_both_datasets(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     old = Noise(cluster, side=2, seed=1).put_all()
-    lose_catalog(cluster)
-    new = Noise(cluster, side=2, seed=2).put_all()
+    new = lose_catalog_and_take_name(old)
     done = cluster.run("recover", check=False)
+    new.put_all()
     (old.name,) = datasets_of(cluster).keys() - {"noise"}
     assert done.returncode == 3 and f"{old.name}: it was named noise" in done.stdout
     old.assert_reads_back()

@@ -70,12 +70,11 @@ class Survey {
           disk_ = inspect_disk(etcd_dir(config_));
           continue;
         case StartStep::start:
-          if (disk_.kind != MemberDisk::intact) {
-            spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
-            stamp_disk(etcd_dir(config_));
-            disk_.kind = MemberDisk::intact;
-          }
-          co_return StartTurn{.is_unsure = is_unsure()};
+          if (disk_.kind == MemberDisk::intact) co_return StartTurn{.is_unsure = is_unsure()};
+          spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
+          stamp_disk(etcd_dir(config_));
+          disk_.kind = MemberDisk::intact;
+          co_return StartTurn{.is_unsure = true};
         case StartStep::found:
         case StartStep::unpack:
           co_return StartTurn{};

@@ -8,12 +8,9 @@
 namespace dlvr {
 namespace {
 
-// Notes wait behind the blocks that a holder is saving.
-constexpr Duration kBusyPatience = std::chrono::seconds(30);
-
 // Only the holders can tell a restored catalog that a timestep's number has been given out.
 Async<> trade_notes(Context& context) {
-  const bool is_spread = co_await context.notes.spread(kBusyPatience);
+  const bool is_spread = co_await context.notes.spread(/*is_needed=*/true);
   if (!is_spread) throw too_few_holders();
 }
 
@@ -56,7 +53,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     context.room.claim(txn.puts.back().value.size());
   };
   co_await context.catalog.edit(plan);
-  const bool is_spread = co_await context.notes.spread(kBusyPatience);
+  const bool is_spread = co_await context.notes.spread(/*is_needed=*/true);
   if (!is_spread) {
     throw Fault(FaultKind::unavailable, too_few_holders().reason,
                 "the timesteps have been added, but holders in three groups do not know that yet: repeat the call");

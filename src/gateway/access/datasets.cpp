@@ -55,6 +55,11 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     // A new id each time: an earlier attempt may have worked, and been deleted since.
     put({description, random_id(), edge}, directory, txn);
   };
+  co_await context.catalog.catch_up();
+  if (!context.catalog.directory().datasets.contains(description.name)) {
+    co_await context.notes.spread();
+    co_await context.notes.require_no_forgotten_bearer(description.name);
+  }
   while (true) {
     co_await revocations.settled(subject);
     co_await edit_in_time(context.catalog, plan);

@@ -12,10 +12,7 @@
 namespace dlvr {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr const char *kToken = "token", *kHolder = "holder";
-constexpr Duration kDiskPatience = 1s, kRetryPause = 10s;
 
 // A name means a holder only under one authority, and a folder may have served another cluster.
 std::filesystem::path file_of(Node& node) {
@@ -31,13 +28,12 @@ std::string check_of(const std::string& kind, const std::string& name) {
 
 }  // namespace
 
-LostKeys::LostKeys(Context& context) : context_(context), file_(file_of(context.node)) {
-  if (std::filesystem::exists(file_.parent_path())) {
-    for (const auto& file : std::filesystem::directory_iterator(file_.parent_path())) read(file);
+LostKeys::LostKeys(Context& context) : context_(context), file_(context.node.loop(), file_of(context.node)) {
+  if (std::filesystem::exists(file_.path().parent_path())) {
+    for (const auto& file : std::filesystem::directory_iterator(file_.path().parent_path())) read(file);
   }
-  saved_entries_ = entries_.size();
+  written_entries_ = entries_.size();
   context.catalog.on_edition([this] { follow_directory(); });
-  spawn(context.node.loop(), keep_saving());
 }
 
 // Tokens outlast a change of authority.
@@ -49,7 +45,7 @@ void LostKeys::read(const std::filesystem::path& file) {
     std::istringstream(line) >> entry.first >> entry.second >> sum;
     if (sum != check_of(entry.first, entry.second)) {
       spdlog::error("{} has a damaged line, which is left out", file.string());
-    } else if (file == file_ || entry.first == kToken) {
+    } else if (file == file_.path() || entry.first == kToken) {
       entries_.insert(std::move(entry));
     }
   }
@@ -66,7 +62,10 @@ void LostKeys::follow_directory() {
   for (const auto& [name, holder] : directory.holders) {
     if (holder.revoked()) entries_.emplace(kHolder, name);
   }
-  changed_.notify_all();
+  if (std::exchange(written_entries_, entries_.size()) == entries_.size()) return;
+  std::string text;
+  for (const auto& [kind, name] : entries_) text += fmt::format("{} {} {}\n", kind, name, check_of(kind, name));
+  file_.write(std::move(text));
 }
 
 void LostKeys::plan_revoking_again(const Directory& directory, Txn& txn) const {
@@ -99,35 +98,6 @@ Async<> LostKeys::revoke_again() {
     has_changed = !txn.puts.empty();
   };
   while (has_changed) co_await context_.catalog.edit(plan);
-}
-
-Async<> LostKeys::saved() {
-  const Time deadline = Clock::now() + kDiskPatience;
-  const size_t wanted = entries_.size();
-  while (saved_entries_ < wanted && Clock::now() < deadline) co_await changed_.wait(deadline);
-}
-
-Async<> LostKeys::keep_saving() {
-  asio::thread_pool disk(1);  // One that hangs must not take a worker with it.
-  while (true) {
-    while (saved_entries_ == entries_.size()) co_await changed_.wait();
-    const size_t count = entries_.size();
-    std::string text;
-    for (const auto& [kind, name] : entries_) text += fmt::format("{} {} {}\n", kind, name, check_of(kind, name));
-    const auto write = [&] {
-      write_private_text(file_, text);
-      sync_folder(file_.parent_path());
-    };
-    try {
-      co_await run_on(disk, write);
-      saved_entries_ = count;
-      changed_.notify_all();
-      continue;
-    } catch (const std::runtime_error& error) {
-      spdlog::error("a restore could undo revocations, since they cannot be saved here: {}", error.what());
-    }
-    co_await sleep_for(kRetryPause);
-  }
 }
 
 }  // namespace dlvr

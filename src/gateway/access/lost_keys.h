@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "gateway/access/kept_file.h"
 #include "gateway/cluster/context.h"
 
 namespace dlvr {
@@ -19,7 +20,7 @@ class LostKeys {
   Async<> revoke_again();
 
   // Returns once all that the replica shows is on the disk, or the disk has failed or dawdles.
-  Async<> saved();
+  Async<> saved() { return file_.saved(); }
 
  private:
   using Entry = std::pair<std::string, std::string>;  // A kind, and a hash or a name.
@@ -27,14 +28,12 @@ class LostKeys {
   void read(const std::filesystem::path& file);
   void follow_directory();
   void plan_revoking_again(const Directory& directory, Txn& txn) const;
-  Async<> keep_saving();
 
   Context& context_;
-  const std::filesystem::path file_;
+  KeptFile file_;
   std::set<Entry> entries_;
   std::set<std::string> tokens_;  // Those that the replica showed last.
-  size_t saved_entries_ = 0;
-  Signal changed_;
+  size_t written_entries_ = 0;
 };
 
 }  // namespace dlvr

@@ -31,6 +31,7 @@ Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit
                   "that would leave fewer than three groups: add a holder first");
     }
     record.set_draining(draining);
+    record.set_drain_changes(record.drain_changes() + 1);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await edit_in_time(catalog, plan);

@@ -33,9 +33,10 @@ void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
 
 }  // namespace
 
-Session::Session(Context& context, LostKeys& lost_keys)
+Session::Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory)
     : context_(context),
       lost_keys_(lost_keys),
+      memory_(memory),
       place_(context.node),
       admin_token_hash_(hash_of_admin_token(context.node.config())),
       id_(new_id()) {
@@ -104,6 +105,7 @@ Async<> Session::keep() {
         co_await lost_keys_.revoke_again();
         const Snapshot snapshot = co_await catalog.etcd().read(anything);
         catalog_id_ = snapshot.cluster;
+        co_await memory_.remind(catalog_id_);
       }
       const Time began = Clock::now();
       co_await catalog.edit(edit);

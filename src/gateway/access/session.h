@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/access/catalog_memory.h"
 #include "gateway/access/lost_keys.h"
 #include "gateway/access/place.h"
 #include "gateway/access/roll_call.h"
@@ -21,7 +22,7 @@ namespace dlvr {
 // one, as soon as it reaches the catalog.
 class Session {
  public:
-  Session(Context& context, LostKeys& lost_keys);
+  Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory);
 
   const std::string& id() const { return id_; }
   // Known once it has begun.
@@ -55,6 +56,7 @@ class Session {
 
   Context& context_;
   LostKeys& lost_keys_;
+  CatalogMemory& memory_;
   const Place place_;
   const std::string admin_token_hash_;
   std::string id_;

@@ -51,13 +51,15 @@ struct Keeper::Parts {
       : context(node, workers, bulk_threads()),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         lost_keys(context),
-        session(context, lost_keys),
+        memory(context),
+        session(context, lost_keys, memory),
         lease(context, session),
         revocations(context, session, lost_keys),
         layouts(context),
         tokens(context, lease, revocations),
         write_grants(context),
         recovery(context, revocations),
+        forgotten(context),
         director(context),
         regions(context) {}
 
@@ -138,6 +140,7 @@ struct Keeper::Parts {
   Context context;
   FactsCache facts;
   LostKeys lost_keys;
+  CatalogMemory memory;
   Session session;
   Lease lease;
   Revocations revocations;
@@ -145,6 +148,7 @@ struct Keeper::Parts {
   Tokens tokens;
   WriteGrants write_grants;
   Recovery recovery;
+  ForgottenBlocks forgotten;
   Director director;
   RegionDirector regions;
 };
@@ -248,6 +252,7 @@ Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit
   co_await parts_->context.catalog.catch_up();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
+  co_await parts_->forgotten.recover(dataset, path.timestep);
   co_await save_blocks(parts_->context, parts_->layouts, target, path.block, path.last.value_or(path.block),
                        std::move(upload));
   co_await parts_->read_summaries_if_complete(target.key());
@@ -272,8 +277,8 @@ Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
 
 Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
   auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
-  wire::IngestPlan plan =
-      co_await dlvr::plan_ingest(parts_->context, parts_->layouts, parts_->write_grants, request, permit);
+  wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->forgotten, parts_->layouts,
+                                                     parts_->write_grants, request, permit);
   if (const BlockTable* block_table = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
     const RegionProgress progress = parts_->regions.progress(*block_table);
     plan.set_regions_built(progress.built);
@@ -285,7 +290,8 @@ Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
 Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
   auto commit = parse_wire<wire::IngestCommit>(body, "body");
   const TimestepKey key{commit.dataset_id(), commit.timestep()};
-  const wire::IngestReceipt receipt = co_await dlvr::commit_ingest(parts_->context, std::move(commit), permit);
+  const wire::IngestReceipt receipt =
+      co_await dlvr::commit_ingest(parts_->context, parts_->forgotten, std::move(commit), permit);
   co_await parts_->read_summaries_if_complete(key);
   co_return receipt.SerializeAsString();
 }
@@ -294,7 +300,9 @@ Async<Permit> Keeper::authenticate(std::string token) { return parts_->tokens.au
 Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
 
 Async<std::string> Keeper::create_token(User user, Permit permit) {
-  return parts_->tokens.create(std::move(user), std::move(permit));
+  std::string token = co_await parts_->tokens.create(std::move(user), std::move(permit));
+  co_await parts_->memory.saved();
+  co_return token;
 }
 
 Async<void> Keeper::revoke_token(std::string user, Permit permit) {
@@ -326,7 +334,8 @@ const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(
 
 Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
-  return set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
+  co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
+  co_await parts_->memory.saved();
 }
 Async<DrainProgress> Keeper::check_drain(std::string holder) {
   return dlvr::check_drain(parts_->context, std::move(holder));

@@ -1,1 +1,1 @@
-dlvr_folder(blocks USES access cluster packing)
+dlvr_folder(blocks USES access cluster packing recovery)

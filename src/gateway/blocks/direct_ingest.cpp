@@ -98,12 +98,13 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
 
 }  // namespace
 
-Async<wire::IngestPlan> plan_ingest(Context& context, Layouts& layouts, WriteGrants& grants,
+Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten, Layouts& layouts, WriteGrants& grants,
                                     wire::IngestPlanRequest request, Permit permit) {
   co_await context.catalog.catch_up();
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
+  co_await forgotten.recover(dataset, target.timestep);
   co_await context.notes.require_undeleted(dataset->id);
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
@@ -115,7 +116,8 @@ Async<wire::IngestPlan> plan_ingest(Context& context, Layouts& layouts, WriteGra
   co_return plan;
 }
 
-Async<wire::IngestReceipt> commit_ingest(Context& context, wire::IngestCommit commit, Permit permit) {
+Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forgotten, wire::IngestCommit commit,
+                                         Permit permit) {
   if (commit.blocks_size() > kMaxCommitBlocks) {
     throw Fault(FaultKind::too_large, "too_large", "blocks: at most " + std::to_string(kMaxCommitBlocks) + " a commit");
   }
@@ -130,6 +132,7 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, wire::IngestCommit co
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
     changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
+  co_await forgotten.recover(dataset, target.timestep);
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
   co_await context.notes.require_undeleted(dataset->id);
   wire::IngestReceipt receipt;

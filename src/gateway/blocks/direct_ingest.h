@@ -4,11 +4,13 @@
 #include "common/protocol/ingest.pb.h"
 #include "gateway/access/write_grants.h"
 #include "gateway/blocks/layouts.h"
+#include "gateway/recovery/forgotten_blocks.h"
 
 namespace dlvr {
 
-Async<wire::IngestPlan> plan_ingest(Context& context, Layouts& layouts, WriteGrants& grants,
+Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten, Layouts& layouts, WriteGrants& grants,
                                     wire::IngestPlanRequest request, Permit permit);
-Async<wire::IngestReceipt> commit_ingest(Context& context, wire::IngestCommit commit, Permit permit);
+Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forgotten, wire::IngestCommit commit,
+                                         Permit permit);
 
 }  // namespace dlvr

@@ -51,6 +51,8 @@ void NoteSender::follow_directory() {
   // A recovery may have revived a dataset.
   if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
   times_digests_.clear();
+  on_record_.clear();
+  for (const auto& [name, dataset] : directory.datasets) on_record_.insert(dataset->id);
   holders_.Clear();
   for (const auto& [name, record] : directory.holders) {
     wire::HolderList::Holder& holder = *holders_.add_holders();
@@ -103,7 +105,7 @@ Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
   }
 }
 
-Async<bool> NoteSender::spread(Duration for_busy) {
+Async<bool> NoteSender::spread(bool is_needed) {
   const Revision edition = catalog_.directory().edition;
   const Time began = Clock::now();
   start_updates();
@@ -120,8 +122,8 @@ Async<bool> NoteSender::spread(Duration for_busy) {
       }
     }
     const bool is_spread = groups.size() >= kCopies;
-    const bool awaits_busy = !is_spread && hoped_for.size() >= kCopies;
-    const Time deadline = began + std::max(kSpreadPatience, awaits_busy ? for_busy : Duration());
+    const bool awaits_busy = is_needed && !is_spread && hoped_for.size() >= kCopies;
+    const Time deadline = awaits_busy ? Time::max() : began + kSpreadPatience;
     if ((is_spread && !awaits_live) || updating_.empty() || Clock::now() >= deadline) co_return is_spread;
     co_await updated_.wait(std::min(deadline, Clock::now() + kLookAgain));
   }
@@ -136,16 +138,35 @@ uint32_t NoteSender::most_timesteps(DatasetId dataset) const {
   return most;
 }
 
+bool NoteSender::is_noted_as_deleted(DatasetId dataset) const {
+  return std::ranges::any_of(noted_, [dataset](const auto& holder) { return holder.second.deleted.contains(dataset); });
+}
+
 Async<> NoteSender::require_undeleted(DatasetId dataset) {
-  const auto knows = [dataset](const auto& holder) { return holder.second.deleted.contains(dataset); };
-  if (std::ranges::none_of(noted_, knows)) co_return;
-  co_await catalog_.catch_up();
+  if (is_noted_as_deleted(dataset)) co_await catalog_.catch_up();
   const DatasetPtr entry = catalog_.directory().find(dataset);
-  if (!entry || std::ranges::none_of(noted_, knows)) co_return;
+  if (!entry) co_return;
+  if (!is_noted_as_deleted(dataset)) co_return co_await require_no_forgotten_bearer(entry->description.name);
   throw Fault(FaultKind::conflict, "not_recovered",
               fmt::format("the dataset \"{}\" was deleted, which the catalog has forgotten: run `dlvr recover`, or "
                           "delete it again, and then load it anew",
                           entry->description.name));
+}
+
+bool NoteSender::has_forgotten_bearer(const std::string& name) {
+  const auto bearers = unknown_.find(checksum_of(name));
+  if (bearers == unknown_.end()) return false;
+  const Directory& directory = catalog_.directory();
+  std::erase_if(bearers->second, [&](DatasetId id) { return directory.find(id) || directory.deleted.contains(id); });
+  return !std::ranges::all_of(bearers->second, [this](DatasetId id) { return is_noted_as_deleted(id); });
+}
+
+Async<> NoteSender::require_no_forgotten_bearer(std::string name) {
+  if (!has_forgotten_bearer(name)) co_return;
+  co_await catalog_.catch_up();
+  if (!has_forgotten_bearer(name)) co_return;
+  throw Fault(FaultKind::conflict, "not_recovered",
+              fmt::format("holders have a dataset \"{}\" that the catalog has forgotten: run `dlvr recover`", name));
 }
 
 bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
@@ -188,6 +209,7 @@ Async<> NoteSender::send_missing(HolderId holder) {
     for (const auto& [dataset, version] : has.described()) {
       noted.described[dataset] = {version, value_or_zero(has.times_digests(), dataset),
                                   value_or_zero(has.name_checksums(), dataset)};
+      if (!on_record_.contains(dataset)) unknown_[noted.described[dataset].name_checksum].insert(dataset);
     }
   }
   if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)

@@ -24,15 +24,18 @@ class NoteSender {
   Async<bool> describe(HolderId holder, DatasetId dataset);
 
   // Tells all holders of the datasets as they are now. Waits a moment at most, until all that are live know. Gives
-  // whether holders in three groups do. For that it waits up to `for_busy`, while enough are up and only slow.
-  Async<bool> spread(Duration for_busy = {});
+  // whether holders in three groups do. If `is_needed`, it waits for that while enough are up and only slow.
+  Async<bool> spread(bool is_needed = false);
 
   // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
   uint32_t most_timesteps(DatasetId dataset) const;
 
   // Throws a conflict if the catalog has the dataset, though a holder has said that it was deleted. A recovery would
-  // delete it again, with all that it had been given meanwhile.
+  // delete it again, with all that it had been given meanwhile. Its name must pass the next check too.
   Async<> require_undeleted(DatasetId dataset);
+
+  // Throws a conflict if holders have said that the name is another dataset's, which the catalog has forgotten.
+  Async<> require_no_forgotten_bearer(std::string name);
 
  private:
   struct Noted {
@@ -50,6 +53,8 @@ class NoteSender {
   void follow_directory();
   bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
   bool describes(const Noted& noted, const DatasetEntry& dataset);
+  bool is_noted_as_deleted(DatasetId dataset) const;
+  bool has_forgotten_bearer(const std::string& name);
   bool needs(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
   wire::KeepDatasetNotes missing(const Noted& noted);
@@ -63,6 +68,9 @@ class NoteSender {
   Roster& roster_;
   std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
+  std::set<DatasetId> on_record_;
+  // By their names' checksums: datasets that a holder has described, and that the replica did not have then.
+  std::map<uint64_t, std::set<DatasetId>> unknown_;
   wire::HolderList holders_;
   Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;

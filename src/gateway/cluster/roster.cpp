@@ -273,6 +273,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     } else if (known->second.address() != record.address() && known->second.group() == record.group()) {
       record.set_id(known->second.id());
       record.set_draining(known->second.draining());
+      record.set_drain_changes(known->second.drain_changes());
       record.set_revoked(known->second.revoked());
     } else {
       continue;

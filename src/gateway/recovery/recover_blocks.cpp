@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "catalog/records/keys.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
@@ -31,7 +32,7 @@ class TimestepRecovery {
               size_t fewest_groups) {
     const std::function list_one = [&](size_t i) { return list(holders[i]); };
     co_await for_each_index(holders.size(), holders.size(), list_one);
-    require_few_absent(context_, report_);
+    if (fewest_groups < kCopies) require_few_absent(context_, report_);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
     const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
@@ -208,6 +209,11 @@ Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurve
     ++report.timesteps_done;
   };
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);
+}
+
+Async<> ask_for_audits(Catalog& catalog) {
+  const std::function touch = [](const Directory& /*directory*/, Txn& txn) { txn.puts.push_back({keys::kRecovered}); };
+  co_await catalog.edit(touch);
 }
 
 }  // namespace dlvr

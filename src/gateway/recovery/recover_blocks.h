@@ -11,4 +11,7 @@ namespace dlvr {
 Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
                        RecoveryReport& report);
 
+// Must follow that, since no fence has guarded those records.
+Async<> ask_for_audits(Catalog& catalog);
+
 }  // namespace dlvr

@@ -185,7 +185,18 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
   co_return notes;
 }
 
+// Its blocks come later, and no upload may take their places meanwhile.
+void put_back(const std::string& name, const wire::DatasetNote& note, const Directory& directory, Txn& txn) {
+  txn.puts.push_back({keys::kDatasets + name, note.record()});
+  if (directory.forgetful_revision == 0) txn.puts.push_back({keys::kForgetful});
+}
+
 }  // namespace
+
+Async<> leave_out_other_times(Context& context, DatasetId dataset, HolderSurvey::OfDataset& found,
+                              RecoveryReport& report) {
+  co_await newest_description(context, dataset, found, report);
+}
 
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
@@ -206,13 +217,13 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
         if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
-        return txn.puts.push_back({keys::kDatasets + shorter->description.name, note.record()});
+        return put_back(shorter->description.name, note, directory, txn);
       }
       const bool is_free = !is_contested && !directory.datasets.contains(note.name()) &&
                            !revocations.is_pending("dataset/" + note.name());
       name = is_free ? note.name() : fmt::format("{:.{}}-{:016x}", note.name(), kKeptNameLength, note.id());
       if (directory.datasets.contains(name)) throw Fault(FaultKind::conflict, "dataset_exists", name + " is taken");
-      txn.puts.push_back({keys::kDatasets + name, note.record()});
+      put_back(name, note, directory, txn);
     };
     co_await context.catalog.edit(plan);
     if (name.empty()) continue;

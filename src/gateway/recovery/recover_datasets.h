@@ -12,4 +12,8 @@ namespace dlvr {
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report);
 
+// Does only the last of these, for one dataset.
+Async<> leave_out_other_times(Context& context, DatasetId dataset, HolderSurvey::OfDataset& found,
+                              RecoveryReport& report);
+
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "gateway/recovery/forgotten_blocks.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -49,33 +50,32 @@ Async<> Recovery::run_when_unsure() {
 }
 
 Async<> Recovery::run_if_unsure() {
-  const std::vector<KeyRange> wanted = {{keys::kUnsure}};
-  const Snapshot snapshot = co_await context_.catalog.etcd().read(wanted);
-  if (snapshot.ranges.at(0).empty()) co_return;
-  const Revision asked = snapshot.ranges[0][0].revision;
+  const Revision asked = context_.catalog.directory().unsure_revision;
+  if (asked == 0) co_return;
   const auto count_up = [this] {
     return std::ranges::count_if(context_.roster.members(),
                                  [](const auto& entry) { return !entry.second.has_failed(); });
   };
   const int64_t up = count_up();
   if (asked == unfinished_.first && up <= unfinished_.second) co_return;
-  spdlog::warn("the catalog has started without some of its members, so it is compared with the holders");
+  spdlog::warn("the catalog may have lost writes, so it is compared with the holders");
   RecoveryReport report;
-  // Most likely nothing was lost, and a block with fewer copies is what a refused upload has left.
-  co_await run(Permit::of_cluster(), kCopies, report);
+  const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
+  co_await run(Permit::of_cluster(), fewest_groups, report);
   if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
   if (!report.warnings.empty() && !report.absent_holders.empty()) {  // They may have the other copies.
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }
+  if (context_.catalog.directory().forgetful_revision != 0) co_return;  // It has found a loss, so it runs again.
   Txn done{.unchanged = {{keys::kUnsure, asked}}, .deletes = {{keys::kUnsure}}};
   co_await context_.catalog.commit(std::move(done));
 }
 
 Async<> Recovery::run(Permit permit, size_t fewest_groups, RecoveryReport& report) {
-  const std::function ask_for_audits = [](const Directory& /*directory*/, Txn& txn) {
-    txn.puts.push_back({keys::kRecovered});
+  const std::function end_doubt = [](const Directory& directory, Txn& txn) {
+    if (directory.forgetful_revision != 0) txn.deletes.push_back({keys::kForgetful});
   };
   try {
     co_await recover(permit, fewest_groups, report);
@@ -83,7 +83,8 @@ Async<> Recovery::run(Permit permit, size_t fewest_groups, RecoveryReport& repor
     report.failure = fault.what();
   }
   try {
-    if (report.timesteps > 0 || report.failure.empty()) co_await context_.catalog.edit(ask_for_audits);
+    if (report.timesteps > 0 || report.failure.empty()) co_await ask_for_audits(context_.catalog);
+    if (report.failure.empty() && fewest_groups == 1) co_await context_.catalog.edit(end_doubt);
   } catch (const Fault& fault) {
     report.failure = fault.what();
   }
@@ -107,6 +108,7 @@ Async<> Recovery::recover(const Permit& permit, size_t fewest_groups, RecoveryRe
   require_few_absent(context_, report);
   co_await recover_datasets(context_, revocations_, permit, survey, report);
   co_await recover_blocks(context_, permit, survey, fewest_groups, report);
+  require_few_absent(context_, report);
 }
 
 }  // namespace dlvr

@@ -8,7 +8,8 @@ namespace dlvr {
 
 // Puts back on record whatever the holders have and the catalog lacks: see docs/storage.md. A run keeps no state
 // outside the catalog, so another, on any gateway, carries on where it ended. It is safe beside uploads and repair.
-// The director runs one by itself after the catalog has started without a member that may have had a newer log.
+// The director runs one by itself after the catalog has started without a member that may have had a newer log, or
+// has gone back in time.
 class Recovery {
  public:
   Recovery(Context& context, Revocations& revocations);

@@ -7,7 +7,7 @@
 namespace dlvr {
 namespace {
 
-enum class Work { reads, writes };
+enum class Work { reads, writes, notes };
 
 // `answer` runs on a worker.
 template <class Request, class Answer>
@@ -16,6 +16,7 @@ void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer) {
   const auto handler = [&workers, kind, answer](Incoming<Request> call) -> Async<Parcel<Reply>> {
     const auto work = [&] { return Parcel<Reply>{answer(call.message)}; };
     if (kind == Work::reads) co_return co_await workers.read(work);
+    if (kind == Work::notes) co_return co_await workers.write_note(work);
     co_return co_await workers.write(work);
   };
   node.router().serve<Request, Reply>(Role::gateway, handler);
@@ -55,7 +56,7 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
       holders_(workers.store.disk()),
       marks_(workers.store, from_seconds(node.config().policy.orphan_age_s),
              from_seconds(node.config().policy.set_aside_s)) {
-  serve<wire::KeepDatasetNotes>(node, workers, Work::writes, [this](const auto& call) {
+  serve<wire::KeepDatasetNotes>(node, workers, Work::notes, [this](const auto& call) {
     wire::NotedDatasets noted = notes_.keep(call);
     if (call.has_holders()) holders_.keep(call.holders());
     noted.set_holders_digest(holders_.digest());

@@ -21,6 +21,11 @@ class StorageWorkers {
   auto write(Work work) {
     return run_on(writers_, paced(std::move(work)));
   }
+  // For small files that a user's call waits for, so that they wait neither for blocks nor for frames.
+  template <class Work>
+  auto write_note(Work work) {
+    return run_on(note_writer_, std::move(work));
+  }
 
   // Batches leave megabytes free in each thread's heap. This gives them back once the work has ended.
   Async<> trim_heaps_forever();
@@ -44,7 +49,7 @@ class StorageWorkers {
     };
   }
 
-  asio::thread_pool readers_{2}, writers_{2};
+  asio::thread_pool readers_{2}, writers_{2}, note_writer_{1};
   uint64_t jobs_ = 0;
 };
 

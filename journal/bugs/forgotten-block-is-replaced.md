@@ -1,0 +1,33 @@
+# After a restore, other bytes replace a block that was saved since the back-up
+
+**Found by** the storage tester, a model, before the release of 0.3.0.
+
+**How it showed.** Between a restore and `dlvr recover`, an upload of other bytes got a 2xx for a saved block. So it did during a recovery, and after members had come back with old disks.
+A dataset that was made since the back-up could be made again, with other voxels under its name.
+
+**Cause.** A block that was on no record counted as unsaved, also in a catalog that had reason to know better.
+
+**Fix.** The catalog says when it may have forgotten, and a gateway then recovers a timestep before it takes the first upload to it. So the upload meets the record that it would have met without the fault.
+
+| key | set when | a block needs copies in | with holders down in three groups |
+|---|---|---|---|
+| `forgetful` | etcd's id is not the one on record, a gateway has seen a later revision, or a recovery has put a dataset back | one group | uploads get a 503 |
+| `unsure` | members started on a timer or from copied disks, or the catalog is 0.2.0's and may be a back-up | three groups | uploads go on |
+
+A recovery that succeeds removes them. A name needs no key, since holders' notes tell of a dataset that the catalog lacks: creating it, or uploading under it, is a 409, `not_recovered`.
+
+**Cost.** Until the recovery, each gateway's first upload to an unfinished timestep asks every holder, and gets a 503 if that takes over 20 s. A new dataset costs one more round trip to the catalog.
+A gateway syncs a small file twice a second while the catalog changes.
+
+**Tests.** `test_forgetful_catalog.py`, from `test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten` to `test_a_forgotten_datasets_name_is_not_given_out_again`.
+
+| not built | why |
+|---|---|
+| The three holders of the upload refuse other content | The saved block may lie on substitutes. Two racing uploads would also refuse each other. |
+| Refuse all uploads until a recovery has ended | That takes an hour for 250 TB, and 0.2.0's manual has no such step. |
+| Search the holders before every first upload, with no key | What a refused upload has left looks just like a forgotten block, and would become saved. |
+| Count every cold start as unsure | Each restart of a cluster would cost a recovery, which never ends while three dead holders are on record. |
+
+**What leaves no sign.** Three or more members come back as whole images, and every gateway has lost its own disk, or stopped within half a second of those images. Other bytes are then accepted,
+and [the old ones are kept](once-saved-content-is-dropped.md). Only a mark of "saved" on the holders could tell, at a second sync for every upload.
+`test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign` is expected to fail.

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "gateway/access/kept_file.h"
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// What this gateway last saw of the catalog, on its own disk: how far it had got, and the tokens and drains, which no
+// recovery from the holders brings back. Members with old disks can take the catalog back in time without knowing it.
+// See journal/bugs/absent-member-is-outvoted.md.
+class CatalogMemory {
+ public:
+  explicit CatalogMemory(Context& context);
+
+  // Before the gateway serves. Marks a catalog that was restored or has gone back in time as keys::kForgetful. One that
+  // has gone back is given its tokens and drains again. Throws if the catalog is down.
+  Async<> remind(ClusterId catalog);
+
+  // See KeptFile::saved.
+  Async<> saved() { return records_file_.saved(); }
+
+ private:
+  bool has_gone_back(ClusterId catalog) const;
+  void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
+  void plan_records(const Directory& directory, Txn& txn) const;
+  void follow_directory();
+  Async<> follow_revision();
+
+  Context& context_;
+  KeptFile records_file_, revision_file_;
+  const record::SeenRecords seen_;  // By an earlier run.
+  const record::SeenRevision seen_revision_;
+  Revision first_revision_ = 0;       // That this run has read.
+  std::optional<ClusterId> catalog_;  // Once it has been reminded.
+};
+
+}  // namespace dlvr

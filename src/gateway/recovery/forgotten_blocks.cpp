@@ -1,0 +1,77 @@
+#include "gateway/recovery/forgotten_blocks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/recovery/missing_holders.h"
+#include "gateway/recovery/recover_blocks.h"
+#include "gateway/recovery/recover_datasets.h"
+
+namespace dlvr {
+
+constexpr Duration kUploadPatience = std::chrono::seconds(20);
+
+size_t fewest_groups_to_recover(const Directory& directory) { return directory.forgetful_revision != 0 ? 1 : kCopies; }
+
+bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
+  const Directory& directory = context_.catalog.directory();
+  const std::pair doubt(directory.unsure_revision, directory.forgetful_revision);
+  if (std::exchange(doubt_, doubt) != doubt) searched_.clear();
+  if (doubt.first == 0 && doubt.second == 0) return true;
+  const BlockTable* block_table = context_.catalog.replica().find(key);
+  if (block_table != nullptr && block_table->is_complete()) return true;
+  const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
+  return searched_.contains(key) && std::ranges::all_of(searched_.at(key), is_down);
+}
+
+Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep) {
+  const std::function search = [this, dataset, timestep](size_t) { return recover_once(dataset, timestep); };
+  const Hedging once{1, {}, Clock::now() + kUploadPatience};
+  try {
+    while (!is_recovered({dataset->id, timestep})) co_await first_success(once, search);
+  } catch (const Fault& fault) {
+    if (fault.reason != "timeout") throw;
+    throw Fault(FaultKind::unavailable, "catalog_busy",
+                "the catalog may have forgotten blocks of this timestep, and the holders are still being searched");
+  }
+}
+
+Async<bool> ForgottenBlocks::recover_once(DatasetPtr dataset, uint32_t timestep) {
+  const std::function search = [&] { return search_holders(dataset, timestep); };
+  const TimestepKey key{dataset->id, timestep};
+  co_await searching_.run_or_join(key, search);
+  co_return true;
+}
+
+Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
+  const TimestepKey key{dataset->id, timestep};
+  const std::pair doubt = doubt_;
+  const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
+  const Permit permit = Permit::of_cluster();
+  co_await record_forgotten_holders(context_, permit);
+  std::vector<HolderId> down;
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (member.has_failed()) down.push_back(id);
+  }
+
+  RecoveryReport report;
+  HolderSurvey survey = co_await survey_holders(context_, report);
+  std::erase_if(survey.datasets, [&](const auto& entry) { return entry.first != key.dataset; });
+  HolderSurvey::OfDataset& found = survey.datasets[key.dataset];
+  std::erase_if(found.timesteps, [&](const auto& entry) { return entry.first != timestep; });
+  if (fewest_groups < kCopies) require_few_absent(context_, report);
+  co_await leave_out_other_times(context_, key.dataset, found, report);
+  co_await recover_blocks(context_, permit, survey, fewest_groups, report);
+  if (report.blocks > 0) {
+    spdlog::warn("an upload has had {} forgotten blocks of {} put back on record", report.blocks,
+                 dataset->description.name);
+    co_await ask_for_audits(context_.catalog);
+  }
+
+  for (const std::string& name : report.absent_holders) {
+    const HolderId holder = context_.catalog.directory().holders.at(name).id();
+    if (context_.roster.find(holder)->has_failed()) down.push_back(holder);
+  }
+  if (doubt == doubt_) searched_[key] = std::move(down);
+}
+
+}  // namespace dlvr

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// In how many groups holders must have a block that is on no record, for a recovery that nobody has asked for. Unless
+// the catalog is known to have forgotten something, fewer copies than three are what a refused upload has left.
+size_t fewest_groups_to_recover(const Directory& directory);
+
+// Keeps an upload from replacing a saved block that the catalog has forgotten, until a recovery has ended. See
+// journal/bugs/forgotten-block-is-replaced.md.
+class ForgottenBlocks {
+ public:
+  explicit ForgottenBlocks(Context& context) : context_(context) {}
+
+  // Returns once the timestep has all its saved blocks on record. Throws an unavailable Fault if the holders that may
+  // have them are down, or if it takes long, and then goes on with it. Catch up with the catalog first.
+  Async<> recover(DatasetPtr dataset, uint32_t timestep);
+
+ private:
+  bool is_recovered(const TimestepKey& key);
+  Async<bool> recover_once(DatasetPtr dataset, uint32_t timestep);
+  Async<> search_holders(DatasetPtr dataset, uint32_t timestep);
+
+  Context& context_;
+  std::pair<Revision, Revision> doubt_;  // Of keys::kUnsure and keys::kForgetful, when `searched_` was begun.
+  std::map<TimestepKey, std::vector<HolderId>> searched_;  // With the holders that were down then.
+  SingleFlight<TimestepKey> searching_;
+};
+
+}  // namespace dlvr
