@@ -206,7 +206,23 @@ def test_a_block_that_is_slow_in_coming_is_read_from_one_holder(start_cluster: S
     assert any(is_read_once() for _ in range(4))
 
 
-@pytest.mark.xfail(strict=True, reason="a request's clock starts only when it has crossed the gateway's link")
+def test_the_time_that_a_request_takes_to_come_counts_against_its_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    request = Noise(cluster, side=1).put_all().request() | {"seq": 1, "limit_ms": 6000}
+    frame = websocket.ABNF.create_frame(json.dumps(request), websocket.ABNF.OPCODE_TEXT).format()
+    url = cluster.gateways[0].url.replace("http", "ws") + "/v1/stream"
+    with contextlib.closing(websocket.create_connection(url, 60, subprotocols=["dlvr", cluster.token])) as stream:
+        stream.sock.sendall(frame[:100])
+        time.sleep(2)
+        for holder in cluster.holders:
+            holder.pause()  # So the frame's events show its clock.
+        stream.sock.sendall(frame[100:])
+        while not (manifest := manifest_of(stream.recv()))["final"]:
+            pass
+    assert 1500 < min(event["sent_ms"] for event in manifest["events"] if event["sent_ms"] is not None) < 6000
+
+
+@pytest.mark.xfail(strict=True, reason="the last requests reach the gateway only after their limits")
 def test_a_drag_of_requests_that_overfill_the_gateways_link_is_answered_in_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--gateway-mbit", 10, holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32)

@@ -59,14 +59,18 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
     while (true) {
       while (!closed_ && resolving_ + outbox_.size() >= kMaxBacklog) co_await sleep_for(kBacklogCheckPeriod);
       boost::beast::flat_buffer buffer;  // A string would be zeroed to the message's end before every read.
-      co_await socket_.async_read(buffer, asio::use_awaitable);
+      co_await socket_.async_read_some(buffer, 0, asio::use_awaitable);
+      const Time began = caller_->last_received();
+      if (!socket_.is_message_done()) co_await socket_.async_read(buffer, asio::use_awaitable);
       const Time now = Clock::now();
+      // Its time on the client's link is counted apart. On the gateway's link it may have taken far longer.
+      const Time received = std::min(caller_->last_received(), began + caller_->time_on_link(buffer.size()));
       Quotas::Charge charge = api_.quotas.count_call(permit_.token_hash(), buffer.size(), now);
       if (buffer.size() > kMaxRequestBytes) {
         charge.refusal = Fault(FaultKind::too_large, "too_large",
                                fmt::format("a request may have up to {} bytes", kMaxRequestBytes));
       }
-      start_task(handle(std::move(buffer), std::move(charge.refusal), caller_->last_received(), now));
+      start_task(handle(std::move(buffer), std::move(charge.refusal), received, now));
       if (charge.read_on_at > now) co_await sleep_for(charge.read_on_at - now);
     }
   }
