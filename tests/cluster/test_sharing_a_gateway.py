@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import json
 import os
+import select
 import socket
 import threading
 import time
@@ -14,13 +15,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
 import websocket
 
 import dlvr
 from harness import Cluster, Node, StartCluster, manifest_of, wait_for
 from read_back import noise, read_back
-from uploads import meanwhile
+from uploads import Noise, meanwhile
 
 BLOCK_BYTES = 4 * 272**3
 SMALL = {"dataset": "nova", "width": 64, "limit_ms": 30_000}
@@ -176,3 +178,28 @@ def test_reads_that_were_hung_up_on_hold_up_nobody(start_cluster: StartCluster) 
         assert cluster.call("GET", "/v1/datasets/nova/timesteps/0/voxels").status == 200
         assert time.monotonic() - began < 30
         wait_for(lambda: bytes_held(cluster) == 0, "the reads to end", 30)
+
+
+def test_an_upload_that_waits_holds_up_no_read(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
+    old, new = Noise(cluster, side=1, name="old").put_all(), Noise(cluster, side=1, block=128, name="new")
+    body = new.cut(0)
+    with contextlib.closing(connect(cluster)) as upload, contextlib.ExitStack() as stalls:
+        headers = {"Authorization": f"Bearer {new_token(cluster, 'writer', 'write')}", "Content-Length": str(len(body))}
+        upload.request("PUT", new.path(0), body[:-1], headers)
+        wait_for(lambda: bytes_held(cluster) >= len(body), "the upload to begin")
+        for member in cluster.catalog:
+            member.pause()
+            stalls.callback(member.resume)
+        upload.send(body[-1:])
+        assert old.get(0).status == old.get(0).status == 200
+        assert not select.select([upload.sock], [], [], 0)[0], "the reads waited for the upload to end"
+
+
+def test_a_frame_is_refused_rather_than_wait_long_for_a_histogram(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(holders=3)
+    np.save(tmp_path / "a.npy", np.random.default_rng(1).random((2048, 2, 4096), np.float32))
+    cluster.run("ingest", "--dataset", "d", "--block", 16, "--wait", 0, tmp_path / "a.npy")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"], "its summaries")
+    answer = cluster.call("POST", "/v1/frames", {"dataset": "d", "width": 32, "limit_ms": 100})
+    assert answer.status == 503 and answer.json()["reason"] == "no_time"

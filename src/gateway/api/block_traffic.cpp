@@ -17,8 +17,8 @@ constexpr Duration kLookAgain = 50ms;
 constexpr size_t kReadStepBytes = 64 << 10;
 constexpr double kPictureMargin = 1.25;
 
-// The copies that are on their way to and from holders would fill the link for at most this long. A read, which cannot
-// be slowed, counts as much as an upload's three.
+// The copies that are on their way to and from holders would fill the link for at most this long, each way. A read,
+// which cannot be slowed, counts as much as an upload's three.
 constexpr double kSecondsWithHolders = 4;
 
 }  // namespace
@@ -41,11 +41,14 @@ Async<> BlockTraffic::Transfer::moved(size_t bytes, Time go_on_at) {
   co_await sleep_for(go_on_at - now);
 }
 
+// Even the largest block leaves room for other users' small ones.
 Async<FairShare::Share> BlockTraffic::Transfer::turn_with_holders() {
-  return traffic_->with_holders_.take(user_, kCopies * bytes_);
+  FairShare& way = is_read_ ? traffic_->from_holders_ : traffic_->to_holders_;
+  return way.take(user_, std::min(kCopies * bytes_, traffic_->most_with_holders() / 4 * 3));
 }
 
 Async<> BlockTraffic::Transfer::wait_to_read(std::function<void()> still_wanted) {
+  is_read_ = true;
   for (size_t paid = 0; paid < bytes_ && traffic_->must_yield(); paid += kReadStepBytes) {
     const Duration wait = traffic_->take_in(std::min(kReadStepBytes, bytes_ - paid)) - Clock::now();
     if (wait > 0s) co_await sleep_for(wait);
@@ -57,8 +60,8 @@ BlockTraffic::BlockTraffic(Node& node, const FrameSource& frames)
     : node_(node),
       frames_(frames),
       room_([] { return kMaxBlockBytesHeld; }, [](size_t held, size_t left) { return held <= left; }),
-      with_holders_([&frames] { return static_cast<size_t>(kSecondsWithHolders * frames.link_bytes_per_s()); },
-                    [](size_t, size_t) { return true; }),
+      to_holders_([this] { return most_with_holders(); }, [](size_t, size_t) { return true; }),
+      from_holders_([this] { return most_with_holders(); }, [](size_t, size_t) { return true; }),
       cutting_([] { return kMaxBlockBytesBeingCut; }, [](size_t held, size_t left) { return held <= left; }) {
   node.metrics().gauge("dlvr_block_bytes_held", "Of blocks that users are uploading or reading.",
                        [this] { return room_.held(); });
@@ -77,6 +80,10 @@ Async<FairShare::Share> BlockTraffic::turn_to_cut(std::string user, size_t block
   FairShare::Share turn = co_await cutting_.take(std::move(user), block_bytes, deadline);
   if (!turn) throw Fault(FaultKind::over_limit, "too_many_blocks", "too many boxes are being read: read fewer at once");
   co_return turn;
+}
+
+size_t BlockTraffic::most_with_holders() const {
+  return static_cast<size_t>(kSecondsWithHolders * frames_.link_bytes_per_s());
 }
 
 bool BlockTraffic::must_yield() const { return frames_under_way_ > 0 || Clock::now() < yield_until_; }

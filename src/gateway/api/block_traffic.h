@@ -35,6 +35,7 @@ class BlockTraffic {
     size_t bytes_;
     FairShare::Share room_;
     std::optional<Time> too_slow_at_;
+    bool is_read_ = false;
   };
 
   BlockTraffic(Node& node, const FrameSource& frames);
@@ -51,6 +52,7 @@ class BlockTraffic {
   void make_way_for_picture(size_t bytes);
 
  private:
+  size_t most_with_holders() const;
   bool must_yield() const;
   double inward_bytes_per_s() const;
   // Each gives the time at which the bytes have been paid for.
@@ -61,8 +63,8 @@ class BlockTraffic {
   Node& node_;
   const FrameSource& frames_;
   FairShare room_;
-  FairShare with_holders_;  // Bounds what is already on its way when a frame begins.
-  FairShare cutting_;       // Bounds what holders are asked to read from their disks.
+  FairShare to_holders_, from_holders_;  // These bound what is already on its way when a frame begins.
+  FairShare cutting_;                    // Bounds what holders are asked to read from their disks.
   size_t frames_under_way_ = 0;
   Time yield_until_, inward_paid_until_;
   bool limiting_ = false;

@@ -11,6 +11,10 @@ namespace dlvr {
 constexpr size_t kMaxKeptHistograms = 512;
 // Summaries travel as text and share the link, and half of the limit should be left for drawing.
 constexpr double kLimitPerTransfer = 6;
+// A histogram of noise, which is the costliest, takes a third of this.
+constexpr double kLimitMsPerCountedBlock = 0.035;
+// It leaves time to rank the view, and then to refuse it.
+constexpr Duration kCountingPatience = std::chrono::milliseconds(80);
 
 namespace {
 
@@ -58,7 +62,7 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   if (!request.expansion) {
     request.unexpanded["timestep"] = ready.facts->key.timestep;
     std::shared_ptr<const ValueHistogram> values;
-    if (needs_values(request.unexpanded)) values = co_await values_of(ready.facts);
+    if (needs_values(request.unexpanded)) values = co_await values_for(ready.facts, frame);
     const auto work = [&] {
       return expand(std::move(request.unexpanded), ready.facts->geometry, values ? quantile_of(*values) : Quantile());
     };
@@ -69,12 +73,34 @@ Async<ResolvedRequest> Resolver::resolve(std::string sharer, ParsedRequest reque
   co_return ResolvedRequest{std::move(*request.expansion), std::move(ready)};
 }
 
-Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts) {
-  if (const auto kept = values_.find(facts->key); kept != values_.end()) co_return kept->second;
-  const auto count = [facts] { return std::make_shared<const ValueHistogram>(facts->geometry, facts->summaries); };
-  auto values = co_await run_on(workers_, count);
-  if (values_.size() == kMaxKeptHistograms) values_.clear();
-  co_return values_[facts->key] = std::move(values);
+Async<> Resolver::count(std::shared_ptr<const TimestepFacts> facts, std::shared_ptr<Count> into) {
+  const auto work = [facts] { return std::make_shared<const ValueHistogram>(facts->geometry, facts->summaries); };
+  into->values = co_await run_on(workers_, work);
+  into->ended.notify_all();
+}
+
+Async<std::shared_ptr<const ValueHistogram>> Resolver::values_of(std::shared_ptr<const TimestepFacts> facts,
+                                                                 Time deadline) {
+  const auto loop = co_await asio::this_coro::executor;
+  if (!counts_.contains(facts->key)) {
+    if (counts_.size() == kMaxKeptHistograms) counts_.clear();
+    spawn(loop, count(facts, counts_[facts->key] = std::make_shared<Count>()));
+  }
+  const std::shared_ptr<Count> counted = counts_.at(facts->key);
+  if (!counted->values) co_await counted->ended.wait(deadline);
+  co_return counted->values;
+}
+
+// A frame that waits past its verdict can no longer be refused, so it does only if most of its limit will be left,
+// or if it has already waited that long for the catalog.
+Async<std::shared_ptr<const ValueHistogram>> Resolver::values_for(std::shared_ptr<const TimestepFacts> facts,
+                                                                  std::optional<FrameLimit> frame) {
+  const int needed_ms = static_cast<int>(kLimitMsPerCountedBlock * facts->geometry.block_count());
+  const bool can_wait =
+      !frame || needed_ms <= frame->limit_ms || Clock::now() > frame->arrived + kGraceMs * std::chrono::milliseconds(1);
+  auto values = co_await values_of(facts, can_wait ? Time::max() : frame->arrived + kCountingPatience);
+  if (!values) throw NoTime(frame->limit_ms + needed_ms);
+  co_return values;
 }
 
 Quantile quantile_of(const ValueHistogram& values) {

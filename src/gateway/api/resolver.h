@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "common/net/async.h"
+#include "common/net/concurrency.h"
 #include "gateway/api/keeper.h"
 #include "gateway/api/user_threads.h"
 #include "gateway/look/shorthand.h"
@@ -36,17 +36,28 @@ class Resolver {
       : keeper_(keeper), workers_(workers), threads_(threads) {}
 
   // Throws the Fault to refuse it with. For a frame, which has this link, that is at once if its timestep's summaries
-  // would take too long, or do not come.
+  // or histogram would take too long, or do not come.
   Async<ResolvedRequest> resolve(std::string sharer, ParsedRequest request,
                                  std::optional<double> link_bytes_per_s = std::nullopt);
 
-  Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts);
+  // Null if the deadline passes first. The counting goes on.
+  Async<std::shared_ptr<const ValueHistogram>> values_of(std::shared_ptr<const TimestepFacts> facts,
+                                                         Time deadline = Time::max());
 
  private:
+  struct Count {
+    std::shared_ptr<const ValueHistogram> values;
+    Signal ended;
+  };
+
+  Async<> count(std::shared_ptr<const TimestepFacts> facts, std::shared_ptr<Count> into);
+  Async<std::shared_ptr<const ValueHistogram>> values_for(std::shared_ptr<const TimestepFacts> facts,
+                                                          std::optional<FrameLimit> frame);
+
   Keeper& keeper_;
   asio::thread_pool& workers_;
   UserThreads& threads_;
-  std::map<TimestepKey, std::shared_ptr<const ValueHistogram>> values_;
+  std::map<TimestepKey, std::shared_ptr<Count>> counts_;
 };
 
 // It borrows `values`.
