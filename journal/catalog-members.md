@@ -77,7 +77,7 @@ The 10 s had three more gaps.
 | A member that was itself paused counted that time. | It counts only its own rounds of asking. |
 
 What remains takes three faults: two old images, and the only member with the write absent for 10 s after all have stopped. By the argument above nothing can do better and still go on,
-so [the holders bring such a write back](bugs/absent-member-is-outvoted.md).
+so [holders and gateways bring such a write back](bugs/absent-member-is-outvoted.md).
 The timer costs 10 s when a restart is needed for a quorum while a member is absent.
 
 ## Founding
