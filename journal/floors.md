@@ -1,6 +1,7 @@
 # Whether every frame needs a floor
 
-This was the first version's choice. [previews.md](previews.md) tells how most of its cost went away.
+Today every frame has one, since a frame without has holes when the load rises after its start: see [overload](bugs/overload.md). This page is about the
+first version's choice. [previews.md](previews.md) tells how most of its cost went away.
 
 ## The problem
 

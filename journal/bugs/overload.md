@@ -1,18 +1,35 @@
-# Under overload, frames are late (open)
+# Under overload, frames are late or have holes
 
 **Found by** the outside checker, with 600 holders and 40 frames a second on one machine.
 
-**How it shows.** Up to 2% of answers are late, and more have holes. [stability.md](../stability.md) has what was tried in the scheduler.
+**How it showed.** Up to 2% of answers were late, and more had holes. 0.2.0 did better. [stability.md](../stability.md) has what had been tried before.
 
-**What is known.** Both versions ran that load in turn, on 32 cores with nothing else. 0.2.0 broke no promise in the one run that was judged, and refused 3.6%. The disk then filled, so no run of this version was judged.
-Two runs of each gave these shares of the time:
+**Causes.** A line in the log for each picture, and one for the gateway's state twice a second, showed four.
 
-| | 0.2.0 | `b7fd7c5` |
+1. Holders reported a mean wait of 0.1 to 0.3 s while floors took 1.4 to 1.8 s. A floor waits for the slowest of two hundred tasks, and no holder reports its own wait for a core. Admission believed the reports.
+2. On a crowded fleet a frame left its floor out, and relied on backups in its last 0.4 s. A burst that came after it took that time.
+3. A request that was read over 150 ms late could not be refused in time, so it was drawn. That made the loop lag more: gaps grew to 650 ms, with 27 frames under way.
+4. Whenever frames met, a finer pass with small holes beat a whole floor, though nothing had failed.
+
+**Fix.** A gateway measures how overdue its own floors are, which counts every wait. It first stops refining, and then refuses. Every frame has a floor. A lagging loop draws at most four
+frames that it could not refuse, and refuses the rest late. Holes stay only if a fault made them.
+
+A quarter of the fleet on eight cores of its own, with 640² pixels and 640³ voxels, at 40 frames a second for 12 to 15 s:
+
+| | frames with holes | refused |
 |---|---|---|
-| The machine's cores are idle | 0.28 to 0.30 | 0.16 to 0.22 |
-| A gateway's loop runs | 0.27 to 0.31 | 0.21 to 0.31 |
-| It waits for a core | 0.12 to 0.15 | 0.19 to 0.30 |
+| before, two seeds | 24 of 573, 12 of 599 | 2%, 0% |
+| overdue floors, and always a floor | 3 of 508, 4 of 537 | 13%, 11% |
+| all of it, three runs | 1 of 547, 0 of 394, 0 of 463 | 7%, 15%, 1% |
+| the same at 80 a second, three runs | 1 of 709, 0 of 514, 0 of 529 | 41%, 47%, 46% |
 
-So this version takes about three more cores, not on the loops, and the loops wait twice as long. Where those cores go has not been measured.
+None of those runs had a late answer. The second row counted the second worst stream's floor, and the others the third worst's.
 
-**Test.** `KnownIssues.AnOverloadedGatewayComposesTooLate` is expected to fail. It shows one way to be late, and does not reproduce the load.
+**Wrong guesses.** That a larger margin on the reported backlog would do: at six times, a fifth of the frames still had holes. That 600 holders on cores which other
+programs use too would show the same fault: there a gateway's loop is starved whatever it admits, and the first three runs said little.
+
+**Cost.** A frame on a crowded fleet pays for its floor: see [benchmarks](../../docs/benchmarks.md). Its first picture comes sooner: at the ordinary load, within 409 ms for nine in ten, against 1,789.
+
+**Still open.** A gateway that gets no core for a picture that it has already taken is late. `KnownIssues.AnOverloadedGatewayComposesTooLate` is expected to fail.
+
+**Tests.** `overload_test.cpp`.

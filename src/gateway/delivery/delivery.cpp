@@ -135,8 +135,7 @@ Time Delivery::deadline_for(const Frame& frame, size_t bytes) const {
 bool Delivery::is_worth_drafting(const Frame& frame) const {
   const Duration doubt = latest_start(frame, frame.bytes) - latest_start(frame, frame.shot.most_bytes());
   if (frame.seal_time) return true;
-  return frame.has_floor &&
-         doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + reserve_.compose_time(frame.shot.pixels);
+  return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + reserve_.compose_time(frame.shot.pixels);
 }
 
 Time Delivery::drawing_deadline(FrameId id) const {

@@ -55,11 +55,9 @@ class Delivery {
   Time drawing_deadline(FrameId frame) const;
   // Ask at every tick, even while its floor has holes, and make that draft at once, even if the frame then ends.
   Draft wants_draft(FrameId frame, bool is_floor_over, Time now);
-  // Whether a picture taken `at` that time could be too large, with no draft to fall back on. Then the frame needs a
-  // floor, and must not end before that is over.
+  // Whether a picture taken `at` that time could be too large, with no draft to fall back on. Then the frame must not
+  // end before its floor is over.
   bool needs_floor(FrameId frame, Time at) const;
-  // It will make no drafts, and so keeps the time for the largest possible PNG.
-  void note_no_floor(FrameId frame) { frames_.at(frame).has_floor = false; }
   // Other nodes make its final picture, in about this time or never. So its floor is its one draft.
   void note_blended(FrameId frame, Duration seal_time) { frames_.at(frame).seal_time = seal_time; }
   // Whether a preview of it would delay no final picture, its own included.
@@ -113,7 +111,7 @@ class Delivery {
     size_t bytes = 0;  // Of its last picture, or else what its floor is expected to take.
     double part_bytes = 0;
     std::optional<Duration> most_pushed;  // Once admitted: how much of its time later frames' slots may take.
-    bool has_floor = true, lacks_time = false;
+    bool lacks_time = false;
     Evidence evidence = Evidence::none, drafting = Evidence::none;  // From the last draft, and from the one to come.
     std::optional<Duration> seal_time;
     bool is_floor_late = false;  // It was not over by the usual deadline, and has not been sized since.

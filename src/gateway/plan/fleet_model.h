@@ -92,10 +92,14 @@ class FleetModel {
   // By how much the urgent work that comes later will prolong other work, judged by its share of the recent past.
   double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
   // Whether floors and backups alone leave so little that finer passes are ordered in vain.
-  bool is_swamped() const { return prices.is_overrun() && urgent_share_ > 0.7; }
+  bool is_swamped() const {
+    return (prices.is_overrun() && urgent_share_ > 0.7) || floor_delay_s > tuning.swamping_delay;
+  }
   // Moves that and the prices. Call it several times a second.
   void sample(Time now);
 
+  // How far the floors of several users are behind their forecasts just now. Queues that nobody reports show in it.
+  double floor_delay_s = 0;
   Tuning tuning;
   Prices prices;
   LinkModel link;

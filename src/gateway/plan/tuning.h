@@ -18,7 +18,7 @@ struct Tuning {
   double fullest = 0.85;      // No pass fills a resource for more than this share of its time.
   double floors_to_come = 3;  // It also leaves room on the gateway's link for so many floors like its own.
   double spare_share = 0.15;  // Of that room, for a frame beyond its user's share.
-  double preview = 5;         // A floor is drawn first unless its price, in mean squared error, is above this.
+  double poor = 5;            // A frame with a greater mean squared error waits for the load to pass, and asks again.
 
   // Planning.
   double hope = 1.25;         // Work that is predicted to take more than this many times the time left is never sent.
@@ -53,9 +53,11 @@ struct Tuning {
   double blended_bytes = 0.5;  // A second of their links costs as much as this share of one of the gateway's.
 
   // Admission and drags.
-  double backlog_margin = 2;  // A pass must fit though the backlog were this many times what it seems.
-  double drag_step = 0.19;    // The least seconds between a drag's pictures.
-  double drag_share = 0.3;    // The most that a drag may take of any resource.
+  double backlog_margin = 2;     // A pass must fit though the backlog were this many times what it seems.
+  double delay_margin = 3;       // It must also fit though it were this many times as overdue as other floors now are.
+  double swamping_delay = 0.25;  // While those are overdue by more seconds than this, frames draw only their floors.
+  double drag_step = 0.19;       // The least seconds between a drag's pictures.
+  double drag_share = 0.3;       // The most that a drag may take of any resource.
 };
 
 }  // namespace dlvr

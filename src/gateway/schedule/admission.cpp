@@ -19,14 +19,37 @@ constexpr int kMostSurprise = 5;
 // For a floor that gets no trial, since its own tasks keep the loop busy until a refusal would be late.
 constexpr double kScatteredCaution = 1.5;
 
+constexpr size_t kTellingStreams = 3;
+
+// Each frame that is drawn without the time for it makes the loop lag more, and so the next refusal late too.
+constexpr int kMostForcedFrames = 4;
+
 }  // namespace
 
-// While the loop lags, even to plan a frame would make the others late. With only a few frames, the lag is not their
+// The forecasts miss whatever nobody reports: a holder that waits for a core, a queue in a switch, the slowest of many.
+// But every such wait makes floors overdue. One or two may be so for reasons of their own.
+void Scheduler::measure_floor_delay(Time now) {
+  std::vector<Duration> delays(kTellingStreams);
+  for (const auto& [id, stream] : streams_) {
+    Duration delay{};
+    for (const FrameId frame_id : stream.frames) {
+      const Frame& frame = frames_.at(frame_id);
+      if (frame.is_drawing()) delay = std::max(delay, frame.work->floor_delay(now));
+    }
+    if (delay > 0s) delays.push_back(delay);
+  }
+  std::ranges::sort(delays, std::greater());
+  fleet_.floor_delay_s = to_seconds(delays[kTellingStreams - 1]);
+}
+
+// Under overload, even to plan a frame would make the others late. With only a few frames, the loop's lag is not their
 // doing, and a long limit can bear it.
-bool Scheduler::survives_lag(Frame& frame, Time now) {
+bool Scheduler::survives_overload(Frame& frame, Time now) {
   const bool is_shed = delivery_.is_lagging(fleet_.prices.is_overrun()) && frames_.size() > 4 &&
                        frame.request.limit_ms <= kLongestInteractiveMs;
-  return !is_shed || survives(frame, kLongestInteractiveMs * 1ms, {}, now);
+  if (is_shed) return survives(frame, kLongestInteractiveMs * 1ms, {}, now);
+  const Duration needed = from_seconds(fleet_.tuning.delay_margin * fleet_.floor_delay_s);
+  return needed == 0s || survives(frame, now + needed - frame.times.finish, kMostSurprise * needed, now);
 }
 
 // Without regions a floor may have a task for each block. Even to plan it would then make its refusal late.
@@ -68,10 +91,15 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
   return survives(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
 }
 
-// Refuses a frame that lacks time, unless the refusal itself would be late. The limit that it suggests allows for the
-// floor to take twice as long as it seems to need, and to be twice as large.
+// Refuses a frame that lacks time, unless the refusal itself would be late and the frame can still be borne. The limit
+// that it suggests allows for the floor to take twice as long as it seems to need, and to be twice as large.
 bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time now) {
-  if (lacking <= 0s || policy_.one_level || !delivery_.can_refuse(frame.id, now)) return true;
+  if (lacking <= 0s || policy_.one_level) return true;
+  if (!delivery_.can_refuse(frame.id, now)) {
+    const auto forced = std::ranges::count_if(frames_, [](const auto& entry) { return entry.second.is_forced; });
+    frame.is_forced |= forced < kMostForcedFrames || !delivery_.is_lagging() || frame.is_drawing();
+    if (frame.is_forced) return true;
+  }
   spdlog::debug("refused in state {} after {} ms: the floor needs {} ms, {} ms too many", static_cast<int>(frame.state),
                 (now - frame.times.arrived) / 1ms, needed / 1ms, lacking / 1ms);
   FrameSink& sink = *streams_.at(frame.stream).sink;

@@ -10,7 +10,8 @@ Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority prio
   const Seconds backlog = fleet_.backlog(priority, now);
   return from_seconds(
       std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
-                backlog[kGatewayLink] + more[kGatewayLink], backlog[kGatewayLoop] + more[kGatewayLoop]}));
+                own_s + fleet_.tuning.delay_margin * fleet_.floor_delay_s, backlog[kGatewayLink] + more[kGatewayLink],
+                backlog[kGatewayLoop] + more[kGatewayLoop]}));
 }
 
 std::optional<Duration> FrameWork::time_for_scattered_floor(Time now) {
@@ -28,6 +29,11 @@ Duration FrameWork::time_needed(const PassPlan& floor, double caution, Time now)
   Seconds demand = floor.demand;
   for (double& seconds : demand) seconds *= caution;
   return with_margin(caution * to_seconds(floor.finish - now), demand, floor.priority, now);
+}
+
+Duration FrameWork::floor_delay(Time now) const {
+  const PassPlan& floor = passes_.plan(0);
+  return floor.priority != Priority::urgent || is_first_pass_over() ? Duration() : std::max(now - floor.finish, {});
 }
 
 Duration FrameWork::time_still_needed(Time now) const {

@@ -62,30 +62,13 @@ Tariff FrameWork::tariff(Time now) const {
   return tariff;
 }
 
-// A coarse level saves steps but not rays, so on a crowded fleet the floor takes much of what the frame can afford.
-bool FrameWork::is_floor_worth(const PassPlan& floor, Time now) const {
-  // Without a floor, what is late is drawn at level 3 at the last moment. Large bricks take too long to load for that.
-  if (may_be_large(timestep_.facts->geometry, 0, 0)) return true;
-  if (!refine_at_ || now < *refine_at_ || refinement_priority() != Priority::normal || floor.finish > times_.rescue())
-    return true;
-  // Nor can backups be counted on while the price has yet to catch up with the load.
-  if (fleet_.prices.is_overrun() || fleet_.backlog(Priority::normal, now)[kHolders] > 2 * fleet_.tuning.holders_target)
-    return true;
-  const Tariff prices = tariff(now);
-  const double error = planner_.quote(prices).error;
-  return prices.cost(floor.demand) <= prices.harm(error + fleet_.tuning.preview) - prices.harm(error);
-}
-
 void FrameWork::blend_elsewhere(double link_share) {
-  wishes_.needs_floor = true;
   planner_.set_blended_share(link_share);
   dispatcher_.assigner().set_blended_share(link_share);
 }
 
 void FrameWork::begin(PassPlan floor, Time now) {
   floor_link_s_ = floor.demand[kGatewayLink];
-  has_floor_ = wishes_.needs_floor || is_floor_worth(floor, now) || !refine(now);
-  if (!has_floor_) return;
   // A finer pass's orders would share the link with the floor's.
   if (refine_at_ && floor.ordering > kReviewStep) refine_at_ = std::max(*refine_at_, now + floor.ordering);
   add_pass(std::move(floor), now);
@@ -113,23 +96,17 @@ std::optional<PassPlan> FrameWork::plan_finer(Time now) {
   return planner_.plan_finer(passes_.last_pieces(), prices, terms_for(priority, now));
 }
 
-// Tells whether it has begun another pass.
-bool FrameWork::refine(Time now) {
+void FrameWork::refine(Time now) {
   const bool is_interactive = refinement_priority() == Priority::normal;
   const bool is_in_vain = now >= times_.rescue() || (is_interactive && fleet_.is_swamped());
   std::optional<PassPlan> plan = is_in_vain ? std::nullopt : plan_finer(now);
-  if (plan && wishes_.may_hold(bytes_ + plan->bytes)) {
-    add_pass(std::move(*plan), now);
-    return true;
-  }
+  if (plan && wishes_.may_hold(bytes_ + plan->bytes)) return add_pass(std::move(*plan), now);
   // A frame that looks poor waits for the load to pass, or for its voxels to be read. Any other is better shown at
   // once, and so is every frame on a swamped fleet, where planning them all again and again would stop the loop.
-  const size_t count = passes_.pass_count();
-  const bool has_detail =
-      count > 0 && !passes_.plan(count - 1).cuts.is_floor() && passes_.plan(count - 1).error < fleet_.tuning.preview;
+  const PassPlan& last = passes_.plan(passes_.pass_count() - 1);
+  const bool has_detail = !last.cuts.is_floor() && last.error < fleet_.tuning.poor;
   refine_at_ = now + std::max(kShortestReplan, (times_.finish - now) / 16);
   if (*refine_at_ >= times_.rescue() || (has_detail && !wishes_.full_detail) || is_in_vain) refine_at_.reset();
-  return false;
 }
 
 void FrameWork::stop_refining() {
@@ -154,7 +131,7 @@ void FrameWork::review_all(Time now) {
 // Backups are urgent, and each has its own rays and messages. If they would take much of what a floor does, they would
 // only make other frames late too.
 bool FrameWork::is_beyond_rescue() const {
-  if (!has_floor_ || passes_.pass_count() != 2 || wishes_.full_detail) return false;
+  if (passes_.pass_count() != 2 || wishes_.full_detail) return false;
   return fleet_.prices.is_overrun() &&
          passes_.effort_of_backups(1) > passes_.plan(0).demand[kHolders] * fleet_.capacity() / 2;
 }
@@ -184,21 +161,29 @@ bool FrameWork::is_over() const {
   return !refine_at_ && passes_.is_over(last) && (passes_.is_over(0) || !passes_.has_holes(last));
 }
 
-// A hole looks like physics, so it takes far more detail to make up for one than its error says. An idle fleet with no
-// fault has no excuse for any.
+// A hole looks like physics, so it takes far more detail to make up for one than its error says. Only a fault is an
+// excuse for one.
 Picture FrameWork::best_picture(Time now) const {
+  // On a crowded fleet, a missing answer alone is no sign of that.
+  const auto may_have_stalled = [&](HolderId holder) {
+    return !fleet_.prices.is_contended() || fleet_.holders()[holder].standing != Standing::well;
+  };
   size_t best = 0;
   PassTable::Error least{HUGE_VAL, HUGE_VAL};
   for (size_t pass = 0; pass < passes_.pass_count(); ++pass) {
     if (now < times_.finish && !passes_.is_over(pass)) continue;
     const PassTable::Error error = passes_.error(pass);
     const bool may_have_holes =
-        !passes_.has_detail_before(pass) && (fleet_.prices.is_contended() || passes_.are_holes_from_faults(pass));
+        !passes_.has_detail_before(pass) && passes_.are_holes_from_faults(pass, may_have_stalled);
     const double slight = std::max(kUnseenError, (least.all - error.all) / kWeightOfHoles);
     if (!may_have_holes && pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(best)) continue;
     if (error.all <= least.all && error.of_holes <= least.of_holes + slight) best = pass, least = error;
   }
-  Picture picture = passes_.picture(best, times_.arrived, now);
+  return final_picture(best, now);
+}
+
+Picture FrameWork::final_picture(size_t pass, Time now) const {
+  Picture picture = passes_.picture(pass, times_.arrived, now);
   for (int resource = 0; resource < kResources; ++resource)
     picture.log_prices[resource] = fleet_.prices.log_price(static_cast<Resource>(resource));
   if (std::ranges::any_of(picture.manifest.levels, [](Level level) { return level != 0; }))

@@ -1,4 +1,4 @@
-// The drawing of one frame, in passes. The first is mostly a floor: the whole view at level 3. Each later one draws
+// The drawing of one frame, in passes. The first is its floor: the whole view at level 3. Each later one draws
 // again the pieces whose blocks it takes to finer levels, for as long as that is worth its price.
 #pragma once
 
@@ -15,7 +15,6 @@ class FrameWork {
     bool full_detail = false;
     bool patient = false;       // It can wait for interactive frames.
     bool beyond_share = false;  // Its user has another frame under way, so all of its work waits for others'.
-    bool needs_floor = false;   // To fall back on, if a finer picture is too large for its client.
     std::optional<Time> refine_from;
     std::function<bool(double)> may_hold;  // So many bytes of partial images in all.
   };
@@ -35,6 +34,9 @@ class FrameWork {
   // What the floor that was begun still needs, by what its holders have answered so far.
   Duration time_still_needed(Time now) const;
 
+  // How far that floor is behind its forecast, if it is urgent and not over.
+  Duration floor_delay(Time now) const;
+
   // Before begin(): its finer passes go to blenders. See Assigner::link_share.
   void blend_elsewhere(double link_share);
   void begin(PassPlan floor, Time now);
@@ -46,10 +48,7 @@ class FrameWork {
   void lose(HolderId holder, Time now);
   void tick(Time now);
 
-  bool has_floor() const { return has_floor_; }
   bool is_first_pass_over() const { return passes_.is_over(0); }
-  // Whether its first pass is over, and will not be its last for a while.
-  bool has_preview() const { return is_first_pass_over() && (has_floor_ || passes_.pass_count() > 1); }
   size_t passes_over() const;
   // Whether no better picture will come.
   bool is_over() const;
@@ -57,7 +56,8 @@ class FrameWork {
   // The one with the least expected error. Before the frame's time is up, that is of the passes that are over, and
   // there must be one. It leaves the manifest's request, seq and `final` to the caller.
   Picture best_picture(Time now) const;
-  Picture first_picture(Time now) const { return passes_.picture(0, times_.arrived, now); }
+  Picture floor_picture(Time now) const { return final_picture(0, now); }
+  Picture preview(Time now) const { return passes_.picture(0, times_.arrived, now); }
 
   Outgoing take_outgoing() { return dispatcher_.take_outgoing(); }
 
@@ -69,9 +69,9 @@ class FrameWork {
   bool is_alone_with_detail(Time now) const;
   Tariff tariff(Time now) const;
   std::optional<PassPlan> plan_finer(Time now);
-  bool is_floor_worth(const PassPlan& floor, Time now) const;
-  bool refine(Time now);
+  void refine(Time now);
   void add_pass(PassPlan plan, Time now);
+  Picture final_picture(size_t pass, Time now) const;
   LimitedBy limited_by(const Manifest& manifest) const;
   void review_all(Time now);
   bool is_beyond_rescue() const;
@@ -91,7 +91,7 @@ class FrameWork {
   std::optional<Time> refine_at_;  // When to plan another pass, if ever.
   Time reviewed_;
   Seconds last_prices_{};
-  bool has_floor_ = false, is_rescuing_ = false;
+  bool is_rescuing_ = false;
   double floor_link_s_ = 0;
   double bytes_ = 0;  // Of all its passes.
 };

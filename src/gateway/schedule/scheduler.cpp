@@ -40,7 +40,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   frame.times = {arrived, delivery_.drawing_deadline(frame.id), fleet_.tuning.rescue};
   frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived, fleet_.tuning);
   stream.frames.push_back(frame.id);
-  if (survives_lag(frame, now)) start_if_due(frame, now);
+  if (survives_overload(frame, now)) start_if_due(frame, now);
 }
 
 // An outdated view that has begun and has shown nothing yet finishes its first pass, so that a dragging user sees
@@ -60,7 +60,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   Stream& stream = streams_.at(frame.stream);
   const auto stands_in = [&](FrameId id) {
     const Frame& older = frames_.at(id);
-    return id != frame.id && older.times.finish <= frame.times.finish && (!older.work || older.work->has_floor());
+    return id != frame.id && older.times.finish <= frame.times.finish;
   };
   const auto ahead = std::ranges::count_if(stream.frames, stands_in);
   const bool can_wait = now < std::min(verdict_time(frame) - 3 * kTick,
@@ -80,8 +80,6 @@ FrameWork::Wishes Scheduler::wishes_of(const Frame& frame) {
   return {.full_detail = frame.request.full_detail,
           .patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs,
           .beyond_share = !user.empty() && std::ranges::any_of(frames_, competes),
-          .needs_floor =
-              delivery_.needs_floor(frame.id, frame.times.finish - (frame.times.finish - frame.times.arrived) / 8),
           .refine_from = is_outdated(frame) ? std::nullopt : std::optional(frame.refine_from),
           .may_hold = [this, id = frame.id](double bytes) { return delivery_.hold(id, bytes); }};
 }
@@ -119,8 +117,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   }
   frame->times.finish = delivery_.drawing_deadline(id);
   frame->work->begin(std::move(floor), now);
-  if (!frame->work->has_floor()) delivery_.note_no_floor(id);
-  frame->state = frame->work->has_floor() ? State::on_trial : State::drawing;
+  frame->state = State::on_trial;
   send_orders(*frame);
 }
 
@@ -140,6 +137,7 @@ void Scheduler::lose(HolderId holder, Time now) {
 void Scheduler::tick(Time now) {
   delivery_.tick(now);
   deliver(now);
+  measure_floor_delay(now);
   if (now >= sampled_ + 10 * kTick) fleet_.sample(sampled_ = now);
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
@@ -160,25 +158,24 @@ void Scheduler::advance(Frame& frame, Time now) {
   FrameWork& work = *frame.work;
   send_orders(frame);
   if (work.is_first_pass_over()) frame.state = State::drawing;
-  const Delivery::Draft draft =
-      work.has_floor() ? delivery_.wants_draft(frame.id, work.is_first_pass_over(), now) : Delivery::Draft::none;
+  const Delivery::Draft draft = delivery_.wants_draft(frame.id, work.is_first_pass_over(), now);
   const bool is_news =
       draft == Delivery::Draft::best && std::exchange(frame.passes_drafted, work.passes_over()) < work.passes_over();
   if (draft == Delivery::Draft::floor || is_news)
-    compose(frame, draft == Delivery::Draft::floor ? work.first_picture(now) : work.best_picture(now), PngKind::draft,
+    compose(frame, draft == Delivery::Draft::floor ? work.floor_picture(now) : work.best_picture(now), PngKind::draft,
             now);
 
   frame.times.finish = delivery_.drawing_deadline(frame.id);
-  const bool only_owes_floor = is_outdated(frame) && work.has_floor();
+  const bool only_owes_floor = is_outdated(frame);
   if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
     frame.state = State::composing;
     compose(frame, work.best_picture(now), PngKind::final, now);
     work.drop_all();
     send_orders(frame);
-  } else if (work.has_preview() && frame.seq && frame.preview == Preview::none &&
+  } else if (work.is_first_pass_over() && frame.seq && frame.preview == Preview::none &&
              (only_owes_floor || delivery_.has_room_for_preview(frame.id, now))) {
     frame.preview = Preview::composing;
-    compose(frame, work.first_picture(now), PngKind::preview, now);
+    compose(frame, work.preview(now), PngKind::preview, now);
   }
 }
 

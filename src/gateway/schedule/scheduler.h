@@ -92,6 +92,7 @@ class Scheduler {
     State state = State::waiting;
     Preview preview = Preview::none;
     size_t passes_drafted = 0;
+    bool is_forced = false;  // It lacked time, but its refusal would have been late.
     std::shared_ptr<const Subject> subject;
     std::unique_ptr<FrameWork> work;
 
@@ -121,8 +122,10 @@ class Scheduler {
   // When the last decision on refusing it is taken. Mostly that is 130 ms after its arrival.
   Time verdict_time(const Frame& frame) const { return delivery_.last_refusal(frame.id) - 4 * kTick; }
 
-  // In admission.cpp. Each tells whether the frame is still there.
-  bool survives_lag(Frame& frame, Time now);
+  // In admission.cpp.
+  void measure_floor_delay(Time now);
+  // Each tells whether the frame is still there.
+  bool survives_overload(Frame& frame, Time now);
   bool survives_task_count(Frame& frame, Time now);
   bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
   bool survives_verdict(Frame& frame, Time now);

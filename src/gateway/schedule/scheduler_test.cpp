@@ -69,6 +69,17 @@ TEST_F(Endings, AFloorThatIsTooLargeForItsLinkGivesWayToHolesOnlyWhenItsTimeIsUp
   }
 }
 
+TEST_F(Endings, AFloorThatLeavesInPlaceOfALargerPictureSaysWhatLimitedIt) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 500'000;
+  request_on(stream, std::nullopt, 2000, 1024);
+  run_for(50ms, only_draw(is_floor));
+  png_bytes = 3'000'000;
+  const Manifest& manifest = run_to_end(all_draw);
+  ASSERT_THAT(manifest.levels, Each(kCoarsest));
+  EXPECT_TRUE(manifest.limited_by);
+}
+
 TEST_F(Endings, AnOutdatedViewWaitsForItsFloorRatherThanShowADraftWithHoles) {
   client_bytes_per_s = 625e3;
   request_on(stream, 1, 2000, 1024);

@@ -114,7 +114,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
 
   ReadyTimestep timestep = test_timestep();
   std::shared_ptr<const RankedView> ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep));
-  Scheduler scheduler{*this, {.tuning = {.preview = 1e15}}, 1};
+  Scheduler scheduler{*this, {.tuning = {.poor = 1e15}}, 1};
   const StreamId stream = scheduler.open("", *this, kTestStart);
   Time now = kTestStart;
   Duration send_time{}, ask_time{}, mend_time{};

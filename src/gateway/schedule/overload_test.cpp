@@ -1,0 +1,101 @@
+#include "gateway/schedule/test_stage.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Overload : public ScriptedScheduler {
+ protected:
+  void others_ask(int users, int limit_ms = 2000) {
+    for (int user = 0; user < users; ++user) request_on(scheduler.open("", *this, now), std::nullopt, limit_ms, 320);
+  }
+
+  // The loop gets a turn only this often.
+  void lag(Duration gap, int turns) {
+    for (int turn = 0; turn < turns; ++turn) scheduler.tick(now += gap);
+  }
+};
+
+TEST_F(Overload, FloorsThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused) {
+  others_ask(3);
+  run_for(900ms, none_answers);
+  const size_t tasks = sent.size();
+  request(1);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_EQ(sent.size(), tasks);
+
+  request(2, delivered.back().retry_limit_ms);
+  run_for(200ms, none_answers);
+  EXPECT_THAT(kinds_for(2), IsEmpty());
+}
+
+TEST_F(Overload, TheRefusalsEndWithTheOverdueFloors) {
+  others_ask(3);
+  run_for(900ms, none_answers);
+  run_for(10ms, all_draw);
+  request(1);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+}
+
+TEST_F(Overload, TwoOverdueFloorsGetNobodyRefused) {
+  others_ask(2);
+  run_for(900ms, none_answers);
+  request(1);
+  run_to_end(all_draw);
+  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
+}
+
+TEST_F(Overload, FramesDrawOnlyTheirFloorsWhileOthersAreOverdue) {
+  others_ask(3);
+  run_for(400ms, none_answers);
+  const size_t tasks = sent.size();
+  request(1);
+  ASSERT_GT(sent.size(), tasks);
+  for (const SentTask& task : std::span(sent).subspan(tasks)) EXPECT_EQ(task.finest(), kCoarsest);
+}
+
+TEST_F(Overload, AFrameOnACrowdedFleetHasAFloorForTheLoadThatMayFollow) {
+  scheduler.fleet().tuning = {};
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::normal, 0.3, now);
+  request(1);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.task.priority == Priority::urgent; }));
+  EXPECT_THAT(run_to_end(none_answers).levels, Each(testing::Ne(kMissing)));
+}
+
+TEST_F(Overload, AWholeFloorIsShownRatherThanAFinerPassThatTheCrowdHasLeftHolesIn) {
+  Ranking ranking = ranked_view->ranking();
+  for (RankedBlock& block : ranking) {
+    if (is_home(0, block.id)) block.missing_error = 1e-6F;
+  }
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  add_test_holders(scheduler.fleet(), 1e9);
+  for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  for (const auto last_try : {std::optional(ResultKind::declined), std::optional<ResultKind>()}) {
+    for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::normal, 0.05, now);
+    request(std::nullopt);
+    run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+    const Manifest& manifest = run_to_end(
+        [&](const SentTask& task) { return task.holder <= 2 || task.finest() > 0 ? last_try : ResultKind::drawn; });
+    EXPECT_THAT(manifest.levels, Each(testing::Ne(kMissing)));
+  }
+}
+
+TEST_F(Overload, ALaggingLoopDrawsOnlyAFewOfTheFramesThatItCannotRefuseInTime) {
+  others_ask(5, 60'000);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  lag(120ms, 10);
+  const FrameRequest late{.limit_ms = 2000, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
+  const size_t frames = scheduler.frame_count();
+  for (int user = 0; user < 20; ++user)
+    scheduler.request(scheduler.open("", *this, now), late, timestep, 1, now - 300ms, now);
+  EXPECT_EQ(scheduler.frame_count() - frames, 4);
+  EXPECT_EQ(std::ranges::count(kinds_for(1), Received::refusal), 16);
+}
+
+}  // namespace
+}  // namespace dlvr
