@@ -97,6 +97,24 @@ def test_a_list_of_hosts_makes_a_cluster_that_can_grow_and_be_renewed(site: Site
     wait_for(lambda: "4 up" in dlvr("status", *site.access).stdout, "the new holder")
 
 
+def test_installing_replaces_no_admin_token_that_was_changed_by_hand(site: Site) -> None:
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    site.install(site.host(0))
+    installed = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token"
+    installed.write_text("instead-of-the-stolen-one\n")
+    site.keys("renew", "--hosts", site.hosts)
+    with pytest.raises(subprocess.CalledProcessError):
+        site.install(site.host(0))
+    assert installed.read_text() == "instead-of-the-stolen-one\n"
+
+    for token in "instead-of-the-stolen-one", "the-next":
+        (site.secrets / "admin-token").write_text(token)
+        site.keys("renew", "--hosts", site.hosts)
+        site.install(site.host(0))
+        assert installed.read_text() == token
+
+
 def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     def issue(role: str, name: str, number: int, *, check: bool = True) -> subprocess.CompletedProcess[str]:
         identity = "--role", role, "--name", name, "--group", f"g{number}", "--host", site.host(number)

@@ -358,3 +358,19 @@ def test_revoked_tokens_stay_out_after_a_restore_under_new_keys(start_cluster: S
     notes[0].rename(notes[0].with_name("0123456789abcdef"))  # They are named after the authority.
     restart_after_restore(cluster, cluster.catalog)
     assert status_for(lost, gateway) == 401
+
+
+def test_revocations_wait_for_a_gateway_that_is_not_upgraded_yet(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=4, gateways=2)
+    upgraded, old = cluster.gateways
+    token_known_everywhere(cluster, "ada")
+    for node in *cluster.gateways, *cluster.holders[:2]:
+        node.kill()
+    tables = "dlvr/1/live/directory/session/", "dlvr/1/live/directory/admin/"  # 0.2.0 has neither.
+    wait_for(lambda: all(etcdctl(cluster.catalog[0], "del", "--prefix", t).returncode == 0 for t in tables), "etcd")
+    upgraded.restart()
+    wait_for(lambda: status_for(cluster.token, upgraded) == 200, "the gateway")
+    assert cluster.call("DELETE", "/v1/tokens/ada").json().get("reason") == "unsettled"
+    old.restart()
+    wait_for(lambda: status_for(cluster.token, old) == 200, "the other's upgrade")
+    assert revoke(cluster, "ada") == 404

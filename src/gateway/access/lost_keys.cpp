@@ -78,16 +78,7 @@ void LostKeys::plan_revoking_again(const Directory& directory, Txn& txn) const {
       put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
       return;  // It may take the next id.
     }
-    if (const auto user = directory.users.find(name); user != directory.users.end()) {
-      spdlog::warn("the catalog has forgotten that {}'s token was revoked, so it is revoked again", user->second.name);
-      put_revocation("user/" + user->second.name, remove_token(name, txn), txn);
-    } else if (directory.lost_tokens.contains(name)) {
-      continue;
-    } else if (directory.has_admin_token(name)) {
-      replace_admin_token(name, txn);
-    } else {
-      txn.puts.push_back({keys::kLostTokens + name});
-    }
+    revoke_token_again(directory, name, txn);
   }
 }
 

@@ -145,11 +145,8 @@ void Session::plan(const Directory& directory, Txn& txn) {
   const Witnesses before = is_on_record_ ? witnesses_of(directory.sessions.at(id_)) : Witnesses();
   if (is_roll_call_due()) plan_roll_call(directory, txn);
   if (is_on_record_ && in_doubt_.empty() && witnesses == before) return;
-  record::Session session;
-  session.set_gateway(context_.node.config().name);
+  record::Session session = record_of(context_.node.config().name, witnesses);
   session.mutable_marks()->Add(place_.marks().begin(), place_.marks().end());
-  session.set_catalog(catalog_id_);
-  session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
   txn.puts.push_back({keys::kSessions + id_, session.SerializeAsString()});
   in_doubt_.insert(witnesses);
   doubt_edition_ = directory.edition;
@@ -162,17 +159,45 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
   if (known == directory.gateway_urls.end() || known->second != config.gateway.url) {
     txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
   }
-  end_sessions(directory, txn, [&](const std::string& /*id*/, const record::Session& session) {
+  end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
+    if (id == config.name) return false;
     return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
+  plan_admin_token(directory, txn);
+  plan_stand_ins(directory, txn);
+}
 
-  if (admin_token_hash_.empty() || directory.lost_tokens.contains(admin_token_hash_)) return;
-  const auto last = directory.admin_tokens.find(config.name);
-  if (last != directory.admin_tokens.end()) {
-    if (last->second == admin_token_hash_) return;
-    if (!directory.lost_tokens.contains(last->second)) replace_admin_token(last->second, txn);
+void Session::plan_admin_token(const Directory& directory, Txn& txn) const {
+  const std::string& name = context_.node.config().name;
+  if (const auto last = directory.admin_tokens.find(name); last != directory.admin_tokens.end()) {
+    const auto is_valid = [&](const std::string& hash) {
+      return !hash.empty() && !directory.lost_tokens.contains(hash);
+    };
+    if (last->second == admin_token_hash_ || !is_valid(admin_token_hash_)) return;
+    if (is_valid(last->second)) replace_admin_token(last->second, txn);
   }
-  txn.puts.push_back({keys::kAdmins + config.name, admin_token_hash_});
+  txn.puts.push_back({keys::kAdmins + name, admin_token_hash_});
+}
+
+// A gateway of 0.2.0 records no session and no admin token, and acknowledges revocations by its name. So a session with
+// that name as its id stands in for it, until it is upgraded or retired.
+void Session::plan_stand_ins(const Directory& directory, Txn& txn) const {
+  const std::string& own_name = context_.node.config().name;
+  if (directory.sessions.contains(own_name)) txn.deletes.push_back({keys::kSessions + own_name});
+  const Witnesses witnesses = present_holders();
+  for (const auto& [name, url] : directory.gateway_urls) {
+    if (name == own_name || directory.admin_tokens.contains(name) || directory.sessions.contains(name)) continue;
+    if (txn.puts.size() >= kMaxTxnOperations / 2) return;
+    txn.puts.push_back({keys::kSessions + name, record_of(name, witnesses).SerializeAsString()});
+  }
+}
+
+record::Session Session::record_of(const std::string& gateway, const Witnesses& witnesses) const {
+  record::Session session;
+  session.set_gateway(gateway);
+  session.set_catalog(catalog_id_);
+  session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
+  return session;
 }
 
 void Session::plan_roll_call(const Directory& directory, Txn& txn) const {

@@ -51,6 +51,9 @@ class Session {
   bool is_as_wanted() const;
   void plan(const Directory& directory, Txn& txn);
   void plan_start(const Directory& directory, Txn& txn) const;
+  void plan_admin_token(const Directory& directory, Txn& txn) const;
+  void plan_stand_ins(const Directory& directory, Txn& txn) const;
+  record::Session record_of(const std::string& gateway, const Witnesses& witnesses) const;
   void plan_roll_call(const Directory& directory, Txn& txn) const;
   bool is_from_this_place(const record::Session& session) const;
 

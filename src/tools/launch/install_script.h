@@ -11,6 +11,14 @@ set -eu
 cd "$(dirname "$0")"
 export DEBIAN_FRONTEND=noninteractive
 
+# A token that was put there by hand may have replaced the site's because that was stolen.
+token="${DESTDIR:-}/etc/dlvr/gateway/keys/admin-token"
+if [ -d gateway ] && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/admin-token)" ] &&
+  ! cmp -s "$token" "$token.installed"; then
+  echo "Nothing is installed: this gateway's admin token is not the site's. To keep it, copy $token" >&2
+  echo "to the site's admin-token, and renew. To replace it for good, delete it. Then install again." >&2
+  exit 1
+fi
 if [ -f dlvr.deb ]; then
   apt-get update
   apt-get install -y ./dlvr.deb
@@ -24,6 +32,7 @@ for role in catalog gateway holder; do
   target="${DESTDIR:-}/etc/dlvr/$role"
   mkdir -p "$target"
   cp -R "$role/." "$target"
+  [ "$role" != gateway ] || cp "$token" "$token.installed"
   chown -R dlvr: "$target"
   chmod -R go= "$target"
   # A node that started before its disk was mounted would write under the mount.
