@@ -83,7 +83,7 @@ Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics
                         const Rounding& rounding) {
   // No data drops a step whole, so however near a sample is to its edge, the side that it falls on shows.
   const bool edges_show = !rounding.hides_in_pixels && has_no_data(brick.voxels, voxels);
-  if (edges_show && !rounding.is_scattered) return Precision::doubles;
+  if (edges_show && rounding.crowds_planes) return Precision::doubles;
   const bool values_fit = whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
                           allows_cells(brick, brick.cells_around(voxels), optics, rounding);
   if (!values_fit) return Precision::doubles;

@@ -11,16 +11,31 @@
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
 
+using Offsets = std::array<float, 3>;
+
+// How far a sample may be from its place along each of the Grid's axes, where that could show. Across parallel rays it
+// cannot: a hundredth of a pixel moves them further.
+inline Offsets reach_of_doubts(const BoxToDraw& box, const Stage& stage) {
+  const int along_rays = std::ranges::max({0, 1, 2}, {}, [&](int axis) { return std::abs(stage.axes.forward[axis]); });
+  Offsets reach{};
+  for (int n = 0; n < 3; ++n) {
+    const int axis = stage.axis_order()[n];
+    if (!stage.orthographic || axis == along_rays) reach[n] = 2 * box.slip * stage.voxels_per_step[axis];
+  }
+  return reach;
+}
+
 // Whether some of the cells within `reach` of a place have data, and others none. No sample lies past the
 // faces among `pins`.
-HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, const float (&place)[3], float reach) {
+HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, const Offsets& place,
+                                            const Offsets& reach) {
   IndexBox cells;
   for (int axis = 0; axis < 3; ++axis) {
     const float lowest = std::fmax(pins ? pins->low[axis].cell : NAN, 0.0f);
     const float highest = std::fmin(pins ? pins->high[axis].cell : NAN, site.size[axis] - 2.0f);
     const auto cell_of = [&](float along) { return static_cast<int>(std::max(std::min(along, highest), lowest)); };
-    cells.low[axis] = cell_of(place[axis] - reach);
-    cells.high[axis] = cell_of(place[axis] + reach) + 1;
+    cells.low[axis] = cell_of(place[axis] - reach[axis]);
+    cells.high[axis] = cell_of(place[axis] + reach[axis]) + 1;
   }
   if (cells.count() == 1) return false;
   const Grid& grid = site.grid;
@@ -36,18 +51,20 @@ HWY_NOINLINE inline bool is_at_edge_of_data(const Site& site, const Pins* pins, 
 
 // Appends their places in the stripe's quads. `first_packet` is that of the route's first beam.
 template <int kPackets>
-DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, float slip, Batch<kPackets>& batch,
-                                  int first_packet, std::vector<int>& pixels) {
-  const float reach = 2 * slip;
+DLVR_PASS void list_doubtful_rays(const Sampling sampling, const Site& site, const Offsets reach,
+                                  Batch<kPackets>& batch, int first_packet, std::vector<int>& pixels) {
+  // The rounding rule has already judged the sample at the eye.
+  const Floats eye_time = splat(sampling.pins.starts_at_eye ? 0 : -1);
   for (int64_t station = 0; station < sampling.stations.count; ++station) {
     const int64_t first = sampling.stations[station].beam() * kPackets;
     const Pins* pins = sampling.stations[station].bits & Route::kAtRim ? &sampling.pins : nullptr;
     for (int packet = 0; packet < kPackets; ++packet) {
       const Position position = position_of<kPackets>(sampling.crossings + first, batch[station], packet);
-      const auto from_plane = [&](int axis) { return hn::Abs(position.along[axis] - hn::Round(position.along[axis])); };
-      // The rounding rule has already judged the sample at the eye.
-      const Mask is_past_eye = position.time > hn::Zero(kFloats);
-      const uint64_t near = bits_of(hn::And(is_past_eye, fold<3>(from_plane, Least()) <= splat(reach)));
+      const auto past_reach = [&](int axis) {
+        return hn::Abs(position.along[axis] - hn::Round(position.along[axis])) - splat(reach[axis]);
+      };
+      const uint64_t near =
+          bits_of(hn::And(position.time > eye_time, fold<3>(past_reach, Least()) < hn::Zero(kFloats)));
       if (HWY_LIKELY(near == 0)) continue;
       alignas(64) float along[3][kLanes];
       unrolled<3>([&](int axis) { store(position.along[axis], along[axis]); });

@@ -56,6 +56,7 @@ class BoxPainter {
         box_(box),
         site_(box, stage),
         pins_(box, stage),
+        reach_of_doubts_(reach_of_doubts(box, stage)),
         gains_(box.optics->depth_per_step),
         leg_steps_(leg_steps_for(*box.optics)),
         beams_(measure_beams<kPackets>(scratch.rays)),
@@ -138,7 +139,7 @@ class BoxPainter {
     const Sampling sampling{site_.grid, centre_, pins_, scratch_.crossings, stations};
     sample_stations(sampling, batch_);
     if (box_.precision == Precision::checked)
-      list_doubtful_rays(sampling, site_, box_.slip, batch_, first_packet, scratch_.doubtful);
+      list_doubtful_rays(sampling, site_, reach_of_doubts_, batch_, first_packet, scratch_.doubtful);
     const ReachableOptics& optics = *box_.optics;
     TintedSteps tinted;
     sort_steps(optics, spans_ratios_, stations, batch_, tinted);
@@ -152,6 +153,7 @@ class BoxPainter {
   const BoxToDraw& box_;
   Site site_;
   Pins pins_;
+  Offsets reach_of_doubts_;
   Gains gains_;
   int leg_steps_;
   const Rays::Beams& beams_;

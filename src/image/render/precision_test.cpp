@@ -236,6 +236,22 @@ TEST_P(PrecisionTest, AMaskedVolumeFromInsideOrAlongAnAxisIsMostlyInSinglePrecis
   }
 }
 
+TEST_P(PrecisionTest, AMaskedVolumeOfUnequalCellsAlongAnAxisIsMostlyInSinglePrecision) {
+  for (const double spacing : {5.0, 3.3}) {
+    const WholeVolume masked({{33, 33, 33}, 16, {}, {{spacing, spacing, 1}}},
+                             [](const Index3& at) { return is_in_clump(at) ? NAN : wave(at); });
+    const Transfer transfer{Scale::linear, 100, {{-1, kRed, 1}, {1, kBlue, 4}}};
+    // The second start is inside. With the others a late plane lies a hair from a step's end, if any does.
+    for (const double start : {-90.237, 20.237, 29.5 * 3.3 - 200 + 1e-6, 29.5 * 3.3 - 200 - 1e-6}) {
+      const Vec3 eye{{start, 16.5 * spacing, 16.5}};
+      const View view{33, 33, {eye, eye + Vec3{{1, 0, 0}}, {{0, 0, 1}}, Lens::orthographic, 32.2}, transfer};
+      SCOPED_TRACE(testing::Message() << spacing << " from " << start);
+      EXPECT_LT(share_in_doubles(masked, view, 0), 0.1);
+      EXPECT_LT(worst(masked, view), 0.3);
+    }
+  }
+}
+
 // Rays that lean a little from an axis fall behind their whole steps, so that rings of them sample on planes of
 // centres.
 TEST_P(PrecisionTest, SamplesNearAnAxisFallOnTheRightSideOfNoData) {

@@ -53,13 +53,13 @@ struct Pins {
 
   Pin low[3], high[3], eye[3];  // In the brick, with axes in the Grid's order.
   float reach;                  // A sample that is this near to a face is put on it.
-  bool any = false;
+  bool any = false, starts_at_eye;
 
   Pins(const BoxToDraw& drawn, const Stage& stage) : reach(kPinReachSlips * drawn.slip) {
     const auto holds_eye = [&](int axis) {
       return drawn.low[axis] <= stage.eye[axis] && stage.eye[axis] <= drawn.high[axis];
     };
-    const bool starts_at_eye = !stage.orthographic && holds_eye(0) && holds_eye(1) && holds_eye(2);
+    starts_at_eye = !stage.orthographic && holds_eye(0) && holds_eye(1) && holds_eye(2);
     for (int n = 0; n < 3; ++n) {
       const int axis = stage.axis_order()[n];
       const auto pin_at = [&](double on_stage, std::optional<float> weight_on_plane) -> Pin {

@@ -99,19 +99,35 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
     at_eye_[axis] = tilts_ ? kFarFromPlanes : unless_on_plane(clearance_of(axis, eye_[axis]));
     const double tilt = tilts_ ? (*tilts_)[axis] : 0;
     if (!tilts_ && std::acos(std::min(std::abs(axes.forward[axis]), 1.0)) > std::atan(corner) + kNearAxis) {
-      on_axis_[axis] = kFarFromPlanes;  // No ray runs along it.
-    } else if (geometry.spacing[axis] == step_) {
-      // Steps that are whole voxels keep the eye's own place between the planes.
-      on_axis_[axis] = clearance_of(axis, eye_[axis], tilt * (corner + tilt * farthest_));
+      on_axis_[axis] = from_steps_[axis] = kFarFromPlanes;  // No ray runs along it.
+      continue;
     }
+    const double doubt = tilt * (corner + tilt * farthest_);
+    from_steps_[axis] = clearance_from_steps(axis, doubt);
+    // Steps that are whole voxels keep the eye's own place between the planes.
+    if (geometry.spacing[axis] == step_) on_axis_[axis] = from_steps_[axis];
   }
 }
 
-RoundingRule::Clearance RoundingRule::clearance_of(int axis, double place, double doubt) const {
+// If steps end on many planes, they end on one of any few that follow each other.
+RoundingRule::Clearance RoundingRule::clearance_from_steps(int axis, double doubt) const {
+  constexpr int kPlanes = 8;
+  Clearance clearance = kFarFromPlanes;
+  for (Level level = 0; level < kLevels; ++level) {
+    const double step = step_ * (1 << level), edge = geometry_.spacing[axis] * (1 << level);
+    for (int plane = 0; plane < kPlanes; ++plane) {
+      const double steps = (geometry_.origin[axis] - eye_[axis] + (plane + 0.5) * edge) / step;
+      clearance[level] = std::min(clearance[level], std::max(0.0, std::abs(steps - std::round(steps)) - doubt / step));
+    }
+  }
+  return clearance;
+}
+
+RoundingRule::Clearance RoundingRule::clearance_of(int axis, double place) const {
   Clearance clearance{};
   for (Level level = 0; level < kLevels; ++level) {
     const double edge = geometry_.spacing[axis] * (1 << level), voxels = (place - geometry_.origin[axis]) / edge;
-    clearance[level] = std::max(0.0, std::abs(voxels - std::floor(voxels) - 0.5) - doubt / edge);
+    clearance[level] = std::abs(voxels - std::floor(voxels) - 0.5);
   }
   return clearance;
 }
@@ -132,6 +148,7 @@ RoundingRule::Leeway RoundingRule::leeway_in(const Index3& block) const {
   leeway.sideways = tilts_ ? nudge_ : nudge_ * std::sqrt(dot(gaps, gaps));
   leeway.along_axis = nudge_ * aside[nearest];
   leeway.on_axis = on_axis_[nearest];
+  leeway.from_steps = from_steps_[nearest];
   return leeway;
 }
 
@@ -149,8 +166,12 @@ Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const 
   const double sample_error =
       is_scattered ? kScatteredInterpolation * kInterpolationError + (hides ? 0 : kScatteredSlip * slip / voxel)
                    : kInterpolationError + slip / voxel;
+  const bool steps_meet_planes =
+      !moves_across_planes && !(leeway.from_steps[level] >= (kPinReachSlips + 1) * slip / voxel);
+  const bool crowds_planes = !faces_are_clear || is_magnified || steps_meet_planes;
   const double time_slip = std::clamp(kSlipPerTime * farthest_, kLeastSlipOfTimes * slip * step_, slip * step_);
-  Rounding rounding{is_scattered, hides, time_slip, sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
+  Rounding rounding{is_scattered, hides,        crowds_planes,
+                    time_slip,    sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
                     longest_ray_};
   if (!(span / voxel <= kMostSteps && depth_per_length_ * step_ * voxel <= kMostDepthPerStep))
     rounding.slip = kInfinity;

@@ -30,6 +30,8 @@ struct Rounding {
   // Whether a misplaced sample can show only where the picture jumps within a hundredth of a pixel, so that either side
   // is right.
   bool hides_in_pixels = false;
+  // Whether so many samples may lie within a slip of a plane that it is no use to check them one by one.
+  bool crowds_planes = false;
   double slip = 0;          // How far along its ray a step's end can be from its place.
   double sample_error = 0;  // As a share of the difference between neighbouring voxels.
   double reach = 0;         // The length of ray that one such error acts on.
@@ -55,8 +57,9 @@ class RoundingRule {
     // How far a hundredth of a pixel moves a block's samples at the least, in level-0 steps: in any way, and along the
     // axis that the rays come nearest to.
     double sideways = 0, along_axis = 0;
-    Clearance on_faces{};  // Samples on faces, or at the eye, stay there when their rays move,
-    Clearance on_axis{};   // and those of a ray along that axis stay in their planes.
+    Clearance on_faces{};    // Samples on faces, or at the eye, stay there when their rays move,
+    Clearance on_axis{};     // and those of a ray along that axis stay in their planes.
+    Clearance from_steps{};  // Of a few planes from the ends of that ray's steps, counted in steps.
   };
   Leeway leeway_in(const Index3& block) const;
 
@@ -64,8 +67,9 @@ class RoundingRule {
   Rounding at(const Leeway& leeway, Level level, double span) const;
 
  private:
-  // Of places that are up to `doubt` from `place` along an axis.
-  Clearance clearance_of(int axis, double place, double doubt = 0) const;
+  Clearance clearance_of(int axis, double place) const;
+  // The steps' ends may be up to `doubt` from those of a ray from the eye along the axis.
+  Clearance clearance_from_steps(int axis, double doubt) const;
 
   Geometry geometry_;
   Box drawn_;  // The volume inside the clip box.
@@ -77,7 +81,7 @@ class RoundingRule {
   // Without perspective, the sines of the angles between the rays and the axes.
   std::optional<Vec3> tilts_;
   // By axis.
-  std::array<Clearance, 3> on_low_face_{}, on_high_face_{}, on_axis_{}, at_eye_{};
+  std::array<Clearance, 3> on_low_face_{}, on_high_face_{}, on_axis_{}, from_steps_{}, at_eye_{};
 };
 
 }  // namespace dlvr

@@ -53,7 +53,7 @@ Float4 ExactShares::of(const Index3& block, const Summary& summary, const Sensit
   for (Level level = 0; level < kLevels; ++level) {
     const Rounding rounding = rule_.at(leeway, level, spans_[level]);
     const double most_change = rounding.most_change(values);
-    if (!(most_change > 0) || (!rounding.is_scattered && summary.no_data > 0)) {
+    if (!(most_change > 0) || (rounding.crowds_planes && summary.no_data > 0)) {
       shares[level] = 1;
     } else if (of_range > most_change) {
       if (!per_voxel) per_voxel = kSteepestOverMean * mean_change(summary, table_);
