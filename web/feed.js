@@ -1,4 +1,4 @@
-import { Refusal, patienceFor } from "./gateways.js";
+import { Refusal, patienceFor, pause } from "./gateways.js";
 import { readManifest } from "./png.js";
 
 export const GRACE_MS = 200;
@@ -201,11 +201,11 @@ export class Feed {
     this.#watching = true;
     for (let ask = this.#awaited; ask; ask = this.#awaited) {
       const patienceMs = patienceFor(ask.request.limit_ms);
-      await new Promise((resolve) => setTimeout(resolve, patienceMs / 2));
+      await pause(patienceMs / 2);
       const socket = this.#socket;
       const since = performance.now();
-      const alive = await this.#gateways.isAlive(this.#url, patienceMs);
-      if (!alive && socket === this.#socket && this.#heardAt < since) this.#moveOn();
+      const isStalled = await this.#gateways.isStalled(this.#url, patienceMs);
+      if (isStalled && socket === this.#socket && this.#heardAt < since) this.#moveOn();
     }
     this.#watching = false;
   }

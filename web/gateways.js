@@ -29,6 +29,9 @@ function timeout(ms, controller = new AbortController()) {
   return controller.signal;
 }
 
+/** @param {number} ms @returns {Promise<undefined>} */
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 /** @param {{dataset: string, timestep: number}} view */
 export const timestepPath = ({ dataset, timestep }) =>
   `/v1/datasets/${encodeURIComponent(dataset)}/timesteps/${timestep}`;
@@ -74,10 +77,25 @@ export class Gateways {
     if (this.url === failed) this.url = this.urls[(this.urls.indexOf(failed) + 1) % this.urls.length];
   }
 
+  get #newCallMs() {
+    return this.#waitsMs.length > 0 ? ROUND_TRIPS_OF_A_NEW_CALL * Math.min(...this.#waitsMs) : 0;
+  }
+
+  /**
+   * Silence may be due to a link that is full of a picture, so it counts only once another gateway has answered.
+   * @param {string} url @param {number} patienceMs
+   */
+  async isStalled(url, patienceMs) {
+    const [own, patience] = [this.isAlive(url, patienceMs + CALL_TIMEOUT_MS), pause(patienceMs + this.#newCallMs)];
+    if (await Promise.race([own, pause(patienceMs)])) return false;
+    const others = this.urls.filter((other) => other !== url);
+    const answers = others.map(async (other) => ((await this.isAlive(other, CALL_TIMEOUT_MS)) ? patience : own));
+    return !(await Promise.race([own, ...answers]));
+  }
+
   /** @param {string} url @param {number} patienceMs Beyond the round trips. */
   async isAlive(url, patienceMs) {
-    const roundTripMs = this.#waitsMs.length > 0 ? Math.min(...this.#waitsMs) : 0;
-    return fetch(`${url}/healthz`, { signal: timeout(patienceMs + ROUND_TRIPS_OF_A_NEW_CALL * roundTripMs) }).then(
+    return fetch(`${url}/healthz`, { signal: timeout(patienceMs + this.#newCallMs) }).then(
       (answer) => answer.ok,
       () => false,
     );

@@ -73,7 +73,7 @@ export class Slicer {
     if (key !== this.#cut?.key) {
       this.#draw();
       if (this.#fetching && (passing || this.#fetching.key === key)) return;
-      this.stop();
+      this.#stop();
       const fetching = (this.#fetching = { key, controller: new AbortController() });
       const values = await this.#fetch(view, dataset, plane, box, fetching.controller.signal).catch((error) => {
         if (fetching === this.#fetching) this.#stage.showSliceFailure(error.message);
@@ -86,15 +86,21 @@ export class Slicer {
       // The view may have moved on meanwhile.
       this.show(sizer);
     } else {
-      this.stop();
+      this.#stop();
       this.#cut = { ...this.#cut, view, slice: view.slice };
       this.#stage.clearProblem();
       this.#draw();
     }
   }
 
+  /** Its voxels are then older than the frames that follow, so they must not come back. */
+  leave() {
+    this.#stop();
+    this.#cut = undefined;
+  }
+
   /** Hangs up on the call that is under way. */
-  stop() {
+  #stop() {
     this.#fetching?.controller.abort();
     this.#fetching = undefined;
   }

@@ -194,7 +194,7 @@ export class Viewer {
     this.#gauge.cancel();
     this.#showWaiting();
     if (view.slice) return void this.#slicer.show(this.#sizer);
-    this.#slicer.stop();
+    this.#slicer.leave();
     const { width, height, isReduced } = this.#size();
     const mbit = formatValue(this.#gauge.bytesPerMs / 125, 2);
     if (!passing) byId("slow-link").textContent = isReduced ? `Smaller, for a link of ${mbit} Mbit/s` : "";

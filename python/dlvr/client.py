@@ -222,13 +222,13 @@ class Client:
         self.close()
 
     def _post(self, race: Race, url: str, request: Json) -> None:
-        body, timeout_s, timing = to_json(request).encode(), race.seconds_left() + 1, Timing()
+        timeout_s, timing = race.seconds_left() + 1, Timing()
         try:
             png = self._gateways.exchange(
                 url,
                 "POST",
                 "/v1/frames",
-                body,
+                lambda: race.text_of(request).encode(),
                 timeout_s=timeout_s,
                 hangup=race.hangup,
                 headers=self._gauge.headers(),

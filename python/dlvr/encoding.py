@@ -32,6 +32,12 @@ def _numbers(attributes: Mapping[str, Any], name: str, count: int | None = None)
     return values
 
 
+def marks_of_no_data(attributes: Mapping[str, Any]) -> list[float]:
+    """A float32 attribute may have been meant as it is typed: 1e20f is not the 1e20 in a float64 array."""
+    marks = *_numbers(attributes, "_FillValue"), *_numbers(attributes, "missing_value")
+    return [*map(float, marks), *(float(str(mark)) for mark in marks if isinstance(mark, np.float32))]
+
+
 def _is_unsigned(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> bool:
     """NetCDF's classic model has only signed integers, and marks those that are meant as unsigned."""
     return dtype.kind == "i" and text_of(attributes.get("_Unsigned", "")).lower() == "true"
@@ -77,7 +83,7 @@ class Encoding:
                     limits[side if scale > 0 else 1 - side] = float(np.rint((np.float64(limit) - offset) / scale))
                 else:
                     limits[side] = stored(limit)
-        fills = *_numbers(attributes, "_FillValue"), *_numbers(attributes, "missing_value"), *more_fills
+        fills = *marks_of_no_data(attributes), *more_fills
         return cls(tuple(map(stored, fills)), limits[0], limits[1], scale, offset, is_unsigned)
 
     @property

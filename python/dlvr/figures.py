@@ -11,6 +11,7 @@ import numpy as np
 from PIL import Image
 
 from . import labels, provenance
+from .errors import DlvrError
 from .frame import Frame, Json
 
 if TYPE_CHECKING:
@@ -37,6 +38,7 @@ def figure(
     holds at the point that the camera looks at. The colour bar has the frame's scale, and a `linear_width` makes it
     signed-log. The figure says so if blocks are missing, and its savefig keeps the manifest.
     """
+    _require_drawn_from(frame, dataset)
     if ax is None:
         ax, bar = _new_axes(frame, colour_bar)
     else:
@@ -60,6 +62,7 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
     for _, alike in itertools.groupby(frames, lambda frame: (frame.request["transfer"], frame.image.shape)):
         canvas = None
         for frame in alike:
+            _require_drawn_from(frame, dataset)
             if canvas is None:
                 canvas = FigureCanvasAgg(figure(frame, dataset, time=False, scale_bar=False))
                 canvas.draw()
@@ -75,6 +78,16 @@ def labelled(frames: Iterable[Frame], dataset: Json) -> Iterator[Image.Image]:
             picture = Image.fromarray(pixels).convert("RGB")
             picture.info["manifest"] = frame.manifest
             yield picture
+
+
+def _require_drawn_from(frame: Frame, dataset: Json) -> None:
+    """The frames of 0.2.0 do not say."""
+    ours, theirs = frame.manifest.get("dataset_id"), dataset.get("id")
+    if ours and theirs and ours != theirs and frame.request["dataset"] == dataset.get("name"):
+        raise DlvrError(
+            f"the frame is of another dataset named {dataset['name']}, so these labels may be wrong. Draw it again, or "
+            'if they are right, leave the "id" out of the description.'
+        )
 
 
 def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bool) -> None:

@@ -13,7 +13,7 @@ import ssl
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlsplit
@@ -25,6 +25,7 @@ USUAL_TIMEOUT_S = 30.0
 
 # Firewalls forget idle connections, and then drop their packets without a word.
 LONGEST_IDLE_S = 60.0
+_LONGEST_IDLE_WITHOUT_LIMIT_S = 1.0  # A call that may rightly take minutes would wait them out.
 
 LONGEST_ROUND_TRIP_S = 0.8
 
@@ -206,7 +207,8 @@ class Gateways(ForkSafe):
 
         def ask(url: str) -> None:
             try:
-                outcomes.put((url, self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup)))
+                terms: dict[str, Any] = {"hangup": hangup, "longest_idle_s": _LONGEST_IDLE_WITHOUT_LIMIT_S}
+                outcomes.put((url, self.exchange(url, method, path, payload, timeout_s=timeout_s, **terms)))
             except Exception as error:  # The caller's thread raises it.
                 outcomes.put((url, error))
 
@@ -246,28 +248,32 @@ class Gateways(ForkSafe):
         url: str,
         method: str,
         path: str,
-        body: bytes | memoryview | None = None,
+        body: bytes | memoryview | Callable[[], bytes] | None = None,
         *,
         timeout_s: float = USUAL_TIMEOUT_S,
         hangup: Hangup | None = None,
         headers: dict[str, str] | None = None,
         timing: Timing | None = None,
+        longest_idle_s: float = LONGEST_IDLE_S,
     ) -> bytes:
-        """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable."""
+        """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
+
+        A `body` that is a function is called once the connection is open.
+        """
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         while True:
-            connection = self._take_connection(url)
+            connection = self._take_connection(url, longest_idle_s)
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
                     connection.timeout = timeout_s
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
-                sent = time.monotonic()
+                sent, payload = time.monotonic(), body() if callable(body) else body
                 with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
                     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                        connection.request(method, target, body, {**self.headers, **(headers or {})})
+                        connection.request(method, target, payload, {**self.headers, **(headers or {})})
                     response = connection.getresponse()
                     begun = time.monotonic()
                     answer = response.read()
@@ -293,11 +299,11 @@ class Gateways(ForkSafe):
             for connection, _ in self._idle.pop(url, []):
                 connection.close()
 
-    def _take_connection(self, url: str) -> http.client.HTTPConnection:
+    def _take_connection(self, url: str, longest_idle_s: float) -> http.client.HTTPConnection:
         with self._lock:
             while self._idle[url]:
                 connection, last_used = self._idle[url].pop()
-                if time.monotonic() - last_used < LONGEST_IDLE_S:
+                if time.monotonic() - last_used < longest_idle_s:
                     return connection
                 connection.close()
         parts = urlsplit(url)

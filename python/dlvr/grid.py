@@ -24,7 +24,7 @@ _NAMES_BY_ROLE = {
     "x": r"n?x([cfth]|_.*)?|lon|longitude",
     "y": r"n?y([cfth]|_.*)?|lat|latitude",
     "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
-    "angle": r"theta|phi",
+    "angle": r"theta|th|phi|ph|azimuth|colatitude",
 }
 _PARSEC = 3.0856775814913674e16
 _METRES = {
@@ -45,14 +45,17 @@ def role_of(name: str) -> str:
     return next((role for role, names in _NAMES_BY_ROLE.items() if re.fullmatch(names, name.lower())), "")
 
 
-def _numbered_roles(names: Sequence[str]) -> list[str]:
-    """x2 is y beside x1 and x3, and x beside y2 and z2. Alone, it says nothing."""
-    found = [re.fullmatch(r"n?([xyz])([0-9]+)[cfv]?", name.lower()) for name in names]
-    letters, numbers = ([match[part] if match else "" for match in found] for part in (1, 2))
-    if sorted(filter(None, letters)) == list("xyz"):
-        return letters
-    roles = [{"x1": "x", "x2": "y", "x3": "z"}.get("".join(name), "") for name in zip(letters, numbers, strict=True)]
-    return roles if sorted(filter(None, roles)) == list("xyz") else [""] * len(names)
+def _joint_roles(names: Sequence[str]) -> list[str]:
+    """Of three names that differ only in x, y and z, as xdim, ydim and zdim do, or that are x1, x2 and x3."""
+    numbered = (re.fullmatch(r"n?x([123])[cfv]?", name.lower()) for name in names)
+    plain = ["xyz"[int(found[1]) - 1] if found else "" for found in numbered]
+    for spelt in [name.lower() for name in names], plain:
+        for name in spelt:
+            for at in (found.start() for found in re.finditer("x", name)):
+                roles = {name[:at] + role + name[at + 1 :]: role for role in "xyz"}
+                if roles.keys() <= set(spelt):
+                    return [roles.get(other, "") for other in spelt]
+    return [""] * len(names)
 
 
 @dataclass(frozen=True)
@@ -93,11 +96,11 @@ class Axis:
         return self.extent is not None and (self.extent.step or 0) < 0
 
 
-def with_numbered_roles(axes: list[Axis], names: Sequence[str]) -> list[Axis]:
-    """Gives an array's axes the roles of names such as x1, x2 and x3, unless something else has told any of them."""
+def with_joint_roles(axes: list[Axis], names: Sequence[str]) -> list[Axis]:
+    """Gives an array's axes the roles of names that tell them only together, unless any is known already."""
     if any(axis.role in ("x", "y", "z") for axis in axes):
         return axes
-    return [replace(axis, role=axis.role or role) for axis, role in zip(axes, _numbered_roles(names), strict=True)]
+    return [replace(axis, role=axis.role or role) for axis, role in zip(axes, _joint_roles(names), strict=True)]
 
 
 def axes_along(start: npt.ArrayLike, steps: npt.ArrayLike, units: Sequence[str] = ("", "", "")) -> list[Axis] | None:

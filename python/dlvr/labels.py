@@ -42,13 +42,11 @@ def quantity(number: float, units: str | None, precision: int = _USUAL_DIGITS) -
     return f"{digits} {units or ''}".rstrip()
 
 
-def _digits_for(times: list[float], timestep: int) -> int:
-    """Enough to give that time to a tenth of its distance from the nearest other."""
-    time = times[timestep]
-    step = min((abs(other - time) for other in times if other != time), default=0)
-    if not time or not 0 < step < math.inf:
+def digits_for(number: float, step: float) -> int:
+    """Enough to give it to a tenth of its distance from its neighbours."""
+    if not number or not 0 < step < math.inf:
         return _USUAL_DIGITS
-    decades = math.floor(math.log10(abs(time))) - math.floor(math.log10(step))
+    decades = math.floor(math.log10(abs(number))) - math.floor(math.log10(step))
     return min(max(decades + 2, _USUAL_DIGITS), _MOST_DIGITS)
 
 
@@ -77,7 +75,9 @@ def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -
     times = dataset.get("times") or []
     when = f"timestep {timestep}"
     if timestep < len(times):
-        when = f"t = {quantity(times[timestep], dataset.get('time_units'), _digits_for(times, timestep))}"
+        time = times[timestep]
+        step = min((abs(other - time) for other in times if other != time), default=0)
+        when = f"t = {quantity(time, dataset.get('time_units'), digits_for(time, step))}"
     ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, parse_math=False, **_ink(on_dark))
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import threading
 import time
 
 from .errors import Refused, Unreachable
@@ -30,6 +31,7 @@ class LinkGauge:
         self._gateways = gateways
         self._link: tuple[float, float] | None = None  # Bytes a second, and the round trip.
         self._measured_bytes = 0  # A smaller body may fit into the burst that a shaper allows.
+        self._fetching_since = 0.0
 
     def headers(self) -> dict[str, str]:
         if not (link := self._link):
@@ -41,20 +43,22 @@ class LinkGauge:
         """Measures the link unless it is known. Returns the seconds that were lost to silent gateways."""
         if self._link:
             return 0.0
-        start, limit_s, lost_s = time.monotonic(), request["limit_ms"] / 1000, 0.0
-        urls, patience_s = self._gateways.urls, patience_for(limit_s)
-        for url in urls:
+        limit_s, lost_s, tried = request["limit_ms"] / 1000, 0.0, set[str]()
+        patience_s = patience_for(limit_s)
+        while lost_s <= limit_s / 2 and (untried := [url for url in self._gateways.urls if url not in tried]):
+            tried.add(url := untried[0])
+            if len(untried) == 1:  # They may all be well, and far away.
+                patience_s = max(patience_s, min(limit_s * 0.75 - lost_s, LONGEST_ROUND_TRIP_S))
+            if not self._gateways.have_answered:  # It may fail while it is timed, so it names the others meanwhile.
+                threading.Thread(target=self._gateways.is_silent, args=(url, patience_s), daemon=True).start()
             try:
-                if url == urls[-1]:  # They may all be well, and far away.
-                    patience_s = max(patience_s, min(limit_s * 0.75 - lost_s, LONGEST_ROUND_TRIP_S))
                 self._measure(url, patience_s)
                 break
             except Refused:  # The frame's own request will say why.
                 break
             except Unreachable:
                 self._gateways.demote(url)
-                if (lost_s := time.monotonic() - start) > limit_s / 2:
-                    break
+                lost_s += time.monotonic() - self._fetching_since
         return lost_s
 
     def note_frame(self, size: int, timing: Timing) -> None:
@@ -72,6 +76,7 @@ class LinkGauge:
 
         def fetch(size: int) -> Timing:
             nonlocal round_trip_s
+            self._fetching_since = time.monotonic()
             timeout_s = patience_s + (0 if math.isinf(round_trip_s) else _SLOW_START_ROUND_TRIPS * round_trip_s)
             self._gateways.exchange(url, "GET", f"/v1/filler/{size}", timeout_s=timeout_s, timing=(timing := Timing()))
             round_trip_s = min(round_trip_s, timing.header_s)

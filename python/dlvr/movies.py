@@ -41,6 +41,15 @@ def _movie_request(request: str | Json | Frame, options: Json) -> Json:
     return complete_request(request, options if has_chosen else options | {"full_detail": True})
 
 
+def _of_one_dataset(frames: Iterable[Frame]) -> Iterator[Frame]:
+    ids = set()
+    for frame in frames:
+        ids.add(frame.manifest.get("dataset_id"))
+        if len(ids) > 1:
+            raise DlvrError(f"{frame.request['dataset']} has been deleted and made again since the first frame")
+        yield frame
+
+
 def orbit(client: Client, request: str | Json | Frame, /, frames: int = 72, **options: Any) -> Iterator[Frame]:
     """One turn about the z axis. The other arguments are those of Client.render, with an orbit as the camera.
 
@@ -50,8 +59,8 @@ def orbit(client: Client, request: str | Json | Frame, /, frames: int = 72, **op
     camera = look["camera"]
     if "azimuth_deg" not in camera:
         raise ValueError("an orbit's camera has azimuth_deg, elevation_deg, zoom and focus, not a position")
-    for step in range(frames):
-        yield client.render(look, camera=camera | {"azimuth_deg": camera["azimuth_deg"] + 360 * step / frames})
+    azimuths = (camera["azimuth_deg"] + 360 * step / frames for step in range(frames))
+    yield from _of_one_dataset(client.render(look, camera=camera | {"azimuth_deg": angle}) for angle in azimuths)
 
 
 def time_sweep(
@@ -67,8 +76,7 @@ def time_sweep(
         count = min(len(steps), _SAMPLED_TIMESTEPS)
         given["for_timesteps"] = [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
     look = client.resolve(given)
-    for timestep in steps:
-        yield client.render(look, timestep=timestep)
+    yield from _of_one_dataset(client.render(look, timestep=timestep) for timestep in steps)
 
 
 def save_movie(

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from .colormaps import with_listed_colours
 from .errors import BadSetup, DlvrError, Late, Refused
 from .frame import Frame, Json, saved_manifest, shorthand_of
-from .gateways import Gateways, Hangup, patience_for
+from .gateways import Gateways, Hangup, patience_for, to_json
 
 USUAL_LIMIT_MS = 2000
 SHORTEST_LIMIT_MS = 100
@@ -19,6 +19,9 @@ LONGEST_LIMIT_MS = 600_000
 
 # Of the 200 ms of grace, a quarter is kept for giving up in time: a busy machine is slow to wake a thread.
 _GRACE_S = 0.15
+
+# What a gateway keeps in hand covers so long a delay, and so large a share of a long limit.
+_SLIGHT_MS, _SLIGHT_SHARE = 50, 0.01
 
 # A gateway that has failed may be restarting, so it is asked again. If none has ever answered, the address is more
 # likely to be wrong, and a long limit is not waited out.
@@ -91,6 +94,13 @@ class Race:
 
     def seconds_left(self) -> float:
         return max(self._due + _GRACE_S - time.monotonic(), 0.0)
+
+    def text_of(self, request: Json) -> str:
+        """For sending now: what has gone since it was made, as in opening a connection, comes off its limit."""
+        limit_ms, left_ms = request["limit_ms"], self._left_ms()
+        if limit_ms - left_ms > max(_SLIGHT_MS, _SLIGHT_SHARE * limit_ms):
+            request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
+        return to_json(request)
 
     def deliver(self, outcome: Frame | DlvrError | None) -> None:
         """Anything but a preview ends the race. What comes after its ending, or late, is dropped."""

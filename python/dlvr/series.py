@@ -39,6 +39,9 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
 
 
 def _placed(volume: Volume, place: Json) -> Volume:
+    """The file's unit of length is that of its own spacing."""
+    if place and volume.has_files_length_units and volume.length_units:
+        return replace(volume, **place, length_units="")
     return replace(volume, **place) if min(place.get("spacing", [1])) < 0 else volume
 
 
@@ -111,7 +114,7 @@ def _conversion(volumes: Sequence[Volume]) -> Json:
     volume, given = volumes[0], [float(fill) for volume in volumes for fill in volume.fill_values]
     fills = set(filter(math.isfinite, given))
     _require_no_forgotten_fill(volumes, fills)
-    labels = {"field": volume.field, "units": volume.stored_units}
+    labels = {"field": "/".join(filter(None, (volume.group, volume.field))), "units": volume.stored_units}
     known = {key: text for key, text in labels.items() if len(text.encode()) <= _LONGEST_LABEL}
     turning = {"flipped": volume.flipped, "transposed": volume.transposed}
     turning["turned_by_file"] = any(volume.turned_by_file for volume in volumes)

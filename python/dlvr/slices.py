@@ -96,7 +96,8 @@ class Slice:
         ax.set_xlabel(labels.with_units(_AXES[across], units), parse_math=False)
         ax.set_ylabel(labels.with_units(_AXES[up], units), parse_math=False)
         means = f", means of {1 << level}³ voxels" if level else ""
-        ax.set_title(f"{self.axis} = {labels.quantity(self.at, units)}{means}", parse_math=False)
+        digits = labels.digits_for(self.at, dataset["spacing"][_AXES.index(self.axis)])
+        ax.set_title(f"{self.axis} = {labels.quantity(self.at, units, digits)}{means}", parse_math=False)
         if time:
             labels.stamp_time(ax, dataset, self.voxels.timestep)
         if scale_bar:

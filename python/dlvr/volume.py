@@ -84,6 +84,7 @@ class Volume:
         self._must_be_written = not self.sparse and bool(np.isfinite(filling[0]))
         self.stored_units = source.units
         self.units = self.units or (source.units if self.scale == 1 else "")
+        self.group = "" if self.field else source.group
         self.field = self.field or source.field
 
     @property
@@ -141,6 +142,8 @@ class Volume:
         singles = [axis for axis in axes if shape[axis] == 1]
         if self.axes is None:
             singles.sort(key=lambda axis: roles[axis] in ("x", "y", "z"))
+            if any(roles[axis] == "t" and shape[axis] > 1 for axis in axes):  # It must not stand in for a thin one.
+                singles = [axis for axis in singles if roles[axis] not in ("x", "y", "z")]
         axes = [axis for axis in axes if axis not in singles[: max(len(axes) - 3, 0)]]
         if len(axes) != 3 or 0 in shape:
             which = "one axis" if "t" in roles[1:] else "its first axis"
@@ -176,9 +179,11 @@ class Volume:
                 f"{irregularity}. Resample it evenly first, as ParaView's Resample To Image or xarray's interp does. "
                 "To draw its cells as equal boxes instead, give --spacing, or spacing=."
             )
+        self.has_files_length_units = False
         found = None if irregularity else grid.place(axes, self.shape[::-1])
         if found:
             if self.spacing is None:
+                self.has_files_length_units = not self.length_units
                 self.length_units = self.length_units or grid.length_units(axes)
             self.origin = found[0] if self.origin is None else self.origin
             self.spacing = found[1] if self.spacing is None else self.spacing

@@ -361,6 +361,13 @@ def test_a_falling_spectrum_behind_an_axis_of_polarisation_is_made_to_rise(tmp_p
         np.testing.assert_array_equal(whole(open_volume(tmp_path / "a.fits")), RAMP)
 
 
+def test_a_time_in_a_vtk_title_may_have_fortrans_exponent(tmp_path: Path) -> None:
+    grid = "DATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\nORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\n"
+    values = "SCALARS rho float\nLOOKUP_TABLE default\n1 2 3 4 5 6 7 8\n"
+    (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\nrun time= 1.5D+02\nASCII\n{grid}{values}")
+    assert open_volume(tmp_path / "a.vtk").time == 150
+
+
 def test_fits_that_is_turned_by_a_whole_turn_is_not_turned(tmp_path: Path) -> None:
     for degrees in 360.0, -360.0, 30.0:
         header = fits.Header({"CDELT1": 2.0, "CDELT2": 1.0, "CDELT3": 1.0, "CROTA2": degrees})

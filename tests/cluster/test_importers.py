@@ -690,3 +690,47 @@ def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
     for numbers in "0.25 0.5 10.0", "0.25 0.50 1.00", "3.2 3.9 3.10", "2.0 1.5 1.25":
         for result in load(numbers):
             result.check(RAMP, RAMP + 1, RAMP + 2)
+
+
+@pytest.mark.parametrize("pattern", ["{}dim", "dim_{}", "{}s", "index_{}"])
+def test_names_that_differ_only_in_x_y_and_z(routes, pattern):
+    for result in routes.python_routes(field(RAMP.T, tuple(map(pattern.format, "xyz")))):
+        result.check(RAMP)
+    routes.native("a.nc").check_refused(PYTHON)
+
+
+def test_short_names_of_angles_are_refused_too(routes):
+    for result in routes.python_routes(field(dims=("ph", "th", "r"))):
+        result.check_refused("curved")
+
+
+def test_a_float32_mark_in_float64_values(routes):
+    values = np.where(RAMP == 1, 1e20, RAMP.astype("f8"))
+    field(values).to_netcdf("a.nc", encoding={"rho": {"_FillValue": None}})
+    with h5py.File("a.nc", "a") as file:
+        file["rho"].attrs["missing_value"] = np.float32([1e20])
+    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
+        result.check(np.where(RAMP == 1, np.nan, RAMP))
+
+
+def test_openpmds_factors_give_si_units(routes):
+    with h5py.File(hdf5("a.h5", {"data/7/meshes/rho": RAMP}), "a") as file:
+        grid = {"axisLabels": [b"z", b"y", b"x"], "gridGlobalOffset": [0.0, 0, 4], "gridSpacing": [4.0, 1, 2]}
+        file["data/7/meshes/rho"].attrs.update(grid, unitSI=4.0, gridUnitSI=0.5)
+        file["data/7"].attrs.update(time=7.0, timeUnitSI=0.25)
+    facts = {"origin": [2, 0, 0], "spacing": [1, 0.5, 2], "times": [1.75], "length_units": "m", "time_units": "s"}
+    routes.python("a.h5").check(4 * RAMP, **facts)
+
+
+def test_a_stated_spacing_is_not_in_the_files_unit(routes):
+    axes = {name: (name, np.arange(n), {"units": "km"}) for name, n in zip("zyx", RAMP.shape, strict=True)}
+    field(**axes).to_netcdf("a.nc")
+    routes.upload(dlvr.open_volume("a.nc"), spacing=(1000,) * 3).check(RAMP, length_units="")
+    routes.upload(dlvr.open_volume("a.nc", length_units="m"), spacing=(1000,) * 3).check(RAMP, length_units="m")
+
+
+def test_time_does_not_stand_in_for_a_thin_axis(routes):
+    field(RAMP[:, :, None], ("time", *"zyx")).to_netcdf("a.nc")
+    routes.python("a.nc").check_refused("--first-axis-is-time")
+    for result in routes.commands("--first-axis-is-time", "a.nc"):
+        result.check(*RAMP[:, :, None])

@@ -3,15 +3,20 @@
 import contextlib
 import http.server
 import json
+import select
+import socket
+import ssl
 import subprocess
 import threading
 import time
+from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
 
 import dlvr
 from harness import DLVR, http_call
+from harness import dlvr as run_dlvr
 from loopback_server import serving
 from read_back import noise, read_back
 
@@ -99,6 +104,57 @@ def test_a_second_gateways_refusal_does_not_beat_the_first_ones_frame(render, st
         return NO_TIME if method == "POST" else (200, b"[]")
 
     assert render(stand_in(far), stand_in(near)) == frame
+
+
+def test_one_url_is_enough_while_the_link_is_measured(render, stand_in, frame):
+    other, has_listed = stand_in(answering(frame)), threading.Event()
+
+    def dies_at_its_first_filler(method, path, body):
+        if path == "/v1/gateways" and not has_died.is_set():
+            has_listed.set()
+            return 200, json.dumps([other]).encode()
+        if path == "/v1/filler/0":
+            return 200, b""
+        has_listed.wait(1)
+        has_died.set()
+        return HANG_UP
+
+    has_died = threading.Event()
+    assert render(stand_in(dies_at_its_first_filler)) == frame
+
+
+@pytest.mark.parametrize("client", ["command", "post", "stream"])
+def test_opening_a_connection_comes_off_the_limit(cluster, tmp_path, client):
+    """A proxy hangs up on any connection that it has answered, and takes 300 ms over each new one's handshake."""
+    (tmp_path / "hosts.txt").write_text("localhost oslo holder,gateway,catalog")
+    run_dlvr("keys", "init", "--site", tmp_path / "site", "--hosts", tmp_path / "hosts.txt")
+    authority, keys = tmp_path / "site/cluster-ca.pem", tmp_path / "site/machines/localhost/gateway/keys"
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys / "cluster.pem", keys / "cluster.key")
+    gateway = urlsplit(cluster.gateways[0].url)
+
+    def relay(plain):
+        time.sleep(0.3)
+        with tls.wrap_socket(plain, server_side=True) as near:
+            call = near.recv(1 << 16)
+            if not call.startswith((b"POST", b"GET /v1/stream")):
+                return near.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[]")
+            with socket.create_connection((gateway.hostname, gateway.port)) as far:
+                far.sendall(call)
+                while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                    (far if end is near else near).sendall(data)
+
+    request = REQUEST | {"limit_ms": 20_000}
+    with serving(relay) as address:
+        url = f"https://localhost:{address.rpartition(':')[2]}"
+        python = dlvr.Client(url, cluster.token, ca_file=authority)
+        if client == "command":
+            command = [DLVR, "render", "--url", url, "--ca-file", authority, "-o", tmp_path / "a.png", "-"]
+            subprocess.run(command, input=json.dumps(request), env={"DLVR_TOKEN": cluster.token}, text=True, check=True)
+            drawn = dlvr.Frame((tmp_path / "a.png").read_bytes())
+        else:
+            drawn = python.render(request) if client == "post" else list(python.progressive(request))[-1]
+    assert drawn.request["limit_ms"] <= 20_000 - 300
 
 
 def stated_mbit(render, frame, seconds_for, **settings):

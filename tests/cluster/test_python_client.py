@@ -299,3 +299,20 @@ def test_the_installed_wheel_loads_a_file(cluster: Cluster, tmp_path: Path) -> N
     assert subprocess.run(ingest, cwd=tmp_path / "site", check=False).returncode == 2
     subprocess.run([*ingest, "--first-axis-is-time"], cwd=tmp_path / "site", check=True)
     np.testing.assert_array_equal(read_back(cluster, "cube", 1), values[1])
+
+
+def test_nothing_is_labelled_or_joined_with_a_later_dataset_of_its_name(cluster: Cluster, client: dlvr.Client) -> None:
+    client.upload("remade", noise(8, 8, 8), noise(8, 8, 8), field="density", progress=False)
+    sweep = dlvr.time_sweep(client, "remade", width=32)
+    old = next(sweep)
+    cluster.run("dataset delete", "remade")
+    remade = client.upload("remade", noise(8, 8, 8), noise(8, 8, 8), field="heat", progress=False)
+    with pytest.raises(dlvr.DlvrError, match="made again"):
+        next(sweep)
+    with pytest.raises(dlvr.DlvrError, match="another dataset"):
+        dlvr.figure(old, remade)
+
+
+def test_a_slices_title_tells_its_plane_from_the_next(client: dlvr.Client) -> None:
+    client.upload("far", noise(8, 8, 8), origin=(8500,) * 3, spacing=(1e-4,) * 3, progress=False)
+    assert client.slice("far", "z", 8500.00015).figure().axes[0].get_title() == "z = 8500.00015"

@@ -188,6 +188,15 @@ def test_another_component_cannot_be_appended(ingest, tmp_path):
     assert ingest("--append", "--time", 1, "--array", "B1_2", path).returncode == 0
 
 
+def test_an_array_of_another_group_cannot_be_appended(ingest, tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.update({f"{group}/rho": noise(4, 4, 4) for group in ("s9/gas", "s10/dust", "s10/gas")})
+    assert ingest("--append", "--time", 0, "--array", "s9/gas/rho", path).returncode == 0
+    assert "the dataset holds 's9/gas/rho'" in ingest("--append", "--time", 1, "--array", "dust/rho", path).stderr
+    assert ingest("--append", "--time", 1, "--array", "/s10/gas/rho", path).returncode == 0
+    assert ingest("--append", "--time", 2, "--array", "dust/rho", "--field", "rho", path).returncode == 0
+
+
 def test_a_later_timestep_must_have_the_same_fill(client, name):
     values = np.full((4, 4, 4), -999, "f4")
     values[0] = 1

@@ -289,3 +289,28 @@ def test_a_distant_gateway_is_not_taken_for_stalled(browser: Browser, cluster: C
     browser.wait_for_state("late")
     assert browser.sent[-1]["seq"] > first["seq"]
     assert browser.run("return tap.socket === tap.first")
+
+
+def test_an_old_slice_does_not_come_back_over_a_newer_frame(browser: Browser, cluster: Cluster) -> None:
+    first = opened(browser, cluster)
+    browser.set("mode", 2)
+    browser.wait_for_slice("z = ")
+    browser.set("mode", "")
+    browser.set("time", 1)
+    browser.wait_for_frame(first["seq"])
+    wait_for(lambda: "from 0 to 100." in browser["value-facts"].text, "the second histogram")
+    hold(browser, "voxels")
+    browser.set("mode", 2)
+    assert "timestep 1" in browser["caption"].text
+    release(browser)
+    browser.wait_for_slice("timestep 1, z = ")
+
+
+def test_a_gateway_is_not_left_while_no_other_can_be_heard_either(browser: Browser, cluster: Cluster) -> None:
+    """As on a link that is full of a picture."""
+    opened(browser, cluster)
+    browser.driver.set_network_conditions(latency=2500, throughput=-1)
+    browser.run("tap.first = tap.socket; tap.keeping = true")
+    browser.set("limit", 2)
+    browser.wait_for_state("late")
+    assert browser.run("return tap.socket === tap.first")

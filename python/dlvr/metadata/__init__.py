@@ -5,7 +5,7 @@ from __future__ import annotations
 import numpy as np
 
 from ..encoding import Encoding, text_of
-from ..grid import Axis, role_of, with_numbered_roles
+from ..grid import Axis, role_of, with_joint_roles
 from .conventions import interpret
 from .described import Described, Sliceable
 from .hdf5 import hdf5_variable
@@ -31,7 +31,7 @@ def described(array: Sliceable | Described, order: str | None = None) -> Describ
     return Described(
         array,
         Encoding.of(attributes, np.dtype(array.dtype)),
-        with_numbered_roles([Axis(role_of(name)) for name in names], names),
+        with_joint_roles([Axis(role_of(name)) for name in names], names),
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],
         units=text_of(attributes.get("units", getattr(array, "units", getattr(array, "unit", None) or ""))),
     )

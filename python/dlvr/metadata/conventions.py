@@ -31,6 +31,7 @@ class Variable:
     find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
     group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
     path: str = ""
+    group: str = ""
     is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # This and the next are those of Described.
     filling: Any = 0
     find_above: Callable[[str], Variable | None] = lambda name: None  # As `find`, but not in its own group.
@@ -67,15 +68,15 @@ def interpret(variable: Variable, order: str | None) -> Described:
     found = Described(
         variable.array, variable.encoding(), axes, field=variable.name, units=variable.units, path=variable.path
     )
-    found.is_unwritten, found.filling = variable.is_unwritten, variable.filling
+    found.is_unwritten, found.filling, found.group = variable.is_unwritten, variable.filling, variable.group.strip("/")
+    found.time, found.time_units = next(times_of(variable), None) or variable.time_in_its_file()
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _open_pmd, _carpet, _ome:
             convention(variable, found)
-        found.axes = grid.with_numbered_roles(found.axes, variable.dimensions)
+        found.axes = grid.with_joint_roles(found.axes, variable.dimensions)
         if not any(axis.extent for axis in found.axes[-3:]):
             found.own_roles = [axis.role for axis in found.axes]
             _coordinate_arrays(variable, found, order)
-    found.time, found.time_units = next(times_of(variable), None) or variable.time_in_its_file()
     return found
 
 
@@ -192,10 +193,17 @@ def _open_pmd(variable: Variable, found: Described) -> None:
     if any(np.size(fact) != len(found.axes) for fact in facts):
         return
     positions = variable.attributes.get("position", [0.5] * len(found.axes))
+    metres, seconds = variable.inherited("gridUnitSI"), variable.inherited("timeUnitSI")
+    offsets, steps = (np.asarray(fact, "f8") * (1 if metres is None else metres) for fact in facts[1:])
+    starts, units = offsets + (np.asarray(positions) - 0.5) * steps, "" if metres is None else "m"
     axes = [
-        Axis(role_of(text_of(label)), Extent(float(offset) + (float(position) - 0.5) * float(step), float(step)))
-        for label, offset, step, position in zip(*facts, positions, strict=True)
+        Axis(role_of(text_of(label)), Extent(float(start), float(step), units))
+        for label, start, step in zip(facts[0], starts, steps, strict=True)
     ]
+    if found.time is not None and seconds is not None:
+        found.time, found.time_units = found.time * float(seconds), "s"
+    factor = float(variable.attributes.get("unitSI", 1))
+    found.encoding = replace(found.encoding, scale=found.encoding.scale * factor, offset=found.encoding.offset * factor)
     found.axes[:] = axes[::-1] if text_of(variable.inherited("dataOrder")) == "F" else axes
     if text_of(variable.inherited("geometry") or "cartesian") != "cartesian":
         found.irregularity = grid.CURVED

@@ -49,6 +49,7 @@ class Described:
     axes: list[Axis] = dataclasses.field(default_factory=list)  # In the array's order.
     irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
     field: str = ""
+    group: str = ""  # The path to the field in its file.
     units: str = ""
     time: float | None = None
     time_units: str = ""

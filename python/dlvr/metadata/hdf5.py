@@ -146,7 +146,7 @@ def _variable(array: Any) -> Variable:
 
     above = [group.attrs for group in groups]
     variable = Variable(array, _last_part(array), names, array.attrs, encoding, find, above, array.file.filename)
-    return replace(variable, find_above=lambda name: find(name, 1))
+    return replace(variable, find_above=lambda name: find(name, 1), group=groups[0].name if groups else "")
 
 
 def _require_whole(array: Any) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, netcdf_default_fill
+from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from ..pieces import boxes
 from .classic_netcdf import require_whole
 from .conventions import Variable, times_of
@@ -50,7 +50,7 @@ def _netcdf_variable(array: Any) -> Variable:
     attributes, dtype = array.__dict__, np.dtype(array.dtype)
     stored, above = LazyArray(array.shape, dtype, read_stored), [group.__dict__ for group in groups]
     variable = Variable(stored, array.name, array.dimensions, attributes, encoding, find, above, groups[0].filepath())
-    return replace(variable, find_above=lambda name: find(name, 1))
+    return replace(variable, find_above=lambda name: find(name, 1), group=groups[0].path)
 
 
 def xarray_variable(array: Any) -> Variable:
@@ -129,7 +129,9 @@ def _what_is_left(array: Any) -> Encoding:
         # Arithmetic drops the record of the packing, and may keep limits that only packed values can be held against.
         is_computed = array.dtype.kind == "f" and "dtype" not in array.encoding
         packed = [name for name in _LIMITS if is_computed and np.asarray(array.attrs.get(name)).itemsize <= 2]
-        return Encoding.of({key: array.attrs[key] for key in array.attrs if key not in packed}, array.dtype, unwritten)
+        marks = marks_of_no_data({key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)})
+        attributes = {key: array.attrs[key] for key in array.attrs if key not in packed}
+        return Encoding.of(attributes, array.dtype, [*unwritten, *marks])
 
     packing = Encoding.of({**array.attrs, **undone}, stored_type, unwritten)
     slack = 0.5 if stored_type.kind in "iu" else 0

@@ -100,4 +100,4 @@ def _variable(array: Any) -> Variable:
 
     above = [dict(group.attrs) for group in groups]
     variable = Variable(array, array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
-    return replace(variable, find_above=lambda name: find(name, 1))
+    return replace(variable, find_above=lambda name: find(name, 1), group=array.path.rpartition("/")[0])

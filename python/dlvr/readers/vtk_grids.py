@@ -17,7 +17,7 @@ from .vtk_xml import require_whole_xml
 
 _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
-_TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)", re.IGNORECASE)
+_TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)", re.IGNORECASE)
 
 
 def read_legacy_vtk(path: Path) -> dict[str, Described]:
@@ -29,7 +29,7 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     reader.ReadAllFieldsOn()
     grid = _read_grid(reader, path)
     stated = _TIME_IN_TITLE.search(reader.GetHeader() or "")  # Where Athena and Athena++ put it.
-    return _arrays_of(grid, float(stated[1]) if stated else None)
+    return _arrays_of(grid, float(stated[1].lower().replace("d", "e")) if stated else None)
 
 
 def read_xml_vtk(path: Path) -> dict[str, Described]:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <set>
 
 #include "common/base/fault.h"
@@ -95,11 +96,22 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   }
 }
 
+// Into its groups, of which only the letters count, and its name.
+std::pair<std::string, std::string> split_path(const std::string& path) {
+  const size_t name = path.rfind('/') + 1;
+  std::string groups = path.substr(0, name);
+  std::erase_if(groups, [](unsigned char letter) { return letter != '/' && std::isalpha(letter) == 0; });
+  return {groups, path.substr(name)};
+}
+
 void require_same_quantity(const Dataset& dataset, const std::optional<Conversion>& wanted) {
-  if (!wanted || wanted->field == dataset.field) return;
+  if (!wanted) return;
   const bool is_recorded = dataset.conversion && !dataset.conversion->field.empty();
   const std::string& has = is_recorded ? dataset.conversion->field : dataset.field;
-  if (kinship_of(has, wanted->field) != Kinship::other) return;
+  const auto [group, name] = split_path(has);
+  const auto [wanted_group, wanted_name] = split_path(wanted->field);
+  const bool is_same_group = group.empty() || wanted_group.empty() || group == wanted_group;
+  if (is_same_group && (wanted_name == dataset.field || kinship_of(name, wanted_name) != Kinship::other)) return;
   clash(fmt::format("field: the dataset holds '{}', not '{}'. If they are the same, state the dataset's field.", has,
                     wanted->field));
 }

@@ -8,7 +8,7 @@ namespace dlvr {
 
 // How a loader made a dataset's values from those of its files: `stored * scale + offset`.
 struct Conversion {
-  std::string field, units;  // As the files name them. Each may be empty.
+  std::string field, units;  // As the files name them, the field with its groups. Each may be empty.
   double scale = 1, offset = 0;
   // How the user turned the array, beyond what its file says.
   std::string flipped;          // Some of "xyz", in that order.

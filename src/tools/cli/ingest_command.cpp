@@ -69,9 +69,9 @@ void ingest(IngestOptions& options) {
   found.length_units = first.length_units;
   if (options.read.scale == 1) found.units = first.units;
   const auto if_short = [](const std::string& label) { return label.size() <= kMaxLabelLength ? label : ""; };
-  found.conversion = {
-      if_short(first.field), if_short(first.units), options.read.scale,  options.read.offset.value_or(0),
-      first.flipped,         first.transposed,      first.turned_by_file};
+  const std::string path = first.group.empty() ? first.field : first.group + "/" + first.field;
+  found.conversion = {if_short(path), if_short(first.units), options.read.scale,  options.read.offset.value_or(0),
+                      first.flipped,  first.transposed,      first.turned_by_file};
   const std::vector<double>& fills = options.read.fill_values;
   if (std::ranges::all_of(fills, [](double fill) { return std::isfinite(fill); })) found.conversion->fills = fills;
   found.geometry.origin = first.origin.value_or(found.geometry.origin);

@@ -58,21 +58,28 @@ Access Client::learn_gateways() {
 
 // Gives the time that was lost to silent gateways.
 Duration Client::measure_link(Duration limit) {
-  const Time start = Clock::now();
-  for (size_t tries = 1; tries <= access_.gateways.size() && Clock::now() < start + limit / 2; ++tries) {
-    const Duration lost = Clock::now() - start;
+  Duration lost{};
+  for (size_t tries = 1; tries <= access_.gateways.size() && lost < limit / 2; ++tries) {
     Patience patience = patience_for(limit);
     // They may all be well, and far away behind a tunnel.
     if (tries == access_.gateways.size()) patience.answer = patience.opening;
+    Time called = Clock::now();
+    bool has_asked = access_.gateways.size() > 1;
+    const auto on_call = [&] {
+      // An only gateway may fail while it is timed, so it first names the others.
+      if (!std::exchange(has_asked, true)) learn_gateways();
+      called = Clock::now();
+    };
     try {
-      gauge_.measure(connection(current_), patience);
-      return lost;
+      gauge_.measure(connection(current_), patience, on_call);
+      break;
     } catch (const Fault& fault) {
       if (fault.kind != FaultKind::unavailable) throw;
       current_ = (current_ + 1) % access_.gateways.size();
+      lost += Clock::now() - called;
     }
   }
-  return Clock::now() - start;
+  return lost;
 }
 
 std::string Client::render(Json request) {

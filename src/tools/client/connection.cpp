@@ -35,13 +35,15 @@ struct GatewayConnection::State {
     http::request<http::span_body<const char>> request(http::string_to_verb(call.method), url.prefix + call.path, 11);
     request.set(http::field::host, url.authority);
     request.set(http::field::authorization, "Bearer " + access.token);
-    if (!call.body.empty()) request.set(http::field::content_type, call.content_type);
+    const std::string late_body = call.late_body ? call.late_body() : "";
+    const std::string_view body = call.late_body ? late_body : call.body;
+    if (!body.empty()) request.set(http::field::content_type, call.content_type);
     if (call.link) {
       request.set(kLinkMbitHeader, fmt::format("{:.2f}", std::clamp(call.link->bytes_per_s / 125e3, 0.01, 1e6)));
       request.set(kLinkRoundTripHeader, fmt::format("{:.1f}", 1000 * to_seconds(call.link->round_trip)));
     }
     const Time sent = Clock::now();
-    request.body() = {call.body.data(), call.body.size()};
+    request.body() = {body.data(), body.size()};
     request.prepare_payload();
     // A gateway may refuse a large body without reading it. Its answer then says more than the write's error.
     boost::system::error_code write_error;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -22,6 +23,7 @@ struct HttpCall {
   std::string_view body;
   std::string content_type = "application/json";
   std::optional<StatedLink> link;
+  std::function<std::string()> late_body;  // In place of `body`. It is called once the connection is open.
 };
 
 struct HttpAnswer {

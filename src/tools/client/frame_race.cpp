@@ -12,6 +12,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPause = 100ms;
 
+// What a gateway keeps in hand covers so long a delay, and one such part of a long limit.
+constexpr Duration kSlight = 50ms;
+constexpr int kSlightParts = 100;
+
 // If no gateway has ever answered, the address is likely to be wrong, and a long limit is not waited out.
 constexpr Duration kLongestSearch = 10s;
 
@@ -41,7 +45,7 @@ std::optional<HttpAnswer> FrameRace::run(Json request, size_t& gateway) {
   };
   for (std::optional<size_t> next = gateway;; next = next_after(gateway)) {
     if (next) {
-      enter(gateway = *next, dump(request));
+      enter(gateway = *next, request);
       const Entrant& entrant = entrants_.at(gateway);
       changed_.wait_until(lock, deadline_, [&] { return is_decided() || entrant.is_silent || !entrant.is_awaited; });
     } else {
@@ -80,16 +84,15 @@ std::optional<size_t> FrameRace::next_after(size_t last) const {
   return again;
 }
 
-void FrameRace::enter(size_t gateway, std::string body) {
+void FrameRace::enter(size_t gateway, Json request) {
   GatewayConnection& connection = connection_to_(gateway);
   Entrant& entrant = entrants_[gateway];
   entrant.gateway = gateway;
   entrant.asked = Clock::now();
   entrant.is_awaited = true;
   entrant.is_silent = false;
-  entrant.thread = std::jthread([this, &connection, &entrant, body = std::move(body)](const std::stop_token& stop) {
-    ask(connection, entrant, body, stop);
-  });
+  entrant.thread = std::jthread([this, &connection, &entrant, request = std::move(request)](
+                                    const std::stop_token& stop) { ask(connection, entrant, request, stop); });
   if (!entrant.watch) {
     const auto silent = [this, &entrant](Time asked) { note([&] { entrant.is_silent |= asked >= entrant.asked; }); };
     const auto listed = [this](std::vector<std::string> gateways) { note([&] { listed_ = std::move(gateways); }); };
@@ -98,11 +101,17 @@ void FrameRace::enter(size_t gateway, std::string body) {
   entrant.watch->await_frame(limit_);
 }
 
-void FrameRace::ask(GatewayConnection& connection, Entrant& entrant, const std::string& body,
-                    const std::stop_token& stop) {
+void FrameRace::ask(GatewayConnection& connection, Entrant& entrant, const Json& request, const std::stop_token& stop) {
+  // What opening a connection takes comes off the limit.
+  const auto body = [&, began = Clock::now()] {
+    if (Clock::now() < began + std::max(kSlight, limit_ / kSlightParts)) return dump(request);
+    Json shortened = request;
+    shortened["limit_ms"] = remaining_limit_ms(due_ - Clock::now()).value_or(kMinLimitMs);
+    return dump(shortened);
+  };
   try {
     HttpAnswer answer =
-        connection.call({.method = "POST", .path = "/v1/frames", .body = body, .link = link_}, deadline_, stop);
+        connection.call({.method = "POST", .path = "/v1/frames", .link = link_, .late_body = body}, deadline_, stop);
     note([&] {
       entrant.is_awaited = false;
       if (answer_ && (!is_for_want_of_room(*answer_) || is_for_want_of_room(answer))) return;

@@ -37,8 +37,8 @@ class FrameRace {
   };
 
   std::optional<size_t> next_after(size_t last) const;
-  void enter(size_t gateway, std::string body);
-  void ask(GatewayConnection& connection, Entrant& entrant, const std::string& body, const std::stop_token& stop);
+  void enter(size_t gateway, Json request);
+  void ask(GatewayConnection& connection, Entrant& entrant, const Json& request, const std::stop_token& stop);
   void note(const std::function<void()>& change);
   bool is_any_awaited() const;
 

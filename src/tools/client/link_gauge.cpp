@@ -30,11 +30,12 @@ bool has_timed_the_link(const HttpAnswer& answer, Duration round_trip) {
 
 }  // namespace
 
-void LinkGauge::measure(GatewayConnection& connection, Patience patience) {
+void LinkGauge::measure(GatewayConnection& connection, Patience patience, const std::function<void()>& on_call) {
   // The first call pays for the connection. It also shows the round trip of a tunnel, which TCP does not.
   const Duration first_call = connection.call({"GET", "/v1/filler/0"}, patience).header_time;
   StatedLink link{kSlowestBytesPerS, Duration::max()};
   const auto fetch = [&](size_t bytes) {
+    on_call();
     const double body_s = bytes / kSlowestBytesPerS + kSlowStartRoundTrips * to_seconds(first_call);
     const Patience with_body{patience.opening, patience.answer + from_seconds(body_s)};
     HttpAnswer answer = connection.call({"GET", fmt::format("/v1/filler/{}", bytes)}, with_body);

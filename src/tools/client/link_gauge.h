@@ -7,8 +7,9 @@ namespace dlvr {
 
 class LinkGauge {
  public:
-  // Throws an unavailable Fault if the gateway is silent for `patience`.
-  void measure(GatewayConnection& connection, Patience patience);
+  // Throws an unavailable Fault if the gateway is silent for `patience`. `on_call` comes before each call but the
+  // first.
+  void measure(GatewayConnection& connection, Patience patience, const std::function<void()>& on_call);
 
   void note_frame(const HttpAnswer& answer);
   // After a refusal or a late frame, which a wrong figure may have caused.

@@ -165,7 +165,8 @@ VolumeFile open_array(const std::filesystem::path& path, const ReadOptions& opti
   VolumeFile volume{.array = open_contiguous(path, file, array, layout, timestep),
                     .timesteps = first_axis == 1 ? static_cast<uint32_t>(sizes[0]) : 1,
                     .field = name.substr(name.rfind('/') + 1),
-                    .units = h5::text_attribute(array, "units")};
+                    .units = h5::text_attribute(array, "units"),
+                    .group = std::filesystem::path(name).relative_path().parent_path()};
   const Selection selection = select(sizes, layout.shape, first_axis, timestep);
   h5::read_grid(array, selection, options, volume);
   if (!volume.array) volume.array = std::make_unique<Hdf5Array>(path, layout, std::move(array), selection);

@@ -1,6 +1,8 @@
 #include "tools/formats/hdf5_encoding.h"
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/lexical_cast.hpp>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <array>
@@ -63,8 +65,16 @@ hid_t reading_type(hid_t array) {
 }
 
 Encoding encoding_of(hid_t array) {
-  Encoding encoding{.type = number_type(reading_type(array)), .fill_values = numbers_attribute(array, "_FillValue")};
-  for (const double missing : numbers_attribute(array, "missing_value")) encoding.fill_values.push_back(missing);
+  Encoding encoding{.type = number_type(reading_type(array))};
+  for (const char* name : {"_FillValue", "missing_value"}) {
+    for (const double mark : numbers_attribute(array, name)) {
+      encoding.fill_values.push_back(mark);
+      // A float32 attribute may have been meant as it is typed: 1e20f is not the 1e20 in a float64 array.
+      const NumberType type = number_type(attribute_type(array, name));
+      if (type.kind != Kind::floating || type.bytes != sizeof(float)) continue;
+      encoding.fill_values.push_back(boost::lexical_cast<double>(fmt::format("{}", static_cast<float>(mark))));
+    }
+  }
 
   for (const double scale : counted_attribute(array, "scale_factor", 1)) encoding.scale = scale;
   for (const double offset : counted_attribute(array, "add_offset", 1)) encoding.offset = offset;

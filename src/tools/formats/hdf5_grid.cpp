@@ -85,7 +85,8 @@ struct Dimension {
 
   // In lower case, and empty for the names that libraries make up.
   std::string meaning() const {
-    const bool is_made_up = !coordinates && (name.starts_with("dim_") || name.starts_with("phony_dim_"));
+    const std::string stem = boost::trim_right_copy_if(name, boost::is_digit());
+    const bool is_made_up = !coordinates && (stem == "dim_" || stem == "phony_dim_");
     return is_made_up ? "" : boost::to_lower_copy(name);
   }
 };

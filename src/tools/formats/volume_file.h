@@ -32,6 +32,7 @@ struct VolumeFile {
   std::unique_ptr<StoredArray> array;
   uint32_t timesteps = 1;    // In the whole file.
   std::string field, units;  // Before any scale.
+  std::string group;         // The path to the field in the file.
   std::optional<Vec3> origin, spacing;
   std::optional<double> time;
   std::string time_units, length_units;

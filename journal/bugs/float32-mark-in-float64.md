@@ -1,0 +1,7 @@
+# A float32 `missing_value` missed its marks in a float64 array
+
+- **Found by.** The viewer's and clients' tester, a model.
+- **How it showed.** 1e20 was saved as a value, by every route.
+- **Cause.** 1e20 in float32 is 1.00000002e20.
+- **Fix.** The shortest decimal that gives such an attribute is a mark too.
+- **Test.** `tests/cluster/test_importers.py`: `test_a_float32_mark_in_float64_values`.
