@@ -22,8 +22,8 @@ _MARK = "dlvr-manifests:"
 
 
 def packed(manifests: list[Json]) -> str:
-    """As text that load_manifests finds anywhere in a file."""
-    return _MARK + base64.b64encode(zlib.compress(json.dumps(manifests).encode())).decode()
+    """As text that load_manifests finds anywhere in a file. The stop keeps the file's next bytes from joining it."""
+    return _MARK + base64.b64encode(zlib.compress(json.dumps(manifests).encode())).decode() + "."
 
 
 def attach(image: Any, manifest: Json) -> None:

@@ -51,3 +51,12 @@ def test_a_shorter_movie_leaves_no_frame_of_the_earlier_one(tmp_path: Path) -> N
     (tmp_path / "movie/notes.txt").write_text("mine")
     dlvr.save_movie(greys(200), tmp_path / "movie")
     assert sorted(path.name for path in (tmp_path / "movie").iterdir()) == ["00000.png", "notes.txt"]
+
+
+def test_a_labelled_frames_manifest_is_read_whatever_bytes_follow_it(tmp_path: Path) -> None:
+    pictures: Any = [Image.new("RGB", (8, 8)) for _ in range(200)]
+    for n, picture in enumerate(pictures):
+        picture.info["manifest"] = {"seq": 7**n}
+    dlvr.save_movie(pictures, tmp_path / "frames")
+    for path, picture in zip(sorted((tmp_path / "frames").iterdir()), pictures, strict=True):
+        assert dlvr.load_manifests(path) == [picture.info["manifest"]]
