@@ -19,6 +19,8 @@ constexpr double kFloorGrowth = 1.3, kDraftGrowth = 1.1;
 
 constexpr Duration kHolesDraftGap = 250ms;
 
+constexpr double kLeastHugePixels = 4e6;
+
 }  // namespace
 
 void Delivery::open(StreamId stream, const std::string& user, const ClientLink& link) {
@@ -62,8 +64,8 @@ Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks,
                                ? link_of(frame).time_to_send(frame.bytes) - link_of(frame).time_to_send(0)
                                : 0s;
   const Time ready =
-      std::max({now + floor_time + reserve_.compose_time(frame.shot.pixels),
-                now + std::max(link_of(frame).time_to_drain(), earlier), outlet_.earliest_start(frame.ticket, now)});
+      std::max({now + floor_time + compose_time(frame), now + std::max(link_of(frame).time_to_drain(), earlier),
+                outlet_.earliest_start(frame.ticket, now)});
   Duration lacking = ready + reserve_.margin() -
                      outlet_.latest_start(frame.ticket, {frame.bytes, link_of(frame).least_time_to_send(frame.bytes)});
   if (const Time owed_by = streams_.at(frame.stream).owed_by; owed_by != Time::max()) {
@@ -104,6 +106,11 @@ size_t Delivery::expected_png_bytes(FrameId id) const {
                           frame.shot.most_bytes());
 }
 
+Duration Delivery::floor_lacks(FrameId id, Time now) const {
+  const Frame& frame = frames_.at(id);
+  return frame.floor_bytes ? now - last_hope(frame, frame.floor_bytes) : 0s;
+}
+
 Duration Delivery::time_for_larger_floor(FrameId id) const {
   const Frame& frame = frames_.at(id);
   const auto time_for = [&](size_t bytes) {
@@ -122,20 +129,34 @@ Time Delivery::latest_start(const Frame& frame, size_t bytes) const {
   return owed_by == Time::max() ? own : std::min(own, owed_by - slot.client_time);
 }
 
-// As latest_start, if it went before all others and its link were as wide as it may be.
+// As latest_start, if its link were as wide as it may be, and it went before all others but those whose floors may be
+// late too. Those come in crowds, and cannot all have the same last moment.
 Time Delivery::last_hope(const Frame& frame, size_t bytes) const {
-  return frame.ticket.due - std::max(outlet_.time_for(bytes), link_of(frame).least_time_to_send(bytes));
+  const auto is_late = [this](FrameId other) { return frames_.at(other).may_be_late; };
+  return outlet_.latest_start(frame.ticket, {bytes, link_of(frame).least_time_to_send(bytes)}, is_late);
 }
 
 Time Delivery::deadline_for(const Frame& frame, size_t bytes) const {
-  return latest_start(frame, bytes) - reserve_.margin() - reserve_.compose_time(frame.shot.pixels);
+  return latest_start(frame, bytes) - reserve_.margin() - compose_time(frame);
+}
+
+// The time kept for that is worth measuring with a draft.
+bool Delivery::is_slow_to_compose(const Frame& frame) const {
+  return frame.shot.pixels >= kLeastHugePixels && reserve_.compose_time(frame.shot.pixels) > 2 * Reserve::kSafety;
+}
+
+// The gateway's figure is for the worst of all pictures. With a draft to fall back on, a huge frame goes by its own.
+Duration Delivery::compose_time(const Frame& frame) const {
+  const Duration usual = reserve_.compose_time(frame.shot.pixels);
+  const bool has_own = frame.shot.pixels >= kLeastHugePixels && frame.made.contains(PngKind::draft);
+  return has_own ? std::min(usual, 2 * frame.longest_draft + Outlet::kOverlap) : usual;
 }
 
 // Otherwise the frame keeps the time for the largest possible PNG. A draft has to gain more than it costs.
 bool Delivery::is_worth_drafting(const Frame& frame) const {
   const Duration doubt = latest_start(frame, frame.bytes) - latest_start(frame, frame.shot.most_bytes());
-  if (frame.seal_time) return true;
-  return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + reserve_.compose_time(frame.shot.pixels);
+  if (frame.seal_time || is_slow_to_compose(frame)) return true;
+  return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
 }
 
 Time Delivery::drawing_deadline(FrameId id) const {
@@ -150,7 +171,7 @@ Time Delivery::drawing_deadline(FrameId id) const {
     if (is_worth_drafting(frame) || draft != frame.made.end()) {
       bytes = draft == frame.made.end() ? 0 : kDraftGrowth * draft->second.size();
     }
-    deadline = last_hope(frame, bytes) - reserve_.margin() - reserve_.compose_time(frame.shot.pixels);
+    deadline = last_hope(frame, bytes) - reserve_.margin() - compose_time(frame);
   } else if (frame.seal_time) {
     deadline = latest_start(frame, kMostGrowth * frame.bytes) - reserve_.margin() - *frame.seal_time;
   }
@@ -165,8 +186,9 @@ Time Delivery::drawing_deadline(FrameId id) const {
 Delivery::Draft Delivery::wants_draft(FrameId id, bool is_floor_over, Time now) {
   using enum PngKind;
   Frame& frame = frames_.at(id);
+  frame.may_be_late = !is_floor_over || frame.is_floor_late || frame.is_draft_unfinished;
   if (!is_floor_over) {
-    frame.is_floor_late |= now + 2 * reserve_.compose_time(frame.shot.pixels) >= drawing_deadline(id);
+    frame.is_floor_late |= now + 2 * compose_time(frame) >= drawing_deadline(id);
   } else if (frame.drafting == Evidence::none || frame.evidence >= Evidence::floor) {
     frame.is_floor_late = false;
   }
@@ -189,7 +211,8 @@ Delivery::Draft Delivery::wants_draft(FrameId id, bool is_floor_over, Time now) 
   if (!is_floor_over) return frame.is_floor_late ? ask(Draft::floor, Evidence::holes) : Draft::none;
   const Time safe = deadline_for(frame, frame.shot.most_bytes());
   if (now > safe || frame.seal_time) return ask(Draft::floor, Evidence::floor);
-  return now + Reserve::kSafety / 2 > safe ? ask(Draft::best, Evidence::refinement) : Draft::none;
+  const Duration ahead = is_slow_to_compose(frame) ? compose_time(frame) : Reserve::kSafety / 2;
+  return now + ahead > safe ? ask(Draft::best, Evidence::refinement) : Draft::none;
 }
 
 bool Delivery::needs_floor(FrameId id, Time at) const {
@@ -210,10 +233,13 @@ void Delivery::put(Png png, Time now) {
   if (begun && !(frame.seal_time && png.kind == PngKind::final)) {
     reserve_.note_composed(frame.shot.pixels, now - begun.mapped());
   }
-  if (png.kind == PngKind::draft) frame.evidence = frame.drafting;
+  if (png.kind == PngKind::draft) {
+    frame.evidence = frame.drafting;
+    if (begun) frame.longest_draft = std::max(frame.longest_draft, now - begun.mapped());
+  }
   const bool is_floor =
       png.kind == PngKind::preview || (png.kind == PngKind::draft && frame.evidence == Evidence::floor);
-  if (is_floor) sizes_.note_floor(frame.shot, bytes);
+  if (is_floor) sizes_.note_floor(frame.shot, frame.floor_bytes = bytes);
   const bool is_refined = frame.evidence == Evidence::refinement;
   const bool is_news = png.kind == PngKind::final || (is_refined ? png.kind == PngKind::draft : is_floor);
   if (is_news && !frame.made.contains(PngKind::final)) frame.bytes = bytes;
@@ -228,9 +254,8 @@ void Delivery::put(Png png, Time now) {
   if (frame.most_pushed) outlet_.reserve(frame.ticket, slot_for(frame, expected_png_bytes(png.frame)));
   // Drafts come ever closer together towards the deadline, and take at most a third of a composer's time.
   if (png.kind == PngKind::draft) {
-    frame.next_draft =
-        now + std::max({(drawing_deadline(png.frame) - now) / 3, 2 * reserve_.compose_time(frame.shot.pixels),
-                        frame.is_floor_late ? kHolesDraftGap : 0s});
+    frame.next_draft = now + std::max({(drawing_deadline(png.frame) - now) / 3, 2 * compose_time(frame),
+                                       frame.is_floor_late ? kHolesDraftGap : 0s});
   }
 }
 

@@ -77,6 +77,8 @@ class Delivery {
   void tick(Time now);
 
   size_t expected_png_bytes(FrameId frame) const;
+  // By how much its floor would be late if it left now. Zero until a PNG of it has been made.
+  Duration floor_lacks(FrameId frame, Time now) const;
   // How much longer its floor would take to reach the client if it were twice as large as expected.
   Duration time_for_larger_floor(FrameId frame) const;
   // By when its refusal must have left, and whether one written now would, behind all that its stream is sending.
@@ -110,11 +112,14 @@ class Delivery {
     bool has_seq = false;
     size_t bytes = 0;  // Of its last picture, or else what its floor is expected to take.
     double part_bytes = 0;
+    size_t floor_bytes = 0;               // Once that has been composed.
+    Duration longest_draft{};             // To compose.
     std::optional<Duration> most_pushed;  // Once admitted: how much of its time later frames' slots may take.
     bool lacks_time = false;
     Evidence evidence = Evidence::none, drafting = Evidence::none;  // From the last draft, and from the one to come.
     std::optional<Duration> seal_time;
     bool is_floor_late = false;  // It was not over by the usual deadline, and has not been sized since.
+    bool may_be_late = false;    // Its floor is still out, or was late.
     bool is_draft_unfinished = false;
     Time next_draft;
     std::map<PngKind, Time> composing;
@@ -129,6 +134,8 @@ class Delivery {
   Time latest_start(const Frame& frame, size_t bytes) const;
   Time last_hope(const Frame& frame, size_t bytes) const;
   Time deadline_for(const Frame& frame, size_t bytes) const;
+  bool is_slow_to_compose(const Frame& frame) const;
+  Duration compose_time(const Frame& frame) const;
   bool is_worth_drafting(const Frame& frame) const;
   bool fits(const Frame& frame, size_t bytes, Time now) const;
   bool blocks_next_request(const Frame& frame, size_t bytes) const;

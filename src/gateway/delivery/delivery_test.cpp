@@ -164,6 +164,20 @@ TEST_F(NarrowGateway, ALateFloorGoesBeforeTheSlotsOfLaterFrames) {
   EXPECT_EQ(wait_for_png().bytes.size(), 900'000);
 }
 
+TEST_F(NarrowGateway, FloorsThatAreLateTogetherAllLeaveInTime) {
+  std::vector<FrameId> frames(4);
+  for (FrameId& frame : frames) frame = ask(open(kWide));
+  now = delivery.drawing_deadline(frames[0]);
+  while (!frames.empty() && now < kStart + 3s) {
+    now += 5ms;
+    for (const FrameId frame : frames) {
+      if (delivery.wants_draft(frame, false, now) == Draft::floor) make(frame, draft, kBytes);
+    }
+    if (const auto png = take()) std::erase(frames, png->frame);
+  }
+  EXPECT_LE(now + 100ms, kStart + 2200ms);
+}
+
 TEST_F(DeliveryTest, AFrameThatIsBlendedElsewhereFallsBackOnItsFloorInTime) {
   const FrameId frame = ask(open(kWide));
   const Time usual = delivery.drawing_deadline(frame);

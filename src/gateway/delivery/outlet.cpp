@@ -5,10 +5,11 @@
 
 namespace dlvr {
 
-Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot, const std::function<bool(FrameId)>& counts) const {
   Time taken_from = Time::max();
   for (const auto& [other, others] : std::views::reverse(slots_)) {
     if (other <= ticket) break;
+    if (counts && !counts(other.frame)) continue;
     taken_from = std::min(taken_from, other.due) - time_for(others.bytes);
   }
   return std::min(std::min(taken_from, ticket.due) - time_for(slot.bytes), ticket.due - slot.client_time);

@@ -2,6 +2,7 @@
 // slots allow. PNGs leave one at a time, since sharing the link would make them all late.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "common/base/time.h"
@@ -32,8 +33,8 @@ class Outlet {
   void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot; }
   void release(const Ticket& ticket) { slots_.erase(ticket); }
 
-  // When a PNG of this size would have to leave.
-  Time latest_start(const Ticket& ticket, const Slot& slot) const;
+  // When a PNG of this size would have to leave. If `counts` is given, only those frames' slots are in its way.
+  Time latest_start(const Ticket& ticket, const Slot& slot, const std::function<bool(FrameId)>& counts = {}) const;
   // How much earlier the later frames' slots make this one.
   Duration pushed(const Ticket& ticket) const;
   // When the link would be through with all that it is sending, and with the frames that are due before this one.

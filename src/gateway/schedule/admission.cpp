@@ -88,7 +88,15 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
   if (frame.state != State::on_trial) return true;
   frame.state = State::drawing;
   const Duration needed = frame.work->time_still_needed(now);
-  return survives(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
+  const Duration lacking = now + needed - frame.times.finish;
+  if (lacking > 0s && frame.work->has_heavy_floor()) refused_trials_.note(frame.trial, now);
+  return survives(frame, lacking, now + needed - frame.times.arrived, now);
+}
+
+// A floor's size was a guess. One that is quickly drawn can still be refused if it proves too large for its link.
+bool Scheduler::survives_its_size(Frame& frame, Time now) {
+  if (is_outdated(frame) || frame.preview == Preview::shown || !delivery_.can_refuse(frame.id, now)) return true;
+  return survives(frame, delivery_.floor_lacks(frame.id, now), now - frame.times.arrived, now);
 }
 
 // Refuses a frame that lacks time, unless the refusal itself would be late and the frame can still be borne. The limit

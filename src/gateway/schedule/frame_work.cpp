@@ -44,6 +44,10 @@ PassPlan FrameWork::plan_floor(Time now) const {
   return patient.finish <= times_.safe(now) ? patient : urgent;
 }
 
+bool FrameWork::has_heavy_floor() const {
+  return std::max(dispatcher_.effort_surprise(), 1.0) * passes_.plan(0).demand[kHolders] >= kHeavyFloorSeconds;
+}
+
 Priority FrameWork::refinement_priority() const {
   return wishes_.patient || wishes_.beyond_share ? Priority::background : Priority::normal;
 }

@@ -14,7 +14,7 @@ class FrameWork {
   struct Wishes {
     bool full_detail = false;
     bool patient = false;       // It can wait for interactive frames.
-    bool beyond_share = false;  // Its user has another frame under way, so all of its work waits for others'.
+    bool beyond_share = false;  // All its work waits for others': its user has another frame, or see RefusedTrials.
     std::optional<Time> refine_from;
     std::function<bool(double)> may_hold;  // So many bytes of partial images in all.
   };
@@ -33,6 +33,8 @@ class FrameWork {
   Duration time_needed(const PassPlan& floor, double caution, Time now) const;
   // What the floor that was begun still needs, by what its holders have answered so far.
   Duration time_still_needed(Time now) const;
+  // Whether that floor, by the same answers, takes enough of the fleet to get other frames refused.
+  bool has_heavy_floor() const;
 
   // How far that floor is behind its forecast, if it is urgent and not over.
   Duration floor_delay(Time now) const;

@@ -27,10 +27,11 @@ TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_at, kTestStart + 2200ms), "sent_at");
 }
 
-TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesBadlyIsLate) {
+TEST_F(KnownIssues, AnUnseenLooksFloorThatProvesTooLargeAfterItsVerdictIsLate) {
   client_bytes_per_s = 625e3;
   png_bytes = 2'000'000;
   request_on(stream, std::nullopt, 2000, 1000);
+  run_for(200ms, none_answers);
   run_to_end(all_draw);
   const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 2200ms), "last_byte");
@@ -52,13 +53,6 @@ TEST_F(KnownIssues, ARefusedTrialLeavesABacklogThatCountsAgainstOthers) {
   ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));
   const double backlog_s = scheduler.fleet().backlog(Priority::urgent, now)[kHolders];
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_s, 0.01), "backlog_s");
-}
-
-TEST_F(KnownIssues, AHugeFrameStopsDrawingEarlyForAGuessAtItsComposing) {
-  request_on(stream, std::nullopt, 2000, 4096);
-  run_to_end(none_answers);
-  const Time delivered_at = delivered.back().at;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_at, kTestStart + 1750ms), "delivered_at");
 }
 
 TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {

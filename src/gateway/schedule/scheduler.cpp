@@ -70,7 +70,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
 
-FrameWork::Wishes Scheduler::wishes_of(const Frame& frame) {
+FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, Time now) {
   const std::string& user = streams_.at(frame.stream).user;
   const auto competes = [&](const auto& entry) {
     const Frame& other = entry.second;
@@ -79,7 +79,8 @@ FrameWork::Wishes Scheduler::wishes_of(const Frame& frame) {
   };
   return {.full_detail = frame.request.full_detail,
           .patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs,
-          .beyond_share = !user.empty() && std::ranges::any_of(frames_, competes),
+          .beyond_share =
+              (!user.empty() && std::ranges::any_of(frames_, competes)) || refused_trials_.is_repeat(frame.trial, now),
           .refine_from = is_outdated(frame) ? std::nullopt : std::optional(frame.refine_from),
           .may_hold = [this, id = frame.id](double bytes) { return delivery_.hold(id, bytes); }};
 }
@@ -92,8 +93,11 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   fleet_.rates.meet(ranked_view->style());
   const Seconds backlog = fleet_.backlog(Priority::normal, now);
   fleet_.prices.note_arrival(backlog);
+  frame->trial = {streams_.at(frame->stream).user, frame->stream, ranked_view->style()};
+  for (const RankedBlock& block : ranked_view->ranking())
+    frame->trial.effort_per_ms += block.effort[kCoarsest] / frame->request.limit_ms;
   frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            wishes_of(*frame), seed_ + (id << 16));
+                                            wishes_of(*frame, now), seed_ + (id << 16));
   if (!survives_task_count(*frame, now)) return;
   PassPlan floor = frame->work->plan_floor(now);
   Seconds demand = floor.demand;
@@ -190,8 +194,10 @@ void Scheduler::compose(Frame& frame, Picture picture, PngKind kind, Time now) {
 }
 
 void Scheduler::composed(FrameId id, PngKind kind, std::string png, Time now) {
-  if (!find(id)) return;
+  Frame* frame = find(id);
+  if (!frame) return;
   delivery_.put({id, kind, std::move(png)}, now);
+  survives_its_size(*frame, now);
   deliver(now);
 }
 

@@ -9,6 +9,7 @@
 #include "gateway/schedule/drag_pace.h"
 #include "gateway/schedule/frame_work.h"
 #include "gateway/schedule/frames.h"
+#include "gateway/schedule/refused_trials.h"
 
 namespace dlvr {
 
@@ -94,6 +95,7 @@ class Scheduler {
     size_t passes_drafted = 0;
     bool is_forced = false;  // It lacked time, but its refusal would have been late.
     std::shared_ptr<const Subject> subject;
+    RefusedTrials::Trial trial;
     std::unique_ptr<FrameWork> work;
 
     bool is_drawing() const { return state == State::on_trial || state == State::drawing; }
@@ -111,7 +113,7 @@ class Scheduler {
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
-  FrameWork::Wishes wishes_of(const Frame& frame);
+  FrameWork::Wishes wishes_of(const Frame& frame, Time now);
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, PngKind kind, Time now);
   void deliver(Time now);
@@ -129,6 +131,7 @@ class Scheduler {
   bool survives_task_count(Frame& frame, Time now);
   bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
   bool survives_verdict(Frame& frame, Time now);
+  bool survives_its_size(Frame& frame, Time now);
   bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
 
   SchedulerHost& host_;
@@ -136,6 +139,7 @@ class Scheduler {
   const uint64_t seed_;
   FleetModel fleet_;
   WorkTotals totals_;
+  RefusedTrials refused_trials_;
   Delivery delivery_{[this] { return fleet_.link.bytes_per_s(); }};
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;

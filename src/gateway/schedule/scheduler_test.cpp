@@ -287,6 +287,50 @@ TEST_F(Endings, AHeavyFloorThatCanWaitIsRefinedOnlyOnceItIsWhole) {
   EXPECT_THAT(delivered[1].manifest.levels, testing::Contains(0));
 }
 
+TEST_F(Endings, AHeavyFloorThatIsAskedForAgainAndAgainGetsNoOtherFrameRefused) {
+  add_test_holders(scheduler.fleet(), 5e4);
+  const auto heavy = ranked_view;
+  const auto forget_backlogs = [&] {
+    for (HolderModel& holder : scheduler.fleet().holders()) holder.processor = {};
+  };
+  request(1);
+  run_for(200ms, none_answers);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  forget_backlogs();
+  request(2);
+  ASSERT_THAT(kinds_for(2), IsEmpty()) << "it still gets its trial";
+  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 1));
+  request_on(scheduler.open("", *this, now), 3, 2000, 320);
+  run_for(200ms, none_answers);
+  EXPECT_THAT(kinds_for(3), IsEmpty());
+
+  forget_backlogs();
+  ranked_view = heavy;
+  sent.clear();
+  request(4, 4900);
+  EXPECT_EQ(sent.at(0).task.priority, Priority::urgent) << "a longer limit is no repeat";
+}
+
+TEST_F(Endings, AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 2'000'000;
+  request_on(stream, std::nullopt, 2000, 1000);
+  run_for(150ms, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
+}
+
+TEST_F(Endings, AHugeFrameThatIsQuicklyComposedDrawsUntilItsTimeIsUp) {
+  scheduler.fleet().link.set_peak(1e9);
+  for (const bool has_floor : {false, true}) {
+    const Time asked = now;
+    request_on(stream, std::nullopt, 2000, 4096);
+    run_to_end(only_draw([&](const SentTask& task) { return has_floor && is_floor(task); }));
+    EXPECT_GT(delivered.back().at - asked, 1900ms);
+    EXPECT_LT(delivered.back().at - asked, 2200ms);
+  }
+}
+
 TEST_F(Endings, AClientFarAwayIsRefusedToo) {
   send_time = 250ms;
   request(1, 100);

@@ -1,0 +1,14 @@
+# On a slow client link, a look's first picture is late, black or refused needlessly
+
+**Found by** the tester of the frames' fixes, a model. **Partly open.**
+
+**How it shows.** On 5 Mbit/s a floor of 1024² is taken to have 1 byte a pixel, and a limit of 2 s carries little more. In one run of 120 settled requests, thin shells took 1.06 bytes, and that frame came black.
+With a shorter limit, a floor that would have been small is refused.
+
+**Fix.** A floor that has been composed while a refusal is still allowed is judged by its real size, and refused with a limit that carries it.
+
+**What no design can do.** A refusal is due after 200 ms, and on slow holders no pixel exists by then. A floor's PNG has from 0.01 to 3 bytes a pixel, and neither the summaries
+nor the ranking tell which ([one attempt](floor-size-guesses.md)). So a gateway must either admit some that prove too large, or refuse some that would have fitted.
+Allowing for 3 bytes would refuse every new look of 1024² under 5 s on that link, though of 120 measured floors none took over 1.1.
+
+**Tests.** `AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed`. The two `AnUnseenLooksFloor…` tests in `known_issues_test.cpp` show the rest.
