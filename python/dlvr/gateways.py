@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import http.client
 import ipaddress
 import json
@@ -25,7 +26,10 @@ USUAL_TIMEOUT_S = 30.0
 
 # Firewalls forget idle connections, and then drop their packets without a word.
 LONGEST_IDLE_S = 60.0
-_LONGEST_IDLE_WITHOUT_LIMIT_S = 1.0  # A call that may rightly take minutes would wait them out.
+
+# A call that may rightly take minutes would wait them out on such a connection. So it takes only one that has just been
+# used, and leaves it if the other machine does not acknowledge the call.
+_LONGEST_IDLE_IF_WARY_S, _ACKNOWLEDGING_MS = 1.0, 3000
 
 LONGEST_ROUND_TRIP_S = 0.8
 
@@ -207,8 +211,8 @@ class Gateways(ForkSafe):
 
         def ask(url: str) -> None:
             try:
-                terms: dict[str, Any] = {"hangup": hangup, "longest_idle_s": _LONGEST_IDLE_WITHOUT_LIMIT_S}
-                outcomes.put((url, self.exchange(url, method, path, payload, timeout_s=timeout_s, **terms)))
+                answer = self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup, is_wary=True)
+                outcomes.put((url, answer))
             except Exception as error:  # The caller's thread raises it.
                 outcomes.put((url, error))
 
@@ -254,7 +258,7 @@ class Gateways(ForkSafe):
         hangup: Hangup | None = None,
         headers: dict[str, str] | None = None,
         timing: Timing | None = None,
-        longest_idle_s: float = LONGEST_IDLE_S,
+        is_wary: bool = False,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
 
@@ -262,13 +266,16 @@ class Gateways(ForkSafe):
         """
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         while True:
-            connection = self._take_connection(url, longest_idle_s)
+            connection = self._take_connection(url, _LONGEST_IDLE_IF_WARY_S if is_wary else LONGEST_IDLE_S)
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
                     connection.timeout = timeout_s
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
+                if hasattr(socket, "TCP_USER_TIMEOUT"):  # Linux has it.
+                    wait_ms = _ACKNOWLEDGING_MS if is_wary and was_idle else 0
+                    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, wait_ms)
                 sent, payload = time.monotonic(), body() if callable(body) else body
                 with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
@@ -283,6 +290,8 @@ class Gateways(ForkSafe):
                     continue  # The gateway had closed it while it lay idle.
                 if was_idle and isinstance(error, TimeoutError):
                     self.close_idle(url)  # The others may have died in the same way.
+                    if error.errno == errno.ETIMEDOUT:
+                        continue
                 raise unreachable(url, error) from error
             if timing:
                 timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun

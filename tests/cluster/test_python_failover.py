@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
+import ctypes
 import select
 import socket
+import struct
 import time
 from urllib.parse import urlsplit
 
@@ -85,3 +88,22 @@ def test_a_read_does_not_wait_on_an_idle_connection_that_has_been_forgotten(star
         forgotten.update(opened)
         assert client.datasets() == []
     assert dropped == []
+
+
+def test_a_read_leaves_a_connection_whose_packets_are_dropped(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway, opened = urlsplit(cluster.gateways[0].url), []
+
+    def relay(near: socket.socket) -> None:
+        opened.append(near)
+        with socket.create_connection((gateway.hostname, gateway.port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
+
+    so_attach_filter, drop_all = 26, ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
+        assert client.datasets() == []
+        for near in list(opened):
+            with contextlib.suppress(OSError):  # It may have been closed.
+                near.setsockopt(socket.SOL_SOCKET, so_attach_filter, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        assert client.datasets() == []
