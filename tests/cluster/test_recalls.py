@@ -6,11 +6,12 @@ import contextlib
 import http.client
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 import dlvr
-from harness import Cluster, StartCluster, http_call, wait_for
+from harness import Cluster, StartCluster, http_call, manifest_of, wait_for
 from recording import User
 from uploads import Noise, meanwhile, status_of
 
@@ -102,6 +103,28 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(start_cluster: St
     assert doomed.frame(gateway=1).status == 404
     assert cluster.call("GET", "/v1/user", gateway=1, token=token).status == 401
     assert kept.draws_whole(gateway=1)
+
+
+def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2)
+    sleeper, its_member = cluster.gateways[1], cluster.catalog[0]
+    sleeper.keep_first("endpoints")
+    sleeper.restart()
+    noise = Noise(cluster, side=6).put_all()
+    wait_for(lambda: noise.draws_whole(gateway=1), "the other gateway to draw it")
+    sleeper.pause()
+    its_member.pause()
+    time.sleep(LEASE_S)
+    for holder in cluster.holders[:3]:
+        cluster.run("drain", holder.id)
+        holder.kill()
+    sleeper.resume()
+    request = noise.request() | {"limit_ms": 60_000}
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(wait_for, lambda: cluster.call("POST", "/v1/frames", request, gateway=1), "an answer")
+        wait([call], timeout=0.3)  # So the holders answer before the catalog does.
+        its_member.resume()
+    assert -1 not in manifest_of(call.result().body)["blocks"]["level"]
 
 
 def test_holders_that_restarted_cannot_vouch_for_a_gateway(start_cluster: StartCluster) -> None:

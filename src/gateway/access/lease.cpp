@@ -14,6 +14,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLapsedTick = 5ms;
 // Enough for a renewal after a stall. A frame that was held so long can still be drawn by another gateway.
 constexpr Duration kLongestHold = 500ms;
+constexpr Duration kLongestCatchUp = 5s;  // By then the catalog must be out of reach.
 
 }  // namespace
 
@@ -27,6 +28,10 @@ const char* Lease::trouble() const {
   if (!has_begun()) return "this gateway has not joined the catalog yet, or has been retired";
   if (!session_.is_on_record()) return "this gateway has been given up on, and must reach the catalog again";
   return "this gateway reaches neither the catalog nor half of the holders";
+}
+
+bool Lease::is_catching_up() const {
+  return context_.catalog.current_at() + kTerm < resumed_at_ && Clock::now() < resumed_at_ + kLongestCatchUp;
 }
 
 Async<> Lease::require() const {
@@ -61,6 +66,7 @@ void Lease::ask_witnesses() {
     for (const wire::SignedRevocation& revocation : answer.revocations()) learn(revocation);
     if (answer.complete_for_s() > to_seconds(Clock::now() - renewed_at())) vouching->insert(holder);
     if (std::ranges::all_of(lists, [&](const Witnesses& list) { return is_half_of(list, *vouching); })) {
+      if (!is_valid()) resumed_at_ = Clock::now();
       vouched_at_ = began;
     }
   };

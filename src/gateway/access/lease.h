@@ -27,6 +27,8 @@ class Lease {
   // See Session.
   bool has_begun() const { return session_.has_begun(); }
   bool is_valid() const { return session_.is_on_record() && Clock::now() < renewed_at() + kTerm; }
+  // Whether holders have just ended a lapse, and the catalog has not been read since. They tell only of revocations.
+  bool is_catching_up() const;
   // Why it is not valid, for a person.
   const char* trouble() const;
 
@@ -44,7 +46,7 @@ class Lease {
   Session& session_;
   GrantChecker grants_;
   std::set<uint64_t> learned_;
-  Time vouched_at_;
+  Time vouched_at_, resumed_at_;
 };
 
 }  // namespace dlvr

@@ -26,6 +26,7 @@ namespace {
 
 // A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
+constexpr Duration kCatchUpTick = std::chrono::milliseconds(5);
 // With such a limit a frame can outwait an election of the catalog's leader, if enough members are there to vote.
 constexpr int kPatientLimitMs = 5001;
 constexpr Duration kLongestElection = std::chrono::seconds(3);
@@ -95,10 +96,33 @@ struct Keeper::Parts {
     return block_table && block_table->is_complete() ? facts.missing_bytes(*block_table) > 0 : !replica.is_loaded(key);
   }
 
+  // After a stall, blocks may have left all the holders that the replica has for them. It makes do at the deadline.
+  Async<> await_places(std::string name, std::optional<uint32_t> timestep, Time deadline) {
+    Catalog& catalog = context.catalog;
+    const DatasetId dataset = context.known_dataset(name, timestep.value_or(0))->id;
+    while (lease.is_catching_up() && Clock::now() < deadline) co_await sleep_for(kCatchUpTick);
+    const TimestepKey key{dataset, or_first_ready(timestep, dataset)};
+    const BlockTable* known = catalog.replica().find(key);
+    if (!known || !known->is_complete() || catalog.replica().is_loaded(key) || !catalog.is_up()) co_return;
+    const std::function load = [&catalog, key](size_t) -> Async<bool> {
+      try {
+        co_await catalog.load(key);
+      } catch (const Fault&) {
+        co_return false;
+      }
+      co_return true;
+    };
+    co_await result_by(deadline, load);
+  }
+
   // By the time that a refusal is due, the catalog must have begun to answer.
   Async<ReadyTimestep> known_timestep(std::string name, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame) {
     co_await lease.require();
+    if (frame) {
+      co_await await_places(name, timestep, frame->arrived + std::chrono::milliseconds(frame->limit_ms) / 4);
+      co_await lease.require();
+    }
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
     if (!frame || !needs_catalog(*dataset, timestep)) co_return co_await read_timestep(dataset, timestep);
     const std::function read = [this, dataset, timestep](size_t) { return read_timestep(dataset, timestep); };

@@ -1,0 +1,12 @@
+# A gateway that woke from a pause drew from holders that had been drained
+
+Found by the tester of clients' records, a model. While a gateway was paused, three holders were drained and switched off. For up to half a second after it woke, its frames
+lacked blocks, and blamed those holders.
+
+**Cause.** Holders renewed its lease before it had read the catalog, and they tell only of revocations. After the catalog was read anew, a frame also took an old table of places as it was.
+
+**Fix.** In both cases a frame waits for the catalog, for up to a quarter of its limit.
+
+**Cost.** If the catalog is out of reach too, frames lose that much time in the first 5 s after a lapse. A gateway that stays without the catalog still knows only the old places.
+
+**Test.** `test_recalls.py::test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now`.
