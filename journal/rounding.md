@@ -38,8 +38,8 @@ in five styles, from seven of the viewer's cameras, and 120 random views of a 51
 None of the first survey's frames now costs, or is predicted to cost, 1.3 times what floats would. Of the 120 views, none does in blocks of 32. In blocks of 128, four close views
 of thin shells still do at level 0, two of them only in the prediction.
 
-With cells 5 or 25 times as wide as they are high, views exactly along a wide axis fall under the whole bound on contrast, since steps may end near any plane. Layers seen so are predicted at 6 to 23 times
-the effort of floats. That is left as it is: no sound bound was found that is looser.
+With unequal cells, views exactly along a wide axis fell under the whole bound on contrast, and layers were predicted at up to 23 times the effort of floats. The rule now works out how far steps keep from the planes
+if a cell is a whole number of steps long. Otherwise steps may end near any plane, and no looser bound was found. `PrecisionTest.KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision` is expected to fail.
 
 ## Predicting it
 

@@ -1,4 +1,5 @@
 // Fields, functions and views that single precision cannot draw.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
@@ -47,6 +48,17 @@ class PrecisionTest : public testing::TestWithParam<int64_t> {
     Stripe stripe;
     const Work work = caster.draw_and_count(stripe_count(view.height) / 2, false, stripe);
     return 1.0 * work.exact_steps / (work.exact_steps + work.samples);
+  }
+
+  // Steep slats in cells that are this much wider than high, seen along a wide axis.
+  static std::pair<WholeVolume, View> wide_slats(double spacing) {
+    const Vec3 eye{{-90.237, 16.5 * spacing, 16.5}};
+    return {WholeVolume({{33, 33, 33}, 16, {}, {{spacing, spacing, 1}}},
+                        [](const Index3& at) { return (2 + wave(at)) * (at[0] % 8 ? 1 : 1000); }),
+            {33,
+             33,
+             {eye, eye + Vec3{{1, 0, 0}}, {{0, 0, 1}}, Lens::orthographic, 32.2},
+             {Scale::linear, 10, {{1, kRed, 0}, {2, kGreen, 1}, {3, kBlue, 1.5}}}}};
   }
 
   static double worst(const WholeVolume& volume, const Transfer& transfer) {
@@ -250,6 +262,20 @@ TEST_P(PrecisionTest, AMaskedVolumeOfUnequalCellsAlongAnAxisIsMostlyInSinglePrec
       EXPECT_LT(worst(masked, view), 0.3);
     }
   }
+}
+
+TEST_P(PrecisionTest, AViewAlongCellsOfWholeStepsStaysInSinglePrecision) {
+  const auto [slats, view] = wide_slats(5);
+  EXPECT_EQ(share_in_doubles(slats, view, 0), 0);
+  EXPECT_LT(worst(slats, view), 0.3);
+}
+
+// An expected failure. The picture is right, but slow.
+TEST_P(PrecisionTest, KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision) {
+  const auto [slats, view] = wide_slats(4.7);
+  const double share = share_in_doubles(slats, view, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, 0), "share");
+  EXPECT_LT(worst(slats, view), 0.3);
 }
 
 // Rays that lean a little from an axis fall behind their whole steps, so that rings of them sample on planes of

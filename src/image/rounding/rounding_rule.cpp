@@ -104,8 +104,9 @@ RoundingRule::RoundingRule(const Geometry& geometry, const View& view, const Sen
     }
     const double doubt = tilt * (corner + tilt * farthest_);
     from_steps_[axis] = clearance_from_steps(axis, doubt);
-    // Steps that are whole voxels keep the eye's own place between the planes.
-    if (geometry.spacing[axis] == step_) on_axis_[axis] = from_steps_[axis];
+    // If a voxel is a whole number of steps long, all planes keep as clear of them as the first few.
+    const double drift = std::abs(std::remainder(geometry.spacing[axis], step_)) * geometry.shape[axis];
+    on_axis_[axis] = clearance_from_steps(axis, doubt + drift);
   }
 }
 
