@@ -182,6 +182,17 @@ Time Delivery::drawing_deadline(FrameId id) const {
   return deadline - std::min(for_loss, std::max(deadline - frame.arrived, Duration()) / 8);
 }
 
+// One that is being made counts.
+bool Delivery::has_whole_draft(const Frame& frame) const {
+  return frame.evidence >= Evidence::floor ||
+         (frame.composing.contains(PngKind::draft) && frame.drafting >= Evidence::floor);
+}
+
+// Until then even the largest possible PNG would arrive, behind what its link is still sending.
+Time Delivery::last_safe_moment(const Frame& frame) const {
+  return deadline_for(frame, frame.shot.most_bytes()) - link_of(frame).time_to_drain();
+}
+
 // The first draft comes while the largest possible PNG would still arrive, or else it is the floor.
 Delivery::Draft Delivery::wants_draft(FrameId id, bool is_floor_over, Time now) {
   using enum PngKind;
@@ -209,19 +220,20 @@ Delivery::Draft Delivery::wants_draft(FrameId id, bool is_floor_over, Time now) 
   }
   if (!is_worth_drafting(frame)) return Draft::none;
   if (!is_floor_over) return frame.is_floor_late ? ask(Draft::floor, Evidence::holes) : Draft::none;
-  const Time safe = deadline_for(frame, frame.shot.most_bytes());
-  if (now > safe || frame.seal_time) return ask(Draft::floor, Evidence::floor);
+  const Time safe = last_safe_moment(frame);
+  const bool lets_preview_go =
+      frame.has_seq && (!frame.floor_bytes || frame.made.contains(preview)) && !has_room_for(frame, frame.bytes, now);
+  if (now > safe || lets_preview_go || frame.seal_time) return ask(Draft::floor, Evidence::floor);
   const Duration ahead = is_slow_to_compose(frame) ? compose_time(frame) : Reserve::kSafety / 2;
   return now + ahead > safe ? ask(Draft::best, Evidence::refinement) : Draft::none;
 }
 
 bool Delivery::needs_floor(FrameId id, Time at) const {
   const Frame& frame = frames_.at(id);
-  const bool has_draft = frame.evidence >= Evidence::floor ||
-                         (frame.composing.contains(PngKind::draft) && frame.drafting >= Evidence::floor);
+  const bool has_draft = has_whole_draft(frame);
   // A seal that began any later would come too late.
   if (frame.seal_time) return !has_draft && !frame.is_floor_late;
-  return !has_draft && is_worth_drafting(frame) && at > deadline_for(frame, frame.shot.most_bytes());
+  return !has_draft && is_worth_drafting(frame) && at > last_safe_moment(frame);
 }
 
 void Delivery::begin_compose(FrameId id, PngKind kind, Time now) { frames_.at(id).composing[kind] = now; }

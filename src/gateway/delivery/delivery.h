@@ -90,7 +90,7 @@ class Delivery {
   bool is_lagging(bool is_overrun = false) const { return reserve_.is_lagging(is_overrun); }
 
  private:
-  // No final picture that was measured was more than this many times its floor.
+  // Of real views, no final picture that was measured was more than this many times its floor.
   static constexpr double kMostGrowth = 2;
 
   struct Stream {
@@ -136,6 +136,8 @@ class Delivery {
   Time deadline_for(const Frame& frame, size_t bytes) const;
   bool is_slow_to_compose(const Frame& frame) const;
   Duration compose_time(const Frame& frame) const;
+  bool has_whole_draft(const Frame& frame) const;
+  Time last_safe_moment(const Frame& frame) const;
   bool is_worth_drafting(const Frame& frame) const;
   bool fits(const Frame& frame, size_t bytes, Time now) const;
   bool blocks_next_request(const Frame& frame, size_t bytes) const;

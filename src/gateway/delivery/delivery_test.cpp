@@ -313,7 +313,11 @@ TEST_F(DeliveryTest, AdmissionLearnsEachLooksSizeAndTrustsItMostNearby) {
 
 TEST_F(DeliveryTest, ASlowClientGetsAPreviewOnlyIfItsFinalPictureStillFits) {
   for (const size_t bytes : {300'000, 600'000}) {
-    make(ask(open(kFiveMbit)), preview, bytes);
+    const FrameId frame = ask(open(kFiveMbit));
+    make(frame, preview, bytes);
+    EXPECT_FALSE(take()) << "it has no draft to fall back on";
+    ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
+    delivery.begin_compose(frame, draft, now);
     EXPECT_EQ(take().has_value(), bytes == 300'000);
   }
 }

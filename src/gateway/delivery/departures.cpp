@@ -33,8 +33,10 @@ bool Delivery::blocks_next_request(const Frame& frame, size_t bytes) const {
          both + Reserve::kSafety > frame.time_allowed();
 }
 
+// With no draft to fall back on, the final picture must be able to follow whatever its size.
 bool Delivery::has_room_for(const Frame& frame, size_t preview_bytes, Time now) const {
-  const Duration both = link_of(frame).time_to_send((1 + kMostGrowth) * preview_bytes);
+  const size_t final_bytes = has_whole_draft(frame) ? kMostGrowth * preview_bytes : frame.shot.most_bytes();
+  const Duration both = link_of(frame).time_to_send(preview_bytes + final_bytes);
   return now + link_of(frame).time_to_drain() + both + reserve_.margin() <= frame.ticket.due;
 }
 

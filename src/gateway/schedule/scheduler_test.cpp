@@ -320,6 +320,18 @@ TEST_F(Endings, AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed) {
   EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
 }
 
+TEST_F(Endings, AFinalPictureThatCannotFollowItsPreviewGivesWayToADraft) {
+  client_bytes_per_s = 625e3;
+  png_bytes = 800'000;
+  request_on(stream, 1, 5500, 1000);
+  run_for(100ms, only_draw(is_floor));
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview));
+  png_bytes = 3'000'000;
+  run_for(6s, all_draw);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
+  EXPECT_LT(drained, kTestStart + 5700ms);
+}
+
 TEST_F(Endings, AHugeFrameThatIsQuicklyComposedDrawsUntilItsTimeIsUp) {
   scheduler.fleet().link.set_peak(1e9);
   for (const bool has_floor : {false, true}) {

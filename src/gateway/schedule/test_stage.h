@@ -117,6 +117,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Scheduler scheduler{*this, {.tuning = {.poor = 1e15}}, 1};
   const StreamId stream = scheduler.open("", *this, kTestStart);
   Time now = kTestStart;
+  Time drained;  // When the client will have all that was sent.
   Duration send_time{}, ask_time{}, mend_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
   double client_bytes_per_s = INFINITY;
@@ -183,6 +184,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   }
 
   void frame(std::optional<int64_t> seq, bool final, std::string png) override {
+    drained = std::max(drained, now) + from_seconds(png.size() / client_bytes_per_s);
     delivered.push_back({final ? Received::final : Received::preview, seq, now, composed_[std::stoul(png)]});
   }
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
@@ -191,7 +193,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   void superseded(int64_t seq) override { delivered.push_back({Received::superseded, seq, now}); }
   Duration time_to_send(size_t bytes) const override { return send_time + from_seconds(bytes / client_bytes_per_s); }
   Duration time_to_ask() const override { return ask_time; }
-  Duration time_to_drain() const override { return {}; }
+  Duration time_to_drain() const override { return std::max(drained - now, Duration()); }
   Duration time_to_mend() const override { return mend_time; }
 
   std::deque<std::function<void()>> pending_;
