@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import itertools
 import json
 import os
@@ -20,7 +21,7 @@ from pathlib import Path
 
 import pytest
 
-from catalog_records import leads
+from catalog_records import has_started, leads
 from distance import far_from
 from harness import DLVR, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 from loopback_server import serving
@@ -225,7 +226,7 @@ def etcd_that_opens_slowly(member: Node, folder: Path) -> dict[str, str]:
     return {"PATH": f"{folder}:{os.environ['PATH']}"}
 
 
-@pytest.mark.parametrize("trouble", ["none", "slow_to_open", "one_absent"])
+@pytest.mark.parametrize("trouble", ["none", "slow_to_open", "slow_and_unasked", "one_absent"])
 def test_old_images_do_not_outvote_a_write_that_is_only_in_a_log(
     cluster: Cluster, tmp_path: Path, trouble: str
 ) -> None:
@@ -238,7 +239,10 @@ def test_old_images_do_not_outvote_a_write_that_is_only_in_a_log(
     for member in others[:2]:
         member.roll_back()
         dlvr("catalog", "--config", member.config_file, "--trust-disk")
-    witness.restart(etcd_that_opens_slowly(witness, tmp_path) if trouble == "slow_to_open" else None)
+    for member in others if trouble == "slow_and_unasked" else []:  # As if it became etcd before their questions came.
+        peer_port = "{}:{}".format(*addresses_of(witness)[1])
+        member.config_file.write_text(member.config_file.read_text().replace(peer_port, "127.0.0.1:1"))
+    witness.restart(etcd_that_opens_slowly(witness, tmp_path) if trouble.startswith("slow") else None)
     present = others[:3] if trouble == "one_absent" else others
     for member in present:
         member.restart()
@@ -341,8 +345,56 @@ def test_a_member_that_the_others_removed_comes_back_at_its_next_start(cluster: 
     assert len(set_aside(member)) == 1
 
 
+def config_elsewhere(cluster: Cluster, member: Node) -> str:
+    """With the ports of a holder, which is stopped."""
+    port_owner, text = cluster.holders[0], member.config_file.read_text()
+    for node in *cluster.gateways, port_owner:
+        node.kill()
+    for (host, port), key in zip(addresses_of(member), ("listen", "status_listen"), strict=True):
+        text = text.replace(f"{host}:{port}", port_owner.config[key])
+    return text
+
+
+def test_a_member_that_moves_with_its_disk_is_dialled_at_its_new_address(cluster: Cluster) -> None:
+    moved, other = cluster.catalog[:2]
+    put(other, "before")
+    moved.kill()
+    moved.config_file.write_text(config_elsewhere(cluster, moved))
+    moved.restart()
+    wait_until_whole(cluster, {"before"})
+    seats = json.loads(wait_for(lambda: etcdctl(other, "member", "list", "--write-out=json").stdout, "the list"))
+    urls = next(seat["peerURLs"] for seat in seats["members"] if seat["name"] == moved.id)
+    assert urls == ["https://{}:{}".format(*addresses_of(moved)[1])] and not set_aside(moved)
+
+
+def test_the_machine_that_a_member_has_left_does_not_take_its_seat_back(cluster: Cluster) -> None:
+    old, other = cluster.catalog[:2]
+    put(other, "before")
+    text = config_elsewhere(cluster, old)
+    for key in "data_dir", "pid_file":
+        text = text.replace(old.config[key], old.config[key] + "-moved")
+    new = copy.copy(old)
+    new.config_file, new.log = old.config_file.with_suffix(".moved"), old.log.with_suffix(".moved")
+    new.config_file.write_text(text)
+    new.command, new._started = [*old.command[:-1], str(new.config_file)], None
+    try:
+        new.restart()
+        wait_for(lambda: "stop that one" in new.log.read_text(), "the new machine to wait for the old one")
+        old.kill()
+        wait_for(lambda: has_started(new), "the new machine to vote")
+        assert first_answer(new) == {"before"}
+        seat = wait_for(lambda: voters(other).get(old.id), "its seat")
+        new.kill()
+        old.restart()
+        wait_for(lambda: "empty this data_dir" in old.log.read_text(), "the old machine to give way")
+        assert wait_for(lambda: voters(other).get(old.id), "the seat") == seat and not set_aside(old)
+    finally:
+        new.kill()
+
+
 def test_a_catalog_opens_after_all_its_folders_were_copied(cluster: Cluster) -> None:
     """As after a move, or an upgrade from 0.2.0. The last two copies are old."""
+    cluster.gateways[0].kill()  # Or it may write after the copies are made, and rightly stop serving.
     for member in cluster.catalog[3:]:
         member.snapshot()
     put(cluster.catalog[0], "before")

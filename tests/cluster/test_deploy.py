@@ -115,6 +115,33 @@ def test_installing_replaces_no_admin_token_that_was_changed_by_hand(site: Site)
         assert installed.read_text() == token
 
 
+def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
+    def names_after(verb: str, hosts: str) -> dict[str, str]:
+        site.hosts.write_text("".join(f"{host}.org {host} catalog,gateway\n" for host in hosts))
+        site.keys(verb, "--hosts", site.hosts)
+        files = {host: site.secrets / f"machines/{host}.org/catalog/node.toml" for host in hosts}
+        configs = {host: tomllib.loads(file.read_text()) for host, file in files.items()}
+        for host, config in configs.items():
+            assert f"{config['name']}={host}.org:7421" in config["catalog"]["peers"]
+        return {host: config["name"] for host, config in configs.items()}
+
+    names = names_after("init", "abcde")
+    assert names_after("renew", "edcba") == names
+    names["x"] = names.pop("b")
+    assert names_after("renew", "acdex") == names
+
+
+def test_installing_starts_no_role_that_has_been_taken_off_the_line(site: Site) -> None:
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(0, "catalog")]))
+    site.keys("init", "--hosts", site.hosts)
+    stale = site.secrets / "machines" / site.host(0) / "catalog"
+    kept = stale.rename(site.folder / "kept")
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog")]))
+    site.keys("renew", "--hosts", site.hosts)
+    kept.rename(stale)  # As rsync leaves it.
+    assert [call for call in site.install(site.host(0)) if "restart" in call] == ["systemctl restart dlvr@gateway"]
+
+
 def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     def issue(role: str, name: str, number: int, *, check: bool = True) -> subprocess.CompletedProcess[str]:
         identity = "--role", role, "--name", name, "--group", f"g{number}", "--host", site.host(number)

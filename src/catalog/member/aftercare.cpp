@@ -47,9 +47,10 @@ void care_for_started_member(const NodeConfig& config) {
       }
       if (std::filesystem::exists(unsure_mark(config))) ask_for_recovery(config, address);
       std::filesystem::remove(unsure_mark(config));
-      if (promote_if_learner(config, address)) return;
-    } catch (const Fault&) {
-      continue;
+      if (!promote_if_learner(config, address)) continue;
+      return update_own_address(config, address);
+    } catch (const Fault& fault) {
+      if (fault.kind == FaultKind::conflict) return;  // Its old address may be another name of this machine.
     }
   }
 }

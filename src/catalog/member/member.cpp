@@ -22,7 +22,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPause = 50ms;
-constexpr Duration kPauseAfterFailure = 300ms;
+constexpr Duration kPauseAfterFailure = 300ms, kPauseForOperator = 3s;
 constexpr Duration kPortPatience = 10s;
 constexpr int kTriesOfADisk = 3;
 
@@ -66,6 +66,21 @@ bool etcd_runs_on_disk(const NodeConfig& config, const std::optional<ServingMemb
   return false;
 }
 
+void pause_after(const Fault& fault) {
+  spdlog::warn("joining failed, and will be tried again: {}", fault.what());
+  std::this_thread::sleep_for(fault.kind == FaultKind::conflict ? kPauseForOperator : kPauseAfterFailure);
+}
+
+bool is_seated_here(const NodeConfig& config, const ServingMember& quorum) {
+  try {
+    update_own_address(config, quorum.client_address);
+    return true;
+  } catch (const Fault& fault) {
+    pause_after(fault);
+    return false;
+  }
+}
+
 struct Start {
   std::string founding_token;
   bool needs_aftercare = false;
@@ -84,6 +99,7 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
     if (quorum && disk.cluster != 0 && disk.cluster != quorum->cluster) {
       spdlog::warn("the others have another catalog than this member's disk, as after a restore");
     } else if (disk.kind == MemberDisk::intact) {
+      if (quorum && !is_seated_here(config, *quorum)) continue;
       if (is_unsure) {
         write_private_text(unsure_mark(config), "");
         sync_folder(etcd_dir(config));
@@ -101,9 +117,8 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
       rejoin_afresh(config, quorum->client_address);
       return {};
     } catch (const Fault& fault) {
-      spdlog::warn("joining failed, and will be tried again: {}", fault.what());
       if (!std::filesystem::exists(etcd_dir(config))) disk = {MemberDisk::empty};
-      std::this_thread::sleep_for(kPauseAfterFailure);
+      pause_after(fault);
     }
   }
 }

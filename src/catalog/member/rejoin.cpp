@@ -48,6 +48,16 @@ class Rejoin {
     sync_folder(etcd_dir(config_));
   }
 
+  void update_address() const {
+    const std::vector<Seat> all = seats();
+    if (std::ranges::count(all, own_url_, &Seat::peer_url) > 0) return;
+    const auto own = std::ranges::find(all, std::to_string(member_in(etcd_dir(config_))), &Seat::id);
+    if (own == all.end()) return;
+    require_stopped(*own);
+    spdlog::info("this member has moved from {}", own->peer_address());
+    member("update", {{"ID", own->id}, {"peerURLs", json::array({own_url_})}});
+  }
+
   bool promote_if_learner() const {
     try {
       const std::optional<Seat> own = own_seat(seats());
@@ -73,12 +83,31 @@ class Rejoin {
     return seats;
   }
 
-  // By name too, so that a member can move to another machine.
+  // By name too, so that a member can move to another machine. But a seat at another member's address is that one's.
   std::optional<Seat> own_seat(const std::vector<Seat>& all) const {
+    if (const auto here = std::ranges::find(all, own_url_, &Seat::peer_url); here != all.end()) return *here;
+    const std::vector<EtcdMember> members = configured_members(config_);
     for (const Seat& seat : all) {
-      if (seat.peer_url == own_url_ || seat.name == config_.name) return seat;
+      if (seat.name == config_.name && std::ranges::count(members, seat.peer_url, &EtcdMember::peer_url) == 0)
+        return seat;
     }
     return std::nullopt;
+  }
+
+  static Fault name_in_use(const Seat& seat, const char* advice) {
+    return {FaultKind::conflict, "name_in_use",
+            fmt::format("the catalog has {} at {}. To move it here, {}", seat.name, seat.peer_address(), advice)};
+  }
+
+  static void require_stopped(const Seat& elsewhere) {
+    if (wait_for(is_listening(elsewhere.peer_address()))) throw name_in_use(elsewhere, "stop that one");
+  }
+
+  // The machine that a member has moved from may be switched on again, and the two would evict each other for ever.
+  void require_no_namesake(const Seat& seat) const {
+    if (seat.peer_url == own_url_) return;
+    require_stopped(seat);
+    if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact) throw name_in_use(seat, "empty this data_dir");
   }
 
   // The voters stay a majority of all members. Otherwise something that stops every etcd in turn would leave just one.
@@ -86,6 +115,7 @@ class Rejoin {
     const std::vector<Seat> all = seats();
     const auto old = own_seat(all);
     if (!old) return;
+    require_no_namesake(*old);
     const size_t voters = std::ranges::count(all, false, &Seat::learner);
     if (!old->learner && voters <= majority_of(config_.catalog.peers.size())) {
       throw Fault(FaultKind::unavailable, "too_few_voters", "another member must rejoin before this one leaves");
@@ -141,6 +171,10 @@ class Rejoin {
 
 void rejoin_afresh(const NodeConfig& config, const std::string& client_address) {
   Rejoin(config, client_address).run();
+}
+
+void update_own_address(const NodeConfig& config, const std::string& client_address) {
+  Rejoin(config, client_address).update_address();
 }
 
 bool promote_if_learner(const NodeConfig& config, const std::string& client_address) {

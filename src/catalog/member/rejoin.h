@@ -14,4 +14,8 @@ void rejoin_afresh(const NodeConfig& config, const std::string& client_address);
 // A disk of 0.2.0 may be a learner's. Gives whether the member now is none.
 bool promote_if_learner(const NodeConfig& config, const std::string& client_address);
 
+// For a member that has moved with its disk: has the others dial its new address. Throws a conflict while something
+// listens at the old one.
+void update_own_address(const NodeConfig& config, const std::string& client_address);
+
 }  // namespace dlvr

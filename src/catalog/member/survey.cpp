@@ -43,12 +43,34 @@ std::string describe(const std::optional<MemberDisk>& disk) {
   }
 }
 
+wire::MemberDisk to_wire(const MemberDisk& disk) {
+  wire::MemberDisk message;
+  message.set_kind(disk.kind);
+  message.set_log_term(disk.log.term);
+  message.set_log_index(disk.log.index);
+  message.set_token(disk.token);
+  message.set_cluster(disk.cluster);
+  return message;
+}
+
+MemberDisk from_wire(const wire::MemberDisk& message) {
+  return {static_cast<MemberDisk::Kind>(message.kind()),
+          {message.log_term(), message.log_index()},
+          message.token(),
+          message.cluster()};
+}
+
+void note_told(MemberState& member, const MemberDisk& disk) {
+  member.told = disk;
+  member.intact_log = disk.kind == MemberDisk::intact ? disk.log : LogEnd{};
+}
+
 class Survey {
  public:
   Survey(const NodeConfig& config, Endpoint& endpoint, MemberDisk& disk)
       : config_(config), endpoint_(endpoint), disk_(disk) {
-    endpoint.router().serve<wire::AskMemberDisk, wire::MemberDisk>(Role::catalog,
-                                                                   [this](auto /*ask*/) { return tell_disk(); });
+    endpoint.router().serve<wire::AskMemberDisk, wire::MemberDisk>(
+        Role::catalog, [this](auto ask) { return trade_disks(std::move(ask)); });
     endpoint.listen(own_peer_listen(config), Role::catalog);
     for (const EtcdMember& member : configured_members(config)) {
       if (member.name == config.name) continue;
@@ -114,26 +136,21 @@ class Survey {
     spdlog::warn("waiting for a quorum: this member {}{}", describe(disk_), others);
   }
 
-  Async<Parcel<wire::MemberDisk>> tell_disk() const {
-    Parcel<wire::MemberDisk> reply;
-    reply.message.set_kind(disk_.kind);
-    reply.message.set_log_term(disk_.log.term);
-    reply.message.set_log_index(disk_.log.index);
-    reply.message.set_token(disk_.token);
-    reply.message.set_cluster(disk_.cluster);
+  Async<Parcel<wire::MemberDisk>> trade_disks(Incoming<wire::AskMemberDisk> ask) {
+    const auto caller = std::ranges::find(others_, ask.from->peer().name, &MemberState::name);
+    if (caller != others_.end()) note_told(*caller, from_wire(ask.message.own()));
+    Parcel<wire::MemberDisk> reply{to_wire(disk_)};
     co_return reply;
   }
 
   Async<std::optional<MemberDisk>> ask_disk(const EtcdMember& member) {
     try {
-      const wire::AskMemberDisk ask;
       const auto peer =
           co_await endpoint_.dial_shared(member.peer_address, Role::catalog, member.name, kMemberPatience);
+      wire::AskMemberDisk ask;
+      *ask.mutable_own() = to_wire(disk_);
       const auto reply = co_await peer->call<wire::MemberDisk>(ask, Lane::control, kMemberPatience);
-      co_return MemberDisk{static_cast<MemberDisk::Kind>(reply.message.kind()),
-                           {reply.message.log_term(), reply.message.log_index()},
-                           reply.message.token(),
-                           reply.message.cluster()};
+      co_return from_wire(reply.message);
     } catch (const Fault&) {
       co_return std::nullopt;
     }
@@ -156,8 +173,7 @@ class Survey {
         const std::optional<MemberDisk> disk = co_await ask_disk(member);
         others_[index].disk = disk;
         is_unopened_[index] = true;
-        if (disk) others_[index].told = *disk;
-        if (disk) others_[index].intact_log = disk->kind == MemberDisk::intact ? disk->log : LogEnd{};
+        if (disk) note_told(others_[index], *disk);
       }
     }
   }

@@ -66,6 +66,17 @@ std::set<std::filesystem::path> last_files(const std::filesystem::path& etcd_dir
   return files;
 }
 
+wire::WalMetadata metadata_in(const std::filesystem::path& etcd_dir) {
+  wire::WalMetadata metadata;
+  for (const auto& file : last_files(etcd_dir)) {
+    std::ifstream in(file, std::ios::binary);
+    for (wire::WalRecord record; read_record(in, record);) {
+      if (record.type() == kMetadataRecord && metadata.ParseFromString(record.data())) return metadata;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 LogEnd log_end_after(LogEnd end, std::istream& file) {
@@ -90,16 +101,8 @@ LogEnd log_end_in(const std::filesystem::path& etcd_dir) {
   return end;
 }
 
-uint64_t cluster_in(const std::filesystem::path& etcd_dir) {
-  wire::WalMetadata metadata;
-  for (const auto& file : last_files(etcd_dir)) {
-    std::ifstream in(file, std::ios::binary);
-    for (wire::WalRecord record; read_record(in, record);) {
-      if (record.type() == kMetadataRecord && metadata.ParseFromString(record.data())) return metadata.cluster();
-    }
-  }
-  return 0;
-}
+uint64_t cluster_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).cluster(); }
+uint64_t member_in(const std::filesystem::path& etcd_dir) { return metadata_in(etcd_dir).member(); }
 
 void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member) {
   wire::WalMetadata metadata;

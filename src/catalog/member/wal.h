@@ -14,6 +14,8 @@ LogEnd log_end_in(const std::filesystem::path& etcd_dir);
 
 // The id of the catalog that it belongs to. 0 if that cannot be read.
 uint64_t cluster_in(const std::filesystem::path& etcd_dir);
+// The id of the member that wrote it, likewise.
+uint64_t member_in(const std::filesystem::path& etcd_dir);
 
 // Makes the empty log of a member that has just been added. etcd then waits to hear from the leader.
 void begin_log(const std::filesystem::path& etcd_dir, uint64_t cluster, uint64_t member);

@@ -4,16 +4,19 @@
 
 namespace dlvr {
 
-// Lies in each machine's folder, beside a folder for each of its roles.
+// Lies in each machine's folder, beside a folder for each of its roles. Those take the place of kRolesMark.
+constexpr std::string_view kRolesMark = "@ROLES@";
 constexpr std::string_view kInstallScript = R"script(#!/bin/sh
 # Installs this machine's nodes of dlvr, and starts or restarts them. Run it as root. It never touches their data.
 set -eu
 cd "$(dirname "$0")"
 export DEBIAN_FRONTEND=noninteractive
+roles="@ROLES@" # An earlier copy may have left the folders of others.
+has() { echo "$roles" | grep -qw "$1"; }
 
 # A token that was put there by hand may have replaced the site's because that was stolen.
 token="${DESTDIR:-}/etc/dlvr/gateway/keys/admin-token"
-if [ -d gateway ] && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/admin-token)" ] &&
+if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/admin-token)" ] &&
   ! cmp -s "$token" "$token.installed"; then
   echo "Nothing is installed: this gateway's admin token is not the site's. To keep it, copy $token" >&2
   echo "to the site's admin-token, and renew. To replace it for good, delete it. Then install again." >&2
@@ -23,12 +26,12 @@ if [ -f dlvr.deb ]; then
   apt-get update
   apt-get install -y ./dlvr.deb
 fi
-if [ -d catalog ] && ! dpkg -s etcd-server etcd-client >/dev/null 2>&1; then
+if has catalog && ! dpkg -s etcd-server etcd-client >/dev/null 2>&1; then
   apt-get install -y etcd-server etcd-client
   systemctl disable --now etcd # dlvr runs etcd itself.
 fi
 for role in catalog gateway holder; do
-  [ -d "$role" ] || continue
+  has "$role" || continue
   target="${DESTDIR:-}/etc/dlvr/$role"
   mkdir -p "$target"
   cp -R "$role/." "$target"

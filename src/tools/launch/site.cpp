@@ -1,6 +1,7 @@
 #include "tools/launch/site.h"
 
 #include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <regex>
@@ -155,6 +156,15 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
   node.save(out / "node.toml");
 }
 
+std::string install_script(const std::vector<ListedNode>& nodes, const std::string& host) {
+  std::vector<std::string> roles;
+  for (const ListedNode& node : nodes) {
+    if (node.host == host) roles.emplace_back(to_string(node.identity.role));
+  }
+  std::string script(kInstallScript);
+  return script.replace(script.find(kRolesMark), kRolesMark.size(), fmt::format("{}", fmt::join(roles, " ")));
+}
+
 SiteOptions hosts_in(const std::vector<ListedNode>& nodes) {
   SiteOptions options;
   for (const ListedNode& node : nodes) {
@@ -162,6 +172,33 @@ SiteOptions hosts_in(const std::vector<ListedNode>& nodes) {
     if (node.identity.role == Role::gateway) options.gateway_hosts.push_back(node.host);
   }
   return options;
+}
+
+// A machine that is a member keeps its name, wherever its line is. New ones take the names that are left, in order.
+// Gives the hosts in the order of the names.
+std::vector<std::string> keep_members_names(const NodeConfig& shared, std::vector<ListedNode>& nodes) {
+  std::vector<ListedNode*> unnamed;
+  for (ListedNode& node : nodes) {
+    if (node.identity.role == Role::catalog) unnamed.push_back(&node);
+  }
+  const std::vector<std::string>& endpoints = shared.catalog.endpoints;
+  if (unnamed.size() != endpoints.size()) {
+    throw Fault(FaultKind::bad_input, "bad_hosts",
+                fmt::format("this site's catalog has {} members, and the list must have as many", endpoints.size()));
+  }
+  std::vector<std::string> hosts(endpoints.size());
+  for (const bool takes_any : {false, true}) {
+    for (size_t n = 0; n < hosts.size(); ++n) {
+      const auto node = std::ranges::find_if(unnamed, [&](const ListedNode* candidate) {
+        return takes_any || candidate->host == HostPort::parse(endpoints[n]).host;
+      });
+      if (!hosts[n].empty() || node == unnamed.end()) continue;
+      (*node)->identity.name = catalog_member_name(n);
+      hosts[n] = (*node)->host;
+      unnamed.erase(node);
+    }
+  }
+  return hosts;
 }
 
 std::vector<NodeConfig> node_configs(const NodeConfig& shared, const std::vector<ListedNode>& nodes) {
@@ -206,14 +243,11 @@ IssuedFleet create_fleet(const fs::path& site, const FleetOptions& options, cons
 }
 
 IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
-  const std::vector<ListedNode> nodes = read_host_list(options.host_list);
+  std::vector<ListedNode> nodes = read_host_list(options.host_list);
   NodeConfig shared = NodeConfig::load_partial(site / kSharedConfig);
-  const size_t members = shared.catalog.peers.size();
-  set_addresses(shared, hosts_in(nodes));
-  if (shared.catalog.peers.size() != members) {
-    throw Fault(FaultKind::bad_input, "bad_hosts",
-                fmt::format("this site's catalog has {} members, and the list must have as many", members));
-  }
+  SiteOptions hosts = hosts_in(nodes);
+  hosts.catalog_hosts = keep_members_names(shared, nodes);
+  set_addresses(shared, hosts);
   const std::vector<NodeConfig> configs = node_configs(shared, nodes);
   const Keyring keyring = Keyring::open(site);
 
@@ -225,7 +259,7 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
     const fs::path machine = issued.folder / nodes[n].host, out = machine / to_string(configs[n].role);
     if (fs::create_directories(machine)) {
       ++issued.machines;
-      write_private_text(machine / "install", kInstallScript);
+      write_private_text(machine / "install", install_script(nodes, nodes[n].host));
       fs::permissions(machine / "install", fs::perms::owner_all);
       if (!options.package.empty()) fs::create_hard_link(package, machine / kPackage);
     }
