@@ -122,3 +122,19 @@ def test_a_drain_that_is_stuck_says_so(start_cluster: StartCluster) -> None:
     heir.restart()
     retire(cluster, leaver)
     noise.wait_until_whole()
+
+
+def test_a_timestep_that_a_restore_has_forgotten_outlasts_the_drain_of_all_its_holders(
+    start_cluster: StartCluster,
+) -> None:
+    cluster, voxels = start_cluster(holders=3), np.ones(16**3, np.float32).tobytes()
+    assert cluster.call("PUT", "/v1/datasets/run", {"shape": [16] * 3, "block": 16, "timesteps": 1}).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    assert cluster.call("POST", "/v1/datasets/run/timesteps", {"first_timestep": 1}).status < 300
+    assert cluster.call("PUT", "/v1/datasets/run/timesteps/1/blocks/0", voxels).status < 300
+    start_from(cluster, cluster.dir / "old.db")
+    cluster.up("--holders", 6)
+    for holder in cluster.holders[:3]:
+        retire(cluster, holder)
+    cluster.run("recover")
+    assert cluster.call("GET", "/v1/datasets/run/timesteps/1/blocks/0").body == voxels

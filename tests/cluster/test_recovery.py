@@ -77,6 +77,49 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
     wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 0, "the copies to be taken back")
 
 
+def restore_after_half_of_the_holders_have_left(cluster: Cluster, gateway_remembers: bool) -> Noise:
+    """They lie in three groups, and a dataset was made anew too."""
+    Noise(cluster, side=1, seed=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in cluster.holders[:3]:
+        cluster.run("drain", holder.id)
+    cluster.run("dataset delete", "noise")
+    noise = Noise(cluster, side=1, seed=2).put_all()
+    for node in cluster.holders[:3] + cluster.gateways:
+        node.kill()
+    if not gateway_remembers:
+        cluster.gateways[0].wipe()
+    cluster.restore(cluster.dir / "old.db")
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    cluster.wait_until_serving()
+    return noise
+
+
+def test_holders_that_were_drained_since_the_backup_are_not_waited_for(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    noise = restore_after_half_of_the_holders_have_left(cluster, gateway_remembers=True)
+    cluster.run("recover")
+    noise.assert_reads_back()
+
+
+def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    noise = restore_after_half_of_the_holders_have_left(cluster, gateway_remembers=False)
+    assert "`dlvr drain --no-wait`" in cluster.run("recover", check=False).stderr
+    # Three absent holders in two groups do not stop a recovery, but leave no majority to settle the deletion.
+    cluster.holders[2].restart()
+    cluster.holders[3].kill()
+    cluster.wait_until_serving()
+    for _ in range(2):
+        assert cluster.run("recover", check=False).returncode == 1
+    for holder in cluster.holders:
+        holder.restart()
+    cluster.wait_until_serving()
+    cluster.run("recover")
+    noise.assert_reads_back()
+
+
 def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = Noise(cluster).put_all()

@@ -64,7 +64,7 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
 }
 
 // Adds one change at most.
-void CatalogMemory::plan_records(const Directory& directory, Txn& txn) const {
+void CatalogMemory::plan_tokens(const Directory& directory, Txn& txn) const {
   for (const record::SeenRecords::Token& seen : seen_.tokens()) {
     if (directory.users.contains(seen.hash()) || directory.lost_tokens.contains(seen.hash())) continue;
     const std::string& user = seen.record().user();
@@ -74,15 +74,20 @@ void CatalogMemory::plan_records(const Directory& directory, Txn& txn) const {
     spdlog::warn("the catalog has forgotten {}'s token, so it is recorded again", user);
     return txn.puts.push_back({keys::kTokens + seen.hash(), seen.record().SerializeAsString()});
   }
+}
+
+// Likewise. In another catalog, as after a restore, a holder must be on record at the same address.
+void CatalogMemory::plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const {
   for (const record::SeenRecords::Holder& seen : seen_.holders()) {
-    record::Holder holder = seen.record();
-    holder.set_id(directory.holders.size());
-    if (const auto known = directory.holders.find(seen.name()); known != directory.holders.end()) {
-      if (known->second.revoked() || known->second.drain_changes() >= holder.drain_changes()) continue;
-      holder = known->second;
-      holder.set_draining(seen.record().draining());
-      holder.set_drain_changes(seen.record().drain_changes());
-    }
+    const auto known = directory.holders.find(seen.name());
+    const bool is_known = known != directory.holders.end();
+    if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
+    if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
+      continue;
+    record::Holder holder = is_known ? known->second : seen.record();
+    if (!is_known) holder.set_id(directory.holders.size());
+    holder.set_draining(seen.record().draining());
+    holder.set_drain_changes(seen.record().drain_changes());
     spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
     return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
   }
@@ -97,9 +102,11 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   // Another gateway may have written so much since the loss that the revision does not show it.
   const Directory& marked = context_.catalog.directory();
   const bool may_have_lost = marked.unsure_revision != 0 || marked.recovered_revision != seen_.recovered_revision();
-  bool has_more = seen_.catalog() == catalog && may_have_lost;
+  const bool is_same_catalog = seen_.catalog() == catalog;
+  bool has_more = true;
   const std::function record_again = [&](const Directory& directory, Txn& txn) {
-    plan_records(directory, txn);
+    plan_drains(is_same_catalog, directory, txn);
+    if (is_same_catalog && may_have_lost) plan_tokens(directory, txn);
     has_more = !txn.puts.empty();
   };
   while (has_more) co_await context_.catalog.edit(record_again);

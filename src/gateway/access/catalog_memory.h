@@ -14,8 +14,8 @@ class CatalogMemory {
  public:
   explicit CatalogMemory(Context& context);
 
-  // Before the gateway serves. Marks a catalog that was restored or has gone back in time as keys::kForgetful. One that
-  // has gone back is given its tokens and drains again. Throws if the catalog is down.
+  // Before the gateway serves. Marks a catalog that was restored or has gone back in time as keys::kForgetful. Either
+  // is given its drains again, and the second its tokens. Throws if the catalog is down.
   Async<> remind(ClusterId catalog);
 
   // See KeptFile::saved.
@@ -24,7 +24,8 @@ class CatalogMemory {
  private:
   bool has_gone_back(ClusterId catalog) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
-  void plan_records(const Directory& directory, Txn& txn) const;
+  void plan_tokens(const Directory& directory, Txn& txn) const;
+  void plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const;
   void follow_directory();
   Async<> follow_revision();
 

@@ -70,7 +70,7 @@ void require_few_absent(const Context& context, const RecoveryReport& report) {
   throw Fault(
       FaultKind::unavailable, "too_few_holders",
       fmt::format("holders in {} groups do not answer ({}), and may have the only copies of saved blocks. Start "
-                  "them, or `dlvr drain` those that are gone for good",
+                  "them, or `dlvr drain --no-wait` those that are gone for good",
                   groups.size(), fmt::join(names, ", ")));
 }
 

@@ -196,8 +196,13 @@ Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurve
     const DatasetPtr dataset = context.catalog.directory().find(id);
     for (const auto& [timestep, holders] : found.timesteps) {
       const BlockTable* block_table = context.catalog.replica().find({id, timestep});
-      if (!dataset || timestep >= dataset->description.timesteps) continue;
-      if (block_table == nullptr || !block_table->is_complete()) open.emplace_back(dataset, timestep);
+      if (!dataset) continue;
+      if (timestep < dataset->description.timesteps) {
+        if (block_table == nullptr || !block_table->is_complete()) open.emplace_back(dataset, timestep);
+      } else if (!holders.empty()) {
+        report.warnings.push_back(fmt::format("{}: holders have blocks of timestep {}, but no description that has it",
+                                              dataset->description.name, timestep));
+      }
     }
   }
   report.timesteps = open.size();

@@ -208,6 +208,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       return &other != &note && other.name() == note.name() &&
              survey.datasets.at(other.id()).deleted.size() <= survey.datasets.at(note.id()).deleted.size();
     });
+    co_await revocations.settled("dataset/" + note.name());
     std::string name;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       permit.require();
@@ -219,8 +220,10 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
         }
         return put_back(shorter->description.name, note, directory, txn);
       }
-      const bool is_free = !is_contested && !directory.datasets.contains(note.name()) &&
-                           !revocations.is_pending("dataset/" + note.name());
+      if (revocations.is_pending("dataset/" + note.name())) {
+        throw Fault(FaultKind::unavailable, "unsettled", note.name() + " is being deleted: try again");
+      }
+      const bool is_free = !is_contested && !directory.datasets.contains(note.name());
       name = is_free ? note.name() : fmt::format("{:.{}}-{:016x}", note.name(), kKeptNameLength, note.id());
       if (directory.datasets.contains(name)) throw Fault(FaultKind::conflict, "dataset_exists", name + " is taken");
       put_back(name, note, directory, txn);

@@ -80,13 +80,15 @@ std::vector<Candidate> heirs_of(const Roster& roster, const Roster::Member& leav
   return heirs;
 }
 
-// Without it, `dlvr recover` could not name the dataset.
+// Without it, `dlvr recover` could not name the dataset, or would lack the timesteps that the catalog has forgotten.
 Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId dataset) {
   wire::ReadDatasetNote question;
   question.set_id(dataset);
   wire::KeepDatasetNotes notes;
   try {
     const auto note = co_await context.roster.call<wire::DatasetNote>(leaver, question, Lane::bulk, kCallTimeout);
+    const DatasetPtr on_record = context.catalog.directory().find(dataset);
+    if (on_record && note.message.version() <= on_record->description.timesteps) co_return;
     *notes.add_notes() = note.message;
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;
@@ -135,7 +137,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
   Roster& roster = context.roster;
   const TimestepKey of = copies.front().of;
   const size_t batch_size = blocks_for_each_call(geometry);
-  if (!context.catalog.directory().find(of.dataset)) co_await hand_on_note(context, leaver, heir, of.dataset);
+  co_await hand_on_note(context, leaver, heir, of.dataset);
 
   std::set<BlockId> lacking;
   while (!copies.empty() && Clock::now() < until) {
