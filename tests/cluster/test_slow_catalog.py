@@ -98,6 +98,26 @@ def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
         assert refusal["reason"] == "no_time" and time.monotonic() - began < 2
 
 
+def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def lagging(lines: Iterable[bytes]) -> Iterator[bytes]:
+        for line in lines:
+            time.sleep(0.4 * (b'"events"' in line and b"dlvr/1/live/directory/dataset/" in keys_in(line)))
+            yield line
+
+    def keys_in(line: bytes) -> bytes:
+        return b"".join(base64.b64decode(event["kv"]["key"]) for event in json.loads(line)["result"]["events"])
+
+    stream = Relay.stream
+    monkeypatch.setattr(Relay, "stream", lambda relay, lines: stream(relay, lagging(lines)))
+    cluster = start_cluster(holders=3, gateways=2)
+    with proxies_for(cluster, cluster.gateways[1], cluster.catalog):
+        # On a busy machine the proxies can miss a roll call, and then the catalog counts as down.
+        statuses = (Noise(cluster, side=1, name=f"new{n}").frame(gateway=1).status for n in range(8))
+        assert 409 in statuses, "the dataset is there, though its block is not"
+
+
 def test_a_new_gateways_frame_waits_for_no_other_dataset(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

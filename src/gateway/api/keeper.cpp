@@ -24,7 +24,7 @@
 namespace dlvr {
 namespace {
 
-// A frame is refused within 200 ms, so it waits only this long to learn of a timestep that has just been saved.
+// A frame is refused within 200 ms, so it waits only this long for a catalog that is silent.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
 constexpr Duration kCatchUpTick = std::chrono::milliseconds(5);
 // With such a limit a frame can outwait an election of the catalog's leader, if enough members are there to vote.
@@ -137,6 +137,20 @@ struct Keeper::Parts {
     co_return std::move(*ready);
   }
 
+  // Before a frame is told that its timestep is absent. While the catalog works, another gateway may have saved it.
+  Async<> catch_up_for(FrameLimit frame) {
+    const std::function catch_up = [this](size_t) -> Async<bool> {
+      co_await context.catalog.catch_up_unless_down();
+      co_return true;
+    };
+    const Time verdict = frame.arrived + kFramePatience;
+    if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return;
+    if (co_await context.etcd.is_majority_silent(verdict)) co_return;
+    const Time deadline = std::max(verdict, frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2);
+    if (!co_await result_by(deadline, catch_up))
+      throw NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
+  }
+
   // So that a frame can follow an upload at once, whatever the catalog does next.
   Async<> read_summaries_if_complete(TimestepKey key) {
     const BlockTable* block_table = context.catalog.replica().find(key);
@@ -198,7 +212,7 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
     if (fault.kind == FaultKind::unavailable) throw;
   }
   if (frame) {
-    co_await parts_->context.catalog.try_catch_up(kFramePatience);
+    co_await parts_->catch_up_for(*frame);
   } else {
     co_await parts_->context.catalog.catch_up_unless_down();
   }

@@ -93,6 +93,13 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
   return survives(frame, lacking, now + needed - frame.times.arrived, now);
 }
 
+// A short frame's time can run out before its verdict, and between two ticks.
+bool Scheduler::survives_its_deadline(Frame& frame, Time now) {
+  if (now < frame.times.finish || now > verdict_time(frame) || frame.work->is_first_pass_over()) return true;
+  const Duration needed = std::max(frame.work->time_still_needed(now), kTick);
+  return survives(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
+}
+
 // A floor's size was a guess. One that is quickly drawn can still be refused if it proves too large for its link.
 bool Scheduler::survives_its_size(Frame& frame, Time now) {
   if (is_outdated(frame) || frame.preview == Preview::shown || !delivery_.can_refuse(frame.id, now)) return true;

@@ -170,6 +170,7 @@ void Scheduler::advance(Frame& frame, Time now) {
             now);
 
   frame.times.finish = delivery_.drawing_deadline(frame.id);
+  if (!survives_its_deadline(frame, now)) return;
   const bool only_owes_floor = is_outdated(frame);
   if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
     frame.state = State::composing;

@@ -131,6 +131,7 @@ class Scheduler {
   bool survives_task_count(Frame& frame, Time now);
   bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
   bool survives_verdict(Frame& frame, Time now);
+  bool survives_its_deadline(Frame& frame, Time now);
   bool survives_its_size(Frame& frame, Time now);
   bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
 

@@ -332,6 +332,16 @@ TEST_F(Endings, AFinalPictureThatCannotFollowItsPreviewGivesWayToADraft) {
   EXPECT_LT(drained, kTestStart + 5700ms);
 }
 
+TEST_F(Endings, AFloorWhoseTimeRunsOutBeforeItsVerdictIsRefused) {
+  request_on(stream, std::nullopt, 100, 32);
+  run_for(20ms, none_answers);
+  ASSERT_THAT(delivered, IsEmpty());
+  send_time = 180ms;
+  answer(sent.at(0));
+  run_for(300ms, none_answers);
+  EXPECT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+}
+
 TEST_F(Endings, AHugeFrameThatIsQuicklyComposedDrawsUntilItsTimeIsUp) {
   scheduler.fleet().link.set_peak(1e9);
   for (const bool has_floor : {false, true}) {
