@@ -5,5 +5,6 @@
 - **Cause.** `ls -v` reads 0.25 as two whole numbers. Only a sort as text was looked for.
 - **Fix.** Fractions that fall in a list that rises as versions are refused too, and that advice is not given for them.
   If one of them is like 3.10, they are all read as pairs of whole numbers.
-- **Cost.** `run3.9` and `run3.11` alone are taken for fractions, and must be loaded one at a time.
 - **Test.** `tests/cluster/test_importers.py`: `test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions`.
+- **What failed.** At first that refused `run1.8 run1.16 run1.24`. A list with one whole part, other than 0, is now
+  loaded as it is given, since names alone cannot tell it from times.

@@ -9,7 +9,7 @@
   not name its units. It takes any unit of length if it has none, and the origin and spacing agree.
 - **Cost.** The same goes for a dataset that a plain `PUT` made. Files with descending coordinates can join one only as
   bare arrays from Python.
-- **Test.** `tests/cluster/test_unmixed.py`: the three tests named `test_an_unrecorded_dataset_…`.
+- **Test.** `tests/cluster/test_unmixed.py`: the tests named `test_an_unrecorded_dataset_…`.
 - **Still open.** Another scale. No fix is possible: 0.2.0 kept only the products, so files of v at scale 1 and of v/10
   at scale 10 left the same bytes, and the scale that is right for one is wrong for the other. A jump in size would not
   show it either, since each file's advised scale brings it to the same size. Recording the first later scale would turn

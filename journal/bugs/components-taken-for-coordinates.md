@@ -10,3 +10,6 @@
   such as `meshgrid`'s (y, x, z) to Python.
 - **Test.** `tests/cluster/test_importers.py`: `test_a_vectors_components_are_no_coordinates`,
   `test_a_mesh_of_coordinates_shows_the_order_of_the_axes` and `test_coordinates_that_wrap_do_not_descend`.
+- **What failed.** Passing over the field's group for any name like an axis cost a metallicity `Z` its coordinates `x`,
+  `y` and `z`, as a tester of the fix found. Only the spelling that includes the field is passed over now:
+  `test_a_field_named_like_an_axis_in_the_other_case_has_its_coordinates`.

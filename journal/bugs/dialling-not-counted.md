@@ -8,3 +8,5 @@
   of it.
 - **Cost.** Such a frame's manifest has the shorter limit.
 - **Test.** `tests/cluster/test_passing_over.py`: `test_opening_a_connection_comes_off_the_limit`.
+- **What failed.** A refusal's suggested limit was then too short by the dialling, for ever. Python adds that to it:
+  `test_a_suggested_limit_allows_for_opening_a_connection`.

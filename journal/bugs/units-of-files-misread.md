@@ -10,3 +10,5 @@
 - **Test.** `tests/cluster/test_importers.py`: `test_openpmds_factors_give_si_units` and
   `test_a_stated_spacing_is_not_in_the_files_unit`; `python/tests/test_readers.py`:
   `test_a_time_in_a_vtk_title_may_have_fortrans_exponent`.
+- **What failed.** The factor also reached timesteps that were added to a dataset of 0.2.0. That is refused:
+  `test_an_unrecorded_dataset_refuses_openpmds_factor`.

@@ -228,7 +228,7 @@ class Client:
                 url,
                 "POST",
                 "/v1/frames",
-                lambda: race.text_of(request).encode(),
+                lambda: race.text_of(url, request).encode(),
                 timeout_s=timeout_s,
                 hangup=race.hangup,
                 headers=self._gauge.headers(),

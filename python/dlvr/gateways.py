@@ -27,9 +27,8 @@ USUAL_TIMEOUT_S = 30.0
 # Firewalls forget idle connections, and then drop their packets without a word.
 LONGEST_IDLE_S = 60.0
 
-# A call that may rightly take minutes would wait them out on such a connection. So it takes only one that has just been
-# used, and leaves it if the other machine does not acknowledge the call.
-_LONGEST_IDLE_IF_WARY_S, _ACKNOWLEDGING_MS = 1.0, 3000
+# A call that may rightly take minutes would wait them out on such a connection, so TCP must acknowledge it by then.
+_ACKNOWLEDGING_MS = 3000
 
 LONGEST_ROUND_TRIP_S = 0.8
 
@@ -266,7 +265,7 @@ class Gateways(ForkSafe):
         """
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         while True:
-            connection = self._take_connection(url, _LONGEST_IDLE_IF_WARY_S if is_wary else LONGEST_IDLE_S)
+            connection = self._take_connection(url)
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
@@ -308,11 +307,11 @@ class Gateways(ForkSafe):
             for connection, _ in self._idle.pop(url, []):
                 connection.close()
 
-    def _take_connection(self, url: str, longest_idle_s: float) -> http.client.HTTPConnection:
+    def _take_connection(self, url: str) -> http.client.HTTPConnection:
         with self._lock:
             while self._idle[url]:
                 connection, last_used = self._idle[url].pop()
-                if time.monotonic() - last_used < longest_idle_s:
+                if time.monotonic() - last_used < LONGEST_IDLE_S:
                     return connection
                 connection.close()
         parts = urlsplit(url)

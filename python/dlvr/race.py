@@ -22,6 +22,7 @@ _GRACE_S = 0.15
 
 # What a gateway keeps in hand covers so long a delay, and so large a share of a long limit.
 _SLIGHT_MS, _SLIGHT_SHARE = 50, 0.01
+_DIALLING_SLACK = 1.25
 
 # A gateway that has failed may be restarting, so it is asked again. If none has ever answered, the address is more
 # likely to be wrong, and a long limit is not waited out.
@@ -84,6 +85,7 @@ class Race:
         self._check = check
         self._failures: dict[str, object] = {}  # Each gateway's last.
         self._awaited: set[str] = set()
+        self._dialling_ms: dict[str, int] = {}  # What text_of() has taken off the limit.
         self._refusal: Refused | None = None
         self._over = False
         self.hangup = Hangup()
@@ -95,11 +97,12 @@ class Race:
     def seconds_left(self) -> float:
         return max(self._due + _GRACE_S - time.monotonic(), 0.0)
 
-    def text_of(self, request: Json) -> str:
+    def text_of(self, url: str, request: Json) -> str:
         """For sending now: what has gone since it was made, as in opening a connection, comes off its limit."""
         limit_ms, left_ms = request["limit_ms"], self._left_ms()
         if limit_ms - left_ms > max(_SLIGHT_MS, _SLIGHT_SHARE * limit_ms):
             request = request | {"limit_ms": max(left_ms, SHORTEST_LIMIT_MS)}
+        self._dialling_ms[url] = int(limit_ms - request["limit_ms"])
         return to_json(request)
 
     def deliver(self, outcome: Frame | DlvrError | None) -> None:
@@ -112,6 +115,12 @@ class Race:
             self._changed.notify_all()
 
     def refuse(self, url: str, refusal: Refused) -> None:
+        if refusal.retry_limit_ms and (dialling_ms := self._dialling_ms.get(url)):  # The next try may need it too.
+            suggested = min(refusal.retry_limit_ms + math.ceil(_DIALLING_SLACK * dialling_ms), LONGEST_LIMIT_MS)
+            message = str(refusal).replace(f" {refusal.retry_limit_ms} ms", f" {suggested} ms")
+            refusal = Refused(
+                {"reason": refusal.reason, "message": message, "retry_limit_ms": suggested}, refusal.status
+            )
         with self._changed:
             self._awaited.discard(url)
             if not self._awaited or refusal.reason not in _PASSING_REASONS:

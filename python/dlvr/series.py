@@ -49,6 +49,10 @@ def _as_version(number: str) -> list[int]:
     return [int(part) for part in number.split(".")]
 
 
+def _wholes(path: str) -> str:
+    return re.sub(r"\.\d+", "", path)
+
+
 def _require_numbered_in_order(paths: Sequence[str]) -> None:
     """For files with no times. Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does."""
     parts = [_NUMBER.split(path) for path in paths]
@@ -64,7 +68,9 @@ def _require_numbered_in_order(paths: Sequence[str]) -> None:
         place = next(place for place, text in enumerate(ours) if text != theirs[place])
         a, b = ours[place], theirs[place]
         falls = float(a) > float(b) if place in fractions else _as_version(a) > _as_version(b)
-        if falls and (a < b or a.startswith(b) or rise_as_versions):
+        # In run1.8 and run1.16, what stays before the point is more likely a run's number than a part of a time.
+        is_misread = falls and rise_as_versions and (a.startswith("0.") or _wholes(paths[0]) != _wholes(paths[-1]))
+        if is_misread or (falls and (a < b or a.startswith(b))):
             example = "" if place in fractions else ", for example with $(ls -v PATTERN)"
             raise BadVolume(
                 f"{earlier} comes before {later}, as names are sorted. List the files in the order of time{example}, "

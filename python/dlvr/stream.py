@@ -114,7 +114,7 @@ class Stream(ForkSafe):
                     socket = line.socket or self._open(url, line)
                     line.seq = request["seq"]
                     line.answer_due = min(line.answer_due, time.monotonic() + race.seconds_left())
-                    socket.send(race.text_of(request))
+                    socket.send(race.text_of(url, request))
             except websocket.WebSocketBadStatusException as error:
                 if error.status_code in _REFUSALS:
                     message = f"the gateway refused the stream with status {error.status_code}: check the token"

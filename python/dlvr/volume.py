@@ -167,7 +167,7 @@ class Volume:
         is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
         self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
         is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
-        self.turned_by_file = is_reordered or any(axis.descends for axis in axes)
+        self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor
 
         irregularity = self._source.irregularity
         if self.axes is None and any(axis.role == "angle" for axis in axes):
@@ -194,7 +194,9 @@ class Volume:
         array = self._source.array
         key: list[int | slice] = [0] * len(array.shape)
         if self.at is not None:
-            key[self._source.time_axis()] = self.at
+            time_axis = self._source.time_axis()
+            is_from_end = -array.shape[time_axis] <= self.at < 0
+            key[time_axis] = self.at + is_from_end * array.shape[time_axis]
         for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, self._flips, strict=True):
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)

@@ -687,7 +687,7 @@ def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
         assert "ls -v" not in result.said
     for result in load("3.1 3.10 3.2"):
         result.check_refused("s3.10.npy", "ls -v")
-    for numbers in "0.25 0.5 10.0", "0.25 0.50 1.00", "3.2 3.9 3.10", "2.0 1.5 1.25":
+    for numbers in "0.25 0.5 10.0", "0.25 0.50 1.00", "3.2 3.9 3.10", "1.8 1.16 1.24", "2.0 1.5 1.25":
         for result in load(numbers):
             result.check(RAMP, RAMP + 1, RAMP + 2)
 
@@ -734,3 +734,19 @@ def test_time_does_not_stand_in_for_a_thin_axis(routes):
     routes.python("a.nc").check_refused("--first-axis-is-time")
     for result in routes.commands("--first-axis-is-time", "a.nc"):
         result.check(*RAMP[:, :, None])
+
+
+def test_a_field_named_like_an_axis_in_the_other_case_has_its_coordinates(routes):
+    hdf5("a.h5", {"Z": RAMP[::-1].T, "x": [0, 2, 4], "y": [0, 1, 2, 3], "z": [4, 3, 2, 1, 0]})
+    for result in routes.commands("a.h5"):
+        result.check(RAMP, spacing=[2, 1, 1])
+
+
+def test_a_mark_that_xarray_has_applied_is_not_applied_again(routes):
+    field().to_netcdf("a.nc", encoding={"rho": {"_FillValue": np.float32(0)}})
+    routes.upload(xarray.load_dataarray("a.nc").copy(data=RAMP)).check(RAMP)
+
+
+def test_a_timestep_may_be_counted_from_the_end(routes):
+    with h5py.File(hdf5("a.h5", {"rho": np.stack([-RAMP, RAMP])})) as file:
+        routes.upload(dlvr.Volume(file["rho"], at=-1)).check(RAMP)

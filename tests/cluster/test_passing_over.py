@@ -157,6 +157,20 @@ def test_opening_a_connection_comes_off_the_limit(cluster, tmp_path, client):
     assert drawn.request["limit_ms"] <= 20_000 - 300
 
 
+def test_a_suggested_limit_allows_for_opening_a_connection(stand_in, monkeypatch):
+    def refuses(method, path, body):
+        if method == "GET":
+            return 200, b"[]"
+        return 503, json.dumps({"reason": "no_time", "message": "try 11000 ms", "retry_limit_ms": 11_000}).encode()
+
+    connect = socket.create_connection
+    monkeypatch.setattr(socket, "create_connection", lambda *where: time.sleep(0.3) or connect(*where))
+    with pytest.raises(dlvr.Refused) as refusal:
+        dlvr.Client(stand_in(refuses), "t").render(REQUEST)
+    assert refusal.value.retry_limit_ms >= 11_000 + 300
+    assert f"try {refusal.value.retry_limit_ms} ms" in str(refusal.value)
+
+
 def stated_mbit(render, frame, seconds_for, **settings):
     """What a client says of its link with its first frame's request, if a filler takes `seconds_for(its size)`."""
     stated = []

@@ -71,25 +71,6 @@ def test_a_stream_outlives_a_connection_that_dies_in_silence(start_cluster: Star
         stream.close()
 
 
-def test_a_read_does_not_wait_on_an_idle_connection_that_has_been_forgotten(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3)
-    gateway = urlsplit(cluster.gateways[0].url)
-    opened, forgotten, dropped = [], set(), []
-
-    def relay(near: socket.socket) -> None:
-        opened.append(near)
-        with socket.create_connection((gateway.hostname, gateway.port)) as far:
-            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
-                dropped.append(data) if near in forgotten else (far if end is near else near).sendall(data)
-
-    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
-        assert client.datasets() == []
-        time.sleep(1.1)
-        forgotten.update(opened)
-        assert client.datasets() == []
-    assert dropped == []
-
-
 def test_a_read_leaves_a_connection_whose_packets_are_dropped(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     gateway, opened = urlsplit(cluster.gateways[0].url), []

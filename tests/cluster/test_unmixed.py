@@ -197,6 +197,13 @@ def test_an_array_of_another_group_cannot_be_appended(ingest, tmp_path):
     assert ingest("--append", "--time", 2, "--array", "dust/rho", "--field", "rho", path).returncode == 0
 
 
+def test_a_groups_name_may_be_a_time_with_an_exponent(client, name, tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        for time in 1e-5, 1e-4:
+            client.append(name, file.create_dataset(f"t={time:g}/rho", data=noise(4, 4, 4)), time=time, progress=False)
+    assert client.dataset(name)["ready"] == [0, 1]
+
+
 def test_a_later_timestep_must_have_the_same_fill(client, name):
     values = np.full((4, 4, 4), -999, "f4")
     values[0] = 1
@@ -267,6 +274,16 @@ def test_an_unrecorded_dataset_refuses_what_may_have_been_read_otherwise(cluster
     assert ready(cluster, name) == [0]
     assert append("--axes", "zyx", dims="xyz").returncode == 0
     np.testing.assert_array_equal(read_back(cluster, name, 1), read_back(cluster, name, 0))
+
+
+@pytest.mark.usefixtures("unrecorded")
+def test_an_unrecorded_dataset_refuses_openpmds_factor(client, name, tmp_path):
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file["rho"] = noise(4, 4, 4)
+        grid = {"axisLabels": [b"z", b"y", b"x"], "gridGlobalOffset": [0.0] * 3, "gridSpacing": [1.0] * 3}
+        file["rho"].attrs.update(grid, unitSI=1000.0)
+        with pytest.raises(dlvr.Refused, match="scale or turn"):
+            client.append(name, file["rho"], first_timestep=1, progress=False)
 
 
 @pytest.mark.xfail(strict=True, reason="release 0.2.0 kept no trace of the scale that it was given")

@@ -165,13 +165,14 @@ def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int]
 
 def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:
     """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges."""
-    if variable.name.lower() in ("x", "y", "z"):  # It and those beside it are a vector's components.
-        variable = replace(variable, find=variable.find_above)
     sizes, named = found.shape[-3:], "".join(axis.role for axis in found.axes[-3:])
     stated = order or (named if sorted(named) == list("xyz") else None)
     spellings = ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper)
     for least_surplus, (prefix, spell) in itertools.product((0, -1), spellings):
-        by_role = {role: array for role in "xyz" if (array := variable.numbers_named(prefix + spell(role)))}
+        names = {role: prefix + spell(role) for role in "xyz"}
+        # If the field is one of the three, they are a vector's components.
+        around = replace(variable, find=variable.find_above) if variable.name in names.values() else variable
+        by_role = {role: array for role, name in names.items() if (array := around.numbers_named(name))}
         orders = [stated] if stated else ["zyx", "xyz"]
         is_mesh = not stated and all(len(array.array.shape) == 3 for array in by_role.values())
         orders += ["yxz", "yzx", "xzy", "zxy"] * is_mesh  # Such arrays show by themselves which way they run.
@@ -203,6 +204,7 @@ def _open_pmd(variable: Variable, found: Described) -> None:
     if found.time is not None and seconds is not None:
         found.time, found.time_units = found.time * float(seconds), "s"
     factor = float(variable.attributes.get("unitSI", 1))
+    found.has_new_factor = factor != 1
     found.encoding = replace(found.encoding, scale=found.encoding.scale * factor, offset=found.encoding.offset * factor)
     found.axes[:] = axes[::-1] if text_of(variable.inherited("dataOrder")) == "F" else axes
     if text_of(variable.inherited("geometry") or "cartesian") != "cartesian":

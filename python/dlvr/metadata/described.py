@@ -54,6 +54,7 @@ class Described:
     time: float | None = None
     time_units: str = ""
     path: str = ""
+    has_new_factor: bool = False  # Its encoding has one that release 0.2.0 did not apply.
     own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
     is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # Whether some of array[key] has no storage.
     filling: Any = 0  # The stored number that such parts read as.

@@ -129,7 +129,8 @@ def _what_is_left(array: Any) -> Encoding:
         # Arithmetic drops the record of the packing, and may keep limits that only packed values can be held against.
         is_computed = array.dtype.kind == "f" and "dtype" not in array.encoding
         packed = [name for name in _LIMITS if is_computed and np.asarray(array.attrs.get(name)).itemsize <= 2]
-        marks = marks_of_no_data({key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)})
+        applied = {key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)}
+        marks = set(marks_of_no_data(applied)).difference(map(float, applied.values())) if stored_type == "f8" else ()
         attributes = {key: array.attrs[key] for key in array.attrs if key not in packed}
         return Encoding.of(attributes, array.dtype, [*unwritten, *marks])
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
+#include <regex>
 #include <set>
 
 #include "common/base/fault.h"
@@ -47,8 +47,9 @@ void require_same_fields(const Dataset& dataset, Dataset wanted) {
 void require_no_guess(const Dataset& dataset, const Conversion& wanted, bool names_units) {
   if (wanted.turned_by_file) {
     clash(
-        "conversion: this file's axes or coordinates turn its array, and the dataset does not record that its other "
-        "timesteps were turned. Load them all under a new name, or upload the bare array from Python.");
+        "conversion: what this file says would scale or turn its array, and the dataset does not record the same of "
+        "its "
+        "other timesteps. Load them all under a new name, or upload the bare array from Python.");
   }
   if (wanted.scale != 1 && !names_units && !dataset.units.empty()) {
     clash(fmt::format("units: the dataset has {}, and records no scale. If {} leads to those units, state them too.",
@@ -99,9 +100,8 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
 // Into its groups, of which only the letters count, and its name.
 std::pair<std::string, std::string> split_path(const std::string& path) {
   const size_t name = path.rfind('/') + 1;
-  std::string groups = path.substr(0, name);
-  std::erase_if(groups, [](unsigned char letter) { return letter != '/' && std::isalpha(letter) == 0; });
-  return {groups, path.substr(name)};
+  static const std::regex no_word(R"(\d[eE][-+]\d|[^/a-zA-Z])");
+  return {std::regex_replace(path.substr(0, name), no_word, ""), path.substr(name)};
 }
 
 void require_same_quantity(const Dataset& dataset, const std::optional<Conversion>& wanted) {

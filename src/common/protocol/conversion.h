@@ -13,7 +13,7 @@ struct Conversion {
   // How the user turned the array, beyond what its file says.
   std::string flipped;          // Some of "xyz", in that order.
   bool transposed = false;      // x and z are swapped.
-  bool turned_by_file = false;  // Its names of axes or its coordinates turned it.
+  bool turned_by_file = false;  // Its axes' names or coordinates turned it, or openPMD's factor scaled it.
   // The stored values that the user says mean no data. Nothing if they are not to be compared.
   std::optional<std::vector<double>> fills;
   bool operator==(const Conversion&) const = default;

@@ -161,15 +161,18 @@ std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::
 
 // From arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or edges. In the array's order,
 // which must be one of `orders`. Empty if there are none that fit.
-std::vector<Extent> extents_from_arrays(std::span<const Handle> groups, const std::vector<uint64_t>& sizes,
-                                        const std::vector<std::string>& orders, bool may_be_staggered,
-                                        std::string& order_found) {
+std::vector<Extent> extents_from_arrays(std::span<const Handle> groups, const std::string& field,
+                                        const std::vector<uint64_t>& sizes, const std::vector<std::string>& orders,
+                                        bool may_be_staggered, std::string& order_found) {
   for (const auto& [prefix, is_upper] :
        {std::pair{"node_coords/", true}, {"cell_coords/", true}, {"", false}, {"", true}}) {
+    // If the field is one of the three, they are a vector's components.
+    const bool is_component = *prefix == '\0' && field.size() == 1 && boost::contains(is_upper ? "XYZ" : "xyz", field);
+    const auto around = groups.subspan(is_component ? 1 : 0);
     std::vector<Extent> found;
     for (const std::string& order : orders) {
       const std::vector<Extent> extents =
-          extents_by_names(groups, sizes, prefix, is_upper ? boost::to_upper_copy(order) : order, may_be_staggered);
+          extents_by_names(around, sizes, prefix, is_upper ? boost::to_upper_copy(order) : order, may_be_staggered);
       if (extents.size() < 3) continue;
       const bool is_straight = std::ranges::all_of(extents, &Extent::is_straight);
       if (!found.empty() && !is_straight) continue;
@@ -304,11 +307,9 @@ void read_grid(hid_t array, const Selection& selection, const ReadOptions& optio
   if (!has_coordinates) {
     const auto orders =
         order.empty() ? std::vector<std::string>{"zyx", "xyz", "yxz", "yzx", "xzy", "zxy"} : std::vector{order};
-    // An array named x and those beside it are a vector's components.
-    const bool is_component = volume.field.size() == 1 && boost::icontains("xyz", volume.field);
-    const auto around = std::span(groups).subspan(is_component ? 1 : 0);
-    extents = extents_from_arrays(around, sizes, orders, /*may_be_staggered=*/false, order);
-    if (extents.empty()) extents = extents_from_arrays(around, sizes, orders, /*may_be_staggered=*/true, order);
+    extents = extents_from_arrays(groups, volume.field, sizes, orders, /*may_be_staggered=*/false, order);
+    if (extents.empty())
+      extents = extents_from_arrays(groups, volume.field, sizes, orders, /*may_be_staggered=*/true, order);
     if (!order.empty() && order != "zyx" && order != "xyz") {
       throw for_python(fmt::format("its coordinates put its axes in the order {}", order));
     }

@@ -18,6 +18,11 @@ std::pair<double, double> as_version(const std::string& number) {
   return {std::stod(number.substr(0, point)), point == std::string::npos ? -1 : std::stod(number.substr(point + 1))};
 }
 
+std::string wholes(const std::filesystem::path& path) {
+  static const std::regex fraction(R"(\.\d+)");
+  return std::regex_replace(path.native(), fraction, "");
+}
+
 // Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does.
 void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) {
   static const std::regex number(R"(\d+(\.\d+)?)"), pair_of_numbers(R"(\d+\.\d+0)");
@@ -43,7 +48,9 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
     const std::string &a = numbers[n - 1][place], &b = numbers[n][place];
     const bool is_fraction = with_points.contains(place) && !pairs.contains(place);
     const bool falls = is_fraction ? std::stod(a) > std::stod(b) : as_version(a) > as_version(b);
-    if (!falls || (a > b && !a.starts_with(b) && !rise_as_versions)) continue;
+    // In run1.8 and run1.16, what stays before the point is more likely a run's number than a part of a time.
+    const bool is_misread = rise_as_versions && (a.starts_with("0.") || wholes(paths.front()) != wholes(paths.back()));
+    if (!falls || (a > b && !a.starts_with(b) && !is_misread)) continue;
     throw bad_file(paths[n - 1],
                    fmt::format("it comes before {}, as names are sorted. List the files in the order of time{}, or "
                                "load them one at a time with --first-timestep.",
