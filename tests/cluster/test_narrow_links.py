@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import re
 import socket
 import threading
 import time
@@ -214,6 +215,22 @@ def test_a_block_that_is_slow_in_coming_is_read_from_one_holder(start_cluster: S
 
     # A holder that has just started may be reading for itself, or be slow to begin.
     assert any(is_read_once() for _ in range(4))
+
+
+def test_a_read_passes_over_a_holder_whose_own_link_is_narrow(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--link-mbit", 1000, holders=3)
+    noise = Noise(cluster, side=1, block=128).put_all()
+    first = noise.holders(0)[0]
+    config, changes = re.subn(r"link_mbit = .*", "link_mbit = 2.0", first.config_file.read_text())
+    assert changes == 1
+    first.config_file.write_text(config)
+    first.restart()
+    cluster.wait_until_serving()
+    for _ in range(3):  # At first it may not count as live.
+        time.sleep(1)
+        began = time.monotonic()
+        assert noise.get(0).status == 200
+        assert time.monotonic() - began < 20  # That holder would need 30 s.
 
 
 def test_the_time_that_a_request_takes_to_come_counts_against_its_limit(start_cluster: StartCluster) -> None:

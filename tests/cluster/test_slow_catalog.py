@@ -128,6 +128,7 @@ def test_a_new_gateways_frame_waits_for_no_other_dataset(
     relay = Relay.relay
 
     def fail_one_dataset(self: Relay, body: bytes, is_read: bool) -> None:
+        time.sleep(0.04)  # Too far for a roll call, which proxies on a busy machine could miss.
         keys = [step["request_range"]["key"] for step in json.loads(body)["success"]] if is_read else []
         if any(ids[stuck].encode() in base64.b64decode(key) for key in keys):
             return self.answer(503, b"")
@@ -136,5 +137,4 @@ def test_a_new_gateways_frame_waits_for_no_other_dataset(
     monkeypatch.setattr(Relay, "relay", fail_one_dataset)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog):
         request = {"dataset": wanted.name, "width": 32, "limit_ms": 20_000}
-        # On a busy machine the proxies can be too slow for a roll call.
-        wait_for(lambda: cluster.call("POST", "/v1/frames", request).status == 200, "a frame")
+        assert cluster.call("POST", "/v1/frames", request).status == 200

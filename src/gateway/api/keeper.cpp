@@ -191,7 +191,9 @@ struct Keeper::Parts {
   RegionDirector regions;
 };
 
-Keeper::Keeper(Node& node, asio::thread_pool& workers) : parts_(std::make_unique<Parts>(node, workers)) {
+Keeper::Keeper(Node& node, asio::thread_pool& workers, std::function<double()> link_bytes_per_s)
+    : parts_(std::make_unique<Parts>(node, workers)) {
+  parts_->context.link_bytes_per_s = std::move(link_bytes_per_s);
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
   add_status_metrics(parts_->context);
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",

@@ -48,7 +48,7 @@ class Keeper {
  public:
   // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
   // must have stopped before the Keeper goes.
-  Keeper(Node& node, boost::asio::thread_pool& workers);
+  Keeper(Node& node, boost::asio::thread_pool& workers, std::function<double()> link_bytes_per_s);
   ~Keeper();
 
   // These two do no I/O when warm.

@@ -102,7 +102,7 @@ class BoxReader {
     const std::function ask = [&context = context_, batch](HolderId holder) { return cut_on(context, holder, batch); };
     Attachment cut;
     try {
-      cut = co_await hedged_read(context_, order, kPatience + from_seconds(slow_s), ask);
+      cut = co_await hedged_read(context_, order, batch->cut_bytes, kPatience + from_seconds(slow_s), ask);
     } catch (const Fault& fault) {
       co_return fault.what();
     }

@@ -50,9 +50,9 @@ Async<std::string> read_from_any(Context& context, Geometry geometry, SavedBlock
   std::ranges::rotate(saved.replicas, saved.replicas.begin() + saved.key.block % kCopies);
   std::ranges::stable_partition(saved.replicas, [&](HolderId home) { return context.node.fleet().is_live(home); });
   const Duration patience = kPatience + from_seconds(block_bytes(geometry) / kPatientBytesPerSecond);
-  return hedged_read<std::string>(context, saved.replicas, patience, [&context, geometry, saved](HolderId holder) {
-    return read_from(context, holder, geometry, saved.key);
-  });
+  return hedged_read<std::string>(
+      context, saved.replicas, block_bytes(geometry), patience,
+      [&context, geometry, saved](HolderId holder) { return read_from(context, holder, geometry, saved.key); });
 }
 
 }  // namespace

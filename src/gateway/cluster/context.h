@@ -46,6 +46,7 @@ struct Context {
   BlockWriter writer;
   Roster roster;
   NoteSender notes;
+  std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
 
  private:
   // Signing takes a millisecond of the loop, so grants are used again for a while.

@@ -11,7 +11,7 @@ namespace {
   Node node(NodeConfig::load(config_file, Role::gateway));
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);
-  Keeper keeper(node, workers);
+  Keeper keeper(node, workers, [&frames] { return frames.link_bytes_per_s(); });
   const ApiServer api(node, workers, keeper, frames);
   node.run();
 }
