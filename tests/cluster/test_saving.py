@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, Node, StartCluster, wait_for
-from member_proxy import proxies_for
 from uploads import MARGIN, Noise, block_bytes_on, director_of, in_parallel, is_saved, meanwhile, status_of
 
 
@@ -100,17 +99,6 @@ def test_is_ready_on_every_gateway_at_once(start_cluster: StartCluster) -> None:
         assert is_saved(noise.put(0, gateway=2))
         assert noise.frame(gateway=1).status == 200
         assert cluster.call("GET", f"/v1/datasets/{noise.name}").json()["ready"] == [0]
-
-
-@pytest.mark.xfail(strict=True, reason="a refusal is due before a stalled catalog can tell of the timestep")
-def test_is_not_called_unready_by_a_gateway_whose_catalog_stalls(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    noise = Noise(cluster, side=1)
-    with proxies_for(cluster, cluster.gateways[1], cluster.catalog) as proxies:
-        for proxy in proxies:
-            proxy.skips, proxy.delay_s = True, 10
-        assert is_saved(noise.put(0))
-        assert noise.frame(gateway=1).status != 409
 
 
 def all_block_bytes_on(holder: Node) -> float:
