@@ -28,8 +28,14 @@ None of those runs had a late answer. The second row counted the second worst st
 **Wrong guesses.** That a larger margin on the reported backlog would do: at six times, a fifth of the frames still had holes. That 600 holders on cores which other
 programs use too would show the same fault: there a gateway's loop is starved whatever it admits, and the first three runs said little.
 
+**What the fix broke.** The tester of the frames' fixes, a model, paused one group of a nearly idle fleet, and 12 of 80 frames were refused: floors that waited for silent holders counted as
+overdue. Now a task counts only by how overdue it was when its holder was last heard.
+
+One run at 80 a second, on a busy machine, had 11 frames that ended nearly black after 0.5 s of their 2 s. Late floors had just been given slots on the gateway's link, one behind the other. We infer that the
+link's measure fell for a moment, and did not confirm it. Those slots now take at most a quarter of a frame's time.
+
 **Cost.** A frame on a crowded fleet pays for its floor: see [benchmarks](../../docs/benchmarks.md). Its first picture comes sooner: at the ordinary load, within 409 ms for nine in ten, against 1,789.
 
 **Still open.** A gateway that gets no core for a picture that it has already taken is late. `KnownIssues.AnOverloadedGatewayComposesTooLate` is expected to fail.
 
-**Tests.** `overload_test.cpp`.
+**Tests.** `overload_test.cpp`, and `ALinkThatSeemsToCollapseDoesNotEndACrowdsFloorsAtTheirStart`.

@@ -130,10 +130,14 @@ Time Delivery::latest_start(const Frame& frame, size_t bytes) const {
 }
 
 // As latest_start, if its link were as wide as it may be, and it went before all others but those whose floors may be
-// late too. Those come in crowds, and cannot all have the same last moment.
+// late too. Those come in crowds, and cannot all have the same last moment. They take no more of its time than
+// admission allowed them: beyond that it would end with no picture, for a measure of the link that may not last.
 Time Delivery::last_hope(const Frame& frame, size_t bytes) const {
   const auto is_late = [this](FrameId other) { return frames_.at(other).may_be_late; };
-  return outlet_.latest_start(frame.ticket, {bytes, link_of(frame).least_time_to_send(bytes)}, is_late);
+  const Outlet::Slot slot{bytes, link_of(frame).least_time_to_send(bytes)};
+  const Time alone = frame.ticket.due - std::max(outlet_.time_for(bytes), slot.client_time);
+  return std::max(outlet_.latest_start(frame.ticket, slot, is_late),
+                  alone - from_seconds(kShareForLaterFrames * to_seconds(frame.time_allowed())));
 }
 
 Time Delivery::deadline_for(const Frame& frame, size_t bytes) const {

@@ -178,6 +178,15 @@ TEST_F(NarrowGateway, FloorsThatAreLateTogetherAllLeaveInTime) {
   EXPECT_LE(now + 100ms, kStart + 2200ms);
 }
 
+TEST_F(DeliveryTest, ALinkThatSeemsToCollapseDoesNotEndACrowdsFloorsAtTheirStart) {
+  std::vector<FrameId> frames(16);
+  for (FrameId& frame : frames) frame = ask(open(kWide));
+  gateway_bytes_per_s = delivery.expected_png_bytes(frames[0]) / 0.125;
+  delivery.tick(now += 200ms);
+  for (const FrameId frame : frames) delivery.wants_draft(frame, false, now);
+  EXPECT_GT(delivery.drawing_deadline(frames[0]), kStart + 1s);
+}
+
 TEST_F(DeliveryTest, AFrameThatIsBlendedElsewhereFallsBackOnItsFloorInTime) {
   const FrameId frame = ask(open(kWide));
   const Time usual = delivery.drawing_deadline(frame);

@@ -57,6 +57,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   make_room_for(id);
   HolderModel& holder = holders_[id];
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
+  holder.last_heard = now;
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
   holder.bricks = std::move(bricks);

@@ -39,7 +39,7 @@ struct HolderModel {
   std::shared_ptr<const LargeBricks> bricks;  // Null for none. Reads that have been booked since count as coming.
   Duration round_trip{};
   Backlog processor, disk, link;
-  Time last_booked;
+  Time last_booked, last_heard;
   std::array<Style, 16> styles{};  // The last that it was sent, as many as a connection keeps.
 
   bool has_style(Style style) const { return std::ranges::count(styles, style) > 0; }

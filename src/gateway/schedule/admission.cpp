@@ -28,13 +28,13 @@ constexpr int kMostForcedFrames = 4;
 
 // The forecasts miss whatever nobody reports: a holder that waits for a core, a queue in a switch, the slowest of many.
 // But every such wait makes floors overdue. One or two may be so for reasons of their own.
-void Scheduler::measure_floor_delay(Time now) {
+void Scheduler::measure_floor_delay() {
   std::vector<Duration> delays(kTellingStreams);
   for (const auto& [id, stream] : streams_) {
     Duration delay{};
     for (const FrameId frame_id : stream.frames) {
       const Frame& frame = frames_.at(frame_id);
-      if (frame.is_drawing()) delay = std::max(delay, frame.work->floor_delay(now));
+      if (frame.is_drawing()) delay = std::max(delay, frame.work->floor_delay());
     }
     if (delay > 0s) delays.push_back(delay);
   }

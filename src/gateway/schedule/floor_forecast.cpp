@@ -31,9 +31,15 @@ Duration FrameWork::time_needed(const PassPlan& floor, double caution, Time now)
   return with_margin(caution * to_seconds(floor.finish - now), demand, floor.priority, now);
 }
 
-Duration FrameWork::floor_delay(Time now) const {
-  const PassPlan& floor = passes_.plan(0);
-  return floor.priority != Priority::urgent || is_first_pass_over() ? Duration() : std::max(now - floor.finish, {});
+// A holder that is silent may have stalled, which says nothing of the load.
+Duration FrameWork::floor_delay() const {
+  Duration delay{};
+  if (passes_.plan(0).priority != Priority::urgent || is_first_pass_over()) return delay;
+  for (const Attempt& attempt : dispatcher_.attempts()) {
+    if (attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0)
+      delay = std::max(delay, fleet_.holders()[attempt.holder].last_heard - attempt.expected);
+  }
+  return delay;
 }
 
 Duration FrameWork::time_still_needed(Time now) const {

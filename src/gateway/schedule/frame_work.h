@@ -36,8 +36,8 @@ class FrameWork {
   // Whether that floor, by the same answers, takes enough of the fleet to get other frames refused.
   bool has_heavy_floor() const;
 
-  // How far that floor is behind its forecast, if it is urgent and not over.
-  Duration floor_delay(Time now) const;
+  // How far behind their forecasts the holders that still owe that floor were when last heard, if it is urgent.
+  Duration floor_delay() const;
 
   // Before begin(): its finer passes go to blenders. See Assigner::link_share.
   void blend_elsewhere(double link_share);

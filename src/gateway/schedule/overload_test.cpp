@@ -14,6 +14,13 @@ class Overload : public ScriptedScheduler {
     for (int user = 0; user < users; ++user) request_on(scheduler.open("", *this, now), std::nullopt, limit_ms, 320);
   }
 
+  // No task is answered, and then every holder reports that it has no backlog.
+  void run_behind(Duration duration) {
+    run_for(duration, none_answers);
+    for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, {}, now);
+    run_for(Scheduler::kTick, none_answers);
+  }
+
   // The loop gets a turn only this often.
   void lag(Duration gap, int turns) {
     for (int turn = 0; turn < turns; ++turn) scheduler.tick(now += gap);
@@ -22,7 +29,7 @@ class Overload : public ScriptedScheduler {
 
 TEST_F(Overload, FloorsThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused) {
   others_ask(3);
-  run_for(900ms, none_answers);
+  run_behind(900ms);
   const size_t tasks = sent.size();
   request(1);
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
@@ -35,7 +42,7 @@ TEST_F(Overload, FloorsThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused
 
 TEST_F(Overload, TheRefusalsEndWithTheOverdueFloors) {
   others_ask(3);
-  run_for(900ms, none_answers);
+  run_behind(900ms);
   run_for(10ms, all_draw);
   request(1);
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
@@ -43,6 +50,14 @@ TEST_F(Overload, TheRefusalsEndWithTheOverdueFloors) {
 
 TEST_F(Overload, TwoOverdueFloorsGetNobodyRefused) {
   others_ask(2);
+  run_behind(900ms);
+  request(1);
+  run_to_end(all_draw);
+  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
+}
+
+TEST_F(Overload, FloorsThatWaitForSilentHoldersGetNobodyRefused) {
+  others_ask(3);
   run_for(900ms, none_answers);
   request(1);
   run_to_end(all_draw);
@@ -51,7 +66,7 @@ TEST_F(Overload, TwoOverdueFloorsGetNobodyRefused) {
 
 TEST_F(Overload, FramesDrawOnlyTheirFloorsWhileOthersAreOverdue) {
   others_ask(3);
-  run_for(400ms, none_answers);
+  run_behind(400ms);
   const size_t tasks = sent.size();
   request(1);
   ASSERT_GT(sent.size(), tasks);

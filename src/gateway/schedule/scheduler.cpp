@@ -141,7 +141,7 @@ void Scheduler::lose(HolderId holder, Time now) {
 void Scheduler::tick(Time now) {
   delivery_.tick(now);
   deliver(now);
-  measure_floor_delay(now);
+  measure_floor_delay();
   if (now >= sampled_ + 10 * kTick) fleet_.sample(sampled_ = now);
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;

@@ -125,7 +125,7 @@ class Scheduler {
   Time verdict_time(const Frame& frame) const { return delivery_.last_refusal(frame.id) - 4 * kTick; }
 
   // In admission.cpp.
-  void measure_floor_delay(Time now);
+  void measure_floor_delay();
   // Each tells whether the frame is still there.
   bool survives_overload(Frame& frame, Time now);
   bool survives_task_count(Frame& frame, Time now);
