@@ -49,8 +49,10 @@ def _as_version(number: str) -> list[int]:
     return [int(part) for part in number.split(".")]
 
 
-def _wholes(path: str) -> str:
-    return re.sub(r"\.\d+", "", path)
+def _count_evenly(versions: Sequence[list[list[int]]], place: int) -> bool:
+    """As the last numbers of run1.8, run1.16 and run1.24 do."""
+    steps = [b[place][-1] - a[place][-1] for a, b in itertools.pairwise(versions) if min(len(a), len(b)) > place]
+    return len(steps) > 1 and len(set(steps)) == 1
 
 
 def _require_numbered_in_order(paths: Sequence[str]) -> None:
@@ -68,8 +70,7 @@ def _require_numbered_in_order(paths: Sequence[str]) -> None:
         place = next(place for place, text in enumerate(ours) if text != theirs[place])
         a, b = ours[place], theirs[place]
         falls = float(a) > float(b) if place in fractions else _as_version(a) > _as_version(b)
-        # In run1.8 and run1.16, what stays before the point is more likely a run's number than a part of a time.
-        is_misread = falls and rise_as_versions and (a.startswith("0.") or _wholes(paths[0]) != _wholes(paths[-1]))
+        is_misread = falls and rise_as_versions and not _count_evenly(versions, place // 2)
         if is_misread or (falls and (a < b or a.startswith(b))):
             example = "" if place in fractions else ", for example with $(ls -v PATTERN)"
             raise BadVolume(

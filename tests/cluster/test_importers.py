@@ -682,7 +682,7 @@ def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
             np.save(f"s{number}.npy", RAMP + n)
         return routes.commands(*(f"s{number}.npy" for number in numbers.split()))
 
-    for result in *load("0.25 0.5 10.0 2.0"), *load("0.5 0.25 2.0 10.0"):
+    for result in *load("0.25 0.5 10.0 2.0"), *load("0.5 0.25 2.0 10.0"), *load("1.0 1.5 1.25 1.75"):
         result.check_refused("order of time")
         assert "ls -v" not in result.said
     for result in load("3.1 3.10 3.2"):

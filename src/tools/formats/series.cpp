@@ -18,9 +18,14 @@ std::pair<double, double> as_version(const std::string& number) {
   return {std::stod(number.substr(0, point)), point == std::string::npos ? -1 : std::stod(number.substr(point + 1))};
 }
 
-std::string wholes(const std::filesystem::path& path) {
-  static const std::regex fraction(R"(\.\d+)");
-  return std::regex_replace(path.native(), fraction, "");
+// As the last numbers of run1.8, run1.16 and run1.24 do.
+bool count_evenly(const std::vector<std::vector<std::string>>& numbers, size_t place) {
+  const auto last = [&](size_t n) { return std::stod(numbers[n][place].substr(numbers[n][place].find('.') + 1)); };
+  std::vector<double> steps;
+  for (size_t n = 1; n < numbers.size(); ++n) {
+    if (std::min(numbers[n - 1].size(), numbers[n].size()) > place) steps.push_back(last(n) - last(n - 1));
+  }
+  return steps.size() > 1 && std::ranges::min(steps) == std::ranges::max(steps);
 }
 
 // Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does.
@@ -48,8 +53,7 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
     const std::string &a = numbers[n - 1][place], &b = numbers[n][place];
     const bool is_fraction = with_points.contains(place) && !pairs.contains(place);
     const bool falls = is_fraction ? std::stod(a) > std::stod(b) : as_version(a) > as_version(b);
-    // In run1.8 and run1.16, what stays before the point is more likely a run's number than a part of a time.
-    const bool is_misread = rise_as_versions && (a.starts_with("0.") || wholes(paths.front()) != wholes(paths.back()));
+    const bool is_misread = falls && rise_as_versions && !count_evenly(numbers, place);
     if (!falls || (a > b && !a.starts_with(b) && !is_misread)) continue;
     throw bad_file(paths[n - 1],
                    fmt::format("it comes before {}, as names are sorted. List the files in the order of time{}, or "
