@@ -7,6 +7,9 @@ lacked blocks, and blamed those holders.
 
 **Fix.** In both cases a frame waits for the catalog, for up to a quarter of its limit.
 
-**Cost.** If the catalog is out of reach too, frames lose that much time in the first 5 s after a lapse. A gateway that stays without the catalog still knows only the old places.
+**What failed.** At first every frame waited that long for a silent catalog too. The tester of the frames' fixes, a model, found that it could then no longer be refused, and came black.
+Now a frame with a limit of up to 5 s gives a silent catalog about 50 ms (`test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time`).
+
+**Cost.** If the catalog is out of reach too, longer frames lose a quarter of their time in the first 5 s after a lapse. A gateway that stays without the catalog still knows only the old places.
 
 **Test.** `test_recalls.py::test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now`.

@@ -118,6 +118,31 @@ def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
         assert 409 in statuses, "the dataset is there, though its block is not"
 
 
+@pytest.mark.xfail(reason="it waits to learn whether the dataset is new, and a true answer is put before a quick one")
+def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        for proxy in proxies:
+            proxy.delay_s = 0.4
+        began = time.monotonic()
+        assert cluster.call("POST", "/v1/frames", {"dataset": "absent"}).status == 404
+        assert time.monotonic() - began < 0.2
+
+
+def test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    wait_for(noise.draws_whole, "a first frame")
+    cluster.gateways[0].pause()
+    time.sleep(4)  # Its lease lapses.
+    for member in cluster.catalog:
+        member.pause()
+    cluster.gateways[0].resume()
+    hopeless = noise.request() | {"limit_ms": 2000, "width": 4096, "height": 4096}
+    statuses = (wait_for(lambda: cluster.call("POST", "/v1/frames", hopeless), "an answer").status for _ in range(2))
+    assert 503 in statuses  # On a busy machine one may be too late to refuse.
+
+
 def test_a_new_gateways_frame_waits_for_no_other_dataset(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -96,11 +96,19 @@ struct Keeper::Parts {
     return block_table && block_table->is_complete() ? facts.missing_bytes(*block_table) > 0 : !replica.is_loaded(key);
   }
 
-  // After a stall, blocks may have left all the holders that the replica has for them. It makes do at the deadline.
-  Async<> await_places(std::string name, std::optional<uint32_t> timestep, Time deadline) {
+  // After a stall, blocks may have left all the holders that the replica has for them. It makes do after a quarter of
+  // the limit. A frame that cannot outwait a silent catalog does so while it can still be refused.
+  Async<> await_places(std::string name, std::optional<uint32_t> timestep, FrameLimit frame) {
     Catalog& catalog = context.catalog;
     const DatasetId dataset = context.known_dataset(name, timestep.value_or(0))->id;
-    while (lease.is_catching_up() && Clock::now() < deadline) co_await sleep_for(kCatchUpTick);
+    const Time deadline = frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 4;
+    while (lease.is_catching_up() && Clock::now() < deadline) {
+      const BlockTable* table = catalog.replica().find({dataset, or_first_ready(timestep, dataset)});
+      const bool is_patient = frame.limit_ms >= kPatientLimitMs && table && table->is_complete();
+      if (!is_patient && context.etcd.heard() < frame.arrived && Clock::now() > frame.arrived + kFramePatience / 3)
+        co_return;
+      co_await sleep_for(kCatchUpTick);
+    }
     const TimestepKey key{dataset, or_first_ready(timestep, dataset)};
     const BlockTable* known = catalog.replica().find(key);
     if (!known || !known->is_complete() || catalog.replica().is_loaded(key) || !catalog.is_up()) co_return;
@@ -120,7 +128,7 @@ struct Keeper::Parts {
                                       std::optional<FrameLimit> frame) {
     co_await lease.require();
     if (frame) {
-      co_await await_places(name, timestep, frame->arrived + std::chrono::milliseconds(frame->limit_ms) / 4);
+      co_await await_places(name, timestep, *frame);
       co_await lease.require();
     }
     const DatasetPtr dataset = context.known_dataset(name, timestep.value_or(0));
