@@ -21,6 +21,15 @@ A gateway syncs a small file twice a second while the catalog changes.
 
 **Tests.** `test_forgetful_catalog.py`, from `test_other_bytes_are_refused_for_a_block_that_a_restore_has_forgotten` to `test_a_forgotten_datasets_name_is_not_given_out_again`.
 
+**What went wrong.** A second tester, a model, broke the first version in four ways.
+
+| it showed | now |
+|---|---|
+| New datasets were searched too. So three long-dead holders stopped all uploads, and a refused upload's one copy became saved. | A dataset that is newer than the keys is left alone, until it grows. |
+| One slow holder made each search wait behind its blocks. `unsure` stayed for a holder that had been drained. | Only holders with blocks of that timestep are asked for more than their totals, and not on the bulk lane. Drained ones are not awaited. |
+| With a refused upload's copies beside the saved ones, the search recorded neither, and the upload went on. | It is a 409, `not_recovered`, until `dlvr recover` has reported the two contents. |
+| A back-up of 0.2.0 was only `unsure`, so a block with a holder down was replaced. | A gateway that has run on another catalog sets `forgetful`. |
+
 | not built | why |
 |---|---|
 | The three holders of the upload refuse other content | The saved block may lie on substitutes. Two racing uploads would also refuse each other. |

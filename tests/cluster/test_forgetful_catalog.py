@@ -6,6 +6,7 @@ import contextlib
 import fcntl
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -188,6 +189,7 @@ def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: 
     assert is_saved(saved.put(0))
     restore(cluster, cluster.holders[3:])
     assert other.put(0) == 503
+    Noise(cluster, side=1, name="newer-than-the-restore").put_all()
     only_these_run(cluster, cluster.holders[2:])
     assert other.put(0) == 409
     assert is_saved(other.put(1))
@@ -235,6 +237,50 @@ def test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign(start_cluster:
     saved.put_all()
     restore_unnoticed(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
+
+
+def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup(start_cluster: StartCluster) -> None:
+    """It names no catalog. The block has two copies left."""
+    cluster = start_cluster(holders=3)
+    saved = Noise(cluster, side=1, seed=1)
+    wait_for(lambda: etcdctl(cluster.catalog[0], "del", "dlvr/1/live/directory/identity").returncode == 0, "the edit")
+    cluster.back_up(cluster.dir / "old.db")
+    saved.put_all()
+    cluster.holders[0].wipe()
+    restore(cluster, cluster.holders)
+    assert Noise(cluster, side=1, seed=2).put(0) == 409
+
+
+def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    only_these_run(cluster, cluster.holders[:3])
+    cluster.back_up(cluster.dir / "old.db")
+    refused.put_all()  # With the next line, the same as an upload that is refused for want of a catalog.
+    restore_unnoticed(cluster, cluster.holders[3:])
+    saved.put_all()
+    restore(cluster, cluster.holders)
+    assert refused.put(0) == 409
+    assert "different contents" in cluster.run("recover", check=False).stdout
+    saved.put_all().assert_reads_back()
+
+
+def test_a_busy_holder_holds_up_no_upload_after_a_restore(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
+    small, large, slow = Noise(cluster, side=1), Noise(cluster, side=2, block=128, name="large"), cluster.holders[0]
+    cluster.back_up(cluster.dir / "old.db")
+    restore(cluster, cluster.holders[:3])
+    assert is_saved(large.put(0))
+    cluster.fault("slow", slow, 2000)
+    with ThreadPoolExecutor(len(large.blocks)) as pool:
+        for block in large.blocks[1:]:
+            pool.submit(large.put, block)
+        try:
+            wait_for(lambda: len(list(cluster.holders[1].dir.glob("*.blocks"))) >= 5, "blocks to queue on the slow one")
+            only_these_run(cluster, cluster.holders)
+            assert is_saved(small.put(0))
+        finally:
+            cluster.gateways[0].kill()
 
 
 def test_other_bytes_are_refused_while_a_recovery_is_unfinished(start_cluster: StartCluster) -> None:

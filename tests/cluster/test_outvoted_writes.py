@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import pytest
 
-from catalog_records import HOMES
+from catalog_records import HOMES, put
 from harness import StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise, status_of
+
+UNSURE, LOST_TOKENS = "dlvr/1/live/directory/unsure", "dlvr/1/live/directory/lost-token/"
 
 
 @pytest.fixture(scope="module")
@@ -65,6 +67,44 @@ def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_clus
     cluster.wait_until_serving()
     assert cluster.call("GET", "/v1/user", token=token, gateway=1).status == 401
     assert not any(holder["draining"] for holder in status_of(cluster, gateway=1)["holders"])
+
+
+def test_a_token_whose_revocation_was_lost_with_it_stays_revoked(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    for member in cluster.catalog:
+        member.snapshot()
+    kept, revoked = (cluster.run("token create", user).stdout.strip() for user in ("ada", "eve"))
+    unaware = cluster.gateways[0]
+    wait_for(lambda: b"eve" in (unaware.dir / "seen-1/records/records").read_bytes(), "the gateway to note both")
+    unaware.kill()
+    cluster.run("token revoke", "eve")
+    wait_for(lambda: all(any(holder.dir.glob("lost-tokens*")) for holder in cluster.holders), "the holders' notes")
+    for node in cluster.nodes:
+        node.roll_back() if node.role == "catalog" else node.kill()
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "the members' mark")
+    unaware.restart()
+    cluster.wait_until_serving()
+    for holder in cluster.holders:
+        holder.restart()
+    wait_for(lambda: cluster.call("GET", "/v1/user", token=kept).status == 200, "the other token")
+    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", "--prefix", LOST_TOKENS).stdout, "the verdict")
+    assert cluster.call("GET", "/v1/user", token=revoked).status == 401
+
+
+def test_no_token_is_noted_while_a_gateway_could_revoke_it_without_a_trace(start_cluster: StartCluster) -> None:
+    """One of 0.2.0 is on record with no admin token, and only deletes a token's key."""
+    cluster = start_cluster(holders=3)
+    gateway, member, directory = cluster.gateways[0], cluster.catalog[0], "dlvr/1/live/directory/"
+    put(member, directory + "gateway/old", b"http://127.0.0.1:1")
+    token = cluster.run("token create", "eve").stdout.strip()
+    gateway.kill()
+    wait_for(lambda: etcdctl(member, "del", "--prefix", directory + "token/").returncode == 0, "the revocation")
+    put(member, UNSURE, b"")
+    gateway.restart()
+    cluster.wait_until_serving()
+    assert cluster.call("GET", "/v1/user", token=token).status == 401
 
 
 @pytest.mark.parametrize("left_on", [["h0"], ["h0", "h3", "h1"]], ids=["one copy", "two groups"])

@@ -5,11 +5,15 @@
 #include "catalog/records/checksum.h"
 #include "catalog/records/keys.h"
 #include "common/base/text_file.h"
+#include "common/net/parallel.h"
+#include "common/protocol/lost_tokens.h"
+#include "gateway/access/holder_quorum.h"
 
 namespace dlvr {
 namespace {
 
 constexpr Duration kRevisionTurn = std::chrono::milliseconds(500);
+constexpr Duration kCallTimeout = std::chrono::seconds(5), kRetryPause = std::chrono::seconds(1);
 
 std::filesystem::path file_of(const Node& node, const char* name) {
   return node.config().data_dir / "seen-1" / name / name;
@@ -34,6 +38,29 @@ Record read_record(const KeptFile& file) {
   return {};
 }
 
+// Nothing unless half of those in use answer.
+Async<std::optional<std::set<std::string>>> lost_tokens_on_holders(Roster& roster) {
+  std::vector<HolderId> holders;
+  for (const auto& [id, member] : roster.members()) {
+    if (!member.draining) holders.push_back(id);
+  }
+  std::set<std::string> lost;
+  std::set<HolderId> heard;
+  const wire::AskLostTokens question;
+  const std::function ask = [&](size_t n) -> Async<> {
+    try {
+      const auto reply = co_await roster.call<wire::LostTokens>(holders[n], question, Lane::control, kCallTimeout);
+      lost.insert(reply.message.hashes().begin(), reply.message.hashes().end());
+      heard.insert(holders[n]);
+    } catch (const Fault& fault) {
+      spdlog::debug("asking a holder for lost tokens: {}", fault.what());
+    }
+  };
+  if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
+  if (!is_half_of({holders.begin(), holders.end()}, heard)) co_return std::nullopt;
+  co_return lost;
+}
+
 }  // namespace
 
 CatalogMemory::CatalogMemory(Context& context)
@@ -52,31 +79,59 @@ bool CatalogMemory::has_gone_back(ClusterId catalog) const {
 void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const {
   const std::string identity = std::to_string(catalog);
   if (directory.identity != identity) txn.puts.push_back({keys::kIdentity, identity});
-  const bool is_restored = !directory.identity.empty() && directory.identity != identity;
-  // Nothing tells a catalog of 0.2.0 from its back-up.
+  // A catalog of 0.2.0 looks just like its back-up, unless this gateway has run on another.
   const bool may_be_restored = directory.identity.empty() && !directory.datasets.empty();
-  if (directory.forgetful_revision == 0 && (is_restored || has_gone_back(catalog))) {
-    txn.puts.push_back({keys::kForgetful});
-  }
-  if (directory.unsure_revision == 0 && (may_be_restored || has_gone_back(catalog))) {
-    txn.puts.push_back({keys::kUnsure});
-  }
+  const bool is_restored = may_be_restored ? seen_.catalog() != 0 && seen_.catalog() != catalog
+                                           : !directory.identity.empty() && directory.identity != identity;
+  // Even if they are there, since datasets that are newer than the marks count as whole.
+  if (is_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kForgetful});
+  if (may_be_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kUnsure});
 }
 
-// Adds one change at most.
-void CatalogMemory::plan_tokens(const Directory& directory, Txn& txn) const {
+std::vector<record::SeenRecords::Token> CatalogMemory::forgotten_tokens() const {
+  const Directory& directory = context_.catalog.directory();
+  std::vector<record::SeenRecords::Token> tokens;
   for (const record::SeenRecords::Token& seen : seen_.tokens()) {
-    if (directory.users.contains(seen.hash()) || directory.lost_tokens.contains(seen.hash())) continue;
-    const std::string& user = seen.record().user();
-    if (std::ranges::any_of(directory.users, [&](const auto& entry) { return entry.second.name == user; })) {
-      return txn.puts.push_back({keys::kLostTokens + seen.hash()});  // The user has been given another since.
+    const bool is_known = directory.users.contains(seen.hash()) || directory.lost_tokens.contains(seen.hash());
+    if (owes_tokens_ && !is_known) tokens.push_back(seen);
+  }
+  return tokens;
+}
+
+// The catalog may have forgotten a token's revocation too, and this gateway may have missed that. So half of the
+// holders must say what they know to be lost. Until then the tokens stay owed.
+Async<> CatalogMemory::record_tokens_again() {
+  if (!forgotten_tokens().empty()) {
+    const std::optional<std::set<std::string>> lost = co_await lost_tokens_on_holders(context_.roster);
+    if (!lost) co_return;
+    const std::function plan = [&](const Directory& directory, Txn& txn) {
+      const std::vector<record::SeenRecords::Token> tokens = forgotten_tokens();
+      if (tokens.empty()) return;
+      const record::SeenRecords::Token& token = tokens.front();
+      const auto is_its_user = [&](const auto& entry) { return entry.second.name == token.record().user(); };
+      if (lost->contains(token.hash()) || std::ranges::any_of(directory.users, is_its_user)) {
+        return txn.puts.push_back({keys::kLostTokens + token.hash()});
+      }
+      spdlog::warn("the catalog has forgotten {}'s token, so it is recorded again", token.record().user());
+      txn.puts.push_back({keys::kTokens + token.hash(), token.record().SerializeAsString()});
+    };
+    while (!forgotten_tokens().empty()) co_await context_.catalog.edit(plan);
+  }
+  owes_tokens_ = false;
+}
+
+Async<> CatalogMemory::keep_recording_tokens() {
+  while (owes_tokens_) {
+    co_await sleep_for(kRetryPause);
+    try {
+      co_await record_tokens_again();
+    } catch (const Fault& fault) {
+      spdlog::debug("recording tokens again: {}", fault.what());
     }
-    spdlog::warn("the catalog has forgotten {}'s token, so it is recorded again", user);
-    return txn.puts.push_back({keys::kTokens + seen.hash(), seen.record().SerializeAsString()});
   }
 }
 
-// Likewise. In another catalog, as after a restore, a holder must be on record at the same address.
+// Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
 void CatalogMemory::plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const {
   for (const record::SeenRecords::Holder& seen : seen_.holders()) {
     const auto known = directory.holders.find(seen.name());
@@ -106,10 +161,13 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   bool has_more = true;
   const std::function record_again = [&](const Directory& directory, Txn& txn) {
     plan_drains(is_same_catalog, directory, txn);
-    if (is_same_catalog && may_have_lost) plan_tokens(directory, txn);
     has_more = !txn.puts.empty();
   };
   while (has_more) co_await context_.catalog.edit(record_again);
+
+  owes_tokens_ = is_same_catalog && may_have_lost;
+  co_await record_tokens_again();
+  spawn(context_.node.loop(), keep_recording_tokens());
 
   catalog_ = catalog;
   follow_directory();
@@ -123,7 +181,13 @@ void CatalogMemory::follow_directory() {
   record::SeenRecords seen;
   seen.set_catalog(*catalog_);
   seen.set_recovered_revision(directory.recovered_revision);
+  if (owes_tokens_) seen.set_recovered_revision(-1);  // So that the next run owes them too.
+  for (const record::SeenRecords::Token& token : forgotten_tokens()) *seen.add_tokens() = token;
+  // A gateway of 0.2.0, which records no admin token, revokes a token without recording it as lost.
+  const bool are_all_upgraded = std::ranges::all_of(
+      directory.gateway_urls, [&](const auto& gateway) { return directory.admin_tokens.contains(gateway.first); });
   for (const auto& [hash, user] : directory.users) {
+    if (!are_all_upgraded) break;
     record::SeenRecords::Token& token = *seen.add_tokens();
     token.set_hash(hash);
     token.mutable_record()->set_user(user.name);

@@ -24,7 +24,9 @@ class CatalogMemory {
  private:
   bool has_gone_back(ClusterId catalog) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
-  void plan_tokens(const Directory& directory, Txn& txn) const;
+  std::vector<record::SeenRecords::Token> forgotten_tokens() const;
+  Async<> record_tokens_again();
+  Async<> keep_recording_tokens();
   void plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const;
   void follow_directory();
   Async<> follow_revision();
@@ -34,6 +36,7 @@ class CatalogMemory {
   const record::SeenRecords seen_;  // By an earlier run.
   const record::SeenRevision seen_revision_;
   Revision first_revision_ = 0;       // That this run has read.
+  bool owes_tokens_ = false;          // Those of `seen_` that the catalog lacks are yet to be recorded again.
   std::optional<ClusterId> catalog_;  // Once it has been reminded.
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/keys.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -17,6 +18,11 @@ bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
   const std::pair doubt(directory.unsure_revision, directory.forgetful_revision);
   if (std::exchange(doubt_, doubt) != doubt) searched_.clear();
   if (doubt.first == 0 && doubt.second == 0) return true;
+  // Until it grows, a dataset's record dates from its creation.
+  const DatasetPtr dataset = directory.find(key.dataset);
+  if (!dataset) return true;
+  const Revision written = directory.last_change_of(keys::kDatasets + dataset->description.name);
+  if (dataset->appended == 0 && written > std::max(doubt.first, doubt.second)) return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
   const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
@@ -54,17 +60,21 @@ Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
   }
 
   RecoveryReport report;
-  HolderSurvey survey = co_await survey_holders(context_, report);
+  HolderSurvey survey = co_await survey_holders(context_, report, key);
   std::erase_if(survey.datasets, [&](const auto& entry) { return entry.first != key.dataset; });
   HolderSurvey::OfDataset& found = survey.datasets[key.dataset];
   std::erase_if(found.timesteps, [&](const auto& entry) { return entry.first != timestep; });
   if (fewest_groups < kCopies) require_few_absent(context_, report);
   co_await leave_out_other_times(context_, key.dataset, found, report);
-  co_await recover_blocks(context_, permit, survey, fewest_groups, report);
+  const size_t disputed = co_await recover_blocks(context_, permit, survey, fewest_groups, report);
   if (report.blocks > 0) {
     spdlog::warn("an upload has had {} forgotten blocks of {} put back on record", report.blocks,
                  dataset->description.name);
     co_await ask_for_audits(context_.catalog);
+  }
+  if (disputed > 0 && fewest_groups < kCopies) {
+    throw Fault(FaultKind::conflict, "not_recovered",
+                "holders have different contents for a block that the catalog may have forgotten: run `dlvr recover`");
   }
 
   for (const std::string& name : report.absent_holders) {

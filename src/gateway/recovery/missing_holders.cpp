@@ -21,7 +21,7 @@ using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Drai
 Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
   const wire::ReadHolderList request;
   try {
-    const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::bulk, kCallTimeout);
+    const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::control, kCallTimeout);
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
       HostPort::parse(other.address());
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;

@@ -37,6 +37,7 @@ class TimestepRecovery {
     const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
+    disputed_ = found.disputed.size();
     std::erase_if(found.clear, [&](const FoundBlock& block) { return groups_with(block) < fewest_groups; });
 
     std::vector<Wanted> wanted;
@@ -58,6 +59,8 @@ class TimestepRecovery {
     report_.warnings.push_back(
         fmt::format("{}: {} of its {} blocks are saved", title(), after.saved_count(), geometry_.block_count()));
   }
+
+  size_t disputed() const { return disputed_; }
 
  private:
   struct Wanted {
@@ -184,12 +187,13 @@ class TimestepRecovery {
   std::vector<FoundCopy> copies_;
   std::map<BlockId, Summary> summaries_;
   std::vector<BlockId> unreadable_;
+  size_t disputed_ = 0;
 };
 
 }  // namespace
 
-Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
-                       RecoveryReport& report) {
+Async<size_t> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
+                             RecoveryReport& report) {
   co_await context.catalog.load_all();
   std::vector<std::pair<DatasetPtr, uint32_t>> open;
   for (const auto& [id, found] : survey.datasets) {
@@ -206,14 +210,17 @@ Async<> recover_blocks(Context& context, const Permit& permit, const HolderSurve
     }
   }
   report.timesteps = open.size();
+  size_t disputed = 0;
   const std::function recover = [&](size_t i) -> Async<> {
     const auto& [dataset, timestep] = open[i];
     TimestepRecovery recovery(context, dataset, timestep, report);
     co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
                           fewest_groups);
     ++report.timesteps_done;
+    disputed += recovery.disputed();
   };
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);
+  co_return disputed;
 }
 
 Async<> ask_for_audits(Catalog& catalog) {

@@ -186,9 +186,9 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
 }
 
 // Its blocks come later, and no upload may take their places meanwhile.
-void put_back(const std::string& name, const wire::DatasetNote& note, const Directory& directory, Txn& txn) {
+void put_back(const std::string& name, const wire::DatasetNote& note, Txn& txn) {
   txn.puts.push_back({keys::kDatasets + name, note.record()});
-  if (directory.forgetful_revision == 0) txn.puts.push_back({keys::kForgetful});
+  txn.puts.push_back({keys::kForgetful});
 }
 
 }  // namespace
@@ -218,7 +218,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
         if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
-        return put_back(shorter->description.name, note, directory, txn);
+        return put_back(shorter->description.name, note, txn);
       }
       if (revocations.is_pending("dataset/" + note.name())) {
         throw Fault(FaultKind::unavailable, "unsettled", note.name() + " is being deleted: try again");
@@ -226,7 +226,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       const bool is_free = !is_contested && !directory.datasets.contains(note.name());
       name = is_free ? note.name() : fmt::format("{:.{}}-{:016x}", note.name(), kKeptNameLength, note.id());
       if (directory.datasets.contains(name)) throw Fault(FaultKind::conflict, "dataset_exists", name + " is taken");
-      put_back(name, note, directory, txn);
+      put_back(name, note, txn);
     };
     co_await context.catalog.edit(plan);
     if (name.empty()) continue;

@@ -64,7 +64,11 @@ Async<> Recovery::run_if_unsure() {
   co_await run(Permit::of_cluster(), fewest_groups, report);
   if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  if (!report.warnings.empty() && !report.absent_holders.empty()) {  // They may have the other copies.
+  const auto is_awaited = [this](const std::string& name) {
+    return !context_.catalog.directory().holders.at(name).draining();
+  };
+  if (!report.warnings.empty() &&
+      std::ranges::any_of(report.absent_holders, is_awaited)) {  // They may have the other copies.
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }

@@ -1,6 +1,7 @@
 #include "gateway/recovery/survey.h"
 
 #include "common/net/parallel.h"
+#include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 
 namespace dlvr {
@@ -9,13 +10,15 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-Async<> ask(Roster& roster, HolderId holder, HolderSurvey& survey) {
+Async<> ask(Roster& roster, HolderId holder, std::optional<TimestepKey> only, HolderSurvey& survey) {
   const wire::KeepDatasetNotes no_notes;
   const wire::SetAside no_marks;
   const wire::TakeInventory totals_only;
-  const auto noted = co_await roster.call<wire::NotedDatasets>(holder, no_notes, Lane::bulk, kCallTimeout);
-  const auto marked = co_await roster.call<wire::CopiesSetAside>(holder, no_marks, Lane::bulk, kCallTimeout);
   const wire::Inventory inventory = co_await roster.take_inventory(holder, totals_only);
+  const auto is_wanted = [&](const wire::TimestepDigest& digest) { return from_wire(digest.of()) == only; };
+  if (only && std::ranges::none_of(inventory.digests(), is_wanted)) co_return;
+  const auto noted = co_await roster.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
+  const auto marked = co_await roster.call<wire::CopiesSetAside>(holder, no_marks, Lane::control, kCallTimeout);
   for (const BlockKey& key : from_wire(marked.message.superseded())) survey.superseded.insert(key);
   const std::set<DatasetId> deleted(noted.message.deleted().begin(), noted.message.deleted().end());
   for (const DatasetId dataset : deleted) survey.datasets[dataset].deleted.push_back(holder);
@@ -39,12 +42,12 @@ std::vector<HolderId> holders_to_ask(const Directory& directory) {
   return holders;
 }
 
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report, std::optional<TimestepKey> only) {
   const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
   HolderSurvey survey;
   const std::function ask_one = [&](size_t i) -> Async<> {
     try {
-      co_await ask(context.roster, holders[i], survey);
+      co_await ask(context.roster, holders[i], only, survey);
       ++report.holders;
     } catch (const Fault&) {
       note_absent(context, holders[i], report);

@@ -30,8 +30,9 @@ struct HolderSurvey {
 // Those that are not revoked.
 std::vector<HolderId> holders_to_ask(const Directory& directory);
 
-// Asks them all, and names in `report` those that do not answer.
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report);
+// Asks them all, and names in `report` those that do not answer. With `only`, it leaves out the holders that have no
+// block of that timestep.
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report, std::optional<TimestepKey> only = {});
 
 void note_absent(const Context& context, HolderId holder, RecoveryReport& report);
 

@@ -16,7 +16,8 @@ void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer) {
   const auto handler = [&workers, kind, answer](Incoming<Request> call) -> Async<Parcel<Reply>> {
     const auto work = [&] { return Parcel<Reply>{answer(call.message)}; };
     if (kind == Work::reads) co_return co_await workers.read(work);
-    if (kind == Work::notes) co_return co_await workers.write_note(work);
+    const bool changes_nothing = call.message.ByteSizeLong() == 0;
+    if (kind == Work::notes || changes_nothing) co_return co_await workers.write_note(work);
     co_return co_await workers.write(work);
   };
   node.router().serve<Request, Reply>(Role::gateway, handler);
@@ -62,7 +63,7 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     noted.set_holders_digest(holders_.digest());
     return noted;
   });
-  serve<wire::ReadHolderList>(node, workers, Work::reads, [this](const auto& /*call*/) { return holders_.read(); });
+  serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,
                         [this](const auto& call) { return marks_.apply(call, std::chrono::system_clock::now()); });
