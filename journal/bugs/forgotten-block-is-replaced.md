@@ -40,3 +40,6 @@ A gateway syncs a small file twice a second while the catalog changes.
 **What leaves no sign.** Three or more members come back as whole images, and every gateway has lost its own disk, or stopped within half a second of those images. Other bytes are then accepted,
 and [the old ones are kept](once-saved-content-is-dropped.md). Only a mark of "saved" on the holders could tell, at a second sync for every upload.
 `test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign` is expected to fail.
+
+**Two contents.** A recovery still records neither, and asks for the block again. Taking the one with more copies would give wrong voxels when the saved one has lost two.
+`test_a_block_comes_back_beside_what_a_refused_upload_left` is expected to fail.

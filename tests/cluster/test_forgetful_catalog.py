@@ -251,8 +251,7 @@ def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup
     assert Noise(cluster, side=1, seed=2).put(0) == 409
 
 
-def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600")
+def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noise]:
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, cluster.holders[:3])
     cluster.back_up(cluster.dir / "old.db")
@@ -260,6 +259,19 @@ def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_clu
     restore_unnoticed(cluster, cluster.holders[3:])
     saved.put_all()
     restore(cluster, cluster.holders)
+    return refused, saved
+
+
+@pytest.mark.xfail(strict=True, reason="holders cannot tell a saved copy from one whose upload was refused")
+def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: StartCluster) -> None:
+    _, saved = forget_a_block_beside_a_refused_upload(start_cluster("--set", "repair_grace_s=600"))
+    saved.cluster.run("recover", check=False)
+    saved.assert_reads_back()
+
+
+def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    refused, saved = forget_a_block_beside_a_refused_upload(cluster)
     assert refused.put(0) == 409
     assert "different contents" in cluster.run("recover", check=False).stdout
     saved.put_all().assert_reads_back()
