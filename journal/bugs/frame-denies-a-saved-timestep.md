@@ -6,12 +6,12 @@
 
 **Cause.** A frame gave its gateway 130 ms to catch up, and was then answered from memory. To pass over a paused member takes 250 ms.
 
-**Fix.** While most members answer a roll call, the frame waits for up to half of its limit, and then gets a 503 `no_time`.
+**Fix.** While most members answer a roll call, the frame gets a 503 `no_time` at 130 ms. With a limit over 5 s, as that refusal suggests, it waits for up to half of the limit.
 
-**Cost.** If the timestep really is absent and the catalog is slow, that answer comes after 200 ms. The tester of the frames' fixes, a model, saw up to 1.07 s during an election.
-A 503 at 130 ms would be on time, but a gateway whose catalog is always that slow could then never say 404, not even for a deleted dataset. So a true answer was put before a quick one,
-and `test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow` is an expected failure.
+**Cost.** While the catalog is slow, a short frame of an absent timestep gets a 503, and a long one gets its 404 late. At first every frame waited, and the tester of the frames' fixes, a model, saw refusals after 1.07 s.
+If none waited, a gateway whose catalog is always that slow could never say 404, not even for a deleted dataset.
+So `test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow` is an expected failure.
 
 **What no design can do.** A gateway that cannot reach most of the catalog cannot know what is new. It answers from memory, so that what was deleted still gets its 404.
 
-**Test.** `test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep`
+**Test.** `test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep`, `test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset`

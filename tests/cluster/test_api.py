@@ -118,9 +118,9 @@ def test_the_histogram_counts_every_voxel(cluster: Cluster) -> None:
         ("POST", "/v1/frames", b'{"dataset": "\xff"}', 400, "UTF-8"),
         ("POST", "/v1/frames", {**SMALL, "widht": 5}, 400, "widht"),
         ("POST", "/v1/frames", {**SMALL, "limit_ms": 99}, 400, "limit_ms"),
-        ("POST", "/v1/frames", {"dataset": "absent"}, 404, "absent"),
+        ("POST", "/v1/frames", {**SMALL, "dataset": "absent"}, 404, "absent"),
         ("POST", "/v1/frames", {**SMALL, "timestep": 2}, 404, "timestep"),
-        ("POST", "/v1/frames", {"dataset": "partial"}, 409, "saved"),
+        ("POST", "/v1/frames", {**SMALL, "dataset": "partial"}, 409, "saved"),
         pytest.param("POST", "/v1/frames", b" " * 8_000_000, 413, "bytes", id="too large"),
         (
             "PUT",

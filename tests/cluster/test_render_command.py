@@ -48,7 +48,7 @@ def test_options_files_and_saved_frames_all_make_requests(cluster: Cluster) -> N
     for arguments, code, named in (
         ((*SMALL, "--colormap", "jet"), 2, "transfer.colormap"),
         (("absent.json",), 2, "absent.json"),
-        (("--dataset", "absent"), 1, "absent"),
+        (("--dataset", "absent", "--limit-ms", 30_000), 1, "absent"),
     ):
         done = cluster.run("render", *arguments, check=False)
         assert done.returncode == code

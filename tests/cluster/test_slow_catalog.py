@@ -125,8 +125,18 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         for proxy in proxies:
             proxy.delay_s = 0.4
         began = time.monotonic()
-        assert cluster.call("POST", "/v1/frames", {"dataset": "absent"}).status == 404
+        assert cluster.call("POST", "/v1/frames", {"dataset": "absent", "limit_ms": 10_000}).status == 404
         assert time.monotonic() - began < 0.2
+
+
+def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        for proxy in proxies:
+            proxy.delay_s = 3
+        began = time.monotonic()
+        assert cluster.call("POST", "/v1/frames", {"dataset": "absent", "limit_ms": 5000}).status in (404, 503)
+        assert time.monotonic() - began < 1
 
 
 def test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:

@@ -154,7 +154,9 @@ struct Keeper::Parts {
     const Time verdict = frame.arrived + kFramePatience;
     if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return;
     if (co_await context.etcd.is_majority_silent(verdict)) co_return;
-    const Time deadline = std::max(verdict, frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2);
+    // The suggested limit is a patient one, or a catalog that is always slow could never deny anything.
+    const Time deadline =
+        frame.limit_ms < kPatientLimitMs ? verdict : frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2;
     if (!co_await result_by(deadline, catch_up))
       throw NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
   }
