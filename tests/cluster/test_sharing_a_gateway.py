@@ -196,6 +196,18 @@ def test_an_upload_that_waits_holds_up_no_read(start_cluster: StartCluster) -> N
         assert not select.select([upload.sock], [], [], 0)[0], "the reads waited for the upload to end"
 
 
+@pytest.mark.xfail(reason="a read's request waits behind a block that is being sent to the same holder")
+def test_a_large_upload_on_a_narrow_link_holds_up_no_read(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--gateway-mbit", 30, holders=3)
+    old, new = Noise(cluster, side=1, name="old").put_all(), Noise(cluster, side=1, block=128, name="new")
+    with ThreadPoolExecutor(1) as pool:
+        upload = pool.submit(new.put, 0)
+        while not upload.done():
+            began = time.monotonic()
+            assert old.get(0).status == 200
+            assert time.monotonic() - began < 3
+
+
 def test_a_frame_is_refused_rather_than_wait_long_for_a_histogram(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(holders=3)
     np.save(tmp_path / "a.npy", np.random.default_rng(1).random((2048, 2, 4096), np.float32))
