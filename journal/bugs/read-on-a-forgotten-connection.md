@@ -8,3 +8,5 @@
 - **Test.** `tests/cluster/test_python_failover.py`: `test_a_read_leaves_a_connection_whose_packets_are_dropped`.
 - **What failed.** Reusing a connection only within a second missed one that dies between two quick calls, and made
   ordinary reads from far away nearly three times as slow.
+- **Still open.** Behind a relay that acknowledges what it drops, the call cannot be told from a slow read, and asking again
+  would double every slow read. `test_a_read_leaves_a_connection_that_a_relay_has_forgotten` is expected to fail.

@@ -88,3 +88,22 @@ def test_a_read_leaves_a_connection_whose_packets_are_dropped(start_cluster: Sta
             with contextlib.suppress(OSError):  # It may have been closed.
                 near.setsockopt(socket.SOL_SOCKET, so_attach_filter, struct.pack("HP", 1, ctypes.addressof(drop_all)))
         assert client.datasets() == []
+
+
+@pytest.mark.xfail(strict=True, raises=dlvr.Unreachable, reason="such a call cannot be told from a slow one")
+def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway, opened, forgotten = urlsplit(cluster.gateways[0].url), [], set()
+
+    def relay(near: socket.socket) -> None:
+        opened.append(near)
+        with socket.create_connection((gateway.hostname, gateway.port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if near not in forgotten:
+                    (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
+
+    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
+        client._gateways.exchange(f"http://{address}", "GET", "/v1/datasets")
+        forgotten.update(opened)
+        client._gateways.is_silent = lambda url, timeout_s: False  # No check may take that connection first.
+        assert client._gateways.call_for_bytes("GET", "/v1/datasets", timeout_s=5) == b"[]"

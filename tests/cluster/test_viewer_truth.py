@@ -309,7 +309,8 @@ def test_an_old_slice_does_not_come_back_over_a_newer_frame(browser: Browser, cl
 def test_a_gateway_is_not_left_while_no_other_can_be_heard_either(browser: Browser, cluster: Cluster) -> None:
     """As on a link that is full of a picture."""
     opened(browser, cluster)
-    browser.driver.execute_async_script("setTimeout(arguments[0], 2000)")  # The first frame's watch is more patient.
+    checks = "return performance.getEntriesByType('resource').some(({name}) => name.endsWith('/healthz'))"
+    wait_for(lambda: browser.run(checks), "the first frame's check of health, which is more patient")
     browser.driver.set_network_conditions(latency=2500, throughput=-1)
     browser.run("tap.first = tap.socket; tap.keeping = true")
     browser.set("limit", 2)
