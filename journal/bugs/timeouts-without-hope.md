@@ -24,6 +24,9 @@ of 8, and it was undone.
 
 **Still open.** A hopeless floor that can no longer be refused. It is in `known_issues_test.cpp`.
 
+`wiped` still fails on three shared cores. Seeds 8101 and 8102 had 10 refusals after 201 to 315 ms, one hopeless `timeout`, and five `timeout`s whose tasks were not in their holders' logs.
+One of those holders was killed 0.4 s later, so its last lines may have been lost, but that was not shown. One block's unsent work was blamed on three holders that no longer had it after repair.
+
 **Tests.** `ATinyFirstTryIsNotDueAtOnce`, `NoWorkIsPlannedWhoseTimeTheRoundTripTakes`, `ATryThatHadNoHopeIsNoEventBesideOneThatHad`, `NoSoundBlockIsBlamedOnAHolderThatLacksAnother`,
 `CopiesThatProveAbsentAtTheLastMomentAreBlamedAloneAndNotAskedForAgain`.
 A sweep over limits, speeds and round trips with no fault passed without the fix too, and was dropped.
