@@ -107,9 +107,18 @@ def test_a_record_without_a_checksum_needs_a_majority_and_then_gets_one(start_cl
 def test_a_gateway_that_has_only_a_damaged_record_refuses(start_cluster: StartCluster, part: str) -> None:
     cluster = start_cluster(holders=3)
     noise, gateway = Noise(cluster).put_all(), cluster.gateways[0]
-    ((_, page),) = records(cluster.catalog[0], HOMES if part == "fingerprint" else SUMMARIES).items()
-    wait_for(lambda: page in database_of(cluster.catalog[0]).read_bytes(), "the page to reach the disk")
-    assert flip_in(cluster.catalog[0], page, 3 + 8 * BLOCK, 0)
+    member = cluster.catalog[0]
+    ((key, page),) = records(member, HOMES if part == "fingerprint" else SUMMARIES).items()
+    gateway.kill()
+
+    def is_flipped() -> bool:
+        """Any write of etcd's may move the page, and put another record in its place."""
+        member.pause()
+        flip_in(member, page, 3 + 8 * BLOCK, 0)
+        member.resume()
+        return records(member, key)[key] != page
+
+    wait_for(is_flipped, "the member to have the damaged page")
     config = gateway.config_file.read_text()
     gateway.keep_first("endpoints")
     gateway.restart()
