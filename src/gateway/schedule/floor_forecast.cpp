@@ -36,7 +36,7 @@ Duration FrameWork::floor_delay() const {
   Duration delay{};
   if (passes_.plan(0).priority != Priority::urgent || is_first_pass_over()) return delay;
   for (const Attempt& attempt : dispatcher_.attempts()) {
-    if (attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0)
+    if (is_owed_to_floor(attempt))
       delay = std::max(delay, fleet_.holders()[attempt.holder].last_heard - attempt.expected);
   }
   return delay;

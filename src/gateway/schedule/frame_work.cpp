@@ -129,6 +129,9 @@ void FrameWork::lose(HolderId holder, Time now) {
 
 void FrameWork::review_all(Time now) {
   reviewed_ = now;
+  recovery_.set_floor_coming(std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {
+    return is_owed_to_floor(attempt) && fleet_.holders()[attempt.holder].standing == Standing::well;
+  }));
   for (SlotId id = 0; id < passes_.slot_count(); ++id) recovery_.review(id, now);
 }
 

@@ -75,6 +75,9 @@ class FrameWork {
   void add_pass(PassPlan plan, Time now);
   Picture final_picture(size_t pass, Time now) const;
   LimitedBy limited_by(const Manifest& manifest) const;
+  bool is_owed_to_floor(const Attempt& attempt) const {
+    return attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0;
+  }
   void review_all(Time now);
   bool is_beyond_rescue() const;
   Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;

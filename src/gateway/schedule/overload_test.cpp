@@ -100,6 +100,21 @@ TEST_F(Overload, AWholeFloorIsShownRatherThanAFinerPassThatTheCrowdHasLeftHolesI
   }
 }
 
+TEST_F(Overload, AFinerPassThatIsHandedBackTakesNothingFromAFloorThatIsStillComing) {
+  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  add_test_holders(scheduler.fleet(), 1e9);
+  for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  request(1);
+  const auto is_of_finer_pass = [](const SentTask& task) { return task.task.blocks.count() < 64; };
+  const auto planned = std::ranges::count_if(sent, is_of_finer_pass);
+  ASSERT_GT(planned, 0);
+  run_for(300ms, [&](const SentTask& task) {
+    return is_of_finer_pass(task) ? std::optional(ResultKind::declined) : std::nullopt;
+  });
+  EXPECT_EQ(std::ranges::count_if(sent, is_of_finer_pass), planned);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+}
+
 TEST_F(Overload, ALaggingLoopDrawsOnlyAFewOfTheFramesThatItCannotRefuseInTime) {
   others_ask(5, 60'000);
   run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));

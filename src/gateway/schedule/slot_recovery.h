@@ -24,6 +24,8 @@ class SlotRecovery {
   // Only so many slots are recovered between two calls of this, so that one frame cannot hold up the gateway's loop.
   void renew_allowance() { allowance_ = kRecoveriesPerTick; }
   bool has_allowance() const { return allowance_ > 0; }
+  // While it is, finer passes get no second tries or backups. Hundreds of small ones can take the floor's own time.
+  void set_floor_coming(bool is_coming) { is_floor_coming_ = is_coming; }
 
  private:
   static constexpr int kRecoveriesPerTick = 16;
@@ -69,6 +71,7 @@ class SlotRecovery {
   const FrameTimes& times_;
   const Terms terms_;
   int allowance_ = kRecoveriesPerTick;
+  bool is_floor_coming_ = false;
   double spent_s_ = 0;  // Of the fleet, on work that doubles other work or passes the queues.
 };
 
