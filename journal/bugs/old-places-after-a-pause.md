@@ -13,3 +13,6 @@ Now a frame with a limit of up to 5 s gives a silent catalog about 50 ms (`test_
 **Cost.** If the catalog is out of reach too, longer frames lose a quarter of their time in the first 5 s after a lapse. A gateway that stays without the catalog still knows only the old places.
 
 **Test.** `test_recalls.py::test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now`.
+
+**Still open.** The tester of the known cases, a model, delayed the catalog's answers by 0.15 s. For about 0.5 s after the stall, frames then waited past their verdict, and those that did not fit came with holes.
+Refusing them at the verdict would cure it, and has not been tried. `test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time` is expected to fail.

@@ -64,6 +64,7 @@ class Encoding:
     scale: float = 1.0
     offset: float = 0.0
     is_unsigned: bool = False  # Signed integers stand for unsigned ones.
+    is_range_inherited: bool = False  # From the array that this one was computed from, and so perhaps not meant for it.
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
@@ -92,6 +93,15 @@ class Encoding:
 
     def without_range(self) -> Encoding:
         return replace(self, low=-math.inf, high=math.inf)
+
+    def require_range_meant(self, stored: Any) -> None:
+        if self.is_range_inherited and np.any(
+            np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
+        ):
+            raise BadVolume(
+                "the array was computed, and has values outside a valid_range, valid_min or valid_max that may be left from "
+                "its source. Remove those from its attrs, and use where() on any values that are no data."
+            )
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
         """The values, with NaN for no data. A masked array's mask counts too."""

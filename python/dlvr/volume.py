@@ -104,7 +104,9 @@ class Volume:
         is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
         found, checksums = ValueRange(), []
         for box in pieces:
-            values = self._encoding.decode(self._stored(box))
+            stored = self._stored(box)
+            self._encoding.require_range_meant(stored)
+            values = self._encoding.decode(stored)
             checksums.append(zlib.crc32(_as_float32(values).data))
             if found.is_empty or not is_exact:
                 found.add(values)

@@ -139,6 +139,22 @@ def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(star
         assert time.monotonic() - began < 1
 
 
+@pytest.mark.xfail(reason="it waits to learn where the blocks are now, which can outlast the time for a refusal")
+def test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
+    noise = Noise(cluster, side=1).put_all()
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        wait_for(noise.draws_whole, "a first frame")
+        for proxy in proxies:
+            proxy.delay_s = 0.15
+        cluster.gateways[0].pause()
+        time.sleep(4)  # Its lease lapses.
+        cluster.gateways[0].resume()
+        hopeless = noise.request() | {"limit_ms": 2000, "width": 4096, "height": 4096}
+        for _ in range(5):
+            assert cluster.call("POST", "/v1/frames", hopeless).status == 503
+
+
 def test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
     noise = Noise(cluster, side=1).put_all()

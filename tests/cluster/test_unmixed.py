@@ -204,6 +204,19 @@ def test_a_groups_name_may_be_a_time_with_an_exponent(client, name, tmp_path):
     assert client.dataset(name)["ready"] == [0, 1]
 
 
+def test_a_logarithm_is_not_cut_by_the_valid_range_of_its_source(cluster, client, name, tmp_path):
+    values = np.geomspace(0.01, 100, 64, dtype="f4").reshape(4, 4, 4)
+    xarray.Dataset({"rho": (tuple("zyx"), values, {"valid_min": np.float32(0)})}).to_netcdf(tmp_path / "a.nc")
+    with xarray.open_dataset(tmp_path / "a.nc") as file, xarray.set_options(keep_attrs=True):
+        logarithm, root = np.log10(file.rho), np.sqrt(file.rho)
+    with pytest.raises(dlvr.BadVolume, match="valid_min"):
+        client.upload(name, logarithm)
+    client.upload(name + "-root", root)
+    del logarithm.attrs["valid_min"]
+    client.upload(name, logarithm)
+    assert np.array_equal(read_back(cluster, name), np.log10(values))
+
+
 def test_a_later_timestep_must_have_the_same_fill(client, name):
     values = np.full((4, 4, 4), -999, "f4")
     values[0] = 1

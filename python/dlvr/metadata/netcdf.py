@@ -132,7 +132,8 @@ def _what_is_left(array: Any) -> Encoding:
         applied = {key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)}
         marks = set(marks_of_no_data(applied)).difference(map(float, applied.values())) if stored_type == "f8" else ()
         attributes = {key: array.attrs[key] for key in array.attrs if key not in packed}
-        return Encoding.of(attributes, array.dtype, [*unwritten, *marks])
+        is_inherited = is_computed and any(name in attributes for name in _LIMITS)
+        return replace(Encoding.of(attributes, array.dtype, [*unwritten, *marks]), is_range_inherited=is_inherited)
 
     packing = Encoding.of({**array.attrs, **undone}, stored_type, unwritten)
     slack = 0.5 if stored_type.kind in "iu" else 0
