@@ -116,6 +116,32 @@ TEST_P(OddViewsTest, AnEyeAHairInsideADenseBlockSeesThatHair) {
   }
 }
 
+// Looks along y from a hair below the plane of centres at x = 8.5, past which there is no data. Floats cannot draw the
+// first block, because of a huge value that no ray of the picture's one row meets.
+double worst_error_beside_no_data(Lens lens, int width) {
+  const WholeVolume volume({{16, 32, 32}, 16}, [](const Index3& at) {
+    return at[0] == 9 ? NAN : at[0] == 2 && at[1] == 3 && at[2] % 16 == 8 ? 1e38f : 1.0f;
+  });
+  const Vec3 eye{{8.5 - 2e-8, -100, 14}};
+  const Camera camera{eye, eye + Vec3{{0, 1, 0}}, {{1, 0, 0}}, lens, 1};
+  const View view{width, 1, camera, {Scale::linear, 32, {{1, {1, 1, 1}, 1}}}};
+  const std::vector<Level> levels = uniform_levels(volume.geometry(), 0);
+  const std::vector<Light> picture = draw_picture(volume, view, levels, 1);
+  const Reference reference(volume, view);
+  double worst = 0;
+  for (int x = 0; x < width; ++x) worst = std::max(worst, error_from_nearest_side(reference, levels, x, 0, picture[x]));
+  return worst;
+}
+
+TEST_P(OddViewsTest, RaysFromAnEyeBesideAPlaneKeepToOneSideOfNoData) {
+  EXPECT_LT(worst_error_beside_no_data(Lens::perspective, 15), 0.3);
+}
+
+TEST_P(OddViewsTest, KnownIssueParallelRaysBesideAPlaneKeepToOneSideOfNoData) {
+  const double worst = worst_error_beside_no_data(Lens::orthographic, 15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 0.3), "worst");
+}
+
 // An expected failure, which shows that no renderer can meet the margin here. This ray leaves a face at a slope of
 // 3e-12, so the rounding of the eye's place decides how far it runs in dense fog.
 TEST(OddViewsKnownIssue, ALastBitOfTheCameraChangesTheReferenceLittle) {

@@ -163,7 +163,11 @@ Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const 
   const bool keeps_off_planes = faces_are_clear && (moves_across_planes || axis_is_clear);
   // So close up a whole ray can be off by more than it may, and all its samples with it.
   const bool is_magnified = !(leeway.sideways + (tilts_ ? 0 : 4 * nudge_ * block_edge) >= slip);
-  const bool is_scattered = keeps_off_planes && !is_magnified, hides = is_scattered && (tilts_ || moves_across_planes);
+  const bool is_scattered = keeps_off_planes && !is_magnified;
+  // From an eye beside a plane, rays run along it through many blocks, and all of those must put them on one side.
+  const bool rays_skim_plane = std::ranges::any_of(
+      at_eye_, [&](const Clearance& eye) { return eye[level] < (kPinReachSlips + 1) * slip / voxel; });
+  const bool hides = is_scattered && !rays_skim_plane && (tilts_ || moves_across_planes);
   const double sample_error =
       is_scattered ? kScatteredInterpolation * kInterpolationError + (hides ? 0 : kScatteredSlip * slip / voxel)
                    : kInterpolationError + slip / voxel;
