@@ -20,7 +20,7 @@ a token that is neither there nor on record as revoked, and a drain that has bee
 tells for certain that writes are gone. [Uploads cannot replace the outvoted blocks](forgotten-block-is-replaced.md) meanwhile.
 
 That first brought revoked tokens back, as a fourth tester, a model, showed: when the revocation was lost too, and when a gateway of 0.2.0 had made it. Now half of the holders must first say which tokens are lost,
-and no token is kept while a gateway of 0.2.0 is on record.
+a revocation meanwhile ends the token, and no token is kept while a gateway of 0.2.0 is on record.
 
 It needs one gateway that saw the change, with its disk. Until it has started, the others do not know the token, and cannot revoke it.
 

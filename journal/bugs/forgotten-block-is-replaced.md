@@ -25,7 +25,7 @@ A gateway syncs a small file twice a second while the catalog changes.
 
 | it showed | now |
 |---|---|
-| New datasets were searched too. So three long-dead holders stopped all uploads, and a refused upload's one copy became saved. | A dataset that is newer than the keys is left alone, until it grows. |
+| New datasets were searched too. So three long-dead holders stopped all uploads, and a refused upload's one copy became saved. | A dataset that is newer than the keys is left alone, until its record is written again. At first only growth counted as that, and a third tester, a model, got past it with a new fill value. |
 | One slow holder made each search wait behind its blocks. `unsure` stayed for a holder that had been drained. | Only holders with blocks of that timestep are asked for more than their totals, and not on the bulk lane. Drained ones are not awaited. |
 | With a refused upload's copies beside the saved ones, the search recorded neither, and the upload went on. | It is a 409, `not_recovered`, until `dlvr recover` has reported the two contents. |
 | A back-up of 0.2.0 was only `unsure`, so a block with a holder down was replaced. | A gateway that has run on another catalog sets `forgetful`. |

@@ -181,6 +181,27 @@ def test_a_load_after_a_restore_meets_the_forgotten_blocks(start_cluster: StartC
     assert (read_back(cluster, "run", 0) == values).all()
 
 
+def test_a_dataset_whose_record_is_rewritten_after_a_restore_is_still_searched(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, values = start_cluster(holders=3), noise(16, 16, 16)
+
+    def loads(array: np.ndarray, timestep: int, *fills: str) -> bool:
+        np.save(tmp_path / "values.npy", array)
+        where = "--dataset", "run", "--block", 16, "--wait", 0, "--timesteps", 3, "--first-timestep", timestep
+        return cluster.run("ingest", *where, *fills, tmp_path / "values.npy", check=False).returncode == 0
+
+    assert loads(values, 0, "--fill=-9")
+    cluster.back_up(cluster.dir / "old.db")
+    assert loads(values, 1, "--fill=-9")
+    restore(cluster, cluster.holders)
+    assert loads(values, 2, "--fill=-9", "--fill=-8")
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert not loads(values + 1, 1, "--fill=-9", "--fill=-8")
+    assert (read_back(cluster, "run", 1) == values).all()
+
+
 def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from catalog_records import HOMES, put
+from catalog_records import HOMES, put, records
 from harness import StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise, status_of
 
@@ -73,6 +73,7 @@ def test_a_token_whose_revocation_was_lost_with_it_stays_revoked(start_cluster: 
     cluster = start_cluster(holders=3, gateways=2)
     for member in cluster.catalog:
         member.snapshot()
+    revoked_later = cluster.run("token create", "bob").stdout.strip()
     kept, revoked = (cluster.run("token create", user).stdout.strip() for user in ("ada", "eve"))
     unaware = cluster.gateways[0]
     wait_for(lambda: b"eve" in (unaware.dir / "seen-1/records/records").read_bytes(), "the gateway to note both")
@@ -86,11 +87,12 @@ def test_a_token_whose_revocation_was_lost_with_it_stays_revoked(start_cluster: 
     wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "the members' mark")
     unaware.restart()
     cluster.wait_until_serving()
+    wait_for(lambda: cluster.call("DELETE", "/v1/tokens/bob").status != 503, "an answer")
     for holder in cluster.holders:
         holder.restart()
     wait_for(lambda: cluster.call("GET", "/v1/user", token=kept).status == 200, "the other token")
-    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", "--prefix", LOST_TOKENS).stdout, "the verdict")
-    assert cluster.call("GET", "/v1/user", token=revoked).status == 401
+    wait_for(lambda: len(records(cluster.catalog[0], LOST_TOKENS)) == 2, "both verdicts")
+    assert [cluster.call("GET", "/v1/user", token=token).status for token in (revoked, revoked_later)] == [401, 401]
 
 
 def test_no_token_is_noted_while_a_gateway_could_revoke_it_without_a_trace(start_cluster: StartCluster) -> None:

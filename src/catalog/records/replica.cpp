@@ -30,8 +30,9 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                               how.flipped(), how.transposed(), how.turned_by_file()};
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
-  return std::make_shared<DatasetEntry>(
-      DatasetEntry{std::move(description), record.id(), record.cluster_edge(), entry.value, record.appended()});
+  return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
+                                                     entry.value, record.appended(),
+                                                     entry.version == 1 ? entry.revision : 0});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {

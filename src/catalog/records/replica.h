@@ -22,6 +22,7 @@ struct DatasetEntry {
   int cluster_edge = 1;
   std::string record;     // As the catalog has it.
   uint32_t appended = 0;  // How many of its timesteps were added after its creation.
+  Revision created = 0;   // 0 once its record has been written again.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;

@@ -120,6 +120,15 @@ Async<> CatalogMemory::record_tokens_again() {
   owes_tokens_ = false;
 }
 
+Async<> CatalogMemory::revoke_forgotten(std::string user) {
+  const std::function plan = [&](const Directory& /*directory*/, Txn& txn) {
+    for (const record::SeenRecords::Token& token : forgotten_tokens()) {
+      if (token.record().user() == user) txn.puts.push_back({keys::kLostTokens + token.hash()});
+    }
+  };
+  if (owes_tokens_) co_await context_.catalog.edit(plan);
+}
+
 Async<> CatalogMemory::keep_recording_tokens() {
   while (owes_tokens_) {
     co_await sleep_for(kRetryPause);

@@ -356,6 +356,7 @@ Async<std::string> Keeper::create_token(User user, Permit permit) {
 }
 
 Async<void> Keeper::revoke_token(std::string user, Permit permit) {
+  co_await parts_->memory.revoke_forgotten(user);
   co_await parts_->tokens.revoke(std::move(user), std::move(permit));
   co_await parts_->write_grants.tell_holders();
 }

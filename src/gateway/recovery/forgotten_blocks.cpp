@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "catalog/records/keys.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -18,11 +17,8 @@ bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
   const std::pair doubt(directory.unsure_revision, directory.forgetful_revision);
   if (std::exchange(doubt_, doubt) != doubt) searched_.clear();
   if (doubt.first == 0 && doubt.second == 0) return true;
-  // Until it grows, a dataset's record dates from its creation.
   const DatasetPtr dataset = directory.find(key.dataset);
-  if (!dataset) return true;
-  const Revision written = directory.last_change_of(keys::kDatasets + dataset->description.name);
-  if (dataset->appended == 0 && written > std::max(doubt.first, doubt.second)) return true;
+  if (!dataset || dataset->created > std::max(doubt.first, doubt.second)) return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
   const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
