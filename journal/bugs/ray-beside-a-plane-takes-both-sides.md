@@ -7,6 +7,7 @@ Fixed under perspective. Open for orthographic views.
 **How it showed.** The eye was 2·10⁻⁸ voxels below a plane of centres, and a row of rays ran along that plane, beside no data. A pixel was 194, where the two sides give 197 and 201.
 
 **Cause.** Floats put such a ray on the plane, and so in the cells above it. That was allowed, since a hundredth of a pixel moves the ray further. But other blocks drew it in doubles, in the cells below. Either side is right, and a mixture is not.
+An orthographic frame had a pixel of 238, where the sides give 193 and 182. The reference gives just that with its first block on one side and its second on the other. That frame is right today, though its kind is not cured.
 
 **Fix.** If the eye is within 5 slips of a plane and not on it, every block with no data is checked, so all of them draw the doubtful rays in doubles.
 
@@ -24,3 +25,6 @@ Both have samples on planes of centres beside a fill value, which a weight of 10
 |---|---|---|---|
 | Spacings of 0.05 and 0.1, and a fill of 10²⁰ | 216, 78, 60 | 211, 76, 62 | 216, 78, 60, with all lengths ten times as large |
 | A layer 10⁻¹³ wide, and a fill of −9999 | 112, 214, 191 | 255, 255, 255 | 112, 214, 191, as the middle column of its picture |
+
+With weights under 10⁻¹² taken as zero, the reference agrees with every pixel of both frames. So they count as right: a sample within 10⁻⁹ voxels of a plane may use the cell without the fill.
+`PrecisionTest.SamplesOnAPlaneOfCentresIgnoreAFillInAnyUnit` holds the ray caster to that.

@@ -122,6 +122,26 @@ TEST_P(PrecisionTest, SamplesOnAPlaneOfCentresIgnoreHugeNeighbours) {
   }
 }
 
+// In most units a sample misses its plane by a last bit, which is weight enough for a fill value to show.
+TEST_P(PrecisionTest, SamplesOnAPlaneOfCentresIgnoreAFillInAnyUnit) {
+  const auto draw = [](double unit) {
+    const WholeVolume slats({{33, 33, 33}, 16, -10 * Vec3{{unit, unit, unit}}, {{unit, unit, unit}}},
+                            [](const Index3& at) { return at[0] % 2 || at[2] % 3 == 0 ? 1e20 : 2 + wave(at); });
+    const Vec3 eye = unit * Vec3{{6.5, 6.5, 52.5}};
+    const Camera above{eye, eye - Vec3{{0, 0, 1}}, {{0, 1, 0}}, Lens::orthographic, 15 * unit};
+    const View view{15, 15, above, {Scale::linear, 16 * unit, {{1, kRed, 1}, {3, kBlue, 1}, {4, kBlue, 0}}}};
+    return draw_picture(slats, view, uniform_levels(slats.geometry(), 0), 2);
+  };
+  const std::vector<Light> wanted = draw(1);
+  EXPECT_LT(wanted[wanted.size() / 2].transmittance, 0.9);
+  for (const double unit : {0.1, 0.101, 1.0 / 3}) {
+    const std::vector<Light> picture = draw(unit);
+    for (size_t n = 0; n < picture.size(); ++n) {
+      ASSERT_NEAR(picture[n].transmittance, wanted[n].transmittance, 0.3 / 255) << unit << ", pixel " << n;
+    }
+  }
+}
+
 // A clip box or a camera that is placed at random often lies so near to a plane.
 TEST_P(PrecisionTest, AFaceOrAnEyeNearAPlaneOfCentresStaysInSinglePrecision) {
   const WholeVolume clumps(kCube, [](const Index3& at) { return (2 + wave(at)) * (at[2] % 2 ? 1000 : 1); });
