@@ -99,8 +99,8 @@ class Encoding:
             np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
         ):
             raise BadVolume(
-                "the array was computed, and has values outside a valid_range, valid_min or valid_max that may be left from "
-                "its source. Remove those from its attrs, and use where() on any values that are no data."
+                "the array was computed, and has values outside a valid_range, valid_min or valid_max that may be "
+                "left from its source. Remove those from its attrs, and use where() on any values that are no data."
             )
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
