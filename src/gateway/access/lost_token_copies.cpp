@@ -36,10 +36,12 @@ void LostTokenCopies::follow_directory() {
   grew_.notify_all();
 }
 
-// The back-up's sessions stay on record until most holders have been in touch for a whole term of the lease.
+// The back-up's sessions stay on record until most holders have been in touch for a whole term of the lease. One of
+// 0.2.0 has no sessions, so there only the mark shows the restore.
 bool LostTokenCopies::may_have_missed_some() const {
   const auto is_restored = [this](const auto& entry) { return entry.second.catalog() != session_.catalog_id(); };
-  return std::ranges::any_of(context_.catalog.directory().sessions, is_restored) &&
+  const Directory& directory = context_.catalog.directory();
+  return (directory.forgetful_revision != 0 || std::ranges::any_of(directory.sessions, is_restored)) &&
          !is_half_of(session_.present_holders(), heard_);
 }
 

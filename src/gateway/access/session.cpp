@@ -22,6 +22,8 @@ bool is_ending(const Directory& directory, const std::string& id) {
                              [&](const auto& entry) { return std::ranges::count(entry.second.ends(), id) > 0; });
 }
 
+bool is_stand_in(const std::string& id, const record::Session& session) { return id == session.gateway(); }
+
 template <class Test>
 void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
   record::Revocation revocation;
@@ -161,6 +163,7 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
   }
   end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
     if (id == config.name) return false;
+    if (is_stand_in(id, session) && !directory.gateway_urls.contains(id)) return true;  // Retired through 0.2.0.
     return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
   plan_admin_token(directory, txn);
@@ -205,6 +208,8 @@ void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
   Witnesses up = present;
   std::erase_if(up, [this](HolderId id) { return context_.roster.find(id)->has_failed(); });
   end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
+    // A gateway of 0.2.0 would begin no other session, and may still reach holders that this one counts as absent.
+    if (is_stand_in(id, session)) return false;
     if (is_from_this_place(session) || !roll_call_.is_due(id, Clock::now())) return false;
     const Witnesses listed = witnesses_of(session);
     return !std::ranges::includes(present, listed) || !std::ranges::includes(listed, up);

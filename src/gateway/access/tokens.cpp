@@ -54,6 +54,11 @@ Async<Permit> Tokens::authenticate(std::string token) {
 
 Async<std::string> Tokens::create(User user, Permit permit) {
   validate_name(user.name);
+  // The admin token is let in before the holders have answered, but must not leave a token that outlasts it.
+  co_await copies_.require_heard();
+  if (copies_.is_lost(permit.token_hash())) {
+    throw Fault(FaultKind::unauthenticated, "bad_token", "the token has been revoked");
+  }
   const std::string token = fmt::format("dlvr_{:016x}{:016x}{:016x}", random_id(), random_id(), random_id());
   record::Token record;
   record.set_user(user.name);
