@@ -115,6 +115,14 @@ TEST_F(Overload, AFinerPassThatIsHandedBackTakesNothingFromAFloorThatIsStillComi
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
 }
 
+TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheFloor) {
+  add_test_holders(scheduler.fleet(), 1e9);
+  for (const HolderId holder : {0, 3, 6}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  request(1);
+  const Manifest& manifest = run_to_end(only_draw([](const SentTask& task) { return task.holder % 3 != 0; }));
+  EXPECT_THAT(manifest.levels, Each(0));
+}
+
 TEST_F(Overload, ALaggingLoopDrawsOnlyAFewOfTheFramesThatItCannotRefuseInTime) {
   others_ask(5, 60'000);
   run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));

@@ -81,7 +81,8 @@ void SlotRecovery::review(SlotId id, Time now) {
   if (is_safe(planned, now)) return;
   // Only a real try excuses a coarser level, so one that has left no record is made again at once.
   const bool has_no_record = drawing.excuse() == Excuse::none && dispatcher_.unclaimed(planned);
-  if (!has_no_record && (now < slot.next_try || allowance_ == 0 || (slot.pass > 0 && is_floor_coming_))) return;
+  const bool waits_for_floor = slot.pass > 0 && is_floor_coming_ && !outlook_of(drawing, now).running;
+  if (!has_no_record && (now < slot.next_try || allowance_ == 0 || waits_for_floor)) return;
   allowance_ = std::max(allowance_ - 1, 0);
   ++slot.tries;
   slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);

@@ -24,7 +24,7 @@ class SlotRecovery {
   // Only so many slots are recovered between two calls of this, so that one frame cannot hold up the gateway's loop.
   void renew_allowance() { allowance_ = kRecoveriesPerTick; }
   bool has_allowance() const { return allowance_ > 0; }
-  // While it is, finer passes get no second tries or backups. Hundreds of small ones can take the floor's own time.
+  // While it is, what is handed back of finer passes waits. Hundreds of small backups can take the floor's own time.
   void set_floor_coming(bool is_coming) { is_floor_coming_ = is_coming; }
 
  private:
