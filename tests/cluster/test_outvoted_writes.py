@@ -52,6 +52,28 @@ def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
 
 
+def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    revoked = cluster.run("token create", "eve").stdout.strip()
+    for member in cluster.catalog:
+        member.snapshot()
+    wait_for(lambda: cluster.call("DELETE", "/v1/tokens/eve").status in (200, 404), "the revocation")
+    gateway.pause()
+    for member in cluster.catalog:
+        member.kill()
+    for member in cluster.catalog:
+        member.roll_back()
+        member.restart()
+    for _ in range(20):  # Its revision passes the one that the gateway has seen.
+        wait_for(lambda: etcdctl(cluster.catalog[0], "put", "filler", "").returncode == 0, "a write")
+    gateway.resume()
+    wait_for(lambda: "restored" in gateway.log.read_text(), "the gateway to notice")
+    gateway.restart()
+    cluster.wait_until_serving()
+    assert cluster.call("GET", "/v1/user", token=revoked).status == 401
+
+
 def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4, gateways=2)
     token = cluster.run("token create", "ada").stdout.strip()
