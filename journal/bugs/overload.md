@@ -25,6 +25,8 @@ A quarter of the fleet on eight cores of its own, with 640² pixels and 640³ vo
 
 None of those runs had a late answer. The second row counted the second worst stream's floor, and the others the third worst's.
 
+At full size, on a quiet machine, one fresh seed at 40 a second had no violation and no settled frame with a hole, and refused 11%.
+
 **Wrong guesses.** That a larger margin on the reported backlog would do: at six times, a fifth of the frames still had holes. That 600 holders on cores which other
 programs use too would show the same fault: there a gateway's loop is starved whatever it admits, and the first three runs said little.
 
@@ -34,7 +36,7 @@ overdue. Now a task counts only by how overdue it was when its holder was last h
 One run at 80 a second, on a busy machine, had 11 frames that ended nearly black after 0.5 s of their 2 s. Late floors had just been given slots on the gateway's link, one behind the other. We infer that the
 link's measure fell for a moment, and did not confirm it. Those slots now take at most a quarter of a frame's time.
 
-**Cost.** A frame on a crowded fleet pays for its floor: see [benchmarks](../../docs/benchmarks.md). Its first picture comes sooner: at the ordinary load, within 409 ms for nine in ten, against 1,789.
+**Cost.** A frame on a crowded fleet pays for its floor: one run gave a headline of 35.4 dB, where an earlier build had 36.9 and 41.8 on other seeds. The two have not been timed in turn. Its first picture comes sooner: on the quarter of the fleet at the ordinary load, within 409 ms for nine in ten, against 1,789.
 
 **Still open.** A gateway that gets no core for a picture that it has already taken is late. `KnownIssues.AnOverloadedGatewayComposesTooLate` is expected to fail.
 
