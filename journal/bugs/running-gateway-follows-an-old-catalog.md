@@ -6,8 +6,10 @@
 
 **Cause.** A running gateway knew such a loss only by a lower revision. Members that start from copies had just been made to write a mark each, and those five writes overtook a small loss.
 
-**Fix.** A gateway that reads the catalog anew also compares tokens. If a revocation is gone, or a token has gone without one, it stops serving, as after a restore. Its next start records both again.
+**Fix.** A gateway that reads the catalog anew also compares the lost tokens. If one is gone, it stops serving, as after a restore. Its next start records that again, and newer tokens too.
 
-**Not covered.** A loss that has no token or holder in it, and is overtaken in the same way. That has not been tried.
+**What failed.** At first it also stopped if a token had gone with no record of its loss. But 0.2.0 revokes so, and `test_a_deletion_at_the_compacted_revision_is_not_missed`, which does too, failed.
+
+**Still open.** A loss with no revocation in it goes unnoticed, and its new tokens are lost. `test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten` is expected to fail.
 
 **Test.** `test_outvoted_writes.py::test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back`.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import pytest
 
 from catalog_records import HOMES, put, records
-from harness import StartCluster, dlvr, etcdctl, wait_for
+from harness import Cluster, StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise, status_of
 
 UNSURE, LOST_TOKENS = "dlvr/1/live/directory/unsure", "dlvr/1/live/directory/lost-token/"
@@ -52,14 +52,8 @@ def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
 
 
-def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3)
-    gateway = cluster.gateways[0]
-    revoked = cluster.run("token create", "eve").stdout.strip()
-    for member in cluster.catalog:
-        member.snapshot()
-    wait_for(lambda: cluster.call("DELETE", "/v1/tokens/eve").status in (200, 404), "the revocation")
-    gateway.pause()
+def go_back_under_a_stalled_gateway(cluster: Cluster) -> None:
+    cluster.gateways[0].pause()
     for member in cluster.catalog:
         member.kill()
     for member in cluster.catalog:
@@ -67,7 +61,30 @@ def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cl
         member.restart()
     for _ in range(20):  # Its revision passes the one that the gateway has seen.
         wait_for(lambda: etcdctl(cluster.catalog[0], "put", "filler", "").returncode == 0, "a write")
-    gateway.resume()
+    cluster.gateways[0].resume()
+
+
+@pytest.mark.xfail(reason="a token that has vanished cannot be told from one that 0.2.0 has revoked")
+def test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    for member in cluster.catalog:
+        member.snapshot()
+    token = cluster.run("token create", "ada").stdout.strip()
+    go_back_under_a_stalled_gateway(cluster)
+    wait_for(lambda: "restored" in gateway.log.read_text(), "the gateway to notice", timeout_s=30)
+    gateway.restart()
+    wait_for(lambda: cluster.call("GET", "/v1/user", token=token).status == 200, "the token", timeout_s=30)
+
+
+def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    revoked = cluster.run("token create", "eve").stdout.strip()
+    for member in cluster.catalog:
+        member.snapshot()
+    wait_for(lambda: cluster.call("DELETE", "/v1/tokens/eve").status in (200, 404), "the revocation")
+    go_back_under_a_stalled_gateway(cluster)
     wait_for(lambda: "restored" in gateway.log.read_text(), "the gateway to notice")
     gateway.restart()
     cluster.wait_until_serving()

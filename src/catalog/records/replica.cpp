@@ -204,15 +204,8 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
     const auto found = later.holders.find(holder.first);
     return found != later.holders.end() && found->second.id() == holder.second.id();
   };
-  const auto is_accounted_for = [&](const auto& user) {
-    return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
-  };
-  // A gateway of 0.2.0 has no admin token on record, and leaves no trace of a token that it revokes.
-  const auto leaves_traces = [&](const auto& gateway) { return directory_.admin_tokens.contains(gateway.first); };
   return std::ranges::all_of(directory_.holders, is_holder_kept) &&
-         std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
-         (std::ranges::all_of(directory_.users, is_accounted_for) ||
-          !std::ranges::all_of(directory_.gateway_urls, leaves_traces));
+         std::ranges::includes(later.lost_tokens, directory_.lost_tokens);
 }
 
 // etcd 3.4.23 can skip a slow watcher's events without notice (its issue 17529).

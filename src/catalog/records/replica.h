@@ -81,8 +81,8 @@ class Replica {
   bool follow(const std::vector<KeyValue>& changes);
   // Whether this reading of the beacon comes from another history than the replica.
   bool contradicts(const KeyValue& beacon) const { return beacon.revision == beacon_.revision && beacon != beacon_; }
-  // Whether a later reading of the directory keeps every holder's id, and all that is known of tokens. One that does
-  // not is of another catalog, or of one that has gone back.
+  // Whether a later reading of the directory keeps every holder's id, and every lost token. One that does not is of
+  // another catalog, or of one that has gone back.
   bool is_continued_by(const std::vector<KeyValue>& records) const;
   // A page of replicas from any revision.
   void merge_page(const KeyValue& page);
