@@ -228,3 +228,16 @@ def test_status_names_gateways_and_leaves_out_retired_holders(start_cluster: Sta
     shown = wait_for(lambda: "1 retired" in (text := cluster.run("status").stdout) and text, "h4 to count as retired")
     assert f"gw0 at {cluster.gateways[0].url}" in str(shown)
     assert re.findall(r"^h(\d+) ", str(shown), re.M) == [str(number) for number in range(11) if number != 4]
+
+
+def test_up_returns_only_when_every_catalog_member_votes(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One member's etcd is slow to make its files, and the others do not need it."""
+    (tmp_path / "etcd").write_text(
+        f'#!/bin/sh\ncase "$*" in */cat1/*) sleep 8;; esac\nexec {shutil.which("etcd")} "$@"\n'
+    )
+    (tmp_path / "etcd").chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    cluster = start_cluster(holders=3)
+    assert [member for member in cluster.catalog if not (member.dir / "etcd/member/wal").is_dir()] == []

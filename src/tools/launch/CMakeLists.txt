@@ -1,1 +1,1 @@
-dlvr_folder(launch USES node)
+dlvr_folder(launch USES member node)

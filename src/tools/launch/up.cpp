@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "catalog/member/etcd.h"
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
 #include "common/node/child.h"
@@ -71,6 +72,13 @@ void require_free_ports(const std::vector<NodeConfig>& nodes) {
       }
     }
   }
+}
+
+// A member becomes etcd once its disk is fit to vote with. etcd has then yet to open or make its files.
+bool votes(const NodeConfig& member) {
+  std::error_code ended;
+  const auto program = fs::read_symlink(fmt::format("/proc/{}/exe", running_pid(member.pid_file).value_or(0)), ended);
+  return !ended && program != fs::read_symlink("/proc/self/exe") && wait_for(has_quorum(member, member.listen));
 }
 
 class Launch {
@@ -156,21 +164,15 @@ class Launch {
                             log.substr(log.size() - std::min(log.size(), kLogTailBytes))));
   }
 
-  // A member becomes etcd once it is fit to vote. One that is slow about it does not keep the others from serving.
+  // One that is slow does not keep the others from serving.
   void wait_for_catalog_members() {
     const Time give_up = Clock::now() + kStopExpectingNodesAfter;
     for (const NodeConfig& node : nodes_) {
-      const auto votes = [&] {
-        std::error_code ended;
-        const auto program =
-            fs::read_symlink(fmt::format("/proc/{}/exe", running_pid(node.pid_file).value_or(0)), ended);
-        return !ended && program != fs::read_symlink("/proc/self/exe");
-      };
-      for (; node.role == Role::catalog && !votes() && Clock::now() < give_up; std::this_thread::sleep_for(kPoll)) {
+      for (; node.role == Role::catalog && !votes(node); std::this_thread::sleep_for(kPoll)) {
         require_all_alive();
-      }
-      if (node.role == Role::catalog && !votes()) {
+        if (Clock::now() < give_up) continue;
         fmt::print(stderr, "dlvr: {} does not vote yet: see {}\n", node.name, folder_.log(node.name).string());
+        break;
       }
     }
   }
