@@ -122,7 +122,7 @@ class Node:
         wait_for(lambda: not self.running, f"{self.id} to die")
 
     def pause(self) -> None:
-        os.kill(self.pid, signal.SIGSTOP)
+        pause_together([self])
 
     def resume(self) -> None:
         os.kill(self.pid, signal.SIGCONT)
@@ -164,6 +164,18 @@ class Node:
         """By name, with any labels as they are written: 'dlvr_holders{state="live"}'."""
         lines = http_call(self.status_url, "GET", "/metrics").body.decode().splitlines()
         return {line.rpartition(" ")[0]: float(line.rpartition(" ")[2]) for line in lines if not line.startswith("#")}
+
+
+def pause_together(nodes: list[Node]) -> None:
+    """Returns once they have stopped. A process runs on while the thread that has its signal waits for the disk."""
+
+    def have_stopped() -> bool:
+        threads = (file for node in nodes for file in Path(f"/proc/{node.pid}/task").glob("*/stat"))
+        return all(file.read_text().rpartition(")")[2].split()[0] in "TZX" for file in threads)
+
+    for node in nodes:
+        os.kill(node.pid, signal.SIGSTOP)
+    wait_for(have_stopped, f"{nodes} to stop", pause_s=0.001)
 
 
 def etcdctl(member: Node, *arguments: str, keys: list[Path] | None = None) -> subprocess.CompletedProcess[str]:

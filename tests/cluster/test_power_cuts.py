@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import DLVR, Node, StartCluster, wait_for
+from harness import DLVR, Node, StartCluster, pause_together, wait_for
 from uploads import Noise, in_parallel, is_saved
 
 REMEMBER_SYNCS = DLVR.parents[1] / "tests/libremember_syncs.so"
@@ -46,8 +46,7 @@ def test_a_power_cut_of_all_holders_loses_no_acknowledged_block(start_cluster: S
     with ThreadPoolExecutor(1) as pool:
         uploads = pool.submit(in_parallel, put, noise.blocks)
         wait_for(lambda: len(saved) >= cut_after, "the uploads", pause_s=0.001)
-        for holder in cluster.holders:
-            holder.pause()
+        pause_together(cluster.holders)
         for holder in cluster.holders:
             lose_unsynced_writes(holder)
         uploads.result()
