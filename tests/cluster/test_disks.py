@@ -92,12 +92,15 @@ def flip_bits(paths: list[Path], start: int, step: int) -> None:
         data.flush()
 
 
-def wait_for_regions(cluster: Cluster) -> None:
-    def complete() -> bool:
-        regions = cluster.call("GET", "/v1/status").json()["regions"]
-        return bool(regions["copies"] == regions["wanted"] == len(files(cluster.holders, ".region")) > 0)
+def wait_for_regions(cluster: Cluster) -> int:
+    """Gives the number of their files. A second look could meet one that is being moved, and count it twice."""
 
-    wait_for(complete, "every region to have its copies")
+    def complete() -> int:
+        regions = cluster.call("GET", "/v1/status").json()["regions"]
+        count = len(files(cluster.holders, ".region"))
+        return count if regions["copies"] == regions["wanted"] == count else 0
+
+    return wait_for(complete, "every region to have its copies")
 
 
 def test_flipped_bits_are_never_drawn_or_read_and_are_replaced(start_cluster: StartCluster) -> None:
@@ -188,8 +191,7 @@ def test_frames_need_no_regions_and_they_are_made_again(start_cluster: StartClus
 def test_a_lost_holders_regions_are_replaced_and_the_surplus_goes_when_it_returns(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=1", "--set", "region_copies=2,2,2")
     ingest(cluster, volume(7))
-    wait_for_regions(cluster)
-    copies = len(files(cluster.holders, ".region"))
+    copies = wait_for_regions(cluster)
     lost = max(cluster.holders, key=lambda holder: len(files([holder], ".region")))
     others = [holder for holder in cluster.holders if holder is not lost]
     lost.kill()
@@ -205,12 +207,10 @@ def test_a_new_holder_takes_a_share_of_the_regions(start_cluster: StartCluster) 
     newcomer = cluster.holders[0]
     newcomer.kill()
     cluster.run("synth", "--dataset", "nova", "--shape", "288,96,64", "--block", BLOCK)
-    wait_for_regions(cluster)
-    copies = len(files(cluster.holders, ".region"))
+    copies = wait_for_regions(cluster)
     newcomer.restart()
     wait_for(lambda: len(files([newcomer], ".region")) >= copies / len(cluster.holders) / 3, "it to fill")
-    wait_for_regions(cluster)
-    assert len(files(cluster.holders, ".region")) == copies
+    assert wait_for_regions(cluster) == copies
 
 
 def test_a_recreated_dataset_never_shows_the_old_one(start_cluster: StartCluster) -> None:

@@ -62,6 +62,12 @@ def test_takes_substitutes_for_a_full_disk(start_cluster: StartCluster) -> None:
     assert block_bytes_on(small) <= 1 << 20
 
 
+def all_block_bytes_on(holder: Node) -> float:
+    """With those that are set aside, which a copy may be before a test has looked."""
+    metrics = holder.metrics()
+    return metrics['dlvr_stored_bytes{kind="blocks"}'] + metrics['dlvr_stored_bytes{kind="set_aside"}']
+
+
 def test_one_of_two_racing_uploads_wins_whole(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "orphan_age_s=4", holders=3, gateways=2)
     # A block's coded size depends on its voxels, so each is first saved where it has no rival.
@@ -69,9 +75,9 @@ def test_one_of_two_racing_uploads_wins_whole(start_cluster: StartCluster) -> No
     for seed in 1, 2:
         alone = Noise(cluster, name=f"alone{seed}", seed=seed)
         for block in alone.blocks:
-            before = block_bytes_on(cluster.holders[0])
+            before = all_block_bytes_on(cluster.holders[0])
             assert is_saved(alone.put(block))
-            sizes[seed, block] = block_bytes_on(cluster.holders[0]) - before
+            sizes[seed, block] = all_block_bytes_on(cluster.holders[0]) - before
     stored_once = sum(sizes.values())
 
     rivals = Noise(cluster, seed=1), Noise(cluster, seed=2)
@@ -99,12 +105,6 @@ def test_is_ready_on_every_gateway_at_once(start_cluster: StartCluster) -> None:
         assert is_saved(noise.put(0, gateway=2))
         assert noise.frame(gateway=1).status == 200
         assert cluster.call("GET", f"/v1/datasets/{noise.name}").json()["ready"] == [0]
-
-
-def all_block_bytes_on(holder: Node) -> float:
-    """With those that are set aside, which a copy may be before a test has looked."""
-    metrics = holder.metrics()
-    return metrics['dlvr_stored_bytes{kind="blocks"}'] + metrics['dlvr_stored_bytes{kind="set_aside"}']
 
 
 def start_upload(stage: str, cluster: Cluster, noise: Noise) -> socket.socket:
@@ -160,7 +160,7 @@ def test_an_abandoned_upload_is_cleaned_up(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "orphan_age_s=4", holders=3, gateways=2)
     noise = Noise(cluster, side=2)
     assert is_saved(noise.put(0))
-    saved_bytes = block_bytes_on(cluster.holders[0])
+    saved_bytes = all_block_bytes_on(cluster.holders[0])
     upload = start_upload("on two holders", cluster, noise)
     cluster.gateways[0].kill()
     upload.close()
@@ -180,7 +180,7 @@ def test_a_commit_that_clean_up_has_overtaken_is_not_believed(start_cluster: Sta
     cluster.wait_until_serving()
     noise = Noise(cluster, side=2)
     assert is_saved(noise.put(0))
-    saved_bytes = block_bytes_on(cluster.holders[0])
+    saved_bytes = all_block_bytes_on(cluster.holders[0])
 
     with start_upload("on two holders", cluster, noise) as upload:
         member.pause()

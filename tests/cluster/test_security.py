@@ -71,8 +71,12 @@ def test_a_holder_has_nothing_to_act_as_a_user_with(cluster: Cluster) -> None:
     holder = cluster.holders[0]
     keys = sorted(Path(holder.config["keys_dir"]).iterdir())
     assert [file.name for file in keys] == ["cluster-ca.pem", "cluster.key", "cluster.pem"]
-    for file in (*keys, holder.config_file, holder.log, *holder.dir.rglob("*")):
-        assert file.is_dir() or cluster.token.encode() not in file.read_bytes()
+    holder.pause()  # It may be renaming a draft, since an earlier test has had its copy dropped.
+    try:
+        for file in (*keys, holder.config_file, holder.log, *holder.dir.rglob("*")):
+            assert file.is_dir() or cluster.token.encode() not in file.read_bytes()
+    finally:
+        holder.resume()
     assert cluster.call("DELETE", "/v1/datasets/kept", token=holder.config["injected"]["fault_key"]).status == 401
 
 
