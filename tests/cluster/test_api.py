@@ -6,6 +6,7 @@ import contextlib
 import http.client
 import json
 import socket
+import time
 from collections.abc import Iterator
 from urllib.parse import urlsplit
 
@@ -145,6 +146,17 @@ def test_a_refusal_names_its_cause(
     got, message = refusal(cluster.call(method, path, body))
     assert got == status
     assert named in message
+
+
+@pytest.mark.parametrize(("dataset", "status"), [("absent", 404), ("partial", 409)])
+def test_a_frame_with_the_default_limit_is_denied_unless_the_catalog_is_slow(
+    cluster: Cluster, dataset: str, status: int
+) -> None:
+    began = time.monotonic()
+    answer = cluster.call("POST", "/v1/frames", {"dataset": dataset})
+    if answer.status != status:
+        assert (answer.status, answer.json()["reason"]) == (503, "no_time")
+        assert time.monotonic() - began > 0.1, "it did not wait for the catalog"
 
 
 def test_a_frame_is_refused_while_its_summaries_would_take_too_long(start_cluster: StartCluster) -> None:

@@ -90,8 +90,8 @@ def verify(cluster: Cluster, png: bytes, *options: object) -> None:
 def picture(cluster: Cluster, request: Json) -> Array:
     """An ordinary frame at full detail, which has been held to the reference in every pixel.
 
-    Its levels follow what the gateway has measured, which a stall of this machine can spoil for a while. So a coarser
-    frame is asked for again, but it too must equal the reference, have no holes, and tell what limited it.
+    A holder whose read has met a stall reports a slow disk for some seconds. A frame that is coarser for that reason,
+    and no other, is asked for again. It too must equal the reference, and have no holes.
     """
 
     def at_level_0() -> bytes | None:
@@ -100,7 +100,7 @@ def picture(cluster: Cluster, request: Json) -> Array:
         manifest = manifest_of(png)
         levels = set(manifest["blocks"]["level"])
         assert -1 not in levels
-        assert levels <= {0} or "limited_by" in manifest
+        assert levels <= {0} or manifest["limited_by"]["cause"] == "disk", manifest
         return png if levels <= {0} else None
 
     give_up = time.monotonic() + 30
