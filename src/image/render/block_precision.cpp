@@ -3,28 +3,15 @@
 #include <algorithm>
 #include <limits>
 
-#include "common/volume/left_out.h"
-
 namespace dlvr {
 namespace {
 
 // A step is at most a voxel long, so both its samples lie in a box of this many cells a side.
 constexpr int kCellsPerStep = 2;
 
-// Among `own` and their border.
-bool has_no_data(const Voxels& voxels, const IndexBox& own) {
-  constexpr uint32_t kInfinityBits = 0x7F80'0000, kSign = 0x8000'0000;
-  for (int z = own.low[2] - kBorder; z < own.high[2] + kBorder; ++z) {
-    for (int y = own.low[1] - kBorder; y < own.high[1] + kBorder; ++y) {
-      const float* row = &voxels.values[voxels.box.offset({own.low[0] - kBorder, y, z})];
-      const auto is_no_data = [](float value) {
-        const auto bits = std::bit_cast<uint32_t>(value);
-        return (bits & ~kSign) > kInfinityBits && bits != kLeftOutBits;
-      };
-      if (std::any_of(row, row + own.size(0) + 2 * kBorder, is_no_data)) return true;
-    }
-  }
-  return false;
+IndexBox with_border(IndexBox box) {
+  for (int axis = 0; axis < 3; ++axis) box.low[axis] -= kBorder, box.high[axis] += kBorder;
+  return box;
 }
 
 ValueRange range_of(const Brick& brick, const IndexBox& cells) {
@@ -82,7 +69,7 @@ bool allows_cells(const Brick& brick, const IndexBox& cells, const Optics& optic
 Precision precision_for(const Brick& brick, const IndexBox& voxels, const Optics& optics, const Sensitivity& whole,
                         const Rounding& rounding) {
   // No data drops a step whole, so however near a sample is to its edge, the side that it falls on shows.
-  const bool edges_show = !rounding.hides_in_pixels && has_no_data(brick.voxels, voxels);
+  const bool edges_show = rounding.shows_edges && brick.has_no_data_in(with_border(voxels));
   if (edges_show && rounding.crowds_planes) return Precision::doubles;
   const bool values_fit = whole.change_between(brick.range.low, brick.range.high) <= rounding.most_change(whole) ||
                           allows_cells(brick, brick.cells_around(voxels), optics, rounding);

@@ -114,7 +114,8 @@ void BoxFinder::divide(std::span<Block> blocks, int stripe_index, std::vector<Bo
   blocks = {blocks.begin(), outside.begin()};
   if (box.count() == 1 || draws_as_one(blocks, box, *paint)) {
     BoxToDraw drawn = describe(box, *paint, stripe_index);
-    if (box.count() == 1) drawn.precision = verdict_on(*paint, box.low).precision;
+    for (const Block& block : blocks)
+      drawn.precision = std::max(drawn.precision, verdict_on(*paint, block.at).precision);
     if (drawn.columns.first != drawn.columns.end) boxes.push_back(drawn);
     return;
   }
@@ -138,9 +139,11 @@ bool BoxFinder::draws_as_one(std::span<const Block> blocks, const IndexBox& box,
     tinted += block.paint != nullptr;
   }
   if (tinted < kLeastTintedShare * blocks.size() || !(widest_beam_pixels(box, paint) >= kLeastBeamPixels)) return false;
+  // Under perspective only a few blocks are checked, and their neighbours need not be.
+  const Precision most = stage_.orthographic ? Precision::checked : Precision::floats;
   return std::ranges::none_of(blocks, [&](const Block& block) {
     const Verdict verdict = verdict_on(paint, block.at);
-    return verdict.precision != Precision::floats || (!block.paint && verdict.is_tinted);
+    return verdict.precision > most || (!block.paint && verdict.is_tinted);
   });
 }
 

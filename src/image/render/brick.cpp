@@ -7,6 +7,7 @@
 
 #include "common/base/check.h"
 #include "common/base/huge_pages.h"
+#include "common/volume/left_out.h"
 #include "image/render/caster.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -91,6 +92,17 @@ HWY_FLATTEN void measure_cells(Brick& brick) {
   brick.range = {hn::GetLane(hn::MinOfLanes(kFloats, low)), hn::GetLane(hn::MaxOfLanes(kFloats, high))};
 }
 
+bool any_is_no_data(const float* values, int64_t count) {
+  int64_t n = 0;
+  for (; n + kLanes <= count; n += kLanes) {
+    const Floats some = load(values + n);
+    const auto left_out = hn::BitCast(kWords, some) == hn::Set(kWords, kLeftOutBits);
+    if (!hn::AllFalse(kFloats, hn::AndNot(hn::RebindMask(kFloats, left_out), hn::IsNaN(some)))) return true;
+  }
+  return std::any_of(values + n, values + count,
+                     [](float value) { return std::isnan(value) && std::bit_cast<uint32_t>(value) != kLeftOutBits; });
+}
+
 }  // namespace dlvr::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -99,6 +111,7 @@ namespace dlvr {
 namespace {
 
 HWY_EXPORT(measure_cells);
+HWY_EXPORT(any_is_no_data);
 
 // 64 a side and a border, which about fill a core's own cache.
 constexpr int64_t kSmallBrickVoxels = 66 * 66 * 66;
@@ -165,6 +178,24 @@ void Brick::warm() const {
   const volatile float* values = voxels.values.data();
   for (size_t n = 0, count = voxels.values.size(); n < count; n += kPerLine) [[maybe_unused]]
     const float read = values[n];
+}
+
+bool Brick::has_no_data() const {
+  std::call_once(searched_, [&] {
+    has_no_data_ = HWY_DYNAMIC_DISPATCH(any_is_no_data)(voxels.values.data(), voxels.box.count());
+  });
+  return has_no_data_;
+}
+
+bool Brick::has_no_data_in(const IndexBox& box) const {
+  if (!has_no_data()) return false;
+  for (int z = box.low[2]; z < box.high[2]; ++z) {
+    for (int y = box.low[1]; y < box.high[1]; ++y) {
+      const float* row = &voxels.values[voxels.box.offset({box.low[0], y, z})];
+      if (HWY_DYNAMIC_DISPATCH(any_is_no_data)(row, box.size(0))) return true;
+    }
+  }
+  return false;
 }
 
 IndexBox Brick::cells_around(const IndexBox& own) const {

@@ -1,6 +1,7 @@
 // Voxels as the kernel reads them, with the range of values in each small cell.
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "common/volume/voxels.h"
@@ -24,6 +25,10 @@ class Brick {
   // The cells that samples among some voxels fall in. The brick must have those with a border around them.
   IndexBox cells_around(const IndexBox& own) const;
 
+  // Voxels that were left out do not count. The first call reads them all.
+  bool has_no_data() const;
+  bool has_no_data_in(const IndexBox& box) const;
+
   // A voxel past a face of the volume repeats the one before it, so that sampling never has to clamp. NaN stands
   // for infinities too.
   Voxels voxels;
@@ -33,6 +38,10 @@ class Brick {
   IndexBox cells;
   std::vector<float> cell_lows, cell_highs;
   ValueRange range{};
+
+ private:
+  mutable std::once_flag searched_;
+  mutable bool has_no_data_ = false;
 };
 
 }  // namespace dlvr

@@ -1,4 +1,4 @@
-// Finds the rays that have a sample so near to an edge of the data that rounding may have put it on the wrong side.
+// Keeps samples on their side of an edge of the data, or finds the rays in which rounding may have put one across it.
 #if defined(DLVR_RENDER_DOUBTS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DLVR_RENDER_DOUBTS_INL_H
 #undef DLVR_RENDER_DOUBTS_INL_H
@@ -13,16 +13,35 @@ namespace dlvr::HWY_NAMESPACE {
 
 using Offsets = std::array<float, 3>;
 
-// How far a sample may be from its place along each of the Grid's axes, where that could show. Across parallel rays it
-// cannot: a hundredth of a pixel moves them further.
+// How far a sample may be from its place along each of the Grid's axes, where that could take it across a plane.
 inline Offsets reach_of_doubts(const BoxToDraw& box, const Stage& stage) {
-  const int along_rays = std::ranges::max({0, 1, 2}, {}, [&](int axis) { return std::abs(stage.axes.forward[axis]); });
   Offsets reach{};
   for (int n = 0; n < 3; ++n) {
     const int axis = stage.axis_order()[n];
-    if (!stage.orthographic || axis == along_rays) reach[n] = 2 * box.slip * stage.voxels_per_step[axis];
+    if (!stage.is_flat(axis)) reach[n] = 2 * box.slip * stage.voxels_per_step[axis];
   }
   return reach;
+}
+
+// Rays that keep their place along one of the Grid's axes need no checking there. Rounding never takes one past a plane
+// of voxel centres, but can lift it onto one, and so into the cells above. This puts it on the last float below.
+template <int kPackets>
+DLVR_PASS void keep_below_planes(const Site& site, int axis, const Packet* packets, int beams, Crossing* crossings,
+                                 Bundle& bundle) {
+  alignas(64) float least_starts[kLanes];
+  store(bundle.least_start[axis], least_starts);
+  for (int n = 0; n < beams * kPackets; ++n) {
+    const Floats place = load(crossings[n].start[axis]);
+    const Floats on_stage = (place - splat(site.offset[axis])) / splat(site.scale);
+    const Floats gap = on_stage - load(packets[n].start[axis]) - load(packets[n].start_error[axis]);
+    const Mask lifted = hn::And(place == hn::Round(place), gap > splat(kOnPlane / 2));
+    for_each_bit(bits_of(lifted), [&](int64_t lane) {
+      float& start = crossings[n].start[axis][lane];
+      start = std::nextafter(start, -kInfinity);
+      least_starts[n / kPackets] = std::min(least_starts[n / kPackets], start);
+    });
+  }
+  bundle.least_start[axis] = load(least_starts);
 }
 
 // Whether some of the cells within `reach` of a place have data, and others none. No sample lies past the

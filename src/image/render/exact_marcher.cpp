@@ -26,7 +26,7 @@ StageRay ray_through(const Stage& stage, PixelPlace pixel) {
   StageRay ray{.steepest_first = {0, 1, 2}};
   for (int axis = 0; axis < 3; ++axis) {
     const double scale = stage.voxels_per_step[axis];
-    ray.direction[axis] = std::abs(direction[axis]) < Stage::kFlat ? 0 : direction[axis] * scale;
+    ray.direction[axis] = std::abs(direction[axis]) < kFlat ? 0 : direction[axis] * scale;
     ray.start[axis] = stage.eye[axis] + (stage.orthographic ? aside[axis] * scale : 0);
     ray.start[axis] += stage.skipped_steps * ray.direction[axis];
   }
@@ -57,13 +57,14 @@ struct Sample {
   size_t next = 0;
 };
 
-// Takes rays through one block.
+// Takes rays through one box of blocks.
 class BlockTracer {
  public:
   BlockTracer(const Stage& stage, const Optics& optics, const BoxToDraw& block)
       : stage_(stage),
         curve_(optics.curve),
         voxels_(block.brick->voxels),
+        box_(block),
         step_(1 << voxels_.level),
         longest_time_(stage.longest_time()),
         depth_per_time_(optics.sensitivities.depth_per_length() * stage.step_length),
@@ -102,11 +103,12 @@ class BlockTracer {
   template <class MayGoOn>
   void trace(const StageRay& ray, const Stretch& inside, MayGoOn may_go_on, RayLight& light, Work& work) const {
     Sample front = sample_at(onto_faces(ray.start + inside.from * ray.direction), {});
-    double end = std::floor(inside.from / step_) * step_;
+    double end = std::floor(inside.from / step_) * step_, cut = next_cut(ray, inside.from, inside.to);
     for (double from = inside.from; from < inside.to && light.transmittance > kLeastTransmittance;) {
       if (!may_go_on()) return;
-      end += step_;
-      const double to = end > from ? std::min(end, inside.to) : inside.to;  // Past 2^53, doubles count no steps.
+      if (end <= from) end += step_;
+      if (cut <= from) cut = next_cut(ray, from, inside.to);
+      const double to = end > from ? std::min(end, cut) : inside.to;  // Past 2^53, doubles count no steps.
       const Vec3 position = ray.start + to * ray.direction;
       const Sample back = sample_at(to < inside.to ? position : onto_faces(position), front);
       ++work.exact_steps;
@@ -119,6 +121,17 @@ class BlockTracer {
   }
 
  private:
+  // The first time after `from` at which a ray passes from one of the box's blocks to another, or else `last`.
+  double next_cut(const StageRay& ray, double from, double last) const {
+    for (int axis = 0; axis < 3; ++axis) {
+      for (int n = 1; n < box_.blocks[axis] && ray.direction[axis] != 0; ++n) {
+        const double time = (double{box_.low[axis]} + n * stage_.block_edge - ray.start[axis]) / ray.direction[axis];
+        if (time > from) last = std::min(last, time);
+      }
+    }
+    return last;
+  }
+
   // So that all rays agree on which side of a plane of centres a face lies.
   Vec3 onto_faces(Vec3 position) const {
     for (int axis = 0; axis < 3; ++axis) {
@@ -165,6 +178,7 @@ class BlockTracer {
   const Stage& stage_;
   const Curve& curve_;
   const Voxels& voxels_;
+  const BoxToDraw& box_;
   double step_, per_step_ = 1 / step_;  // A step of the block's level, in those of level 0.
   double longest_time_, depth_per_time_;
   std::array<int64_t, 3> strides_;

@@ -19,7 +19,7 @@ class ExactMarcher {
   Work paint(const BoxToDraw& block);
 
   // The same for some pixels alone, behind the light that they had `before`, which is the quads of the block's columns.
-  // Pixels count through the stripe's quads, and may repeat.
+  // Pixels count through the stripe's quads, and may repeat. Here the block may be a box of several.
   Work repaint(const BoxToDraw& block, std::span<const PixelQuad> before, std::span<int> pixels);
 
   // On the stage.

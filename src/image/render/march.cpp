@@ -63,7 +63,9 @@ class BoxPainter {
         end_beam_(((box.columns.end - stripe.first_column) * kPacketsPerColumn + kPackets - 1) / kPackets),
         scratch_(scratch),
         batch_(std::get<Batch<kPackets>>(scratch.batches)),
-        stripe_(stripe) {}
+        stripe_(stripe) {
+    for (int n = 0; n < 3; ++n) runs_along_edges_[n] = stage.is_flat(site_.grid.axes[n]) && box.brick->has_no_data();
+  }
 
   HWY_NOINLINE HWY_FLATTEN Work paint(const std::atomic<bool>& cancelled) {
     const int first_beam = (box_.columns.first - stripe_.first_column) * kPacketsPerColumn / kPackets;
@@ -86,6 +88,11 @@ class BoxPainter {
     for (int n = 0; n < bundle_count; ++n) {
       cross_bundle<kPackets>(site_, scratch_.rays, beams_, stripe_.quads.data(), first + n * kLanes, end_beam_,
                              scratch_.crossings + n * kRays, bundles[n]);
+      for (int axis = 0, beam = first + n * kLanes; axis < 3; ++axis) {
+        if (!runs_along_edges_[axis]) continue;
+        keep_below_planes<kPackets>(site_, axis, &scratch_.rays.packets[beam * kPackets],
+                                    std::min(end_beam_ - beam, kLanes), scratch_.crossings + n * kRays, bundles[n]);
+      }
       open |= bits_of(bundles[n].last_exit > hn::Zero(kFloats)) << (n * kLanes);
     }
     work_.crossings += std::popcount(open) * kRays;
@@ -154,6 +161,7 @@ class BoxPainter {
   Site site_;
   Pins pins_;
   Offsets reach_of_doubts_;
+  std::array<bool, 3> runs_along_edges_{};  // By the Grid's axes: whether rays are flat, and may meet no data.
   Gains gains_;
   int leg_steps_;
   const Rays::Beams& beams_;

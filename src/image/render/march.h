@@ -18,7 +18,7 @@ enum class Precision : uint8_t {
 };
 
 // Blocks that are drawn from one brick, in one go. Rays take a sample on each face between them, and do not start anew.
-// If there are such faces, Precision::floats is enough, and kLeastBeamPixels fit.
+// If there are such faces, no block needs Precision::doubles, and kLeastBeamPixels fit.
 struct BoxToDraw {
   const Brick* brick;
   const Occupancy* occupancy;  // Null if there is nothing to skip.

@@ -137,9 +137,38 @@ TEST_P(OddViewsTest, RaysFromAnEyeBesideAPlaneKeepToOneSideOfNoData) {
   EXPECT_LT(worst_error_beside_no_data(Lens::perspective, 15), 0.3);
 }
 
-TEST_P(OddViewsTest, KnownIssueParallelRaysBesideAPlaneKeepToOneSideOfNoData) {
-  const double worst = worst_error_beside_no_data(Lens::orthographic, 15);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst, 0.3), "worst");
+TEST_P(OddViewsTest, ParallelRaysBesideAPlaneKeepToOneSideOfNoData) {
+  EXPECT_LT(worst_error_beside_no_data(Lens::orthographic, 15), 0.3);
+}
+
+// The rays run beside planes, or lean from them by a hair, or come back to them every few steps. Some blocks take
+// doubles for a huge value. Each pixel is held to its own ray, since floats and doubles must agree on every sample.
+TEST_P(OddViewsTest, ParallelRaysNearPlanesTakeTheirOwnSideOfNoData) {
+  const WholeVolume volume({{33, 48, 33}, 16}, [](const Index3& at) {
+    if (at == Index3{2, 3, 2} || at == Index3{18, 36, 18}) return 1e38f;
+    return (at[0] / 3 + at[1] / 5 + at[2] / 2) % 3 == 0 ? NAN : 1.0f;
+  });
+  const Transfer fog{Scale::linear, 16, {{1, {1, 1, 1}, 1}}};
+  for (const Vec3& forward : {Vec3{{0, 1, 0}}, Vec3{{0, -1, 0}}, Vec3{{0, 1, 0.37}}, Vec3{{1e-9, 1, -1e-9}},
+                              Vec3{{1.3e-7, 1, 0}}, Vec3{{0.6, 0.8, 0}}, Vec3{{0, std::sqrt(0.75), 0.5}}}) {
+    for (const double hair : {-3e-6, -4e-7, -3e-8, 3e-8, 4e-7}) {
+      for (const Level level : {0, 1}) {
+        for (const double pitch : {1.0, 0.125}) {
+          const double plane = (level == 0 ? 16.5 : 17) + hair;
+          const Vec3 target{{plane, 24.237, plane}};
+          const View view{17, 17, {target - 60 * forward, target, {{0, 0, 1}}, Lens::orthographic, 17 * pitch}, fog};
+          const std::vector<Level> levels = uniform_levels(volume.geometry(), level);
+          const std::vector<Light> picture = draw_picture(volume, view, levels, 2);
+          const Reference reference(volume, view);
+          for (int n = 0; n < std::ssize(picture); ++n) {
+            const int x = n % view.width, y = n / view.width;
+            ASSERT_NEAR(picture[n].transmittance, reference.trace(levels, x, y).transmittance, 0.3 / 255)
+                << forward[0] << ", " << forward[2] << "; " << hair << ", " << int{level} << ", " << pitch << ", " << n;
+          }
+        }
+      }
+    }
+  }
 }
 
 // An expected failure, which shows that no renderer can meet the margin here. This ray leaves a face at a slope of

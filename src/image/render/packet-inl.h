@@ -110,7 +110,7 @@ struct Aim {
     for (int n = 0; n < 3; ++n) {
       const int axis = stage.axis_order()[n];
       const double scale = stage.voxels_per_step[axis];
-      eye[n] = stage.eye[axis], flat[n] = Stage::kFlat * scale;
+      eye[n] = stage.eye[axis], flat[n] = kFlat * scale;
       forward[n] = stage.axes.forward[axis] * scale;
       right[n] = stage.axes.right[axis] * scale, up[n] = stage.axes.up[axis] * scale;
       clip_min[n] = clip.min[axis], clip_max[n] = clip.max[axis];

@@ -284,6 +284,19 @@ TEST_P(PrecisionTest, AMaskedVolumeOfUnequalCellsAlongAnAxisIsMostlyInSinglePrec
   }
 }
 
+// A picture's height that was once a float leaves half of such rays a hair below their planes.
+TEST_P(PrecisionTest, AMaskedVolumeWithItsPixelsOnVoxelsStaysInSinglePrecision) {
+  const WholeVolume masked(kCube, [](const Index3& at) { return is_in_clump(at) ? NAN : wave(at); });
+  const Transfer transfer{Scale::linear, 16, {{-1, kRed, 1}, {1, kBlue, 4}}};
+  for (const Vec3& offset : {Vec3{{90.2, 0, 0}}, Vec3{{0, -90.2, 0}}, Vec3{{70, 50, 0}}, Vec3{{70, 50, 60}}}) {
+    for (const double height : {33.0, 33 + 1e-6}) {
+      const View view{33, 33, {kMiddle + offset, kMiddle, {{0, 0, 1}}, Lens::orthographic, height}, transfer};
+      EXPECT_LT(share_in_doubles(masked, view, 0), 0.01) << offset[1] << ", " << height;
+      EXPECT_LT(worst(masked, view), 0.3) << offset[1] << ", " << height;
+    }
+  }
+}
+
 TEST_P(PrecisionTest, AViewAlongCellsOfWholeStepsStaysInSinglePrecision) {
   const auto [slats, view] = wide_slats(5);
   EXPECT_EQ(share_in_doubles(slats, view, 0), 0);

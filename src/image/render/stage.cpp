@@ -69,7 +69,7 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
   Box cut{};
   for (int axis = 0; axis < 3; ++axis) {
     eye[axis] = to_voxels(view.camera.position, axis);
-    if (orthographic && std::abs(axes.forward[axis]) < kFlat) {
+    if (is_flat(axis)) {
       // A ray that lies in a face, give or take rounding, goes to the box that owns the face, in every scene alike.
       eye[axis] += 4 * kRounding * (std::abs(eye[axis] + voxels.low[axis]) + geometry.shape[axis]);
     }

@@ -7,6 +7,7 @@
 
 #include "common/view/view.h"
 #include "common/volume/geometry.h"
+#include "image/rounding/rounding_rule.h"
 
 namespace dlvr {
 
@@ -17,8 +18,6 @@ struct alignas(4) Columns {
 
 class Stage {
  public:
-  // A ray whose direction has less than this along an axis is taken to have none.
-  static constexpr double kFlat = 1e-13;
   // A position is uncertain by this share of the numbers that went into it.
   static constexpr double kRounding = 5e-16;
 
@@ -43,6 +42,9 @@ class Stage {
 
   // No ray leaves the scene later.
   double longest_time() const;
+
+  // Whether every ray keeps its place along an axis.
+  bool is_flat(int axis) const { return orthographic && std::abs(axes.forward[axis]) < kFlat; }
 
   Index3 axis_order() const { return {0, 3 - thin_axis, thin_axis}; }
 

@@ -175,7 +175,10 @@ Rounding RoundingRule::at(const Leeway& leeway, Level level, double span) const 
       !moves_across_planes && !(leeway.from_steps[level] >= (kPinReachSlips + 1) * slip / voxel);
   const bool crowds_planes = !faces_are_clear || is_magnified || steps_meet_planes;
   const double time_slip = std::clamp(kSlipPerTime * farthest_, kLeastSlipOfTimes * slip * step_, slip * step_);
-  Rounding rounding{is_scattered, hides,        crowds_planes,
+  // Parallel rays that lean from the axes can come back to the planes step after step, as at an elevation of 30
+  // degrees.
+  const bool shows_edges = !hides || (tilts_ && std::ranges::min(*tilts_) >= kFlat);
+  Rounding rounding{is_scattered, shows_edges,  crowds_planes,
                     time_slip,    sample_error, is_magnified ? block_edge : voxel * voxel_edge_,
                     longest_ray_};
   if (!(span / voxel <= kMostSteps && depth_per_length_ * step_ * voxel <= kMostDepthPerStep))

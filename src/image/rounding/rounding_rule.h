@@ -13,6 +13,9 @@ namespace dlvr {
 // The picture's definition lets a sample that is this many voxels from a plane of voxel centres lie on it.
 constexpr double kOnPlane = 1e-9;
 
+// A ray whose direction has less than this along an axis is taken to have none.
+constexpr double kFlat = 1e-13;
+
 // A position comes from a ray's start, its direction and a time. Each is a float, and none is larger than the span.
 constexpr double kSlipPerSpan = 1.5 * kFloatRounding;
 
@@ -27,9 +30,9 @@ constexpr double kPinReachSlips = 4;
 struct Rounding {
   // Whether no group of samples keeps close to a plane of voxel centres, or to each other.
   bool is_scattered = false;
-  // Whether a misplaced sample can show only where the picture jumps within a hundredth of a pixel, so that either side
-  // is right.
-  bool hides_in_pixels = false;
+  // Whether a sample on the wrong side of an edge of the data can make a pixel wrong. It cannot if it is its ray's only
+  // such sample, and the picture jumps there within a hundredth of a pixel, so that either side is right.
+  bool shows_edges = false;
   // Whether so many samples may lie within a slip of a plane that it is no use to check them one by one.
   bool crowds_planes = false;
   double slip = 0;          // How far along its ray a step's end can be from its place.
