@@ -1,12 +1,13 @@
-# A Python read hung for 30 s on an idle connection that a firewall had forgotten
+# A Python read hung for 30 s on an idle connection that a firewall or proxy had forgotten
 
 - **Found by.** The viewer's and clients' tester, a model.
-- **How it showed.** `client.slice` took that long with three gateways well. Its answer was right.
+- **How it showed.** `client.slice` took that long with three gateways well. Its answer was right. A frame with a long limit, from
+  a client that knew one gateway, waited out that limit in the same way.
 - **Cause.** The gateway was checked on another connection, so the call was taken to be merely slow.
-- **Fix.** A call on a reused connection starts anew if TCP gets no acknowledgement for 3 s. Only Linux has that
-  setting. Elsewhere, a connection that is forgotten within its minute of reuse is still waited out.
-- **Test.** `tests/cluster/test_python_failover.py`: `test_a_read_leaves_a_connection_whose_packets_are_dropped`.
+- **Fix.** A call that is safe to repeat, and has had no header for 3 s on a reused connection, is made on a new one too. The first answer wins.
+  A frame with a limit over 9 s reuses no connection that has been idle for a second.
+- **Cost.** A read that is merely slow is made twice. So the wait grows to twice the slowest recent answer, and a 429 for the second call is not final.
+- **Tests.** `tests/cluster/test_python_failover.py`: `test_a_read_leaves_a_connection_whose_packets_are_dropped`, `test_a_read_leaves_a_connection_that_a_relay_has_forgotten`,
+  `test_a_long_frame_leaves_an_idle_connection_that_a_relay_has_forgotten` and `test_a_slow_read_is_repeated_once_and_keeps_its_own_answer`.
 - **What failed.** Reusing a connection only within a second missed one that dies between two quick calls, and made
-  ordinary reads from far away nearly three times as slow.
-- **Still open.** Behind a relay that acknowledges what it drops, the call cannot be told from a slow read, and asking again
-  would double every slow read. `test_a_read_leaves_a_connection_that_a_relay_has_forgotten` is expected to fail.
+  ordinary reads from far away nearly three times as slow. `TCP_USER_TIMEOUT` exists only on Linux, and misses a relay that acknowledges what it drops.

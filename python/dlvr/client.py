@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted
-from .gateways import Gateways, Timing, dataset_path, to_json
+from .gateways import LONGEST_IDLE_S, Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
 from .race import Race, complete_request
@@ -26,6 +26,10 @@ from .voxels import READ_TIMEOUT_S, Triple, Voxels, read_voxels, timestep_path, 
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+# A frame costs too much to ask for twice. One with a long limit has time to dial, so it does not risk all that time on
+# a connection that may have been forgotten while it lay idle.
+_LONG_FRAME_S, _BRIEF_IDLE_S = 10.0, 1.0
 
 
 def _first_ready(dataset: Json) -> int:
@@ -233,6 +237,7 @@ class Client:
                 hangup=race.hangup,
                 headers=self._gauge.headers(),
                 timing=timing,
+                longest_idle_s=_BRIEF_IDLE_S if timeout_s > _LONG_FRAME_S else LONGEST_IDLE_S,
             )
             self._gauge.note_frame(len(png), timing)
             race.deliver(Frame(png))

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import errno
 import http.client
 import ipaddress
 import json
@@ -27,8 +26,10 @@ USUAL_TIMEOUT_S = 30.0
 # Firewalls forget idle connections, and then drop their packets without a word.
 LONGEST_IDLE_S = 60.0
 
-# A call that may rightly take minutes would wait them out on such a connection, so TCP must acknowledge it by then.
-_ACKNOWLEDGING_MS = 3000
+# A call on such a connection looks like a slow one, so after this long it is made on a new connection too. Where
+# answers have lately been slow, it waits longer, so as not to double the work of a gateway that is already behind.
+_LEAST_DOUBT_S = 3.0
+_DOUBT_PER_SLOWEST, _FADING_OF_SLOWEST = 2.0, 0.9
 
 LONGEST_ROUND_TRIP_S = 0.8
 
@@ -39,6 +40,8 @@ class Timing:
 
     header_s: float = 0
     body_s: float = 0
+    # When the call was sent, for as long as it waits for a header on a connection that had lain idle.
+    unheard_since: float | None = None
 
 
 def patience_for(limit_s: float) -> float:
@@ -147,6 +150,7 @@ class Gateways(ForkSafe):
         self.headers = {"Authorization": f"Bearer {token}"}
         self._ca_file = ca_file
         self.have_answered = False  # So they have named each other.
+        self._slowest_s = 0.0
         super().__init__()
 
     def _start_afresh(self) -> None:
@@ -208,12 +212,28 @@ class Gateways(ForkSafe):
         outcomes: queue.SimpleQueue[tuple[str, bytes | Exception]] = queue.SimpleQueue()
         hangup, patience_s = Hangup(), patience_for(limit_s)
 
-        def ask(url: str) -> None:
+        timings: dict[str, Timing] = {}  # Of each gateway's call, until it is repeated.
+
+        def ask(url: str, timing: Timing, is_repeat: bool = False) -> None:
+            idle_s = 0 if is_repeat else LONGEST_IDLE_S
             try:
-                answer = self.exchange(url, method, path, payload, timeout_s=timeout_s, hangup=hangup, is_wary=True)
+                answer = self.exchange(
+                    url, method, path, payload, timeout_s=timeout_s, hangup=hangup, timing=timing, longest_idle_s=idle_s
+                )
+                self._slowest_s = max(timing.header_s, _FADING_OF_SLOWEST * self._slowest_s)
                 outcomes.put((url, answer))
+            except Refused as refusal:
+                is_own_fault = is_repeat and refusal.status == http.HTTPStatus.TOO_MANY_REQUESTS
+                outcomes.put((url, unreachable(url, refusal) if is_own_fault else refusal))
             except Exception as error:  # The caller's thread raises it.
                 outcomes.put((url, error))
+
+        def repeat_unheard_calls() -> None:
+            doubt_s = min(max(_LEAST_DOUBT_S, _DOUBT_PER_SLOWEST * self._slowest_s), timeout_s / 2)
+            for url, timing in list(timings.items()):
+                if (since := timing.unheard_since) and time.monotonic() > since + doubt_s:
+                    del timings[url]
+                    threading.Thread(target=ask, args=(url, Timing(), True), daemon=True).start()
 
         tried: list[str] = []
         failures: list[Unreachable] = []
@@ -225,13 +245,15 @@ class Gateways(ForkSafe):
                     if tried:
                         self.demote(tried[-1])
                     tried.append(untried[0])
-                    threading.Thread(target=ask, args=(untried[0],), daemon=True).start()
-                elif len(failures) == len(tried):
+                    timings[tried[-1]] = Timing()
+                    threading.Thread(target=ask, args=(tried[-1], timings[tried[-1]]), daemon=True).start()
+                elif len(failures) == len(tried) + sum(url not in timings for url in tried):
                     kind = BadSetup if all(isinstance(failure, BadSetup) for failure in failures) else Unreachable
                     raise kind("; ".join(map(str, failures)))
                 try:
                     url, outcome = outcomes.get(timeout=patience_s / 2)
                 except queue.Empty:
+                    repeat_unheard_calls()
                     is_suspect = bool(untried) and self.is_silent(tried[-1], patience_s)
                     continue
                 if not isinstance(outcome, Unreachable) and not self.have_answered:
@@ -257,43 +279,40 @@ class Gateways(ForkSafe):
         hangup: Hangup | None = None,
         headers: dict[str, str] | None = None,
         timing: Timing | None = None,
-        is_wary: bool = False,
+        longest_idle_s: float = LONGEST_IDLE_S,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
 
         A `body` that is a function is called once the connection is open.
         """
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
+        timing = timing or Timing()
         while True:
-            connection = self._take_connection(url)
+            connection = self._take_connection(url, longest_idle_s)
             was_idle = connection.sock is not None
             try:
                 if not was_idle:
                     connection.timeout = timeout_s
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
-                if hasattr(socket, "TCP_USER_TIMEOUT"):  # Linux has it.
-                    wait_ms = _ACKNOWLEDGING_MS if is_wary and was_idle else 0
-                    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, wait_ms)
                 sent, payload = time.monotonic(), body() if callable(body) else body
+                timing.unheard_since = sent if was_idle else None
                 with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
                     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
                         connection.request(method, target, payload, {**self.headers, **(headers or {})})
                     response = connection.getresponse()
-                    begun = time.monotonic()
+                    begun, timing.unheard_since = time.monotonic(), None
                     answer = response.read()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
+                timing.unheard_since = None
                 if was_idle and isinstance(error, ConnectionError | ssl.SSLError | http.client.ImproperConnectionState):
                     continue  # The gateway had closed it while it lay idle.
                 if was_idle and isinstance(error, TimeoutError):
                     self.close_idle(url)  # The others may have died in the same way.
-                    if error.errno == errno.ETIMEDOUT:
-                        continue
                 raise unreachable(url, error) from error
-            if timing:
-                timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
+            timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
                 self._idle[url].append((connection, time.monotonic()))
             return _body_or_raise(url, response.status, answer)
@@ -307,11 +326,11 @@ class Gateways(ForkSafe):
             for connection, _ in self._idle.pop(url, []):
                 connection.close()
 
-    def _take_connection(self, url: str) -> http.client.HTTPConnection:
+    def _take_connection(self, url: str, longest_idle_s: float) -> http.client.HTTPConnection:
         with self._lock:
             while self._idle[url]:
                 connection, last_used = self._idle[url].pop()
-                if time.monotonic() - last_used < LONGEST_IDLE_S:
+                if time.monotonic() - last_used < longest_idle_s:
                     return connection
                 connection.close()
         parts = urlsplit(url)

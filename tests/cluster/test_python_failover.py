@@ -7,6 +7,7 @@ import ctypes
 import select
 import socket
 import struct
+import threading
 import time
 from urllib.parse import urlsplit
 
@@ -90,7 +91,6 @@ def test_a_read_leaves_a_connection_whose_packets_are_dropped(start_cluster: Sta
         assert client.datasets() == []
 
 
-@pytest.mark.xfail(strict=True, raises=dlvr.Unreachable, reason="such a call cannot be told from a slow one")
 def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     gateway, opened, forgotten = urlsplit(cluster.gateways[0].url), [], set()
@@ -107,3 +107,52 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
         forgotten.update(opened)
         client._gateways.is_silent = lambda url, timeout_s: False  # No check may take that connection first.
         assert client._gateways.call_for_bytes("GET", "/v1/datasets", timeout_s=5) == b"[]"
+
+
+def test_a_long_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    gateway, opened, forgotten = urlsplit(cluster.gateways[0].url), [], set()
+
+    def relay(near: socket.socket) -> None:
+        opened.append(near)
+        with socket.create_connection((gateway.hostname, gateway.port)) as far:
+            while data := (end := select.select([near, far], [], [])[0][0]).recv(1 << 16):
+                if near not in forgotten:
+                    (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
+
+    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
+        assert client.render("nova", width=32, limit_ms=60_000).final
+        client._gateways.is_silent = lambda url, timeout_s: False  # No check may take those connections first.
+        client.datasets()
+        forgotten.update(opened)
+        time.sleep(1.1)
+        assert client.render("nova", width=32, limit_ms=60_000).final
+
+
+@pytest.mark.parametrize("status", [None, 429])
+def test_a_slow_read_is_repeated_once_and_keeps_its_own_answer(status: int | None) -> None:
+    calls, repeated = [], threading.Event()
+
+    def serve(connection: socket.socket) -> None:
+        def answer(status: int, body: bytes) -> None:
+            connection.sendall(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+
+        while call := connection.recv(1 << 16):
+            if b"/slow" not in call:
+                answer(200, b"[]")
+                continue
+            calls.append(connection)
+            if len(calls) == 1:
+                repeated.wait(60)
+                time.sleep(1)
+                answer(200, b"first")
+            else:
+                if status:
+                    answer(status, b'{"reason": "too_many_calls"}')
+                repeated.set()
+
+    with serving(serve) as address, dlvr.Client(f"http://{address}", "token") as client:
+        client._gateways.exchange(f"http://{address}", "GET", "/v1/datasets")
+        assert client._gateways.call_for_bytes("GET", "/slow") == b"first"
+    assert len(calls) == 2
