@@ -106,6 +106,7 @@ void FrameService::note_standing(const FleetMember& member) {
                             : member.liveness == Liveness::live ? Standing::well
                                                                 : Standing::doubtful;
   scheduler_.fleet().set_holder(member.id, member.name, standing, member.round_trip);
+  scheduler_.fleet().set_group(member.id, member.group);
 }
 
 void FrameService::take_news(const FleetMember& from, HolderNews& news) {

@@ -215,7 +215,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                                   .link_wait_s = holder.link.wait_s(priority, now),
                                   .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
                                   .reluctance_s = to_seconds(holder.round_trip) / 2 + tuning.courtesy * passed_s +
-                                                  (holder.standing == Standing::well ? 0 : kMaxLimitMs / 1e3),
+                                                  (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3),
                                   .bias = 1 + tuning.jitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
     offer.add_reading(bricks->needs, holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);

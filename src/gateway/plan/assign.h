@@ -1,6 +1,8 @@
 // Who can draw a piece, what that costs, and how to share it among them.
 #pragma once
 
+#include <set>
+
 #include "gateway/plan/cuts.h"
 #include "image/score/timestep.h"
 
@@ -99,6 +101,13 @@ class Assigner {
   // A borrower has handed work back, and is not asked again. After several, nobody is.
   void shun(HolderId borrower) { shunned_.push_back(borrower); }
 
+  // These groups seem to have stalled, though their holders have not been silent for long enough to be doubtful.
+  void set_silent_groups(std::set<size_t> groups) { silent_groups_ = std::move(groups); }
+  // Any other holder is used only where no such one will do.
+  bool is_well(HolderId holder) const {
+    return holders_[holder].standing == Standing::well && !silent_groups_.contains(holders_[holder].group);
+  }
+
   // What a byte of this priority's results counts for on the gateway's link: less than 1 if they go to blenders.
   double link_share(Priority priority) const { return is_blendable(priority) ? blended_share_ : 1; }
   void set_blended_share(double share) { blended_share_ = share; }
@@ -130,6 +139,7 @@ class Assigner {
   double capacity_, blended_share_ = 1;
   uint64_t seed_;
   std::vector<HolderId> shunned_;
+  std::set<size_t> silent_groups_;
   mutable std::pair<Time, std::vector<HolderId>> idle_;  // As they were found then.
 };
 

@@ -46,6 +46,12 @@ void FleetModel::set_holder(HolderId id, const std::string& name, Standing stand
   holders_[id].round_trip = round_trip;
 }
 
+void FleetModel::set_group(HolderId id, const std::string& group) {
+  make_room_for(id);
+  holders_[id].group = groups_.try_emplace(group, groups_.size() + 1).first->second;
+  groups_heard_.resize(groups_.size() + 1);
+}
+
 void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
   LargeBricks bricks = load.bricks;
   bricks.sort();
@@ -57,7 +63,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   make_room_for(id);
   HolderModel& holder = holders_[id];
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
-  holder.last_heard = now;
+  groups_heard_[holder.group] = holder.last_heard = now;
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
   holder.bricks = std::move(bricks);

@@ -33,6 +33,7 @@ struct Backlog {
 
 struct HolderModel {
   Standing standing = Standing::failed;
+  size_t group = 0;    // Its failure group, by the model's own count.
   double speed = 1e7;  // Effort a second.
   ReadCosts reads;
   double link_s_per_byte = 0;
@@ -70,6 +71,7 @@ class LoopModel {
 class FleetModel {
  public:
   void set_holder(HolderId id, const std::string& name, Standing standing, Duration round_trip);
+  void set_group(HolderId id, const std::string& group);
   void note_load(HolderId id, const HolderLoad& load, Time now);
   // The same, with the bricks apart, and sorted.
   void note_load(HolderId id, const HolderLoad& load, std::shared_ptr<const LargeBricks> bricks, Time now);
@@ -79,6 +81,9 @@ class FleetModel {
   std::vector<HolderModel>& holders() { return holders_; }
   const std::vector<HolderModel>& holders() const { return holders_; }
   const std::string& name(HolderId id) const { return names_[id]; }
+
+  // When each group was last heard from, by HolderModel::group.
+  const std::vector<Time>& groups_heard() const { return groups_heard_; }
 
   void add_region(const RegionKey& region, HolderId id);
   void remove_region(const RegionKey& region, HolderId id);
@@ -110,6 +115,8 @@ class FleetModel {
  private:
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
+  std::map<std::string, size_t> groups_;
+  std::vector<Time> groups_heard_{1};  // The first is for holders whose group is not known.
   std::map<RegionKey, std::vector<HolderId>> regions_;
   double urgent_share_ = 0;
   Time sampled_;

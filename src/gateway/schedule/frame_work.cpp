@@ -12,6 +12,7 @@ constexpr double kHeavyFloorSeconds = 0.25;
 constexpr double kWeightOfHoles = 100;
 
 constexpr Duration kReviewStep = std::chrono::milliseconds(15), kShortestReplan = std::chrono::milliseconds(100);
+constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -127,10 +128,28 @@ void FrameWork::lose(HolderId holder, Time now) {
   for (const DrawingId id : dispatcher_.lose(holder, now)) recovery_.review(passes_.slot_of(id), now);
 }
 
+// A short frame ends before a stalled holder is doubtful, and second tries would go to its neighbours, which look idle.
+// One holder may be silent because it is slow. But here its whole group has said nothing since the work was due, while
+// another has.
+std::set<size_t> FrameWork::silent_groups(Time now) const {
+  std::set<size_t> groups;
+  if (fleet_.link.is_full(now)) return groups;
+  const std::vector<Time>& heard = fleet_.groups_heard();
+  const Time anyone_heard = std::ranges::max(heard);
+  for (const Attempt& attempt : dispatcher_.attempts()) {
+    const size_t group = fleet_.holders()[attempt.holder].group;
+    if (!attempt.owed || heard[group] >= attempt.expected || anyone_heard <= attempt.expected) continue;
+    const Duration patience = from_seconds(fleet_.tuning.patience * to_seconds(attempt.expected - attempt.sent));
+    if (now > attempt.expected + std::max(patience, kShortestSilence)) groups.insert(group);
+  }
+  return groups;
+}
+
 void FrameWork::review_all(Time now) {
   reviewed_ = now;
+  dispatcher_.assigner().set_silent_groups(silent_groups(now));
   recovery_.set_floor_coming(std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {
-    return is_owed_to_floor(attempt) && fleet_.holders()[attempt.holder].standing == Standing::well;
+    return is_owed_to_floor(attempt) && dispatcher_.assigner().is_well(attempt.holder);
   }));
   for (SlotId id = 0; id < passes_.slot_count(); ++id) recovery_.review(id, now);
 }
@@ -168,22 +187,16 @@ bool FrameWork::is_over() const {
   return !refine_at_ && passes_.is_over(last) && (passes_.is_over(0) || !passes_.has_holes(last));
 }
 
-// A hole looks like physics, so it takes far more detail to make up for one than its error says. Only a fault is an
-// excuse for one.
+// A hole looks like physics, so a whole picture always wins. Among others, it takes far more detail to make up for a
+// hole than its error says.
 Picture FrameWork::best_picture(Time now) const {
-  // On a crowded fleet, a missing answer alone is no sign of that.
-  const auto may_have_stalled = [&](HolderId holder) {
-    return !fleet_.prices.is_contended() || fleet_.holders()[holder].standing != Standing::well;
-  };
   size_t best = 0;
   PassTable::Error least{HUGE_VAL, HUGE_VAL};
   for (size_t pass = 0; pass < passes_.pass_count(); ++pass) {
     if (now < times_.finish && !passes_.is_over(pass)) continue;
     const PassTable::Error error = passes_.error(pass);
-    const bool may_have_holes =
-        !passes_.has_detail_before(pass) && passes_.are_holes_from_faults(pass, may_have_stalled);
     const double slight = std::max(kUnseenError, (least.all - error.all) / kWeightOfHoles);
-    if (!may_have_holes && pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(best)) continue;
+    if (pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(best)) continue;
     if (error.all <= least.all && error.of_holes <= least.of_holes + slight) best = pass, least = error;
   }
   return final_picture(best, now);

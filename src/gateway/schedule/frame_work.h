@@ -78,6 +78,7 @@ class FrameWork {
   bool is_owed_to_floor(const Attempt& attempt) const {
     return attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0;
   }
+  std::set<size_t> silent_groups(Time now) const;
   void review_all(Time now);
   bool is_beyond_rescue() const;
   Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;

@@ -235,6 +235,43 @@ TEST_F(HolderFaults, TwoStalledHoldersMakeNoHolesThoughTheyAloneHaveARegion) {
   for (const Received& received : delivered) EXPECT_THAT(received.manifest.levels, Each(Ne(kMissing)));
 }
 
+TEST_F(HolderFaults, AShortFrameIsWholeThoughTheNearestGroupStalls) {
+  FleetModel& fleet = scheduler.fleet();
+  const auto is_near = [](HolderId holder) { return holder % 3 == 0; };
+  for (HolderId id = 0; id < kTestHolders; ++id) {
+    fleet.set_group(id, std::to_string(id % 3));
+    fleet.add_region(timestep.facts->region(kCoarsest, 0), id);
+    fleet.holders()[id].round_trip = is_near(id) ? 0ms : 80ms;
+  }
+  request(std::nullopt, 500);
+  std::map<size_t, Time> first_seen;
+  const Manifest& manifest = run_to_end([&](const SentTask& task) -> std::optional<ResultKind> {
+    if (is_near(task.holder) || now < first_seen.try_emplace(task.index, now).first->second + 120ms) {
+      fleet.note_load(1, {}, now);
+      fleet.note_load(2, {}, now);
+      return std::nullopt;
+    }
+    return ResultKind::drawn;
+  });
+  EXPECT_THAT(manifest.levels, Each(Ne(kMissing)));
+}
+
+TEST_F(HolderFaults, AWholeFloorIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn) {
+  Ranking ranking = ranked_view->ranking();
+  std::ranges::stable_partition(ranking, [&](const RankedBlock& block) { return !is_home(0, block.id); });
+  for (RankedBlock& block : ranking) {
+    if (is_home(0, block.id)) block.missing_error = 1e-6F;
+  }
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  add_test_holders(scheduler.fleet(), 1e9);
+  for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  request(1);
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const auto draws = [](const SentTask& task) { return task.holder > 2 && task.finest() == 0; };
+  EXPECT_THAT(run_to_end(only_draw(draws)).levels, Each(kCoarsest));
+}
+
 TEST_F(HolderFaults, AHolderThatHasLostARegionStillDrawsItsOwnBlocks) {
   for (HolderId holder = 0; holder < kTestHolders; ++holder)
     scheduler.fleet().add_region(timestep.facts->region(3, 0), holder);

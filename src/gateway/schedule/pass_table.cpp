@@ -98,22 +98,6 @@ bool PassTable::has_holes(size_t pass) const {
   return std::ranges::any_of(slots_of(pass), [&](SlotId id) { return !best(id); });
 }
 
-bool PassTable::are_holes_from_faults(size_t pass, const std::function<bool(HolderId)>& may_have_stalled) const {
-  const auto shows_fault = [&](DrawingId id) {
-    const Drawing& drawing = dispatcher_.drawing(id);
-    const auto is_unanswered = [&](TaskId task) {
-      const Attempt& attempt = dispatcher_.attempts()[task];
-      return attempt.owed == attempt.stripes && may_have_stalled(attempt.holder);
-    };
-    return drawing.replicas_failed ||
-           std::ranges::count(drawing.failures, EventKind::failure, &TaskFailure::kind) > 0 ||
-           (drawing.estimate.finest == kCoarsest && !drawing.tasks.empty() &&
-            std::ranges::all_of(drawing.tasks, is_unanswered));
-  };
-  return std::ranges::all_of(
-      slots_of(pass), [&](SlotId id) { return best(id) || std::ranges::any_of(slots_[id].drawings, shows_fault); });
-}
-
 double PassTable::effort_of_backups(size_t pass) const {
   const Assigner& assigner = dispatcher_.assigner();
   double effort = 0;

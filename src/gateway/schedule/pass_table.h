@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 
 #include "gateway/schedule/picture.h"
 
@@ -52,8 +51,6 @@ class PassTable {
   // A pass is over when nothing more can come of it.
   bool is_over(size_t pass) const;
   bool has_holes(size_t pass) const;
-  // Whether each hole has a holder that failed, or only ones that may have stalled and have not answered its last try.
-  bool are_holes_from_faults(size_t pass, const std::function<bool(HolderId)>& may_have_stalled) const;
   // Of drawing at level 3 what has no picture yet.
   double effort_of_backups(size_t pass) const;
   // Whether the pass before this one is finer than a floor.

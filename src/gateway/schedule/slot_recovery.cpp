@@ -15,8 +15,7 @@ constexpr double kHedgeShare = 0.2;
 // A holder hands work back by itself once it has measured that it is too slow. That leaves the holders that have gone
 // silent, work that will come too near the end to be counted on, and work that holds up its pass.
 bool SlotRecovery::is_at_risk(const Attempt& attempt, Time now) const {
-  if (fleet_.holders()[attempt.holder].standing != Standing::well || attempt.expected > times_.safe(attempt.sent))
-    return true;
+  if (!dispatcher_.assigner().is_well(attempt.holder) || attempt.expected > times_.safe(attempt.sent)) return true;
   const bool is_urgent = attempt.priority == Priority::urgent;
   if (now >= times_.last_chance() && (!is_urgent || attempt.sent < times_.last_chance())) return true;
   if (now >= times_.rescue() && attempt.expected <= times_.rescue()) return true;
@@ -39,7 +38,7 @@ SlotRecovery::Outlook SlotRecovery::outlook_of(const Drawing& drawing, Time now)
     const bool is_critical = now >= times_.last_chance() && drawing.estimate.finest < kCoarsest;
     if (!is_at_risk(attempt, now) || (!is_critical && fleet_.link.is_full(now))) {
       outlook.safe |= attempt.owed;
-    } else if (fleet_.holders()[attempt.holder].standing != Standing::well) {
+    } else if (!dispatcher_.assigner().is_well(attempt.holder)) {
       outlook.is_silent = true;
     } else if (attempt.priority == Priority::urgent) {
       outlook.waited = std::min(outlook.waited, now - attempt.sent);

@@ -40,6 +40,7 @@ void SimGateway::tick() {
 
 void SimGateway::connected(HolderId holder) {
   set_standing(holder, Standing::well);
+  scheduler_.fleet().set_group(holder, std::to_string(world_.machines[holder].group));
   for (const RegionKey& region : world_.machines[holder].regions) scheduler_.fleet().add_region(region, holder);
 }
 
