@@ -14,5 +14,12 @@ Now a frame with a limit of up to 5 s gives a silent catalog about 50 ms (`test_
 
 **Test.** `test_recalls.py::test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now`.
 
-**Still open.** The tester of the known cases, a model, delayed the catalog's answers by 0.15 s. For about 0.5 s after the stall, frames then waited past their verdict, and those that did not fit came with holes.
-Refusing them at the verdict would cure it, and has not been tried. `test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time` is expected to fail.
+## Beside a slow catalog
+
+The tester of the known cases, a model, delayed the catalog's answers by 0.15 s. For about 0.5 s after the stall, frames then waited past their verdict, and those that did not fit came with holes.
+
+**Fix.** A frame with a limit of up to 5 s waits for 80 ms, which leaves time to rank it. If the catalog is answering but has not been read by then, the frame is refused.
+
+**Cost.** Until that read ends, frames are refused that the old places would have done for.
+
+**Test.** `test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time`. With delayed answers it showed the bug only if one came in a frame's first 43 ms. Its answers now drip, so the catalog is always heard.

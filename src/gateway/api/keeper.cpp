@@ -26,12 +26,18 @@ namespace {
 
 // A frame is refused within 200 ms, so it waits only this long for a catalog that is silent.
 constexpr Duration kFramePatience = std::chrono::milliseconds(130);
+// This leaves the scheduler time to rank the view, and then to refuse it.
+constexpr Duration kPlacesPatience = std::chrono::milliseconds(80);
 constexpr Duration kCatchUpTick = std::chrono::milliseconds(5);
 // With such a limit a frame can outwait an election of the catalog's leader, if enough members are there to vote.
 constexpr int kPatientLimitMs = 5001;
 constexpr Duration kLongestElection = std::chrono::seconds(3);
 // How long the upload that completes a timestep waits for its summaries.
 constexpr Duration kSummariesPatience = std::chrono::seconds(2);
+
+NoTime no_time_for_catalog(FrameLimit frame) {
+  return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
+}
 
 // Nothing if `work` has not ended by then. It runs on, and so must own what it captures.
 template <class Result>
@@ -96,12 +102,18 @@ struct Keeper::Parts {
     return block_table && block_table->is_complete() ? facts.missing_bytes(*block_table) > 0 : !replica.is_loaded(key);
   }
 
-  // After a stall, blocks may have left all the holders that the replica has for them. It makes do after a quarter of
-  // the limit. A frame that cannot outwait a silent catalog does so while it can still be refused.
+  // After a stall, blocks may have left all the holders that the replica has for them. A patient frame makes do with
+  // those after a quarter of its limit. Any other waits only while it can still be refused. Then it is, if the catalog
+  // is answering, and otherwise it makes do.
   Async<> await_places(std::string name, std::optional<uint32_t> timestep, FrameLimit frame) {
     Catalog& catalog = context.catalog;
     const DatasetId dataset = context.known_dataset(name, timestep.value_or(0))->id;
-    const Time deadline = frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 4;
+    const bool may_refuse = frame.limit_ms < kPatientLimitMs && Clock::now() < frame.arrived + kFramePatience;
+    const Time deadline =
+        frame.arrived + (may_refuse ? kPlacesPatience : std::chrono::milliseconds(frame.limit_ms) / 4);
+    const auto give_up = [&] {
+      if (may_refuse && context.etcd.heard() > frame.arrived) throw no_time_for_catalog(frame);
+    };
     while (lease.is_catching_up() && Clock::now() < deadline) {
       const BlockTable* table = catalog.replica().find({dataset, or_first_ready(timestep, dataset)});
       const bool is_patient = frame.limit_ms >= kPatientLimitMs && table && table->is_complete();
@@ -109,6 +121,7 @@ struct Keeper::Parts {
         co_return;
       co_await sleep_for(kCatchUpTick);
     }
+    if (lease.is_catching_up()) give_up();
     const TimestepKey key{dataset, or_first_ready(timestep, dataset)};
     const BlockTable* known = catalog.replica().find(key);
     if (!known || !known->is_complete() || catalog.replica().is_loaded(key) || !catalog.is_up()) co_return;
@@ -120,7 +133,7 @@ struct Keeper::Parts {
       }
       co_return true;
     };
-    co_await result_by(deadline, load);
+    if (!co_await result_by(deadline, load)) give_up();
   }
 
   // By the time that a refusal is due, the catalog must have begun to answer.
@@ -141,7 +154,7 @@ struct Keeper::Parts {
     if (!ready && (can_outwait || context.etcd.heard() > frame->arrived)) {
       ready = co_await result_by(frame->arrived + std::chrono::milliseconds(frame->limit_ms), read);
     }
-    if (!ready) throw NoTime(std::clamp(2 * frame->limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
+    if (!ready) throw no_time_for_catalog(*frame);
     co_return std::move(*ready);
   }
 
@@ -157,8 +170,7 @@ struct Keeper::Parts {
     // The suggested limit is a patient one, or a catalog that is always slow could never deny anything.
     const Time deadline =
         frame.limit_ms < kPatientLimitMs ? verdict : frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2;
-    if (!co_await result_by(deadline, catch_up))
-      throw NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
+    if (!co_await result_by(deadline, catch_up)) throw no_time_for_catalog(frame);
   }
 
   // So that a frame can follow an upload at once, whatever the catalog does next.
