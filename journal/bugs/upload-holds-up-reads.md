@@ -10,7 +10,7 @@
 
 **Cost.** Reads and uploads together can have twice as many bytes on their way when a frame begins, though no more in either direction.
 
-**Still open.** In the finder's script, reads now take 1.5 s at most beside a stalled catalog, but one still took 13 s while a block was being sent. By reading, its request waits behind that block,
-since a connection's bulk lane keeps its order. A cure would send the request on another lane than its answer, and was not tried.
+**A second cause.** One read still took 13 s while a block was being sent. Its request waited behind that block, since a connection's bulk lane keeps its order.
+The requests for blocks and boxes now take the control lane, and only their answers the bulk lane.
 
-**Tests.** `test_an_upload_that_waits_holds_up_no_read`, and `test_a_large_upload_on_a_narrow_link_holds_up_no_read`, an expected failure.
+**Tests.** `test_an_upload_that_waits_holds_up_no_read`, `test_a_large_upload_on_a_narrow_link_holds_up_no_read`

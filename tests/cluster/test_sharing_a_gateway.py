@@ -196,7 +196,6 @@ def test_an_upload_that_waits_holds_up_no_read(start_cluster: StartCluster) -> N
         assert not select.select([upload.sock], [], [], 0)[0], "the reads waited for the upload to end"
 
 
-@pytest.mark.xfail(reason="a read's request waits behind a block that is being sent to the same holder")
 def test_a_large_upload_on_a_narrow_link_holds_up_no_read(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--gateway-mbit", 30, holders=3)
     old, new = Noise(cluster, side=1, name="old").put_all(), Noise(cluster, side=1, block=128, name="new")

@@ -47,8 +47,8 @@ class Connection {
   virtual void send(const Protobuf& message, Lane lane = Lane::control, Attachment attachment = {},
                     SendTag tag = 0) = 0;
 
-  // Await it at once: `request` is not copied. The reply comes on the same lane. Throws the Fault that the peer's
-  // handler threw, or an unavailable one with the reason "timeout" or "connection_lost".
+  // Await it at once: `request` is not copied. Router::serve says on which lane the reply comes. Throws the Fault
+  // that the peer's handler threw, or an unavailable one with the reason "timeout" or "connection_lost".
   template <class Reply>
   Async<Parcel<Reply>> call(const Protobuf& request, Lane lane, Duration timeout, Attachment attachment = {}) {
     Parcel<Reply> reply;
@@ -62,6 +62,14 @@ class Connection {
   Async<Parcel<Reply>> transfer(const Protobuf& request, Duration patience, Attachment attachment = {}) {
     Parcel<Reply> reply;
     reply.attachment = co_await exchange(request, reply.message, Lane::bulk, patience, true, std::move(attachment));
+    co_return reply;
+  }
+
+  // The same for a small request with a bulky reply. It overtakes the bulk that is leaving.
+  template <class Reply>
+  Async<Parcel<Reply>> fetch(const Protobuf& request, Duration patience) {
+    Parcel<Reply> reply;
+    reply.attachment = co_await exchange(request, reply.message, Lane::control, patience, true, Attachment());
     co_return reply;
   }
 

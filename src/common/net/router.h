@@ -33,15 +33,17 @@ class Router {
   }
 
   // Handles Connection::call. Calls run side by side. A Fault from the handler travels back to the caller. The router
-  // keeps the handler, so it may be a capturing lambda that is a coroutine.
+  // keeps the handler, so it may be a capturing lambda that is a coroutine. The reply takes the call's lane, or
+  // `reply_lane` if that is a later one.
   template <class Request, class Reply>
-  void serve(Roles allowed, std::function<Async<Parcel<Reply>>(Incoming<Request>)> handler) {
+  void serve(Roles allowed, std::function<Async<Parcel<Reply>>(Incoming<Request>)> handler,
+             Lane reply_lane = Lane::control) {
     const auto answer = [handler](ConnectionPtr from, Protobuf& message, Attachment attachment) -> Async<Answer> {
       Incoming<Request> request{std::move(from), std::move(static_cast<Request&>(message)), std::move(attachment)};
       Parcel<Reply> reply = co_await handler(std::move(request));
       co_return Answer{std::make_unique<Reply>(std::move(reply.message)), std::move(reply.attachment)};
     };
-    add({.allowed = allowed, .prototype = &Request::default_instance(), .answer = answer});
+    add({.allowed = allowed, .prototype = &Request::default_instance(), .answer = answer, .reply_lane = reply_lane});
   }
 
   // The rest is for connections.
@@ -51,6 +53,7 @@ class Router {
     const Protobuf* prototype;
     std::function<void(ConnectionPtr, Protobuf&, Attachment)> notify;
     std::function<Async<Answer>(ConnectionPtr, Protobuf&, Attachment)> answer;
+    Lane reply_lane = Lane::control;
   };
 
   // Throws a Fault if the type is unknown, or not for this role.

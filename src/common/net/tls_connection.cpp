@@ -329,6 +329,7 @@ Async<> TlsConnection::answer(std::shared_ptr<TlsConnection> self, Lane lane, Pa
     if (++self->served_calls_ > kMaxServedCalls)
       throw Fault(FaultKind::over_limit, "too_many_calls", "too many calls at once");
     const Router::Route& route = self->shared_.router.find(header.type, self->peer_.role);
+    lane = std::max(lane, route.reply_lane);
     const auto request = parse_for(route, route.answer != nullptr, call);
     call.body = {};
     Router::Answer result = co_await route.answer(self, *request, std::move(call.attachment));

@@ -63,7 +63,7 @@ std::vector<Batch> batches_for(const BlockTable& table, const LevelBox& box) {
 
 Async<Attachment> cut_on(Context& context, HolderId holder, std::shared_ptr<const Batch> batch) {
   const auto reply =
-      co_await context.roster.call<wire::BoxCut>(holder, batch->request, Lane::bulk, transfer_time(batch->read_bytes));
+      co_await context.roster.fetch<wire::BoxCut>(holder, batch->request, transfer_time(batch->read_bytes));
   require_wire(reply.attachment.size() == batch->cut_bytes, "attachment");
   co_return reply.attachment;
 }

@@ -38,7 +38,7 @@ Async<std::string> read_from(Context& context, HolderId holder, Geometry geometr
   wire::ReadBlocks request;
   add_key(*request.mutable_blocks(), key);
   const Duration timeout = transfer_time(block_bytes(geometry));
-  const auto reply = co_await context.roster.call<wire::BlockCopies>(holder, request, Lane::bulk, timeout);
+  const auto reply = co_await context.roster.fetch<wire::BlockCopies>(holder, request, timeout);
   const auto unpack = [&] {
     return without_border(geometry, key.block,
                           verified_level(geometry, key, 0, reply.message, reply.attachment.bytes()));

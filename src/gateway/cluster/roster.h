@@ -81,6 +81,18 @@ class Roster {
     co_return std::move(*reply);
   }
 
+  // The same for Connection::fetch.
+  template <class Reply, class Request>
+  Async<Parcel<Reply>> fetch(HolderId id, Request request, Duration patience) {
+    const auto reply = std::make_shared<Parcel<Reply>>();
+    const auto owned = std::make_shared<const Request>(std::move(request));
+    const Exchange exchange = [reply, owned, patience](ConnectionPtr connection) -> Async<> {
+      *reply = co_await connection->fetch<Reply>(*owned, patience);
+    };
+    co_await while_up(id, exchange, patience);
+    co_return std::move(*reply);
+  }
+
   // Which of these blocks the holder does not have, synced. All of them, if it does not answer.
   Async<std::set<BlockId>> lacking(HolderId id, Geometry geometry, wire::BlockSet blocks);
 

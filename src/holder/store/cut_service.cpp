@@ -40,7 +40,7 @@ CutService::CutService(Node& node, Store& store, Pace pace) {
     const auto work = [&] { return cut_box(store, call.message, pace); };
     co_return co_await run_on(threads_, work);
   };
-  node.router().serve<wire::CutBox, wire::BoxCut>(Role::gateway, answer);
+  node.router().serve<wire::CutBox, wire::BoxCut>(Role::gateway, answer, Lane::bulk);
 }
 
 }  // namespace dlvr

@@ -46,7 +46,7 @@ class StorageService::Parts {
         lost_tokens_(node, workers_),
         watch_(node, store, std::move(start_again)) {
     serve({Role::gateway, Role::anonymous}, &Parts::put);
-    serve({Role::gateway, Role::holder}, &Parts::read);
+    serve({Role::gateway, Role::holder}, &Parts::read, Lane::bulk);
     serve({Role::gateway, Role::holder}, &Parts::read_region);
     serve(Role::gateway, &Parts::confirm);
     serve(Role::gateway, &Parts::read_back);
@@ -68,8 +68,9 @@ class StorageService::Parts {
 
  private:
   template <class Request, class Reply>
-  void serve(Roles allowed, Async<Parcel<Reply>> (Parts::*handler)(Incoming<Request>)) {
-    node_.router().serve<Request, Reply>(allowed, std::bind_front(handler, this));
+  void serve(Roles allowed, Async<Parcel<Reply>> (Parts::*handler)(Incoming<Request>),
+             Lane reply_lane = Lane::control) {
+    node_.router().serve<Request, Reply>(allowed, std::bind_front(handler, this), reply_lane);
   }
 
   template <class Request>
