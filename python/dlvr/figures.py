@@ -138,4 +138,5 @@ def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> No
     colours = [np.interp(along(steps[1::2]), along(points[:, 0]), points[:, channel]) for channel in (1, 2, 3)]
     picture.set_data(np.stack(colours, axis=-1)[:, None])
     bar.yaxis.tick_right()
+    bar.yaxis.set_offset_position("left")  # The exponent begins at the bar, and keeps out of the picture.
     bar.yaxis.set_label_position("right")

@@ -1,5 +1,7 @@
 """What a figure shows, with no cluster behind it."""
 
+from types import SimpleNamespace
+
 import matplotlib
 import numpy as np
 import pytest
@@ -7,6 +9,7 @@ from matplotlib.figure import Figure
 from PIL import Image
 
 import dlvr
+from dlvr import figures
 
 
 def plane(row, timestep=0, **description):
@@ -38,3 +41,13 @@ def test_a_figure_that_fails_to_save_leaves_the_earlier_one(tmp_path):
     with pytest.raises(ValueError):
         figure.savefig(path)
     assert [file.read_bytes() for file in tmp_path.iterdir()] == [before]
+
+
+def test_a_colour_bars_exponent_keeps_out_of_the_picture():
+    transfer = {"scale": "linear", "points": [[1e-24, 0, 0, 0, 0], [5e-24, 1, 1, 1, 1]]}
+    picture, bar = figures._new_axes(SimpleNamespace(image=np.zeros((512, 512, 3))), has_bar=True)
+    figures._draw_colour_bar(bar, transfer, None)
+    bar.figure.draw_without_rendering()
+    exponent = bar.yaxis.get_offset_text()
+    assert "24" in exponent.get_text()
+    assert picture.bbox.x1 <= exponent.get_window_extent().x0 < exponent.get_window_extent().x1 <= bar.figure.bbox.x1
