@@ -55,6 +55,33 @@ def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> 
 
 
 @dataclass(frozen=True)
+class Packing:
+    """The integers that an array's values are said to have been unpacked from.
+
+    xarray still says so after a change in place, and says of joined files what was true of the first.
+    """
+
+    scale: float
+    offset: float
+    least: int
+    greatest: int
+    unwritten: float | None  # The one that means no data.
+
+    def fits(self, values: npt.NDArray[Any]) -> bool:
+        """Whether unpacking could have given all that are finite."""
+        epsilon = np.finfo(values.dtype).eps if values.dtype.kind == "f" else 0
+        values = values[np.isfinite(values)].astype(np.float64)
+        nearest = np.clip(np.rint((values - self.offset) / self.scale), self.least, self.greatest)
+        misses = np.abs(nearest * self.scale + self.offset - values)
+        return bool(np.all(misses <= 4 * epsilon * (np.abs(values) + abs(self.offset))))
+
+    def is_unwritten(self, values: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
+        if self.unwritten is None:
+            return np.zeros(values.shape, bool)
+        return np.asarray(np.rint((values.astype(np.float64) - self.offset) / self.scale) == self.unwritten)
+
+
+@dataclass(frozen=True)
 class Encoding:
     """A stored number means `stored * scale + offset`, unless it is a fill value or outside `low` to `high`."""
 
@@ -65,6 +92,7 @@ class Encoding:
     offset: float = 0.0
     is_unsigned: bool = False  # Signed integers stand for unsigned ones.
     is_range_inherited: bool = False  # From the array that this one was computed from, and so perhaps not meant for it.
+    packing: Packing | None = None  # Of values that come unpacked.
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
@@ -94,13 +122,21 @@ class Encoding:
     def without_range(self) -> Encoding:
         return replace(self, low=-math.inf, high=math.inf)
 
+    def fits_packing(self, stored: Any) -> bool:
+        return not self.packing or self.packing.fits(np.asarray(stored))
+
+    def without_packing(self) -> Encoding:
+        """For values that do not fit it. Their range came from the same place."""
+        return replace(self, packing=None, is_range_inherited=True)
+
     def require_range_meant(self, stored: Any) -> None:
         if self.is_range_inherited and np.any(
             np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
         ):
             raise BadVolume(
-                "the array was computed, and has values outside a valid_range, valid_min or valid_max that may be "
-                "left from its source. Remove those from its attrs, and use where() on any values that are no data."
+                "the array was computed or joined, and has values outside a valid_range, valid_min or valid_max that "
+                "may be left from its source. Load each file by itself. Or remove those from its attrs, and use "
+                "where() on any values that are no data."
             )
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
@@ -116,6 +152,8 @@ class Encoding:
         gaps = [values == fill for fill in markers[2:]]
         if np.isfinite(markers[:2]).any():
             gaps.append((values < markers[0]) | (values > markers[1]))
+        if self.packing:
+            gaps.append(self.packing.is_unwritten(values))
         if isinstance(stored, np.ma.MaskedArray):
             gaps.append(stored.mask)
         if self.is_scaled:

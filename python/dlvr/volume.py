@@ -102,9 +102,12 @@ class Volume:
         Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
         is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
-        found, checksums = ValueRange(), []
+        found, checksums, pieces = ValueRange(), [], list(pieces)
         for box in pieces:
             stored = self._stored(box)
+            if not self._encoding.fits_packing(stored):
+                self._encoding = self._encoding.without_packing()
+                return self.survey(pieces)
             self._encoding.require_range_meant(stored)
             values = self._encoding.decode(stored)
             checksums.append(zlib.crc32(_as_float32(values).data))

@@ -520,3 +520,72 @@ with pytest.raises(dlvr.BadVolume, match="shorter"):
     volume.read(np.s_[0:20, 0:20, 0:20])
 """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env={"PYTHONPATH": str(ROOT / "python")}, check=True)
+
+
+def ascii_vtk(path: Path, words: str) -> Path:
+    extent = 'Extent="0 2 0 3 0 4"'
+    path.write_text(
+        f'<VTKFile type="ImageData" version="0.1"><ImageData Whole{extent} Origin="0 0 0" Spacing="1 1 1">'
+        f'<Piece {extent}><PointData><DataArray type="Float64" Name="rho" format="ascii">{words}</DataArray>'
+        "</PointData></Piece></ImageData></VTKFile>"
+        if path.suffix == ".vti"
+        else "# vtk DataFile Version 3.0\nrun 1.5-100\nASCII\nDATASET STRUCTURED_POINTS\nDIMENSIONS 3 4 5\n"
+        f"ORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 60\nSCALARS rho double\nLOOKUP_TABLE default\n{words}"
+    )
+    return path
+
+
+@pytest.mark.parametrize("name", ["a.vtk", "a.vti"])
+def test_vtk_as_text_needs_no_last_newline_but_all_its_numbers(tmp_path: Path, name: str) -> None:
+    words = [f"{value:.4E}" for value in RAMP.ravel()]
+    np.testing.assert_array_equal(whole(open_volume(ascii_vtk(tmp_path / name, " ".join(words)))), RAMP)
+    with pytest.raises(BadVolume, match="VTK cannot read it"):
+        open_volume(ascii_vtk(tmp_path / name, " ".join(words[:30])))
+    with pytest.raises(BadVolume, match="exponent has no E"):
+        open_volume(ascii_vtk(tmp_path / name, " ".join(["0.1234-100", *words[1:]])))
+
+
+def test_legacy_vtk_that_is_cut_within_its_last_number_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(BadVolume, match="cut short"):
+        open_volume(ascii_vtk(tmp_path / "a.vtk", " ".join(f"{value:.4E}" for value in RAMP.ravel())[:-4]))
+
+
+def test_vtkhdf_with_several_steps_is_not_cut_down_to_its_first(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a", "w") as file:
+        file["VTKHDF/PointData/rho"] = np.stack([RAMP, -RAMP])
+        file.create_group("VTKHDF/Steps").attrs["NSteps"] = 2
+    with pytest.raises(BadVolume, match="2 timesteps"):
+        open_volume(tmp_path / "a")
+
+
+def test_ome_zarr_whose_level_is_in_a_group(tmp_path: Path) -> None:
+    group = zarr.open_group(str(tmp_path), mode="w")
+    levels = [
+        {"path": f"scale{n}/image", "coordinateTransformations": [{"type": "scale", "scale": [5 << n, 1, 2]}]}
+        for n in (0, 1)
+    ]
+    group.attrs["multiscales"] = [{"axes": [{"name": name} for name in "zyx"], "datasets": levels}]
+    for n in 0, 1:
+        group.array(f"scale{n}/image", RAMP)
+        assert open_volume(tmp_path, f"scale{n}/image").spacing == [2, 1, 5 << n]
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("place", ["start", "end"])
+def test_a_shard_that_was_only_begun_is_refused(tmp_path: Path, place: str) -> None:
+    shards = {"shape": (6, 4, 3), "index_location": place}
+    making = f'z = zarr.create_array("volume", shape=ramp.shape, dtype="f4", chunks=(2, 2, 3), shards={shards}); '
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, making + "z[:4] = ramp[:4] + 1", subprocess.PIPE)
+    assert b"it is incomplete" in failure.value.stderr
+    read = read_with_newer_libraries(tmp_path, 'zarr.open_array("volume")[4:] = ramp[4:] + 1')
+    np.testing.assert_array_equal(read["values"], RAMP + 1)
+
+
+@needs_newer_libraries
+def test_zarr_3_leaves_out_zeros_where_there_is_no_fill_value(tmp_path: Path) -> None:
+    mask = 'data=(ramp > 310).astype("i4")'
+    writing = f'zarr.create_array("volume", {mask}, chunks=(2, 4, 3), fill_value=None, zarr_format=2)'
+    read = read_with_newer_libraries(tmp_path, writing)
+    assert not (tmp_path / "volume/0.0.0").exists()
+    np.testing.assert_array_equal(read["values"], RAMP > 310)

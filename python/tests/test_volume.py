@@ -127,3 +127,11 @@ def test_timesteps_have_one_scale_unless_it_brings_them_to_one_unit() -> None:
         describe("d", [Volume(RAMP, scale=1e-44), Volume(RAMP, scale=1e-45)], 0, {})
     mixed = [Volume(RAMP * units.g), Volume(RAMP * units.kg, scale=1000, units="g")]
     assert describe("d", mixed, 0, {})["units"] == "g"
+
+
+def test_the_key_of_a_dask_graph_is_no_field() -> None:
+    class Lazy(np.ndarray):
+        name = "mul-06cbef5c1d2e4f7a8b9c0d1e2f3a4b5c"
+
+    assert Volume(RAMP.view(Lazy)).field == Volume(xarray.DataArray(RAMP, name=Lazy.name)).field == ""
+    assert Volume(xarray.DataArray(RAMP, name="rho-06")).field == "rho-06"

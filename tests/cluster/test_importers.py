@@ -750,3 +750,58 @@ def test_a_mark_that_xarray_has_applied_is_not_applied_again(routes):
 def test_a_timestep_may_be_counted_from_the_end(routes):
     with h5py.File(hdf5("a.h5", {"rho": np.stack([-RAMP, RAMP])})) as file:
         routes.upload(dlvr.Volume(file["rho"], at=-1)).check(RAMP)
+
+
+def packed_like_its_values(path, values, **attributes):
+    """As reanalyses are: each file has the packing that suits its own range."""
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in zip("zyx", values.shape, strict=True):
+            file.createDimension(name, size)
+        variable = file.createVariable("rho", "i2", tuple("zyx"))
+        middle = (values.max() + values.min()) / 2
+        variable.setncatts({"scale_factor": np.ptp(values) / 65000, "add_offset": middle, **attributes})
+        variable[:] = values
+    return xarray.load_dataarray(path)
+
+
+def test_packed_files_that_xarray_has_joined_or_changed_keep_their_values(routes):
+    ramp = RAMP.astype("f8")
+    narrow, wide = packed_like_its_values("a.nc", ramp), packed_like_its_values("b.nc", 3 * ramp - 400)
+    routes.upload(*xarray.concat([narrow, wide], "time")).check(narrow, wide)
+    narrow -= 10
+    routes.upload(narrow).check(narrow)
+
+    limits = {"valid_range": np.int16([-32500, 32500])}
+    narrow, wide = packed_like_its_values("c.nc", ramp, **limits), packed_like_its_values("d.nc", 2 * ramp, **limits)
+    routes.upload(*xarray.concat([narrow, wide], "time")).check_refused("joined", "valid_range")
+    routes.upload(narrow, wide).check(narrow, wide)
+
+
+@pytest.mark.parametrize("precision", [np.float32, np.float64])
+def test_of_the_least_packed_numbers_only_the_default_fill_is_no_data(routes, precision):
+    stored = RAMP.astype("i2") - 32767 - 1
+    with netCDF4.Dataset("a.nc", "w") as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("rho", "i2", tuple("zyx"))[:] = stored
+        file["rho"].setncatts({"scale_factor": precision(0.003), "add_offset": precision(400.1)})
+    for result in *routes.libraries("a.nc"), *routes.commands("a.nc"):
+        result.check(np.where(stored == -32767, np.nan, stored * 0.003 + 400.1))
+
+
+def test_a_rising_array_named_time_gives_the_times_of_the_first_axis(routes):
+    values = np.stack([RAMP, -RAMP])
+    for result in routes.commands("--first-axis-is-time", hdf5("a.h5", {"rho": values, "time": [0.5, 0.75]})):
+        result.check(RAMP, -RAMP, times=[0.5, 0.75])
+    for other in [0.5, 0], [1, 2, 3]:
+        for result in routes.commands("--first-axis-is-time", hdf5("b.h5", {"rho": values, "time": other})):
+            result.check(RAMP, -RAMP, times=[])
+
+
+def test_float32_coordinates_far_from_zero_are_even(routes):
+    lines = {name: np.float32(6371e3 + 10.1 * np.arange(size)) for name, size in zip("zyx", RAMP.shape, strict=True)}
+    for result in routes.commands(hdf5("a.h5", {"rho": RAMP, **lines})):
+        result.check(RAMP, spacing=[10, 30.5 / 3, 40.5 / 4])
+    lines["z"][2] += 2
+    for result in routes.commands(hdf5("b.h5", {"rho": RAMP, **lines})):
+        result.check_refused("stretched")

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import re
+
 import numpy as np
 
 from ..encoding import Encoding, text_of
@@ -17,11 +19,20 @@ __all__ = ["Described", "Sliceable", "described"]
 # By the package that defines the array's class, so that none of them has to be imported to ask.
 _VARIABLES = {"h5py": hdf5_variable, "netCDF4": netcdf_variable, "xarray": xarray_variable, "zarr": zarr_variable}
 
+# Dask names an array after its place in a graph, and xarray takes that name over.
+_GRAPH_KEY = re.compile(r".*-[0-9a-f]{32}")
+
 
 def described(array: Sliceable | Described, order: str | None = None) -> Described:
     """`order` is that of the axes, "zyx" or "xyz", if the user has stated it."""
     if isinstance(array, Described):
         return array
+    found = _by_its_library(array, order)
+    found.field = "" if _GRAPH_KEY.fullmatch(found.field) else found.field
+    return found
+
+
+def _by_its_library(array: Sliceable, order: str | None) -> Described:
     for kind in type(array).__mro__:
         if variable_of := _VARIABLES.get(kind.__module__.partition(".")[0]):
             return interpret(variable_of(array), order)

@@ -71,7 +71,7 @@ def interpret(variable: Variable, order: str | None) -> Described:
     found.is_unwritten, found.filling, found.group = variable.is_unwritten, variable.filling, variable.group.strip("/")
     found.time, found.time_units = next(times_of(variable), None) or variable.time_in_its_file()
     if len(axes) >= 3:
-        for convention in _auxiliary_coordinates, _open_pmd, _carpet, _ome:
+        for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _carpet, _ome:
             convention(variable, found)
         found.axes = grid.with_joint_roles(found.axes, variable.dimensions)
         if not any(axis.extent for axis in found.axes[-3:]):
@@ -144,6 +144,19 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
             found.axes[numbers[along]] = Axis(other.role, extent)
         else:
             found.irregularity = grid.CURVED
+
+
+def _array_of_times(variable: Variable, found: Described) -> None:
+    """One that is named time beside the field, and rises, with a number for each index along the first of four axes."""
+    first, *others = found.axes
+    if len(others) < 3 or first.times is not None or any(axis.role == "t" for axis in others):
+        return
+    for array in filter(None, map(variable.numbers_named, _TIME_NAMES)):
+        if tuple(array.array.shape) == found.shape[:1]:
+            times = array.values().astype("f8")
+            if np.all(np.isfinite(times)) and np.all(np.diff(times) > 0):
+                found.axes[0] = replace(first, times=times, time_units=array.units)
+                return
 
 
 def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int], least_surplus: int) -> list[Axis]:
@@ -222,7 +235,8 @@ def _carpet(variable: Variable, found: Described) -> None:
 def _ome(variable: Variable, found: Described) -> None:
     """OME-Zarr's axes, with the scale and translation of this array and then those of its whole image."""
     for image in (variable.inherited("ome") or {}).get("multiscales") or variable.inherited("multiscales") or []:
-        levels = [level for level in image.get("datasets", []) if level.get("path") == variable.name]
+        own = f"/{variable.group}/{variable.name}"
+        levels = [level for level in image.get("datasets", []) if own.endswith(f"/{level.get('path')}")]
         if not levels or len(image.get("axes", [])) != len(found.axes):
             continue
         first, step = np.zeros(len(found.axes)), np.ones(len(found.axes))

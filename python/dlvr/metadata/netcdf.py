@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
+from ..encoding import Encoding, Packing, marks_of_no_data, netcdf_default_fill
 from ..pieces import boxes
 from .classic_netcdf import require_whole
 from .conventions import Variable, times_of
@@ -138,11 +138,11 @@ def _what_is_left(array: Any) -> Encoding:
     packing = Encoding.of({**array.attrs, **undone}, stored_type, unwritten)
     slack = 0.5 if stored_type.kind in "iu" else 0
     low, high = packing.low - slack, packing.high + slack
-    if unwritten and slack:  # It lies at one end of its type.
-        low, high = (
-            (max(low, unwritten[0] + slack), high) if unwritten[0] < 0 else (low, min(high, unwritten[0] - slack))
-        )
-    elif unwritten and packing.is_scaled:  # Unpacking has rounded it.
+    if unwritten and not slack and packing.is_scaled:  # Unpacking has rounded it.
         high = min(high, 0.999 * unwritten[0])
     low, high = sorted(limit * packing.scale + packing.offset for limit in (low, high))
-    return Encoding(() if packing.is_scaled else packing.fill_values, low, high)
+    if not (slack and packing.scale):
+        return Encoding(() if packing.is_scaled else packing.fill_values, low, high)
+    integers = np.iinfo(f"u{stored_type.itemsize}" if packing.is_unsigned else stored_type)
+    claimed = Packing(packing.scale, packing.offset, integers.min, integers.max, next(iter(unwritten), None))
+    return Encoding(() if packing.is_scaled else packing.fill_values, low, high, packing=claimed)

@@ -6,6 +6,7 @@ import base64
 import contextlib
 import functools
 import itertools
+import math
 import struct
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
@@ -13,6 +14,7 @@ from pathlib import PurePosixPath
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
 from ..encoding import Encoding
 from ..errors import BadVolume
@@ -31,14 +33,41 @@ def _groups_above(array: Any) -> list[Any]:
     return groups
 
 
-def _is_stored(array: Any, index: tuple[int, ...]) -> bool:
-    """Of a chunk, or of a shard if the array has them."""
-    if hasattr(array, "chunk_store"):  # Version 2 of the library.
-        keys = (PurePosixPath(array.path, separator.join(map(str, index))) for separator in "./")
-        return any(str(key) in array.chunk_store for key in keys)
+def _has_library_2(array: Any) -> bool:
+    return hasattr(array, "chunk_store")
+
+
+def _chunks_in_shard(array: Any, shard: tuple[int, ...]) -> npt.NDArray[np.bool_]:
+    """Which ones it has. Its index gives an offset and a length for each, with all bits set for one that is absent."""
+    from zarr.abc.store import RangeByteRequest, SuffixByteRequest
     from zarr.core.sync import sync
 
-    return bool(sync((array.store_path / array.metadata.encode_chunk_key(index)).exists()))
+    counts = [side // chunk for side, chunk in zip(array.shards, array.chunks, strict=True)]
+    layout = array.metadata.codecs[0].to_dict()["configuration"]
+    size = 16 * math.prod(counts) + 4 * sum(codec["name"] == "crc32c" for codec in layout["index_codecs"])
+    place = RangeByteRequest(0, size) if layout["index_location"] == "start" else SuffixByteRequest(size)
+    index = sync((array.store_path / array.metadata.encode_chunk_key(shard)).get(byte_range=place))
+    if index is None:
+        return np.zeros(counts, bool)
+    return np.asarray(np.frombuffer(index.to_bytes(), "i8", 2 * math.prod(counts))[::2] != -1).reshape(counts)
+
+
+def _finder_of_chunks(array: Any) -> Callable[[tuple[int, ...]], bool]:
+    chunks_in_shard = functools.cache(functools.partial(_chunks_in_shard, array))
+
+    @functools.cache
+    def is_stored(index: tuple[int, ...]) -> bool:
+        if _has_library_2(array):
+            keys = (PurePosixPath(array.path, separator.join(map(str, index))) for separator in "./")
+            return any(str(key) in array.chunk_store for key in keys)
+        if array.shards:
+            shard, within = np.divmod(index, np.floor_divide(array.shards, array.chunks))
+            return bool(chunks_in_shard(tuple(shard.tolist()))[tuple(within)])
+        from zarr.core.sync import sync
+
+        return bool(sync((array.store_path / array.metadata.encode_chunk_key(index)).exists()))
+
+    return is_stored
 
 
 def _chunks_meeting(array: Any, box: Sequence[slice]) -> Iterator[tuple[tuple[int, ...], Box]]:
@@ -48,21 +77,21 @@ def _chunks_meeting(array: Any, box: Sequence[slice]) -> Iterator[tuple[tuple[in
             (n, slice(max(n * side, cut.start), min(n * side + side, cut.stop)))
             for n in range(cut.start // side, -(-cut.stop // side))
         ]
-        for cut, side in zip(box, getattr(array, "shards", None) or array.chunks, strict=True)
+        for cut, side in zip(box, array.chunks, strict=True)
     ]
     for chunk in itertools.product(*along):
         yield tuple(n for n, _ in chunk), tuple(cut for _, cut in chunk)
 
 
-def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
+def _finder_of_lost_chunks(array: Any, fill: Any) -> Callable[[Any], bool]:
     """Writers may leave out chunks that hold only the fill value. Such a background shows in others too."""
-    is_stored = functools.cache(functools.partial(_is_stored, array))
+    is_stored = _finder_of_chunks(array)
 
     @functools.cache
     def is_dense(timestep: tuple[int | None, ...]) -> bool:
         box = as_slices([slice(0, n) if at is None else at for at, n in zip(timestep, array.shape, strict=True)])
         stored = [part for index, part in _chunks_meeting(array, box) if is_stored(index)]
-        return bool(stored) and not any(0 < np.mean(array[part] == array.fill_value) < 1 for part in stored)
+        return bool(stored) and not any(0 < np.mean(array[part] == fill) < 1 for part in stored)
 
     def is_lost(key: Any) -> bool:
         is_whole = all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
@@ -72,10 +101,16 @@ def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
 
 
 def zarr_variable(array: Any) -> Variable:
-    if array.fill_value is not None:
-        return replace(_variable(array), is_unwritten=_finder_of_lost_chunks(array), filling=array.fill_value)
-    if not all(_is_stored(array, index) for index, _ in _chunks_meeting(array, [slice(0, n) for n in array.shape])):
-        raise BadVolume("it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again.")
+    # With no fill value, zarr 3 leaves out chunks of zeros, and zarr 2 reads those as unset memory.
+    if array.fill_value is not None or not _has_library_2(array):
+        fill = 0 if array.fill_value is None else array.fill_value
+        return replace(_variable(array), is_unwritten=_finder_of_lost_chunks(array, fill), filling=fill)
+    is_stored = _finder_of_chunks(array)
+    if not all(is_stored(index) for index, _ in _chunks_meeting(array, [slice(0, n) for n in array.shape])):
+        raise BadVolume(
+            "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 "
+            "wrote it, load it with zarr 3."
+        )
     return _variable(array)
 
 

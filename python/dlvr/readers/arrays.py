@@ -66,7 +66,11 @@ def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
 
     file = h5py.File(path, "r")
     if "VTKHDF" in file:
-        file.close()
+        with file:
+            if "VTKHDF/Steps" in file and (steps := np.max(file["VTKHDF/Steps"].attrs.get("NSteps", 1))) > 1:
+                raise BadVolume(
+                    f"it holds {steps} timesteps in VTKHDF's own way. Save each as a file, as ParaView can."
+                )
         return read_hdf5_vtk(path)
     require_no_mesh_blocks(file)
     if wanted and (array := _hdf5_array(file, wanted)) is not None:

@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 import locale
 import re
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,11 +17,35 @@ import numpy.typing as npt
 from ..errors import BadVolume
 from ..grid import TURNED, Axis, Extent, axes_along
 from ..metadata.described import Described
-from .vtk_xml import require_whole_xml
+from .vtk_xml import require_plain_numbers, require_whole_xml
 
 _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
+_COMPARED_BYTES = 1 << 16
 _TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)", re.IGNORECASE)
+
+
+@contextlib.contextmanager
+def _checked_text(path: Path) -> Iterator[Path]:
+    """A legacy file as VTK should be given it. Some versions miss that a text is cut short, if it ends in a number."""
+    with path.open("rb") as file:
+        head = [file.readline() for _ in range(3)]
+        text = file.read() if head[2].strip().upper() == b"ASCII" else b"\n"
+    require_plain_numbers(text.decode("latin-1"))
+    if text[-1:].isspace():
+        yield path
+        return
+    *others, last = (word.lstrip(b"-+") for word in text[-_COMPARED_BYTES:].split()[1:] or [b""])
+    numbers = list(itertools.takewhile(lambda word: word[:1].isdigit(), reversed(others)))
+    if len(last) < min(map(len, numbers), default=0):
+        raise BadVolume(
+            "it seems cut short: no newline follows its last number, which is shorter than all before it. Copy it "
+            "again, or if it is whole, add the newline."
+        )
+    with tempfile.TemporaryDirectory() as folder:
+        with (ended := Path(folder, path.name)).open("wb") as file:
+            file.writelines([*head, text, b"\n"])
+        yield ended
 
 
 def read_legacy_vtk(path: Path) -> dict[str, Described]:
@@ -27,7 +55,8 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     reader.ReadAllScalarsOn()
     reader.ReadAllVectorsOn()
     reader.ReadAllFieldsOn()
-    grid = _read_grid(reader, path)
+    with _checked_text(path) as checked:
+        grid = _read_grid(reader, checked)
     stated = _TIME_IN_TITLE.search(reader.GetHeader() or "")  # Where Athena and Athena++ put it.
     return _arrays_of(grid, float(stated[1].lower().replace("d", "e")) if stated else None)
 

@@ -13,6 +13,17 @@ _END = b"</VTKFile>"
 _SEARCHED_BYTES = 4096
 _PIECE_BYTES = 1 << 20
 
+# Fortran's E format leaves out the E of an exponent with three digits. VTK reads that as two numbers.
+_BARE_EXPONENT = re.compile(r"\.\d+[-+]\d{3}(?![\d.])")
+
+
+def require_plain_numbers(text: str) -> None:
+    if found := _BARE_EXPONENT.search(text):
+        raise BadVolume(
+            f"VTK would misread the number that ends in {found[0]}, whose exponent has no E. In Fortran, write it with "
+            "a format such as ES24.15E3."
+        )
+
 
 def _structure(path: Path) -> ElementTree.Element:
     """All before the appended data, which need not be XML."""
@@ -35,6 +46,14 @@ def _require_end(path: Path) -> None:
             )
 
 
+def _checked_structure(path: Path) -> ElementTree.Element:
+    _require_end(path)
+    root = _structure(path)
+    for array in root.findall(".//DataArray[@format='ascii']"):
+        require_plain_numbers("".join(array.itertext()))
+    return root
+
+
 def _arrays(root: ElementTree.Element, prefix: str) -> dict[tuple[str, str], tuple[str, int]]:
     return {
         (place, array.get("Name", "")): (array.get("type", ""), int(array.get("NumberOfComponents") or 1))
@@ -45,14 +64,11 @@ def _arrays(root: ElementTree.Element, prefix: str) -> dict[tuple[str, str], tup
 
 def require_whole_xml(path: Path) -> None:
     """With the pieces that it lists, if it is a .pvti or a .pvtr."""
-    _require_end(path)
-    with path.open("rb") as file:
-        if not re.search(rb"""<VTKFile[^>]*type\s*=\s*["']P(ImageData|RectilinearGrid)""", file.read(_SEARCHED_BYTES)):
-            return
-    root = _structure(path)
+    root = _checked_structure(path)
+    if root.get("type") not in ("PImageData", "PRectilinearGrid"):
+        return
     for piece in (path.parent / entry.attrib["Source"] for entry in root.findall(".//Piece[@Source]")):
-        _require_end(piece)
-        part = _structure(piece)
+        part = _checked_structure(piece)
         if f"P{part.get('type')}" != root.get("type"):
             raise BadVolume(f"it is {root.get('type')}, but its piece {piece.name} is {part.get('type')}")
         has = _arrays(part, "")

@@ -117,6 +117,15 @@ struct Extent {
   bool is_even = true, is_straight = true;
 };
 
+// The gap between the numbers that an array can hold, at this size.
+double rounding_of(hid_t array, double size) {
+  const Handle type(H5Dget_type(array));
+  if (H5Tget_class(type) != H5T_FLOAT || !std::isnormal(size)) return 0;
+  size_t fraction_bits = 0;
+  check(H5Tget_fields(type, nullptr, nullptr, nullptr, nullptr, &fraction_bits));
+  return std::ldexp(1.0, std::ilogb(size) - static_cast<int>(fraction_bits));
+}
+
 Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
   const std::vector<double> line = line_of(coordinates, axis);
   if (line.size() < 2) return {};
@@ -128,8 +137,10 @@ Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
   }
   const double up = boost::iequals(text_attribute(coordinates, "positive"), "down") ? -1 : 1;
   Extent extent{up * (line.front() - (are_edges ? 0 : step / 2)), up * step, text_attribute(coordinates, "units")};
+  const double slack =
+      kTolerance * std::abs(step) + rounding_of(coordinates, std::max(std::abs(line.front()), std::abs(line.back())));
   for (size_t n = 0; n < line.size(); ++n)
-    extent.is_even &= is_near(line[n], line.front() + step * static_cast<double>(n));
+    extent.is_even &= std::abs(line[n] - (line.front() + step * static_cast<double>(n))) <= slack;
   // Longitudes that wrap do not descend.
   if (!extent.is_even &&
       std::ranges::adjacent_find(line, [&](double a, double b) { return up * a <= up * b; }) != line.end()) {
@@ -223,7 +234,18 @@ void read_time(hid_t array, const std::vector<Dimension>& dimensions, const std:
     const bool is_time = options.first_axis_is_time ? axis == 0 : dimensions[axis].is_time();
     if (is_time && times && std::ranges::count(selection.axes, axis) == 0) return take(*times, selection.start[axis]);
   }
-  if (options.first_axis_is_time) return;
+  if (options.first_axis_is_time) {
+    for (const char* name : kTimeNames) {
+      const auto times = find_numbers(groups, name);
+      if (!times || sizes_of(*times) != std::vector{sizes_of(array)[0]}) continue;
+      const std::vector<double> line = line_of(*times);
+      if (std::ranges::all_of(line, [](double time) { return std::isfinite(time); }) &&
+          std::ranges::adjacent_find(line, std::greater_equal{}) == line.end()) {
+        return take(*times, selection.start[0]);
+      }
+    }
+    return;
+  }
   const auto take_attribute = [&](hid_t object) {
     for (const char* name : kTimeNames) {
       if (!has_attribute(object, name) || !is_numeric(attribute_type(object, name))) continue;
