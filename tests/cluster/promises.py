@@ -18,7 +18,6 @@ REFUSAL_S = 0.2
 COMEBACK_S = 3.0  # A node that is back needs a moment to be dialled and heard again.
 TRANSIT_S = 1.0  # From a client to a holder's log, at most.
 ROUNDING_S = 0.005
-REPAIR_GRACE_S = 15  # A little less than that of `dlvr up`.
 COPIES = 3
 OUT_OF_TIME_MS = 250  # A frame's time may run out this long before its limit, or longer if its delivery needs that.
 BARE_LINK_BYTES_PER_MS = 12_500  # What a gateway may assume of a link that it has not measured.
@@ -195,6 +194,11 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
     return "" if ran_out or declined else "there was time left, and its holder did not decline"
 
 
+def has_moved_copies(record: Record) -> bool:
+    """Repair also moves them with no outage at all, to fill a holder that has under half its share."""
+    return any(gateway.metrics()["dlvr_repair_bytes_total"] for gateway in record.cluster.gateways)
+
+
 def check_unsent(record: Record, frame: Message) -> Iterator[str]:
     """Work that was never sent names the block's own holders. Repair may have moved some of its copies since."""
     blamed: dict[int, set[str]] = {}
@@ -205,10 +209,9 @@ def check_unsent(record: Record, frame: Message) -> Iterator[str]:
     for block, names in itertools.islice(blamed.items(), 4):
         path = f"/v1/datasets/{request['dataset']}/timesteps/{request['timestep']}/blocks/{block}/holders"
         live = {home["holder"] for home in record.cluster.call("GET", path).json()}
-        may_have_moved = any(
-            outage.kind == "wipe" or outage.ended > outage.began + REPAIR_GRACE_S for outage in record.outages
-        )
-        if len(live) == COPIES and len(names) >= COPIES and not (names & live if may_have_moved else live <= names):
+        if len(live) != COPIES or len(names) < COPIES or live <= names:
+            continue
+        if not (names & live and has_moved_copies(record)):
             yield f"unsent work on block {block} is blamed on {sorted(names)}, and its holders are {sorted(live)}"
 
 

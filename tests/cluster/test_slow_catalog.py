@@ -135,9 +135,14 @@ def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(star
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
         for proxy in proxies:
             proxy.delay_s = 3
-        began = time.monotonic()
-        assert cluster.call("POST", "/v1/frames", {"dataset": "absent", "limit_ms": 5000}).status in (404, 503)
-        assert time.monotonic() - began < 1
+
+        def seconds_to_refuse() -> float:
+            began = time.monotonic()
+            assert cluster.call("POST", "/v1/frames", {"dataset": "absent", "limit_ms": 5000}).status in (404, 503)
+            return time.monotonic() - began
+
+        assert seconds_to_refuse() < 1
+        assert any(seconds_to_refuse() < 0.2 for _ in range(10))  # A busy machine can delay some.
 
 
 def test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time(
