@@ -12,10 +12,12 @@ and it is used only where no other will do. The judgement is the frame's own, so
 
 With the first change alone, 2 of the 48 had holes, both at 300 ms.
 
+Only time in which the gateway itself runs counts as silence, and it takes 30 ms. At first any did, so after a stall of its own it doubted all groups but the first that it read.
+
 **Cost.** A slow group of very few holders can get second tries that it did not need. A frame that would have been fine but for a faint hole is all at level 3.
 
 **Not chosen.** To doubt each holder by itself would double the work of every floor that is slower than its forecast. To acknowledge each order would add a message for each to the gateway's loop.
 
 **What no design can do.** A second try needs a round trip after the first is overdue. A limit of under about four round trips has no time for both, and the stall may begin after the verdict.
 
-**Tests.** `AShortFrameIsWholeThoughTheNearestGroupStalls`, `AWholeFloorIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn`
+**Tests.** `AShortFrameIsWholeThoughTheNearestGroupStalls`, `AGatewayThatHasItselfStalledTakesNoGroupForSilent`, `AWholeFloorIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn`

@@ -12,7 +12,6 @@ constexpr double kHeavyFloorSeconds = 0.25;
 constexpr double kWeightOfHoles = 100;
 
 constexpr Duration kReviewStep = std::chrono::milliseconds(15), kShortestReplan = std::chrono::milliseconds(100);
-constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
 
 }  // namespace
 
@@ -128,26 +127,9 @@ void FrameWork::lose(HolderId holder, Time now) {
   for (const DrawingId id : dispatcher_.lose(holder, now)) recovery_.review(passes_.slot_of(id), now);
 }
 
-// A short frame ends before a stalled holder is doubtful, and second tries would go to its neighbours, which look idle.
-// One holder may be silent because it is slow. But here its whole group has said nothing since the work was due, while
-// another has.
-std::set<size_t> FrameWork::silent_groups(Time now) const {
-  std::set<size_t> groups;
-  if (fleet_.link.is_full(now)) return groups;
-  const std::vector<Time>& heard = fleet_.groups_heard();
-  const Time anyone_heard = std::ranges::max(heard);
-  for (const Attempt& attempt : dispatcher_.attempts()) {
-    const size_t group = fleet_.holders()[attempt.holder].group;
-    if (!attempt.owed || heard[group] >= attempt.expected || anyone_heard <= attempt.expected) continue;
-    const Duration patience = from_seconds(fleet_.tuning.patience * to_seconds(attempt.expected - attempt.sent));
-    if (now > attempt.expected + std::max(patience, kShortestSilence)) groups.insert(group);
-  }
-  return groups;
-}
-
 void FrameWork::review_all(Time now) {
-  reviewed_ = now;
-  dispatcher_.assigner().set_silent_groups(silent_groups(now));
+  const Duration listened = std::min(now - std::exchange(reviewed_, now), kReviewStep);
+  dispatcher_.assigner().set_silent_groups(silent_groups_.review(dispatcher_.attempts(), fleet_, listened, now));
   recovery_.set_floor_coming(std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {
     return is_owed_to_floor(attempt) && dispatcher_.assigner().is_well(attempt.holder);
   }));

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "gateway/plan/planner.h"
+#include "gateway/schedule/silent_groups.h"
 #include "gateway/schedule/slot_recovery.h"
 
 namespace dlvr {
@@ -78,7 +79,6 @@ class FrameWork {
   bool is_owed_to_floor(const Attempt& attempt) const {
     return attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0;
   }
-  std::set<size_t> silent_groups(Time now) const;
   void review_all(Time now);
   bool is_beyond_rescue() const;
   Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;
@@ -94,6 +94,7 @@ class FrameWork {
   Dispatcher dispatcher_;
   PassTable passes_;
   SlotRecovery recovery_;
+  SilentGroups silent_groups_;
   std::optional<Time> refine_at_;  // When to plan another pass, if ever.
   Time reviewed_;
   Seconds last_prices_{};

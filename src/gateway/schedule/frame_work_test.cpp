@@ -256,6 +256,19 @@ TEST_F(HolderFaults, AShortFrameIsWholeThoughTheNearestGroupStalls) {
   EXPECT_THAT(manifest.levels, Each(Ne(kMissing)));
 }
 
+TEST_F(HolderFaults, AGatewayThatHasItselfStalledTakesNoGroupForSilent) {
+  FleetModel& fleet = scheduler.fleet();
+  for (HolderId id = 0; id < kTestHolders; ++id) {
+    fleet.set_group(id, std::to_string(id % 3));
+    fleet.holders()[id].round_trip = 40ms;
+  }
+  request(std::nullopt);
+  const size_t tasks = sent.size();
+  fleet.note_load(0, {}, now += 150ms);
+  run_for(20ms, none_answers);
+  EXPECT_EQ(sent.size(), tasks);
+}
+
 TEST_F(HolderFaults, AWholeFloorIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn) {
   Ranking ranking = ranked_view->ranking();
   std::ranges::stable_partition(ranking, [&](const RankedBlock& block) { return !is_home(0, block.id); });
