@@ -6,6 +6,13 @@
 
 **Cause.** A gateway revokes only the admin token that is on record under its own name, and 0.2.0 records none. The same goes for a new gateway.
 
-**Open.** No fix was tried. Revoking every other admin token would let a new gateway with a wrong file shut the operator out of all the others.
+**Fix.** A cluster has one valid admin token. A gateway that restarts with another in place of the valid one replaces it, as before. For any other gateway,
+the token whose file was written later wins, and the other is revoked. `install` keeps the file's time while the token stays the same.
 
-**Test.** `test_an_admin_token_that_is_replaced_at_an_upgrade_is_refused_by_all`, an expected failure
+"The last to start wins" needs no clock, but a gateway that is upgraded late, with the stolen token, would revoke the good one.
+
+**Cost.** Gateways cannot have different admin tokens, so a new gateway with a wrong, newer file replaces the cluster's. If a file's time is wrong, the new token
+can be the one that is revoked. That shows at once, as a 401, and writing another to a gateway that has the old one cures it.
+
+**Tests.** `test_an_admin_token_that_is_replaced_at_an_upgrade_is_refused_by_all`, `test_an_admin_token_that_is_replaced_on_an_added_gateway_is_refused_by_all`,
+`test_a_gateway_that_starts_with_the_older_admin_token_does_not_bring_it_back`

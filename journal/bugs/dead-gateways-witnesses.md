@@ -14,4 +14,4 @@ serving users beyond a partition. It now waits for the roll call.
 **What cannot be had.** An id in `data_dir` alone proves nothing after a crash of the machine, since a clone of a running machine has it too. That case, and
 a gateway that is lost with half of its witnesses within 14 s of a change, get a true 503 until a holder returns or `dlvr retire --write-off` is run.
 
-**Cost.** A gateway without the catalog also stops serving 10 s after a holder is added.
+**What went wrong.** At first this [stopped a living gateway](returning-holder-stops-a-cut-off-gateway.md) that lacked the catalog.

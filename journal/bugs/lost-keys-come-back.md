@@ -26,5 +26,6 @@ The tester of these fixes, a model, found the first four of these gaps. The othe
 
 That costs about 100 bytes of catalog for each token that was ever revoked, and as much on each holder. Just after a restore, users need half of the holders.
 
-**Still open.** A revoked holder's name is no secret, so holders cannot be believed about it, and only gateways note it.
-`test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore` is expected to fail.
+**Revoked holders.** A gateway that had been down since a holder was revoked let it in after a restore. A name is no secret, so holders cannot be believed about it.
+They now keep the revocation as a gateway has signed it, in the same file, and get a fresh one on each connection, since certificates expire.
+The test is `test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore`.

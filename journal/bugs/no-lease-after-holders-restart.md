@@ -11,6 +11,8 @@ restarted and forgot it. `test_holders_that_restarted_cannot_vouch_for_a_gateway
 |---|---|
 | Holders keep revocations on disk. | A disk that is put back from an image taken after the gateway's last question looks whole, and has forgotten. An old disk must never cause a wrong answer. |
 | Ask the other gateways. | The one that settled it may have started later, and be on no record that this one has. |
+| The same, but ask so many holders that two old disks cannot hide a revocation. | Three holders are too few for that, and it turns a hang-up into a wrong answer at the third old disk. |
+| Holders keep the time of their last revocation in shared memory, which no disk image brings back. | It does not outlast a reboot, and is wrong for a holder that has run on another machine meanwhile. |
 | Count a holder that was silent for less than a term, since nothing can have been settled so soon. | It is sound, but covers only restarts of under 2 s. |
 
 **Test.** `test_recalls.py::test_frames_go_on_after_all_holders_have_restarted_without_the_catalog`, expected to fail.

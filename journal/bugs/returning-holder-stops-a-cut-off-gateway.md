@@ -7,6 +7,15 @@
 **Cause.** The roll call ends a session whose witnesses lack any holder that is up. That came with the fix for revocations that waited on a dead
 gateway's old list.
 
-**Open.** No fix was tried. Undoing it would bring those `unsettled` revocations back. Ending only lists that lack many of today's holders may do.
+**Fix.** A gateway that renews its lease through holders names its session, and they tell other gateways. While a list only lacks holders, each such
+sign of life puts its roll call off by 10 s. So the session is ended once its gateway has died, as before.
 
-**Test.** `test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns`, an expected failure
+| not built | why |
+|---|---|
+| Undo the earlier fix | Its `unsettled` revocations would be back. |
+| End only lists that lack many holders | Going from four holders to five would still stop the gateway. |
+| Spare a living gateway when a holder is dropped too | Its blocks have moved, and it cannot learn where to. |
+
+**Cost.** Two new fields, and a question to the witnesses every 2 s while such a list lasts. A revocation needs a majority of that shorter list.
+
+**Test.** `test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns`, `roll_call_test.cpp`

@@ -10,6 +10,7 @@
 
 **What failed.** At first it also stopped if a token had gone with no record of its loss. But 0.2.0 revokes so, and `test_a_deletion_at_the_compacted_revision_is_not_missed`, which does too, failed.
 
-**Still open.** A loss with no revocation in it goes unnoticed, and its new tokens are lost. `test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten` is expected to fail.
+**Losses with no revocation in them** went unnoticed at first, and their new tokens were lost. Now the gateway also stops if the directory's edition is lower than its own,
+or if a later edition lacks a token with no record of its loss while no gateway runs 0.2.0. It notes on its disk that it stopped, so its next start makes up for the loss whatever the revision is by then.
 
-**Test.** `test_outvoted_writes.py::test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back`.
+**Tests.** In `test_outvoted_writes.py`: `test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back`, `test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten`.

@@ -114,6 +114,10 @@ def test_installing_replaces_no_admin_token_that_was_changed_by_hand(site: Site)
         site.install(site.host(0))
         assert installed.read_text() == token
 
+    written = installed.stat().st_mtime_ns  # It tells gateways which of two tokens is newer.
+    site.install(site.host(0))
+    assert installed.stat().st_mtime_ns == written
+
 
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
     def names_after(verb: str, hosts: str) -> dict[str, str]:

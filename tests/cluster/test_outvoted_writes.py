@@ -64,7 +64,6 @@ def go_back_under_a_stalled_gateway(cluster: Cluster) -> None:
     cluster.gateways[0].resume()
 
 
-@pytest.mark.xfail(reason="a token that has vanished cannot be told from one that 0.2.0 has revoked")
 def test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     gateway = cluster.gateways[0]

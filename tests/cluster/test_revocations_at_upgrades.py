@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import time
 
 import pytest
@@ -15,6 +16,7 @@ from test_sessions import (
     sessions_on_record,
     status_for,
     token_known_everywhere,
+    wait_until_started,
 )
 from uploads import Noise, status_of
 
@@ -33,13 +35,13 @@ def make_catalog_as_of_0_2_0(cluster: Cluster) -> None:
     """Kills the gateways, and removes the records that 0.2.0 lacks."""
     for gateway in cluster.gateways:
         gateway.kill()
-    for table in "session/", "admin/", "identity":
+    for table in "session/", "admin", "identity", "origin":
         ask_etcd(cluster, "del", "--prefix", DIRECTORY + table)
 
 
 def start(cluster: Cluster, gateway: Node) -> None:
     gateway.restart()
-    wait_for(lambda: status_for(cluster.token, gateway) == 200, "the gateway")
+    wait_until_started(cluster, gateway)
 
 
 def stand_in_for(cluster: Cluster, gateway: Node) -> list[str]:
@@ -79,7 +81,6 @@ def test_no_revocation_waits_for_a_gateway_that_was_retired_through_0_2_0(start_
     assert revoke(cluster, "ada") == 200
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway replaces only the admin token that is on record under its own name")
 def test_an_admin_token_that_is_replaced_at_an_upgrade_is_refused_by_all(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
@@ -90,10 +91,45 @@ def test_an_admin_token_that_is_replaced_at_an_upgrade_is_refused_by_all(start_c
     assert wait_for(lambda: status_for(cluster.token, first), "the gateway with the old file") == 401
 
 
-def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(start_cluster: StartCluster) -> None:
+def test_an_admin_token_that_is_replaced_on_an_added_gateway_is_refused_by_all(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, added = cluster.gateways
+    cluster.run("retire", added.id)
+    added.wipe()
+    ask_etcd(cluster, "del", f"{DIRECTORY}admin/{added.id}")
+    restart_with_new_admin_token(cluster, added)
+    wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_gateway_that_starts_with_the_older_admin_token_does_not_bring_it_back(
+    start_cluster: StartCluster, is_upgraded: bool
+) -> None:
+    """A gateway that has had it on record loses it whatever the files' times say."""
+    cluster = start_cluster(holders=3, gateways=2)
+    first, late = cluster.gateways
+    late.kill()
+    if is_upgraded:
+        first.kill()
+        os.utime(late.config["gateway"]["admin_token_file"], (time.time() + 3600,) * 2)
+        ask_etcd(cluster, "del", "--prefix", DIRECTORY + "admin")
+        start(cluster, first)
+    else:
+        make_catalog_as_of_0_2_0(cluster)
+    restart_with_new_admin_token(cluster, first)
+    late.restart()
+    assert wait_for(lambda: status_for(cluster.token, late), "the gateway with the old file") == 401
+    assert status_for("a-new-secret", first) == 200
+
+
+@pytest.mark.parametrize("has_dataset", [True, False])
+def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
+    start_cluster: StartCluster, has_dataset: bool
+) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
     absent, witness = cluster.gateways
-    Noise(cluster, side=1).put_all()
+    if has_dataset:
+        Noise(cluster, side=1).put_all()
     lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
     make_catalog_as_of_0_2_0(cluster)
     cluster.back_up(cluster.dir / "old.db")
@@ -103,13 +139,17 @@ def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(start_cl
         node.kill()
     restart_after_restore(cluster, cluster.catalog)
     assert status_for(lost, absent) is None
+    start(cluster, absent)  # It no longer remembers the other catalog.
+    assert status_for(lost, absent) is None
     for holder in cluster.holders:
         holder.restart()
     assert wait_for(lambda: status_for(lost, absent), "an answer") == 401
     assert status_for(kept, absent) == 200
 
 
-def restore_and_start_a_gateway_with_a_replaced_admin_token(start_cluster: StartCluster) -> Cluster:
+def restore_and_start_a_gateway_with_a_replaced_admin_token(
+    start_cluster: StartCluster, has_back_up: bool = True
+) -> Cluster:
     """The holders are left down."""
     cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
     absent, witness = cluster.gateways
@@ -121,7 +161,10 @@ def restore_and_start_a_gateway_with_a_replaced_admin_token(start_cluster: Start
     assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1).status == 200
     for node in witness, *cluster.holders:
         node.kill()
-    cluster.restore(cluster.dir / "old.db")
+    for member in cluster.catalog:
+        member.wipe()
+    if has_back_up:
+        cluster.restore(cluster.dir / "old.db")
     for node in *cluster.catalog, absent:
         node.restart()
     wait_for(lambda: http_call(absent.url, "GET", "/v1/status", token=cluster.token).status in (200, 401), "its start")
@@ -137,13 +180,50 @@ def test_a_replaced_admin_token_makes_no_token_after_a_restore(start_cluster: St
     wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 401, "the holders' word")
 
 
-@pytest.mark.xfail(strict=True, reason="the admin token does not wait for the holders' list of lost tokens")
-def test_a_replaced_admin_token_is_refused_after_a_restore_before_the_holders(start_cluster: StartCluster) -> None:
-    cluster = restore_and_start_a_gateway_with_a_replaced_admin_token(start_cluster)
+@pytest.mark.parametrize("has_back_up", [True, False])
+def test_a_replaced_admin_token_is_refused_after_a_restore_before_the_holders(
+    start_cluster: StartCluster, has_back_up: bool
+) -> None:
+    cluster = restore_and_start_a_gateway_with_a_replaced_admin_token(start_cluster, has_back_up)
     assert status_for(cluster.token, cluster.gateways[0]) in (401, None)
+    for holder in cluster.holders:
+        holder.restart()
+    assert wait_for(lambda: status_for(cluster.token, cluster.gateways[0]), "an answer") == 401
 
 
-@pytest.mark.xfail(strict=True, reason="the roll call ends a session whose list lacks one holder that is up")
+def test_a_replaced_admin_token_that_the_back_up_lacks_is_refused(start_cluster: StartCluster) -> None:
+    """The holders are up, and answer before the gateway has put its token on record."""
+    cluster = start_cluster(holders=3, gateways=2)
+    absent, witness = cluster.gateways
+    token_known_everywhere(cluster, "ada")
+    make_catalog_as_of_0_2_0(cluster)
+    cluster.back_up(cluster.dir / "old.db")
+    start(cluster, witness)
+    restart_with_new_admin_token(cluster, witness)
+    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1).status == 200
+    witness.kill()
+    cluster.restore(cluster.dir / "old.db")
+    for node in *cluster.catalog, absent:
+        node.restart()
+    assert wait_for(lambda: status_for(cluster.token, absent), "an answer") == 401
+
+
+def test_the_operator_can_repair_a_restored_cluster_that_has_lost_most_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=7)
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in cluster.holders:
+        holder.kill()
+    restart_after_restore(cluster, cluster.catalog)
+    assert cluster.call("GET", "/v1/status").status == 200
+    for holder in cluster.holders[:3]:
+        holder.restart()
+    wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the three holders")
+    cluster.wait_until_serving()
+    for holder in cluster.holders[3:]:
+        cluster.run("drain", "--no-wait", holder.id)
+    cluster.run("recover")
+
+
 def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4, gateways=2)
     cut_off, drain = cluster.gateways[1], f"/v1/holders/{cluster.holders[3].id}/drain"
@@ -157,9 +237,12 @@ def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_clu
     while time.monotonic() < watch_until:
         assert status_for(token, cut_off) == 200
         time.sleep(0.5)
+    cut_off.kill()
+    wait_for(
+        lambda: len(ask_etcd(cluster, "get", "--prefix", "--keys-only", DIRECTORY + "session/").split()) == 1, "its end"
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway compares its count of a holder's drains with another catalog's")
 def test_a_cancelled_drain_stays_out_of_a_catalog_that_was_founded_again(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4, gateways=2)
     (first, absent), drain = cluster.gateways, f"/v1/holders/{cluster.holders[0].id}/drain"
@@ -178,3 +261,18 @@ def test_a_cancelled_drain_stays_out_of_a_catalog_that_was_founded_again(start_c
     wait_for(lambda: len(status_of(cluster)["holders"]) == 4, "the holders")
     start(cluster, absent)
     assert [entry["name"] for entry in status_of(cluster)["holders"] if entry["draining"]] == []
+
+
+def test_a_drain_that_is_recorded_again_leaves_three_groups(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=4, gateways=2)
+    first, absent = cluster.gateways
+    cluster.back_up(cluster.dir / "old.db")
+    first.kill()
+    assert cluster.call("PUT", "/v1/holders/h0/drain", gateway=1).status == 200
+    wait_for(lambda: b"h0" in (absent.dir / "seen-1/records/records").read_bytes(), "the gateway to note it")
+    absent.kill()
+    restart_after_restore(cluster, cluster.catalog)
+    cluster.wait_until_serving()
+    wait_for(lambda: cluster.call("PUT", "/v1/holders/h3/drain").status == 200, "the drain of the group's other holder")
+    start(cluster, absent)
+    assert [entry["name"] for entry in status_of(cluster, gateway=1)["holders"] if entry["draining"]] == ["h3"]

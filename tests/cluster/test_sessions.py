@@ -38,12 +38,17 @@ def revoke(cluster: Cluster, user: str) -> int:
     return cluster.call("DELETE", f"/v1/tokens/{user}").status
 
 
+def wait_until_started(cluster: Cluster, gateway: Node) -> None:
+    """On a new catalog, most other calls also need the holders."""
+    wait_for(lambda: http_call(gateway.url, "GET", "/v1/gateways", token=cluster.token).status == 200, "the gateway")
+
+
 def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
     cluster.gateways[0].kill()
     cluster.restore(cluster.dir / "old.db")
     for node in *members, cluster.gateways[0]:
         node.restart()
-    wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the restarted gateway")
+    wait_until_started(cluster, cluster.gateways[0])
 
 
 def restart_with_new_admin_token(cluster: Cluster, gateway: Node) -> None:
@@ -183,6 +188,21 @@ def test_a_holder_that_has_never_joined_can_be_revoked(start_cluster: StartClust
     assert is_saved(Noise(cluster).put(0))
 
 
+def test_revoking_a_holder_never_shuts_out_a_gateway_of_that_name(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    noise, later = Noise(cluster, side=1).put_all(), cluster.gateways[1]
+    assert "is a gateway" in cluster.run("keys revoke", later.id, check=False).stderr
+    cluster.run("retire", later.id)
+    later.wipe()
+    record = f"dlvr/1/live/directory/admin/{later.id}"  # Without it, the gateway is yet to be added.
+    wait_for(lambda: etcdctl(cluster.catalog[0], "del", record).returncode == 0, "etcd")
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    cluster.run("keys revoke", later.id)
+    later.restart()
+    wait_for(lambda: noise.get(0, gateway=1).status == 200, "a read through it", timeout_s=30)
+
+
 def test_an_admin_token_that_one_gateway_has_replaced_is_refused_by_all(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
@@ -251,7 +271,6 @@ def test_a_gateway_that_has_been_down_since_a_revocation_learns_of_it_after_a_re
     wait_for(lambda: [user["name"] for user in cluster.call("GET", "/v1/tokens").json()] == ["bob"], "the catalog")
 
 
-@pytest.mark.xfail(strict=True, reason="only the gateways that have seen it keep a holder's revocation")
 def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore(
     start_cluster: StartCluster,
 ) -> None:
@@ -261,9 +280,13 @@ def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_af
     absent.kill()
     assert cluster.call("PUT", f"/v1/holders/{stolen.id}/revoked", gateway=1).status == 200
     cluster.gateways[1].kill()
-    restart_after_restore(cluster, cluster.catalog)
+    for holder in cluster.holders:
+        holder.kill()
+    restart_after_restore(cluster, [*cluster.catalog, *cluster.holders])
+    wait_for(lambda: status_for(cluster.token, absent) == 200, "the holders' word")
     with pytest.raises((ConnectionError, ssl.SSLError)):
         node_protocol.call(absent, stolen, "Ping")
+    wait_for(lambda: [h["name"] for h in status_of(cluster)["holders"] if h["draining"]] == [stolen.id], "the catalog")
 
 
 def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gateway(start_cluster: StartCluster) -> None:

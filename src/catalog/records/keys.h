@@ -33,10 +33,12 @@ inline const std::string kRecovered = kDirectory + "recovered";     // Empty. To
 inline const std::string kUnsure = kDirectory + "unsure";           // Empty. A write may have been outvoted: recover.
 inline const std::string kForgetful = kDirectory + "forgetful";  // Empty. It may lack saved blocks, until a recovery.
 inline const std::string kIdentity =
-    kDirectory + "identity";                             // etcd's id of this catalog. A back-up has an earlier one.
-inline const std::string kFence = kDirectory + "fence";  // record::Fence
-inline const std::string kDirector = kDirectory + "director";  // A gateway's name, under a lease.
-inline const std::string kRepair = kDirectory + "repair";      // record::Repair
+    kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
+inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
+inline const std::string kAdminWritten = kDirectory + "admin-written";  // See gateway/access/admin_token.h.
+inline const std::string kFence = kDirectory + "fence";                 // record::Fence
+inline const std::string kDirector = kDirectory + "director";           // A gateway's name, under a lease.
+inline const std::string kRepair = kDirectory + "repair";               // record::Repair
 
 // Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
 inline const std::string kReplicas = kLive + "homes/";             // record::HomesPage

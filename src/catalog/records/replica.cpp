@@ -1,5 +1,7 @@
 #include "catalog/records/replica.h"
 
+#include <cstdlib>
+
 #include "catalog/records/keys.h"
 #include "common/protocol/convert.h"
 
@@ -114,6 +116,10 @@ void Directory::apply(const KeyValue& change) {
     forgetful_revision = revision;
   } else if (change.key == keys::kIdentity) {
     identity = change.value;
+  } else if (change.key == keys::kOrigin) {
+    origin = change.value;
+  } else if (change.key == keys::kAdminWritten) {
+    admin_written = std::strtoll(change.value.c_str(), nullptr, 10);
   } else if (change.key == keys::kFence) {
     fence = parsed<record::Fence>(change);
     fence_revision = revision;
@@ -151,6 +157,10 @@ DatasetPtr Directory::find(DatasetId id) const {
 
 bool Directory::has_admin_token(const std::string& hash) const {
   return std::ranges::any_of(admin_tokens, [&](const auto& entry) { return entry.second == hash; });
+}
+
+bool Directory::are_all_gateways_upgraded() const {
+  return std::ranges::all_of(gateway_urls, [&](const auto& gateway) { return admin_tokens.contains(gateway.first); });
 }
 
 Revision Directory::last_change_of(const std::string& key) const {
@@ -204,8 +214,14 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
     const auto found = later.holders.find(holder.first);
     return found != later.holders.end() && found->second.id() == holder.second.id();
   };
-  return std::ranges::all_of(directory_.holders, is_holder_kept) &&
-         std::ranges::includes(later.lost_tokens, directory_.lost_tokens);
+  const auto is_token_known = [&](const auto& user) {
+    return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
+  };
+  const bool must_know_tokens =
+      later.edition > directory_.edition && directory_.are_all_gateways_upgraded() && later.are_all_gateways_upgraded();
+  return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
+         std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
+         (!must_know_tokens || std::ranges::all_of(directory_.users, is_token_known));
 }
 
 // etcd 3.4.23 can skip a slow watcher's events without notice (its issue 17529).

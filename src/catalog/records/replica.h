@@ -32,6 +32,8 @@ struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
   bool has_admin_token(const std::string& hash) const;
+  // A gateway of 0.2.0 records no admin token, and revokes a token without recording it as lost.
+  bool are_all_gateways_upgraded() const;
   // Of a dataset, holder, token or gateway, present or not. It may be too high. A dataset's growth need not count.
   Revision last_change_of(const std::string& key) const;
 
@@ -56,7 +58,8 @@ struct Directory {
   record::Repair repair;
   Revision repair_revision = 0;
   Revision recovered_revision = 0, unsure_revision = 0, forgetful_revision = 0;
-  std::string identity;
+  std::string identity, origin;
+  int64_t admin_written = 0;
 };
 
 class Replica {
@@ -81,8 +84,8 @@ class Replica {
   bool follow(const std::vector<KeyValue>& changes);
   // Whether this reading of the beacon comes from another history than the replica.
   bool contradicts(const KeyValue& beacon) const { return beacon.revision == beacon_.revision && beacon != beacon_; }
-  // Whether a later reading of the directory keeps every holder's id, and every lost token. One that does not is of
-  // another catalog, or of one that has gone back.
+  // Whether a later reading of the directory is no older, keeps every holder's id and every lost token, and accounts
+  // for every token. One that does not is of another catalog, or of one that has gone back.
   bool is_continued_by(const std::vector<KeyValue>& records) const;
   // A page of replicas from any revision.
   void merge_page(const KeyValue& page);

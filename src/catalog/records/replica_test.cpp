@@ -100,6 +100,18 @@ TEST(Replica, IsNotContinuedByACatalogThatNumbersItsHoldersOtherwise) {
   EXPECT_FALSE(replica.is_continued_by({}));
 }
 
+TEST(Replica, IsNotContinuedByACatalogThatHasLostAToken) {
+  record::Token token;
+  token.set_rights("read");
+  const auto edition = [](Revision revision) { return KeyValue{keys::kEdition, "", revision}; };
+  Replica replica;
+  replica.reset({edition(5), {keys::kTokens + "ada", token.SerializeAsString(), 5}}, 5);
+  EXPECT_FALSE(replica.is_continued_by({edition(4)}));
+  EXPECT_FALSE(replica.is_continued_by({edition(9)}));
+  EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kLostTokens + "ada", "", 9}}));
+  EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kGateways + "of-0.2.0", "", 8}}));
+}
+
 TEST(Replica, KeepsServingAfterAResetButMustLoadAgain) {
   Replica replica;
   replica.reset({}, 1);

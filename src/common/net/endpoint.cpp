@@ -73,9 +73,19 @@ struct Endpoint::State {
     return std::make_shared<TlsStream>(ShapedSocket(std::move(socket), shared.link), tls);
   }
 
+  bool is_shut_out(const Identity& peer) const {
+    return revoked.contains(peer.name) || (peer.role == Role::holder && revoked_holders.contains(peer.name));
+  }
+
+  void hang_up_on_revoked() {
+    for (const auto& connection : connections) {
+      if (is_shut_out(connection->peer())) connection->close();
+    }
+  }
+
   std::shared_ptr<TlsConnection> adopt(std::shared_ptr<TlsStream> stream, Identity peer, bool delayed,
                                        IoThread* io_thread) {
-    if (revoked.contains(peer.name)) throw Fault(FaultKind::forbidden, "revoked", peer.name + " is revoked");
+    if (is_shut_out(peer)) throw Fault(FaultKind::forbidden, "revoked", peer.name + " is revoked");
     if (identity.role == Role::gateway || peer.role == Role::gateway) prefer_bbr(stream->lowest_layer());
     std::string host = stream->lowest_layer().remote_endpoint().address().to_string();
     const size_t anonymous = peer.role == Role::anonymous ? 1 : 0;
@@ -194,7 +204,7 @@ struct Endpoint::State {
   asio::ssl::context tls;
   TlsConnection::Shared shared;
   IoThreads* io_threads = nullptr;  // For the connections that a gateway dials.
-  std::set<std::string> revoked;
+  std::set<std::string> revoked, revoked_holders;
   GrantClocks grant_clocks;
   std::vector<std::function<void(const ConnectionPtr&)>> accept_observers;
   std::list<std::shared_ptr<TlsConnection>> connections;
@@ -263,10 +273,11 @@ Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::
 }
 
 void Endpoint::revoke(const std::string& name) {
-  if (!state_->revoked.insert(name).second) return;
-  for (const auto& connection : state_->connections) {
-    if (connection->peer().name == name) connection->close();
-  }
+  if (state_->revoked.insert(name).second) state_->hang_up_on_revoked();
+}
+
+void Endpoint::revoke_holder(const std::string& name) {
+  if (state_->revoked_holders.insert(name).second) state_->hang_up_on_revoked();
 }
 
 const GrantClocks& Endpoint::grant_clocks() const { return state_->grant_clocks; }

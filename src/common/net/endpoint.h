@@ -61,6 +61,8 @@ class Endpoint {
   // Shuts out the node with this name, and closes its connections.
   void revoke(const std::string& name);
   bool is_revoked(const std::string& name) const;
+  // The same, but a node of another role may have the name.
+  void revoke_holder(const std::string& name);
 
  private:
   struct State;

@@ -8,6 +8,7 @@
 #include "common/net/parallel.h"
 #include "common/protocol/lost_tokens.h"
 #include "gateway/access/holder_quorum.h"
+#include "gateway/access/retiring.h"
 
 namespace dlvr {
 namespace {
@@ -76,13 +77,19 @@ bool CatalogMemory::has_gone_back(ClusterId catalog) const {
   return seen_revision_.catalog() == catalog && seen_revision_.revision() > first_revision_;
 }
 
+bool CatalogMemory::has_run_on_another(ClusterId catalog) const {
+  return seen_.catalog() != 0 && seen_.catalog() != catalog;
+}
+
 void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const {
   const std::string identity = std::to_string(catalog);
   if (directory.identity != identity) txn.puts.push_back({keys::kIdentity, identity});
+  const bool was_used = !directory.datasets.empty() || !directory.gateway_urls.empty();
+  if (directory.identity.empty() && !was_used) txn.puts.push_back({keys::kOrigin, identity});
   // A catalog of 0.2.0 looks just like its back-up, unless this gateway has run on another.
-  const bool may_be_restored = directory.identity.empty() && !directory.datasets.empty();
-  const bool is_restored = may_be_restored ? seen_.catalog() != 0 && seen_.catalog() != catalog
-                                           : !directory.identity.empty() && directory.identity != identity;
+  const bool may_be_restored = directory.identity.empty() && was_used;
+  const bool is_restored =
+      may_be_restored ? has_run_on_another(catalog) : !directory.identity.empty() && directory.identity != identity;
   // Even if they are there, since datasets that are newer than the marks count as whole.
   if (is_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kForgetful});
   if (may_be_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kUnsure});
@@ -142,11 +149,14 @@ Async<> CatalogMemory::keep_recording_tokens() {
 
 // Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
 void CatalogMemory::plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const {
+  if (directory.origin != seen_.origin()) return;  // One that was founded again has counted drains from 0.
   for (const record::SeenRecords::Holder& seen : seen_.holders()) {
     const auto known = directory.holders.find(seen.name());
     const bool is_known = known != directory.holders.end();
     if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
     if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
+      continue;
+    if (is_known && !known->second.draining() && seen.record().draining() && !can_do_without(directory, seen.name()))
       continue;
     record::Holder holder = is_known ? known->second : seen.record();
     if (!is_known) holder.set_id(directory.holders.size());
@@ -189,12 +199,11 @@ void CatalogMemory::follow_directory() {
   const Directory& directory = context_.catalog.directory();
   record::SeenRecords seen;
   seen.set_catalog(*catalog_);
+  seen.set_origin(directory.origin);
   seen.set_recovered_revision(directory.recovered_revision);
   if (owes_tokens_) seen.set_recovered_revision(-1);  // So that the next run owes them too.
   for (const record::SeenRecords::Token& token : forgotten_tokens()) *seen.add_tokens() = token;
-  // A gateway of 0.2.0, which records no admin token, revokes a token without recording it as lost.
-  const bool are_all_upgraded = std::ranges::all_of(
-      directory.gateway_urls, [&](const auto& gateway) { return directory.admin_tokens.contains(gateway.first); });
+  const bool are_all_upgraded = directory.are_all_gateways_upgraded();
   for (const auto& [hash, user] : directory.users) {
     if (!are_all_upgraded) break;
     record::SeenRecords::Token& token = *seen.add_tokens();
@@ -214,7 +223,8 @@ void CatalogMemory::follow_directory() {
 Async<> CatalogMemory::follow_revision() {
   for (record::SeenRevision seen;; co_await sleep_for(kRevisionTurn)) {
     seen.set_catalog(catalog_.value());
-    seen.set_revision(context_.catalog.replica().revision());
+    // However far a catalog that has gone back gets meanwhile, the next run must know.
+    seen.set_revision(context_.catalog.was_replaced() ? INT64_MAX : context_.catalog.replica().revision());
     write_record(revision_file_, seen);
   }
 }

@@ -18,6 +18,9 @@ class CatalogMemory {
   // is given its drains again, and the second its tokens. Throws if the catalog is down.
   Async<> remind(ClusterId catalog);
 
+  // Whether the run before this one followed another catalog.
+  bool has_run_on_another(ClusterId catalog) const;
+
   // Records as lost any token of this user's that is yet to be recorded again.
   Async<> revoke_forgotten(std::string user);
 

@@ -58,6 +58,7 @@ void Lease::ask_witnesses() {
   std::set<HolderId> asked;
   for (const Witnesses& list : lists) asked.insert(list.begin(), list.end());
   wire::TradeRevocations request;
+  request.set_renewing(session_.id());
   // The term on top covers the question's journey.
   request.set_newer_than_s(to_seconds(began - context_.catalog.current_at() + kTerm));
   const auto answered = [this, began, lists, vouching = std::make_shared<std::set<HolderId>>()](
@@ -77,7 +78,7 @@ void Lease::learn(const wire::SignedRevocation& signed_revocation) {
   if (learned_.contains(signed_revocation.id())) return;
   const auto revocation = grants_.open<record::Revocation>(signed_revocation.grant());
   if (!learned_.insert(revocation.id()).second) return;
-  if (revocation.has_holder()) context_.node.endpoint().revoke(revocation.holder());
+  if (revocation.has_holder()) context_.node.endpoint().revoke_holder(revocation.holder());
   session_.learn(revocation);
   context_.catalog.learn(revocation);
 }

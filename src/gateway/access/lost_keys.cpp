@@ -71,14 +71,8 @@ void LostKeys::follow_directory() {
 void LostKeys::plan_revoking_again(const Directory& directory, Txn& txn) const {
   for (const auto& [kind, name] : entries_) {
     if (txn.puts.size() + txn.deletes.size() >= kMaxTxnOperations / 2) return;
-    if (kind == kHolder) {
-      const auto holder = directory.holders.find(name);
-      if (holder != directory.holders.end() && holder->second.revoked()) continue;
-      spdlog::warn("the catalog has forgotten that holder {} was revoked, so it is revoked again", name);
-      put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
-      return;  // It may take the next id.
-    }
-    revoke_token_again(directory, name, txn);
+    if (kind == kToken) revoke_token_again(directory, name, txn);
+    if (kind == kHolder && revoke_holder_again(directory, name, txn)) return;
   }
 }
 

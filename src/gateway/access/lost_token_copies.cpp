@@ -13,11 +13,17 @@ using namespace std::chrono_literals;
 
 constexpr Duration kCallTimeout = 30s, kRetryPause = 5s, kLookAgain = 1min;
 constexpr Duration kSpreadPatience = 1s, kHearingPatience = 3s, kEditPause = 300ms;
+constexpr Duration kSignatureLifetime = 24h * 3650;
 constexpr int kHashesForEachCall = 200;
+
+Fault unheard(const std::string& reason) {
+  return {FaultKind::unavailable, reason, "since the catalog was restored, too few holders have said what was revoked"};
+}
 
 }  // namespace
 
-LostTokenCopies::LostTokenCopies(Context& context, const Session& session) : context_(context), session_(session) {
+LostTokenCopies::LostTokenCopies(Context& context, const Session& session, std::string admin_hash)
+    : context_(context), session_(session), admin_hash_(std::move(admin_hash)), grants_(context.node.endpoint()) {
   context.catalog.on_edition([this] { follow_directory(); });
   context.node.fleet().on_connect(
       [this](const FleetMember& member) { spawn(context_.node.loop(), keep_told(member.id, member.connection)); });
@@ -25,13 +31,19 @@ LostTokenCopies::LostTokenCopies(Context& context, const Session& session) : con
 }
 
 void LostTokenCopies::follow_directory() {
-  const size_t before = known_.size();
+  const size_t before = known_.size() + signed_holders_.size();
   for (const std::string& hash : context_.catalog.directory().lost_tokens) {
     if (!known_.insert(hash).second) continue;
     in_order_.push_back(hash);
     digest_ += digest_of_lost_token(hash);
   }
-  if (known_.size() == before) return;
+  for (const auto& [name, holder] : context_.catalog.directory().holders) {
+    if (!holder.revoked() || signed_holders_.contains(name)) continue;
+    record::Revocation revocation;
+    revocation.set_holder(name);
+    signed_holders_[name] = sign_grant(context_.node.endpoint().credentials(), revocation, kSignatureLifetime);
+  }
+  if (known_.size() + signed_holders_.size() == before) return;
   grew_at_ = Clock::now();
   grew_.notify_all();
 }
@@ -41,25 +53,63 @@ void LostTokenCopies::follow_directory() {
 bool LostTokenCopies::may_have_missed_some() const {
   const auto is_restored = [this](const auto& entry) { return entry.second.catalog() != session_.catalog_id(); };
   const Directory& directory = context_.catalog.directory();
-  return (directory.forgetful_revision != 0 || std::ranges::any_of(directory.sessions, is_restored)) &&
+  return (session_.has_changed_catalog() || directory.forgetful_revision != 0 ||
+          std::ranges::any_of(directory.sessions, is_restored)) &&
          !is_half_of(session_.present_holders(), heard_);
 }
 
+bool LostTokenCopies::has_heard_all_that_are_up() const {
+  const auto is_awaited = [this](HolderId id) {
+    return !heard_.contains(id) && !context_.roster.find(id)->has_failed();
+  };
+  return heard_.size() >= kCopies && std::ranges::none_of(session_.present_holders(), is_awaited);
+}
+
 Async<> LostTokenCopies::require_heard() {
-  for (const Time deadline = Clock::now() + kHearingPatience; may_have_missed_some();) {
-    if (Clock::now() >= deadline) {
-      throw Fault(FaultKind::unavailable, kCutOff, "after a restore, half of the holders must say what was revoked");
-    }
-    co_await answered_.wait(deadline);
+  const std::function are_enough = [this] { return !may_have_missed_some(); };
+  const bool has_heard = co_await await_answers(are_enough);
+  if (!has_heard) throw unheard(kCutOff);
+}
+
+Async<> LostTokenCopies::require_heard_for_admin(CallKind kind) {
+  if (has_heard_for_admin_ || kind == CallKind::diagnosis) co_return;
+  if (kind == CallKind::loading && context_.roster.members().empty()) co_return;  // It can reach no voxel.
+  const std::function are_enough = [this] { return !may_have_missed_some() || has_heard_all_that_are_up(); };
+  const bool has_heard = co_await await_answers(are_enough);
+  if (!has_heard) throw unheard(kind == CallKind::loading ? "too_few_holders" : kCutOff);
+  has_heard_for_admin_ = true;
+}
+
+Async<bool> LostTokenCopies::await_answers(std::function<bool()> are_enough) {
+  for (const Time deadline = Clock::now() + kHearingPatience; !are_enough();) {
+    if (Clock::now() >= deadline) co_return false;
+    co_await answered_.wait(std::min(deadline, Clock::now() + kEditPause));  // A holder may fail instead.
   }
+  co_return true;
+}
+
+bool LostTokenCopies::has_all(const Told& told) const {
+  return told.tokens == in_order_.size() && told.holders == signed_holders_.size();
 }
 
 Async<> LostTokenCopies::spread() {
   const Time deadline = grew_at_ + kSpreadPatience;
-  const auto is_awaited = [this, wanted = in_order_.size()](const auto& entry) {
-    return entry.second < wanted && context_.node.fleet().is_live(entry.first);
+  const auto is_awaited = [this](const auto& entry) {
+    return !has_all(entry.second) && context_.node.fleet().is_live(entry.first);
   };
   while (Clock::now() < deadline && std::ranges::any_of(told_, is_awaited)) co_await answered_.wait(deadline);
+}
+
+// A name is no secret, so only a gateway's signature proves it. One of another authority proves nothing.
+void LostTokenCopies::learn_of_holder(const std::string& signed_revocation) {
+  try {
+    const auto revocation = grants_.open<record::Revocation>(signed_revocation);
+    if (!revocation.has_holder() || !reported_holders_.insert(revocation.holder()).second) return;
+    context_.node.endpoint().revoke_holder(revocation.holder());
+    context_.catalog.changed().notify_all();
+  } catch (const Fault& fault) {
+    spdlog::debug("a holder's note of a revoked holder: {}", fault.what());
+  }
 }
 
 // Gives those that the holder has, beyond `told_`.
@@ -70,10 +120,14 @@ Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr
   const auto reply = co_await connection->call<wire::LostTokens>(question, Lane::control, kCallTimeout);
   const Directory& directory = context_.catalog.directory();
   for (const std::string& hash : reply.message.hashes()) {
-    if (!directory.users.contains(hash) && !directory.has_admin_token(hash)) continue;
+    const bool is_own = !hash.empty() && hash == admin_hash_;  // It may not be on record yet.
+    if (!is_own && !directory.users.contains(hash) && !directory.has_admin_token(hash)) continue;
     if (reported_.insert(hash).second) context_.catalog.changed().notify_all();
   }
-  told_[holder] = reply.message.are_the_same() ? asked : 0;
+  for (const auto& [name, revocation] : reply.message.revoked_holders()) {
+    if (!signed_holders_.contains(name)) learn_of_holder(revocation);
+  }
+  told_[holder] = {.tokens = reply.message.are_the_same() ? asked : 0};
   heard_.insert(holder);
   answered_.notify_all();
   co_return std::set<std::string>(reply.message.hashes().begin(), reply.message.hashes().end());
@@ -81,22 +135,27 @@ Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr
 
 Async<> LostTokenCopies::keep_told(HolderId holder, ConnectionPtr connection) {
   std::optional<std::set<std::string>> had;
-  told_[holder] = 0;
+  told_[holder] = {};
   while (connection->is_open()) {
     try {
       if (!had) had = co_await ask(holder, connection);
-      size_t next = told_.at(holder);
-      if (next == in_order_.size()) {
+      if (has_all(told_.at(holder))) {
         had->clear();
         co_await grew_.wait(Clock::now() + kLookAgain);
         continue;
       }
       wire::KeepLostTokens request;
+      size_t next = told_.at(holder).tokens;
+      const size_t holders = signed_holders_.size();
+      // On each connection, so that the signatures are renewed with the certificates.
+      if (told_.at(holder).holders < holders) {
+        request.mutable_revoked_holders()->insert(signed_holders_.begin(), signed_holders_.end());
+      }
       for (; next < in_order_.size() && request.hashes_size() < kHashesForEachCall; ++next) {
         if (!had->contains(in_order_[next])) request.add_hashes(in_order_[next]);
       }
-      if (!request.hashes().empty()) co_await connection->call<wire::LostTokens>(request, Lane::control, kCallTimeout);
-      told_.at(holder) = next;
+      if (request.ByteSizeLong() > 0) co_await connection->call<wire::LostTokens>(request, Lane::control, kCallTimeout);
+      told_.at(holder) = {next, holders};
       answered_.notify_all();
       continue;
     } catch (const Fault& fault) {
@@ -107,6 +166,9 @@ Async<> LostTokenCopies::keep_told(HolderId holder, ConnectionPtr connection) {
 }
 
 void LostTokenCopies::plan_revoking_again(const Directory& directory, Txn& txn) const {
+  for (const std::string& name : reported_holders_) {
+    if (revoke_holder_again(directory, name, txn)) return;
+  }
   for (const std::string& hash : reported_) {
     if (txn.puts.size() + txn.deletes.size() < kMaxTxnOperations / 2) revoke_token_again(directory, hash, txn);
   }
@@ -115,9 +177,12 @@ void LostTokenCopies::plan_revoking_again(const Directory& directory, Txn& txn) 
 Async<> LostTokenCopies::keep_revoking_again() {
   Catalog& catalog = context_.catalog;
   const auto is_on_record = [&](const std::string& hash) { return catalog.directory().lost_tokens.contains(hash); };
+  const auto is_revoked = [&](const std::string& name) { return signed_holders_.contains(name); };
   const std::function plan = [this](const Directory& directory, Txn& txn) { plan_revoking_again(directory, txn); };
   while (true) {
-    while (std::ranges::all_of(reported_, is_on_record)) co_await catalog.changed().wait();
+    while (std::ranges::all_of(reported_, is_on_record) && std::ranges::all_of(reported_holders_, is_revoked)) {
+      co_await catalog.changed().wait();
+    }
     try {
       co_await catalog.edit(plan);
       continue;

@@ -17,6 +17,10 @@ struct Outdated : Fault {
   Revision revision;  // The catalog's, now.
 };
 
+// What a token is shown for. It matters only to the admin token, while a gateway whose catalog has forgotten cannot yet
+// tell whether that was replaced: a diagnosis goes ahead, loading is refused, and other calls are hung up on.
+enum class CallKind { diagnosis, loading, other };
+
 // How a caller narrows a call that changes what a name stands for.
 struct Terms {
   std::optional<Revision> as_of;

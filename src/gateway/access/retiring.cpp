@@ -16,17 +16,21 @@ record::Holder record_of(const Directory& directory, const std::string& holder) 
 
 }  // namespace
 
+bool can_do_without(const Directory& directory, const std::string& holder) {
+  std::set<std::string> groups_left;
+  for (const auto& [name, other] : directory.holders) {
+    if (name != holder && !other.draining()) groups_left.insert(other.group());
+  }
+  return groups_left.size() >= kCopies;
+}
+
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
     if (record.draining() == draining) return;
     permit.require_for(keys::kHolders + holder, directory);
     if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
-    std::set<std::string> groups_left;
-    for (const auto& [name, other] : directory.holders) {
-      if (name != holder && !other.draining()) groups_left.insert(other.group());
-    }
-    if (draining && groups_left.size() < kCopies) {
+    if (draining && !can_do_without(directory, holder)) {
       throw Fault(FaultKind::conflict, "too_few_groups",
                   "that would leave fewer than three groups: add a holder first");
     }
@@ -43,6 +47,13 @@ Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permi
     const auto known = directory.holders.find(holder);
     if (known != directory.holders.end() && known->second.revoked()) return std::nullopt;
     permit.require();
+    if (known == directory.holders.end() &&
+        (directory.gateway_urls.contains(holder) || directory.admin_tokens.contains(holder))) {
+      throw Fault(FaultKind::conflict, "not_a_holder",
+                  holder +
+                      " is a gateway, and only holders can be revoked: `dlvr retire` it, and if its keys are lost, "
+                      "make a new site");
+    }
     return shut_out_holder(directory, holder, txn);
   };
   co_await revocations.withdraw("holder/" + holder, plan);

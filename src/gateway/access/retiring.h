@@ -6,6 +6,9 @@
 
 namespace dlvr {
 
+// Whether the other holders that are not draining lie in three groups.
+bool can_do_without(const Directory& directory, const std::string& holder);
+
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit);
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit);
 // On the operator's word that those processes are gone. This one's own session stays.

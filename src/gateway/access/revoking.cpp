@@ -45,6 +45,14 @@ void revoke_token_again(const Directory& directory, const std::string& hash, Txn
   txn.puts.push_back({keys::kLostTokens + hash});
 }
 
+bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn) {
+  const auto holder = directory.holders.find(name);
+  if (holder != directory.holders.end() && holder->second.revoked()) return false;
+  spdlog::warn("the catalog has forgotten that holder {} was revoked, so it is revoked again", name);
+  put_revocation("holder/" + name, shut_out_holder(directory, name, txn), txn);
+  return true;
+}
+
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn) {
   revocation.set_id(random_id());
   txn.puts.push_back(

@@ -17,6 +17,9 @@ void replace_admin_token(const std::string& hash, Txn& txn);
 // For a lost token that the catalog may have forgotten. Adds whatever it lacks, revocations included.
 void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn);
 
+// The same for a holder. If it gives true, it may have taken the next holder's id, so add no other.
+bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn);
+
 // Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".
 void put_revocation(const std::string& subject, record::Revocation revocation, Txn& txn);
 

@@ -20,6 +20,23 @@ void RollCall::follow(const Directory& directory, const Witnesses& present, Time
   if (has_changed) present_ = present;
 }
 
+bool RollCall::only_lacks_holders(const Witnesses& listed) const {
+  return present_ && listed != *present_ && std::ranges::includes(*present_, listed);
+}
+
+Witnesses RollCall::holders_to_ask() const {
+  Witnesses holders;
+  for (const auto& [id, awaited] : awaited_) {
+    if (only_lacks_holders(awaited.listed)) holders.insert(awaited.listed.begin(), awaited.listed.end());
+  }
+  return holders;
+}
+
+void RollCall::note_alive(const std::string& session, Time now) {
+  const auto found = awaited_.find(session);
+  if (found != awaited_.end() && only_lacks_holders(found->second.listed)) found->second.due = now + kDelay;
+}
+
 bool RollCall::is_due(Time now) const {
   return std::ranges::any_of(awaited_, [&](const auto& entry) { return entry.second.due <= now; });
 }

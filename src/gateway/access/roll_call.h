@@ -16,6 +16,8 @@ Witnesses witnesses_of(const record::Session& session);
 
 // A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there. So once
 // the holders have changed, each session is looked at, and ended if it has not followed. This says when.
+//
+// A list that only lacks holders does no harm while its gateway lives, so each sign of life puts that one's turn off.
 class RollCall {
  public:
   // By then a gateway that is well has followed.
@@ -23,6 +25,10 @@ class RollCall {
 
   // Call it often. The first call counts as a change.
   void follow(const Directory& directory, const Witnesses& present, Time now);
+
+  // The witnesses of the sessions that a sign of life would help.
+  Witnesses holders_to_ask() const;
+  void note_alive(const std::string& session, Time now);
 
   bool is_due(Time now) const;
   bool is_due(const std::string& session, Time now) const;
@@ -34,6 +40,8 @@ class RollCall {
     Witnesses listed;
     Time due;  // Further changes do not put it off, unless it has followed those before.
   };
+
+  bool only_lacks_holders(const Witnesses& listed) const;
 
   std::optional<Witnesses> present_;
   std::map<std::string, Awaited> awaited_;  // By session.

@@ -39,5 +39,18 @@ TEST(RollCall, IsHeldOnceThoughGatewaysDisagreeForGood) {
   EXPECT_FALSE(roll_call.is_due(kStart + 1h));
 }
 
+TEST(RollCall, WaitsForALivingGatewayOnlyWhileAllItsWitnessesAreThere) {
+  RollCall roll_call;
+  roll_call.follow(with_session({0, 1}), {0, 1, 2}, kStart);
+  EXPECT_EQ(roll_call.holders_to_ask(), (Witnesses{0, 1}));
+  roll_call.note_alive("other", kStart + 9s);
+  EXPECT_FALSE(roll_call.is_due(kStart + 18s));
+
+  roll_call.follow(with_session({0, 1}), {1, 2}, kStart + 10s);
+  EXPECT_EQ(roll_call.holders_to_ask(), Witnesses());
+  roll_call.note_alive("other", kStart + 18s);
+  EXPECT_TRUE(roll_call.is_due("other", kStart + 9s + RollCall::kDelay));
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -4,15 +4,15 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "gateway/access/holder_quorum.h"
 #include "gateway/access/revoking.h"
-#include "gateway/access/token_hash.h"
 
 namespace dlvr {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTick = 250ms;
+constexpr Duration kTick = 250ms, kAskingTurn = 2s;
 constexpr size_t kMostRemovedAtOnce = 16;
 
 std::string new_id() { return fmt::format("{:016x}", random_id()); }
@@ -40,10 +40,11 @@ Session::Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory)
       lost_keys_(lost_keys),
       memory_(memory),
       place_(context.node),
-      admin_token_hash_(hash_of_admin_token(context.node.config())),
+      admin_token_(context.node.config()),
       id_(new_id()) {
   context.catalog.on_edition([this] { follow_directory(); });
   spawn(context.node.loop(), keep());
+  spawn(context.node.loop(), keep_asking_who_lives());
 }
 
 std::vector<Witnesses> Session::possible_witnesses() const {
@@ -120,6 +121,17 @@ Async<> Session::keep() {
   }
 }
 
+// A gateway that cannot follow, because it lacks the catalog, renews its lease with its witnesses.
+Async<> Session::keep_asking_who_lives() {
+  const auto answered = [this](HolderId /*holder*/, const wire::RecentRevocations& answer) {
+    for (const std::string& id : answer.renewing()) roll_call_.note_alive(id, Clock::now());
+  };
+  while (true) {
+    co_await sleep_for(kAskingTurn);
+    if (has_begun()) trade_revocations(context_, roll_call_.holders_to_ask(), {}, RollCall::kDelay, answered);
+  }
+}
+
 bool Session::is_roll_call_due() const { return has_begun() && roll_call_.is_due(Clock::now()); }
 
 bool Session::is_from_this_place(const record::Session& session) const {
@@ -166,20 +178,8 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
     if (is_stand_in(id, session) && !directory.gateway_urls.contains(id)) return true;  // Retired through 0.2.0.
     return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
-  plan_admin_token(directory, txn);
+  admin_token_.plan(directory, txn);
   plan_stand_ins(directory, txn);
-}
-
-void Session::plan_admin_token(const Directory& directory, Txn& txn) const {
-  const std::string& name = context_.node.config().name;
-  if (const auto last = directory.admin_tokens.find(name); last != directory.admin_tokens.end()) {
-    const auto is_valid = [&](const std::string& hash) {
-      return !hash.empty() && !directory.lost_tokens.contains(hash);
-    };
-    if (last->second == admin_token_hash_ || !is_valid(admin_token_hash_)) return;
-    if (is_valid(last->second)) replace_admin_token(last->second, txn);
-  }
-  txn.puts.push_back({keys::kAdmins + name, admin_token_hash_});
 }
 
 // A gateway of 0.2.0 records no session and no admin token, and acknowledges revocations by its name. So a session with

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/access/admin_token.h"
 #include "gateway/access/catalog_memory.h"
 #include "gateway/access/lost_keys.h"
 #include "gateway/access/place.h"
@@ -33,6 +34,8 @@ class Session {
   bool is_on_record() const { return is_on_record_ && !is_retired_ && !has_lost_catalog(); }
   // Whether its catalog has been restored or founded again. Only a restart helps.
   bool has_lost_catalog() const { return context_.catalog.was_replaced(); }
+  // Whether that happened before this run.
+  bool has_changed_catalog() const { return memory_.has_run_on_another(catalog_id_); }
 
   // Each list that the catalog may have for this session: there are several while a change is in doubt.
   std::vector<Witnesses> possible_witnesses() const;
@@ -44,6 +47,7 @@ class Session {
 
  private:
   Async<> keep();
+  Async<> keep_asking_who_lives();
   void follow_directory();
   void heed(const record::Revocation& revocation);
   void begin_anew();
@@ -51,7 +55,6 @@ class Session {
   bool is_as_wanted() const;
   void plan(const Directory& directory, Txn& txn);
   void plan_start(const Directory& directory, Txn& txn) const;
-  void plan_admin_token(const Directory& directory, Txn& txn) const;
   void plan_stand_ins(const Directory& directory, Txn& txn) const;
   record::Session record_of(const std::string& gateway, const Witnesses& witnesses) const;
   void plan_roll_call(const Directory& directory, Txn& txn) const;
@@ -61,7 +64,7 @@ class Session {
   LostKeys& lost_keys_;
   CatalogMemory& memory_;
   const Place place_;
-  const std::string admin_token_hash_;
+  const AdminToken admin_token_;
   std::string id_;
   ClusterId catalog_id_ = 0;
   bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;

@@ -26,16 +26,18 @@ Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
     : catalog_(context.catalog),
       lease_(lease),
       revocations_(revocations),
-      copies_(context, lease.session()),
-      admin_hash_(hash_of_admin_token(context.node.config())) {}
+      admin_hash_(hash_of_admin_token(context.node.config())),
+      copies_(context, lease.session(), admin_hash_) {}
 
-Async<Permit> Tokens::authenticate(std::string token) {
+Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   const std::string hash = hash_of_token(token);
   if (hash == admin_hash_) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
-    if (!permit.is_revoked() && !copies_.is_lost(hash)) co_return permit;
+    const auto is_valid = [&] { return !permit.is_revoked() && !copies_.is_lost(hash); };
+    if (is_valid()) co_await copies_.require_heard_for_admin(kind);
+    if (is_valid()) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token",
                 "this admin token has been replaced on another gateway: write the new one to this gateway's file");
   }
@@ -54,9 +56,10 @@ Async<Permit> Tokens::authenticate(std::string token) {
 
 Async<std::string> Tokens::create(User user, Permit permit) {
   validate_name(user.name);
-  // The admin token is let in before the holders have answered, but must not leave a token that outlasts it.
+  // The admin token may be let in before half of the holders have answered, but must not leave a token that outlasts
+  // it.
   co_await copies_.require_heard();
-  if (copies_.is_lost(permit.token_hash())) {
+  if (copies_.is_lost(permit.hash())) {
     throw Fault(FaultKind::unauthenticated, "bad_token", "the token has been revoked");
   }
   const std::string token = fmt::format("dlvr_{:016x}{:016x}{:016x}", random_id(), random_id(), random_id());

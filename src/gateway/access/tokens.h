@@ -16,17 +16,19 @@ class Tokens {
  public:
   Tokens(Context& context, const Lease& lease, Revocations& revocations);
 
-  Async<Permit> authenticate(std::string token);
+  Async<Permit> authenticate(std::string token, CallKind kind);
   Async<std::string> create(User user, Permit permit);
   Async<> revoke(std::string user, Permit permit);
   Async<std::vector<User>> users();
+  // See LostTokenCopies::spread.
+  Async<> spread_lost_keys() { return copies_.spread(); }
 
  private:
   Catalog& catalog_;
   const Lease& lease_;
   Revocations& revocations_;
-  LostTokenCopies copies_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
+  LostTokenCopies copies_;
 };
 
 }  // namespace dlvr

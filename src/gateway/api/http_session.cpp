@@ -96,7 +96,7 @@ class Exchange {
 
     const Route& route = find_route(is_head() ? "GET" : parser_.get().method_string(), parser_.get().target(), call);
     only_reads_ = route.rights <= Rights::read;
-    if (route.rights) permit_ = co_await authorize(*route.rights);
+    if (route.rights) permit_ = co_await authorize(*route.rights, route.kind());
     call.permit = permit_;
     admitted_ = true;
     const auto stated = parser_.content_length();
@@ -155,8 +155,8 @@ class Exchange {
 
   std::string token() const { return token_of(header(field::authorization), header(field::sec_websocket_protocol)); }
 
-  Async<Permit> authorize(Rights needed) {
-    Permit permit = co_await api_.keeper.authenticate(token());
+  Async<Permit> authorize(Rights needed, CallKind kind) {
+    Permit permit = co_await api_.keeper.authenticate(token(), kind);
     const User& user = permit.user();
     caller_->belongs_to(permit.token_hash());
     admitted_ = true;

@@ -358,7 +358,9 @@ Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
   co_return receipt.SerializeAsString();
 }
 
-Async<Permit> Keeper::authenticate(std::string token) { return parts_->tokens.authenticate(std::move(token)); }
+Async<Permit> Keeper::authenticate(std::string token, CallKind kind) {
+  return parts_->tokens.authenticate(std::move(token), kind);
+}
 Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
 
 Async<std::string> Keeper::create_token(User user, Permit permit) {
@@ -406,6 +408,7 @@ Async<DrainProgress> Keeper::check_drain(std::string holder) {
 Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
   co_await parts_->write_grants.tell_holders();
+  co_await parts_->tokens.spread_lost_keys();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
 }
 Async<void> Keeper::write_off_gateway(std::string gateway, Permit permit) {

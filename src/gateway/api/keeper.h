@@ -52,7 +52,7 @@ class Keeper {
   ~Keeper();
 
   // These two do no I/O when warm.
-  Async<Permit> authenticate(std::string token);
+  Async<Permit> authenticate(std::string token, CallKind kind);
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);

@@ -8,6 +8,11 @@ namespace dlvr {
 enum class Body { none, request, other, block };
 
 struct Route {
+  CallKind kind() const {
+    if (path == "/v1/status" || path == "/v1/gateways") return CallKind::diagnosis;
+    return rights == Rights::write ? CallKind::loading : CallKind::other;
+  }
+
   std::string_view method, path;
   std::optional<Rights> rights;  // None: it needs no token.
   Body body;

@@ -76,7 +76,7 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
 
 void Roster::follow_directory() {
   for (const auto& [name, record] : catalog_.directory().holders) {
-    if (record.revoked()) node_.endpoint().revoke(name);
+    if (record.revoked()) node_.endpoint().revoke_holder(name);
     const auto id = static_cast<HolderId>(record.id());
     node_.fleet().set_member(id, name, record.group(), record.address());
     Member& member = members_[id];

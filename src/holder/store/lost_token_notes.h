@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "common/net/concurrency.h"
@@ -14,7 +15,8 @@ class LostTokenNotes {
   LostTokenNotes(Node& node, StorageWorkers& workers);
 
  private:
-  void add(const google::protobuf::RepeatedPtrField<std::string>& hashes);
+  template <class Message>
+  void add(const Message& message);
   wire::LostTokens all() const;
   Async<Parcel<wire::LostTokens>> answer(Incoming<wire::AskLostTokens> call) const;
   Async<Parcel<wire::LostTokens>> keep(Incoming<wire::KeepLostTokens> call);
@@ -23,7 +25,8 @@ class LostTokenNotes {
   StorageWorkers& workers_;
   std::set<std::string> hashes_;
   uint64_t digest_ = 0;
-  size_t saved_ = 0;  // How many of them.
+  std::map<std::string, std::string> revoked_holders_;
+  uint64_t version_ = 0, saved_version_ = 0;
   SingleFlight<int> saving_;
 };
 

@@ -19,6 +19,10 @@ wire::RecentRevocations RevocationBoard::trade(const wire::TradeRevocations& req
   for (const Entry& entry : entries_) {
     if (to_seconds(now - entry.posted) < request.newer_than_s()) *answer.add_revocations() = entry.revocation;
   }
+
+  if (!request.renewing().empty()) renewing_[request.renewing()] = now;
+  std::erase_if(renewing_, [&](const auto& entry) { return entry.second + kRenewingFor < now; });
+  for (const auto& [session, asked] : renewing_) answer.add_renewing(session);
   return answer;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <list>
+#include <map>
+#include <string>
 
 #include "common/base/time.h"
 #include "common/protocol/storage.pb.h"
@@ -12,6 +14,7 @@ namespace dlvr {
 class RevocationBoard {
  public:
   static constexpr size_t kMostKept = 1024;
+  static constexpr Duration kRenewingFor = std::chrono::seconds(3);
 
   explicit RevocationBoard(Time now) : complete_since_(now) {}
 
@@ -25,6 +28,7 @@ class RevocationBoard {
 
   std::list<Entry> entries_;  // By `posted`.
   Time complete_since_;
+  std::map<std::string, Time> renewing_;  // When each session last asked.
 };
 
 }  // namespace dlvr

@@ -49,5 +49,16 @@ TEST(RevocationBoard, OwnsUpToWhatItHasForgotten) {
   EXPECT_EQ(recent.complete_for_s(), 4);
 }
 
+TEST(RevocationBoard, NamesTheSessionsThatHaveJustRenewed) {
+  RevocationBoard board(at(0));
+  wire::TradeRevocations renewal;
+  renewal.set_renewing("alive");
+  board.trade(renewal, at(1));
+  const wire::RecentRevocations recent = ask(board, 0, 2);
+  ASSERT_EQ(recent.renewing_size(), 1);
+  EXPECT_EQ(recent.renewing(0), "alive");
+  EXPECT_EQ(ask(board, 0, 5).renewing_size(), 0);
+}
+
 }  // namespace
 }  // namespace dlvr

@@ -10,7 +10,7 @@ WriterLists::WriterLists(Endpoint& endpoint) {
   endpoint.router().on<wire::Writers>(Role::gateway, [this, &endpoint](Incoming<wire::Writers> list) {
     // A lost gateway's list holds until there is news, and no longer: a rebuilt catalog counts its editions anew.
     std::erase_if(lists_, [](const auto& entry) { return !entry.first->is_open(); });
-    for (const std::string& name : list.message.revoked_holders()) endpoint.revoke(name);
+    for (const std::string& name : list.message.revoked_holders()) endpoint.revoke_holder(name);
     lists_[list.from] = std::move(list.message);
     for (const auto& [loader, grant] : loaders_) {
       if (is_void(grant)) loader->close();

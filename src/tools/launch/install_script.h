@@ -22,6 +22,11 @@ if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/
   echo "to the site's admin-token, and renew. To replace it for good, delete it. Then install again." >&2
   exit 1
 fi
+# Of two admin tokens, gateways keep the one whose file is newer. So one that stays the same keeps its time.
+written=now
+if has gateway && [ -f "$token" ] && [ "$(cat "$token")" = "$(cat gateway/keys/admin-token)" ]; then
+  written=$(stat -L -c %y "$token")
+fi
 if [ -f dlvr.deb ]; then
   apt-get update
   apt-get install -y ./dlvr.deb
@@ -36,6 +41,7 @@ for role in catalog gateway holder; do
   mkdir -p "$target"
   cp -R "$role/." "$target"
   [ "$role" != gateway ] || cp "$token" "$token.installed"
+  [ "$role" != gateway ] || touch -d "$written" "$token"
   chown -R dlvr: "$target"
   chmod -R go= "$target"
   # A node that started before its disk was mounted would write under the mount.
