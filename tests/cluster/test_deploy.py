@@ -83,6 +83,8 @@ def test_a_list_of_hosts_makes_a_cluster_that_can_grow_and_be_renewed(site: Site
         assert {"apt-get install -y ./dlvr.deb", "systemctl disable --now etcd"} <= set(calls)
         unit = site.folder / site.host(number) / "etc/systemd/system/dlvr@holder.service.d/dlvr-mounts.conf"
         assert f'RequiresMountsFor="{site.folder}/data/holder{number}"' in unit.read_text()
+        assert f'[Service]\nReadWritePaths="{site.folder}/data/holder{number}"' in unit.read_text()
+        assert f"chown dlvr: {site.folder}/data/holder{number}" in calls
     site.load()
     assert site.draws()
 

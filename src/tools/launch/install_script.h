@@ -49,6 +49,13 @@ for role in catalog gateway holder; do
   unit="${DESTDIR:-}/etc/systemd/system/dlvr@$role.service.d"
   mkdir -p "$unit"
   printf '[Unit]\nRequiresMountsFor="%s"\n' "$data_dir" >"$unit/dlvr-mounts.conf"
+  # The unit itself makes only the default folder, and lets the node write nowhere else.
+  if [ "$data_dir" != "/var/lib/dlvr/$role" ]; then
+    [ -d "$data_dir" ] || install -d -m 700 "$data_dir"
+    chown dlvr: "$data_dir"
+    printf '[Service]\nReadWritePaths="%s"\n' "$data_dir" >>"$unit/dlvr-mounts.conf"
+    case "$data_dir" in /home/*) echo ProtectHome=read-only >>"$unit/dlvr-mounts.conf" ;; esac
+  fi
   systemctl enable "dlvr@$role"
   systemctl restart "dlvr@$role"
 done
