@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from dlvr import Client
 from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
 
 SMALL = ("--dataset", "nova", "--width", 64)
@@ -103,3 +105,20 @@ def test_https_needs_the_right_certificate(cluster: Cluster, monkeypatch: pytest
     wait_for(lambda: render(url, "right.pem").returncode == 0, "a frame over HTTPS")
     assert "certificate" in render(url, "wrong.pem").stderr
     assert "certificate" in render(url.replace("127.0.0.1", "localhost"), "right.pem").stderr
+
+
+def test_measuring_a_link_does_not_get_a_users_frames_refused(cluster: Cluster) -> None:
+    token = cluster.call("POST", "/v1/tokens", {"name": "ada", "rights": "read"}).json()["token"]
+    url, request = cluster.gateways[0].url, {"dataset": "nova", "width": 64, "limit_ms": 30_000}
+    Path("token").write_text(token)
+    for _ in range(3):
+        assert {cluster.call("GET", f"/v1/filler/{1 << 20}", token=token).status for _ in range(8)} <= {200, 429}
+        assert cluster.call("POST", "/v1/frames", request, token=token).status == 200
+
+    def render(number: int) -> None:
+        dlvr("render", "--url", url, "--token-file", "token", *PATIENT, "-o", f"{number}.png")
+        with Client(url, token) as client:
+            client.render(request)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(render, range(20)))

@@ -124,7 +124,7 @@ class Exchange {
     // The cluster's own token may have come this far without a lease.
     if (only_reads_ || route.method == "GET") permit_.require();
     if (route.body != Body::block) transfer_ = std::move(call.transfer);
-    if (!transfer_ && answer.content_type != "image/png") {
+    if (!transfer_ && !answer.has_own_rate && answer.content_type != "image/png") {
       api_.quotas.count_bytes(permit_.token_hash(), answer.body.size(), Clock::now());
     }
     co_return answer;

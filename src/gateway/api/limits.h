@@ -31,8 +31,11 @@ constexpr int kMaxUserConnections = 128;
 constexpr int kMaxUserStreams = 16;  // WebSockets, and POSTs that wait for a frame.
 constexpr double kUserFramesPerS = 60, kUserCallsPerS = 1000;
 constexpr double kBurstS = 2;  // How much of a rate can be saved up.
-// Of bodies, messages and answers, other than blocks and frames. A burst is parsed well within a refusal's time.
+// Of bodies, messages and answers, other than blocks, frames and filler. A burst is parsed well within a refusal's
+// time.
 constexpr double kUserBytesPerS = 8 << 20, kBytesBurstS = 0.25;
+// Filler has a rate of its own, so that measuring a link never costs the frame that it is measured for.
+constexpr double kUserFillerBytesPerS = 8 << 20;
 // Refused calls count too. A user who is this much further past a rate is not read from until it has caught up.
 constexpr double kOverdraftS = 1;
 

@@ -20,6 +20,12 @@ Fault too_many(const std::string& what, double per_s) {
           fmt::format("a user may ask a gateway for {} {} a second", per_s, what)};
 }
 
+void pay(Time& paid_until, double amount, const std::string& what, double per_s, Time now) {
+  const Time next = std::max(paid_until, now) + from_seconds(amount / per_s);
+  if (next > now + from_seconds(kBurstS)) throw too_many(what, per_s);
+  paid_until = next;
+}
+
 }  // namespace
 
 Tally Quotas::open_connection(const std::string& user) {
@@ -31,11 +37,11 @@ Tally Quotas::open_stream(const std::string& user) {
 }
 
 void Quotas::count_frame(const std::string& user, Time now) {
-  if (user.empty()) return;
-  Time& paid_until = by_user_[user].frames_paid_until;
-  const Time next = std::max(paid_until, now) + from_seconds(1 / kUserFramesPerS);
-  if (next > now + from_seconds(kBurstS)) throw too_many("frames", kUserFramesPerS);
-  paid_until = next;
+  if (!user.empty()) pay(by_user_[user].frames_paid_until, 1, "frames", kUserFramesPerS, now);
+}
+
+void Quotas::count_filler(const std::string& user, size_t bytes, Time now) {
+  if (!user.empty()) pay(by_user_[user].filler_paid_until, bytes, "bytes", kUserFillerBytesPerS, now);
 }
 
 Quotas::Charge Quotas::count_call(const std::string& user, size_t bytes, Time now) {

@@ -37,6 +37,7 @@ class Quotas {
   [[nodiscard]] Tally open_connection(const std::string& user);
   [[nodiscard]] Tally open_stream(const std::string& user);
   void count_frame(const std::string& user, Time now);
+  void count_filler(const std::string& user, size_t bytes, Time now);
 
   // These two bound what a user costs the gateway's loop. They never throw.
   struct Charge {
@@ -49,7 +50,7 @@ class Quotas {
  private:
   struct Use {
     size_t connections = 0, streams = 0;
-    Time calls_paid_until, frames_paid_until, bytes_paid_until;
+    Time calls_paid_until, frames_paid_until, filler_paid_until, bytes_paid_until;
   };
 
   std::map<std::string, Use> by_user_;

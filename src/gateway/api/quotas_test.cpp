@@ -39,6 +39,16 @@ TEST(Quotas, AUserPastItsBytesIsRefusedAndThenNotRead) {
   EXPECT_FALSE(quotas.count_call("ada", 0, now + from_seconds(2)).refusal);
 }
 
+TEST(Quotas, FillerHasARateOfItsOwn) {
+  Quotas quotas;
+  const Time now = Time() + from_seconds(100);
+  for (int n = 0; n < 16; ++n) quotas.count_filler("ada", 1 << 20, now);
+  EXPECT_THROW(quotas.count_filler("ada", 1 << 20, now), Fault);
+  EXPECT_FALSE(quotas.count_call("ada", 0, now).refusal);
+  EXPECT_NO_THROW(quotas.count_filler("bob", 1 << 20, now));
+  EXPECT_NO_THROW(quotas.count_filler("ada", 1 << 20, now + from_seconds(1)));
+}
+
 TEST(Quotas, AClosedStreamMakesRoom) {
   Quotas quotas;
   std::vector<Tally> streams(kMaxUserStreams);

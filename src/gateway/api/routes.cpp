@@ -100,7 +100,10 @@ Async<Answer> get_filler(Call& call) {
   if (bytes > filler.size()) {
     throw Fault(FaultKind::bad_input, "too_large", fmt::format("filler comes in up to {} bytes", filler.size()));
   }
-  co_return binary_answer(filler.substr(0, bytes));
+  call.api.quotas.count_filler(call.permit.token_hash(), bytes, Clock::now());
+  Answer answer = binary_answer(filler.substr(0, bytes));
+  answer.has_own_rate = true;
+  co_return answer;
 }
 
 Async<Answer> get_gateways(Call& call) { co_return json_answer(call.api.keeper.gateways()); }
