@@ -124,3 +124,10 @@ def test_reads_stay_right_while_two_holders_fail_and_are_refused_without_a_copy(
     assert failed.is_set()
     third.kill()
     assert cluster.call("GET", f"{PATH}/voxels").json()["reason"] == "no_live_copy"
+
+
+@pytest.mark.parametrize("again", ["level=2", "%ff=1&%ff=2"])
+def test_a_repeated_key_in_a_query_is_refused(odd, again):
+    answer = odd[0].call("GET", f"{PATH}/voxels?level=1&min=0,0,0&max=1,1,1&{again}")
+    assert (answer.status, answer.json()["reason"]) == (400, "bad_request")
+    assert "twice" in answer.json()["message"]

@@ -59,7 +59,8 @@ Json Call::query_json() const {
   for (const auto part : std::views::split(query, '&')) {
     const std::string pair = percent_decode({part.begin(), part.end()});
     const size_t equals = pair.find('=');
-    json[pair.substr(0, equals)] = pair.substr(equals + 1);
+    if (const std::string key = pair.substr(0, equals); !json.emplace(key, pair.substr(equals + 1)).second)
+      throw Fault(FaultKind::bad_input, "bad_request", fmt::format("the query has '{}' twice", key));
   }
   return json;
 }
