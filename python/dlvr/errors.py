@@ -21,6 +21,9 @@ class Refused(DlvrError):
         self.reason: str = refusal.get("reason", "")
         self.retry_limit_ms: int | None = refusal.get("retry_limit_ms")
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), ({"message": str(self)},), self.__dict__
+
 
 class Unreachable(DlvrError):
     """A gateway did not answer."""
@@ -40,6 +43,9 @@ class NotFullDetail(DlvrError):
     def __init__(self, frame: Frame) -> None:
         super().__init__(f"not full detail: {frame.describe_levels()}. {frame.why_coarse}".rstrip(". "))
         self.frame = frame
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.frame,), self.__dict__
 
 
 class BadVolume(DlvrError, ValueError):

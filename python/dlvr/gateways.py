@@ -67,15 +67,15 @@ def dataset_path(name: str) -> str:
     return f"/v1/datasets/{quote(name, safe='')}"
 
 
+def as_plain(item: Any) -> object:
+    """For JSON: NumPy's arrays and numbers count as plain ones."""
+    if not hasattr(item, "tolist"):
+        raise TypeError(f"a {type(item).__name__} cannot be sent to a gateway")
+    return item.tolist()
+
+
 def to_json(value: object) -> str:
-    """JSON in which NumPy's arrays and numbers count as plain ones."""
-
-    def plain(item: Any) -> object:
-        if not hasattr(item, "tolist"):
-            raise TypeError(f"a {type(item).__name__} cannot be sent to a gateway")
-        return item.tolist()
-
-    return json.dumps(value, default=plain, allow_nan=False)
+    return json.dumps(value, default=as_plain, allow_nan=False)
 
 
 def unreachable(url: str, error: Exception) -> Unreachable:

@@ -15,6 +15,7 @@ from typing import Any
 from .drafts import replacing
 from .errors import DlvrError
 from .frame import Frame, Json
+from .gateways import as_plain
 
 # The entry of each format's metadata that Matplotlib writes uncompressed.
 _METADATA_KEYS = {"png": "Comment", "pdf": "Keywords", "svg": "Description"}
@@ -23,7 +24,7 @@ _MARK = "dlvr-manifests:"
 
 def packed(manifests: list[Json]) -> str:
     """As text that load_manifests finds anywhere in a file. The stop keeps the file's next bytes from joining it."""
-    return _MARK + base64.b64encode(zlib.compress(json.dumps(manifests).encode())).decode() + "."
+    return _MARK + base64.b64encode(zlib.compress(json.dumps(manifests, default=as_plain).encode())).decode() + "."
 
 
 def attach(image: Any, manifest: Json) -> None:

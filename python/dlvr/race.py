@@ -47,7 +47,7 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
     else:
         base = {"dataset": request}
     merged = base | {"limit_ms": LONGEST_LIMIT_MS} | options if options.get("full_detail") else base | options
-    merged.setdefault("limit_ms", USUAL_LIMIT_MS)
+    merged.setdefault("limit_ms", LONGEST_LIMIT_MS if merged.get("full_detail") else USUAL_LIMIT_MS)
     if not SHORTEST_LIMIT_MS <= merged["limit_ms"] <= LONGEST_LIMIT_MS:
         raise ValueError(f"limit_ms must be from {SHORTEST_LIMIT_MS} to {LONGEST_LIMIT_MS}")
     return merged

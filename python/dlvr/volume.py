@@ -64,6 +64,8 @@ class Volume:
     def __post_init__(self) -> None:
         if not (math.isfinite(self.scale) and self.scale and math.isfinite(self.offset or 0)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
+        if self.axes not in (None, "zyx", "xyz"):
+            raise BadVolume(f'axes must be "zyx" or "xyz", not {self.axes!r}. For another order, transpose the array.')
         self._source = source = described(self.array, self.axes)
         if np.dtype(source.array.dtype).kind not in "fiub":
             raise BadVolume(f"the array holds {source.array.dtype}, but a dataset is one real field")

@@ -51,3 +51,8 @@ def test_a_colour_bars_exponent_keeps_out_of_the_picture():
     exponent = bar.yaxis.get_offset_text()
     assert "24" in exponent.get_text()
     assert picture.bbox.x1 <= exponent.get_window_extent().x0 < exponent.get_window_extent().x1 <= bar.figure.bbox.x1
+
+
+def test_a_figure_of_a_timestep_that_numpy_counted_can_be_saved(tmp_path):
+    plane([1, 2], np.int64(1), times=[0, 1]).figure().savefig(tmp_path / "a.png")
+    assert len(dlvr.load_manifests(tmp_path / "a.png")) == 1

@@ -589,3 +589,23 @@ def test_zarr_3_leaves_out_zeros_where_there_is_no_fill_value(tmp_path: Path) ->
     read = read_with_newer_libraries(tmp_path, writing)
     assert not (tmp_path / "volume/0.0.0").exists()
     np.testing.assert_array_equal(read["values"], RAMP > 310)
+
+
+@pytest.mark.parametrize("lost", [1, 100, -5])
+def test_a_blosc_chunk_that_is_cut_short_is_refused(tmp_path: Path, lost: int) -> None:
+    zarr.save_array(str(tmp_path), RAMP, chunks=(3, 4, 3))
+    (chunk := tmp_path / "1.0.0").write_bytes(chunk.read_bytes()[:-lost])
+    with pytest.raises(BadVolume, match="cut short"):
+        whole(open_volume(tmp_path))
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("layout", ["zarr.codecs.BloscCodec()", "numcodecs.Blosc(), zarr_format=2"])
+def test_zarr_3_refuses_such_a_chunk_too(tmp_path: Path, layout: str) -> None:
+    writing = f'import numcodecs; zarr.create_array("volume", data=ramp, overwrite=True, compressors={layout})'
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+    chunk = next(path for path in (tmp_path / "volume").rglob("*0") if path.is_file())
+    chunk.write_bytes(chunk.read_bytes()[:-1])
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+    assert b"cut short" in failure.value.stderr

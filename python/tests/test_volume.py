@@ -135,3 +135,9 @@ def test_the_key_of_a_dask_graph_is_no_field() -> None:
 
     assert Volume(RAMP.view(Lazy)).field == Volume(xarray.DataArray(RAMP, name=Lazy.name)).field == ""
     assert Volume(xarray.DataArray(RAMP, name="rho-06")).field == "rho-06"
+
+
+@pytest.mark.parametrize("axes", ["XYZ", ("x", "y", "z"), "yxz", ""])
+def test_an_unknown_order_of_axes_is_refused(axes: Any) -> None:
+    with pytest.raises(BadVolume, match="axes must be"):
+        Volume(RAMP, axes=axes)

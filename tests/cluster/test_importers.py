@@ -805,3 +805,29 @@ def test_float32_coordinates_far_from_zero_are_even(routes):
     lines["z"][2] += 2
     for result in routes.commands(hdf5("b.h5", {"rho": RAMP, **lines})):
         result.check_refused("stretched")
+
+
+@pytest.mark.parametrize("other", [{"timestep": [400, 800, 1200]}, {"walltime": [3500.0, 20, 1800]}])
+@pytest.mark.parametrize("dimension", ["time", "record"])
+def test_no_other_coordinate_takes_the_place_of_time(routes, other, dimension):
+    values, times = [RAMP, 2 * RAMP, 3 * RAMP], [0.25, 0.5, 0.75]
+    for order in 1, -1:
+        lines = list((other | {"time": times}).items())[::order]
+        field(np.stack(values), (dimension, *"zyx"), **{name: (dimension, line) for name, line in lines}).to_netcdf("a")
+        routes.python("--first-axis-is-time", "a").check(*values, times=times)
+
+
+def test_a_walltime_alone_does_not_reorder_timesteps(routes):
+    field(np.stack([RAMP, -RAMP]), ("time", *"zyx"), walltime=("time", [3500.0, 20])).to_netcdf("a")
+    routes.python("--first-axis-is-time", "a").check(RAMP, -RAMP, times=[])
+
+
+@pytest.mark.parametrize(
+    ("start", "own", "marks"),
+    [("forecast_reference_time", "time", {}), ("time", "valid_time", {"standard_name": "time"})],
+)
+def test_a_forecast_has_its_own_time_and_not_that_of_its_start(routes, start, own, marks):
+    units = {"units": "hours since 2020-01-01"}
+    for n in 1, 2:
+        field(n * RAMP, **{start: ((), 0.0, units), own: ((), 6.0 * n, units | marks)}).to_netcdf(f"{n}.nc")
+    routes.python("2.nc", "1.nc").check(RAMP, 2 * RAMP, times=[6, 12])

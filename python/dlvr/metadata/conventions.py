@@ -17,6 +17,7 @@ from ..grid import Axis, Extent, role_of
 from .described import Described, Sliceable, nothing_is_unwritten
 
 _TIME_NAMES = "time", "Time", "TIME"
+_MERELY_ALIKE = 3  # As walltime and timestep are.
 
 
 @dataclass
@@ -93,6 +94,16 @@ def _auxiliaries(variable: Variable) -> Iterator[Variable]:
     return filter(None, map(variable.numbers_named, text_of(variable.attributes.get("coordinates", "")).split()))
 
 
+def _doubt_as_time(array: Variable) -> int:
+    """Of several that are named like time, the one with the least is the field's. _MERELY_ALIKE is the most."""
+    signs = (
+        text_of(array.attributes.get("standard_name", "")) == "time",
+        array.name.lower() in ("time", "t"),
+        " since " in array.units or text_of(array.attributes.get("axis", "")).lower() == "t",
+    )
+    return signs.index(True) if any(signs) else _MERELY_ALIKE
+
+
 def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float]:
     for attributes in attributes_of_each:
         for value in (np.ravel(attributes[name]) for name in _TIME_NAMES if name in attributes):
@@ -103,12 +114,15 @@ def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float
 def times_of(variable: Variable) -> Iterator[tuple[float, str]]:
     """What a nearer group says comes before an array that may be the whole file's."""
     arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
-    for array in (*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))):
+    stated = list(_times_in([variable.attributes, *variable.group_attributes]))
+    for array in sorted((*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))), key=_doubt_as_time):
+        if stated and _doubt_as_time(array) == _MERELY_ALIKE:
+            break
         time = float(array.values().item()) if math.prod(array.array.shape) == 1 else math.nan
         nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
         if math.isfinite(time) and next(_times_in(nearer), time) == time:
             yield time, array.units
-    yield from ((time, "") for time in _times_in([variable.attributes, *variable.group_attributes]))
+    yield from ((time, "") for time in stated)
 
 
 def _lines(coordinate: Variable, axis: int) -> npt.NDArray[Any]:
@@ -128,14 +142,17 @@ def _straight_extent(coordinate: Variable, axis: int, *, are_edges: bool = False
 
 def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
     """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate comes first."""
-    for other in _auxiliaries(variable):
+    for other in sorted(_auxiliaries(variable), key=_doubt_as_time):
         if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
             continue
         numbers = [variable.dimensions.index(name) for name in other.dimensions]
         # Along an axis in space, what is named like time is a profile, such as a temperature.
-        is_free = len(found.axes) > 3 and len(numbers) == 1 and found.axes[numbers[0]].role in ("", "t")
-        if other.role == "t" and is_free:
-            found.axes[numbers[0]] = Axis("t", times=other.values().astype("f8"), time_units=other.units)
+        own = found.axes[numbers[0]]
+        is_free = own.role == "" or (own.role == "t" and own.times is None)
+        if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and is_free:
+            times = other.values().astype("f8")
+            if _doubt_as_time(other) < _MERELY_ALIKE or np.all(np.diff(times) > 0):
+                found.axes[numbers[0]] = Axis("t", times=times, time_units=other.units)
         is_placed = any(axis.role == other.role and axis.extent for axis in found.axes)
         if other.role not in ("x", "y", "z") or is_placed or math.prod(other.array.shape) == 1:
             continue

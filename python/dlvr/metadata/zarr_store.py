@@ -20,7 +20,7 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box
 from .conventions import Variable
-from .described import as_slices
+from .described import LazyArray, as_slices
 
 
 def _groups_above(array: Any) -> list[Any]:
@@ -35,6 +35,12 @@ def _groups_above(array: Any) -> list[Any]:
 
 def _has_library_2(array: Any) -> bool:
     return hasattr(array, "chunk_store")
+
+
+def _keys_in_library_2(array: Any, index: tuple[int, ...]) -> Iterator[str]:
+    """Those under which the chunk is stored: one, or none."""
+    keys = (str(PurePosixPath(array.path, separator.join(map(str, index)) or "0")) for separator in "./")
+    return (key for key in keys if key in array.chunk_store)
 
 
 def _chunks_in_shard(array: Any, shard: tuple[int, ...]) -> npt.NDArray[np.bool_]:
@@ -58,8 +64,7 @@ def _finder_of_chunks(array: Any) -> Callable[[tuple[int, ...]], bool]:
     @functools.cache
     def is_stored(index: tuple[int, ...]) -> bool:
         if _has_library_2(array):
-            keys = (PurePosixPath(array.path, separator.join(map(str, index))) for separator in "./")
-            return any(str(key) in array.chunk_store for key in keys)
+            return any(_keys_in_library_2(array, index))
         if array.shards:
             shard, within = np.divmod(index, np.floor_divide(array.shards, array.chunks))
             return bool(chunks_in_shard(tuple(shard.tolist()))[tuple(within)])
@@ -83,15 +88,47 @@ def _chunks_meeting(array: Any, box: Sequence[slice]) -> Iterator[tuple[tuple[in
         yield tuple(n for n, _ in chunk), tuple(cut for _, cut in chunk)
 
 
+def _stored_chunk(array: Any, index: tuple[int, ...]) -> bytes | None:
+    if _has_library_2(array):
+        return next((bytes(array.chunk_store[key]) for key in _keys_in_library_2(array, index)), None)
+    from zarr.core.sync import sync
+
+    found = sync((array.store_path / array.metadata.encode_chunk_key(index)).get())
+    return None if found is None else bytes(found.to_bytes())
+
+
+def _guarded(array: Any) -> Any:
+    """Blosc trusts the length in a chunk's header, and reads past the end of one that is cut short."""
+    compressors = [array.compressor] if _has_library_2(array) else [] if array.shards else array.compressors
+    if not compressors or "Blosc" not in type(compressors[-1]).__name__:
+        return array
+
+    @functools.cache
+    def require_whole(index: tuple[int, ...]) -> None:
+        chunk = _stored_chunk(array, index)
+        if chunk is not None and len(chunk) < max(int.from_bytes(chunk[12:16], "little"), 16):
+            raise BadVolume(f"its chunk {index} is cut short or damaged. Copy it again.")
+
+    def read(key: Any) -> Any:
+        cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
+        for index, _ in _chunks_meeting(
+            array, [slice(*cut.indices(n)) for cut, n in zip(cuts, array.shape, strict=True)]
+        ):
+            require_whole(index)
+        return array[key]
+
+    return LazyArray(array.shape, array.dtype, read)
+
+
 def _finder_of_lost_chunks(array: Any, fill: Any) -> Callable[[Any], bool]:
     """Writers may leave out chunks that hold only the fill value. Such a background shows in others too."""
-    is_stored = _finder_of_chunks(array)
+    is_stored, values = _finder_of_chunks(array), _guarded(array)
 
     @functools.cache
     def is_dense(timestep: tuple[int | None, ...]) -> bool:
         box = as_slices([slice(0, n) if at is None else at for at, n in zip(timestep, array.shape, strict=True)])
         stored = [part for index, part in _chunks_meeting(array, box) if is_stored(index)]
-        return bool(stored) and not any(0 < np.mean(array[part] == fill) < 1 for part in stored)
+        return bool(stored) and not any(0 < np.mean(values[part] == fill) < 1 for part in stored)
 
     def is_lost(key: Any) -> bool:
         is_whole = all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
@@ -134,5 +171,5 @@ def _variable(array: Any) -> Variable:
         return Encoding.of(marks, array.dtype, [array.fill_value] if marks_missing else [])
 
     above = [dict(group.attrs) for group in groups]
-    variable = Variable(array, array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
+    variable = Variable(_guarded(array), array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
     return replace(variable, find_above=lambda name: find(name, 1), group=array.path.rpartition("/")[0])
