@@ -62,13 +62,13 @@ Caller::Caller(ApiContext& api, asio::ip::tcp::socket accepted, asio::ssl::conte
       stream_(ShapedSocket<>(std::move(accepted), api.node.link()), tls),
       watchdog_(api.node.loop()),
       gateway_share_(api.connections),
-      descriptor_(socket().native_handle()) {
+      descriptor_(socket().native_handle()),
+      address_(socket().remote_endpoint().address()) {
   const auto give_way = [this] {
     close();
     gateway_share_ = {};
   };
-  stranger_ = api.strangers.admit(socket().remote_endpoint().address().to_string(), api.connections > kMaxConnections,
-                                  give_way);
+  stranger_ = api.strangers.admit(address_.to_string(), api.connections > kMaxConnections, give_way);
   if (api.connections > kMaxConnections + kMaxRefusedConnections) {
     throw boost::system::system_error(asio::error::no_descriptors);
   }
@@ -153,12 +153,19 @@ void Caller::end_send() {
   note_drained();
 }
 
+// Tabs, threads and colleagues share the link of their address. Tunnels and local proxies hide that, so there it goes by
+// the user. The admin token's connections count as separate users.
+std::string Caller::link_owner() const {
+  if (!address_.is_loopback()) return address_.to_string();
+  return user_.value_or("").empty() ? fmt::format("connection {}", descriptor_) : "user " + *user_;
+}
+
 bool Caller::note_transfer(size_t bytes, Duration took, const TcpPath& path) {
   const Time now = Clock::now();
   const Duration slow_start = slow_start_time(bytes, path);
   if (std::exchange(sending_bytes_, 0) > 0 && (stated_bytes_per_s_ || meter_.bytes_per_s(now))) {
     const Duration expected = std::max(from_seconds(bytes / bytes_per_s()), slow_start);
-    api_.sends.record(this, bytes, written_before_, took, expected, now);
+    api_.sends.record(link_owner(), bytes, written_before_, took, expected, now);
   }
   const bool told = took > slow_start;
   is_warm_ = true;

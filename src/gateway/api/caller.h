@@ -67,6 +67,7 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   double shared_bytes_per_s() const override { return api_.sends.bytes_per_s(Clock::now()); }
 
  private:
+  std::string link_owner() const;
   double bytes_per_s() const;
   void believe(size_t bytes, Duration took);
   Duration time_at(double rate, size_t bytes) const;
@@ -79,6 +80,7 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   std::optional<std::string> user_;
 
   const int descriptor_;
+  const asio::ip::address address_;
   mutable TcpPath path_;  // As it was at `path_read_`.
   mutable Time path_read_;
   SendMeter meter_;

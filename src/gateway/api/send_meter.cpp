@@ -47,12 +47,12 @@ std::optional<double> SendMeter::bytes_per_s(Time now) const {
   return has_narrowed ? last.bytes_per_s : median;
 }
 
-void SharedSendMeter::record(const void* client, size_t bytes, double written_before, Duration took, Duration expected,
-                             Time now) {
+void SharedSendMeter::record(const std::string& client, size_t bytes, double written_before, Duration took,
+                             Duration expected, Time now) {
   written_ += bytes;
   const double rate = (written_ - written_before) / std::max(to_seconds(took), 1e-6);
   if (took < 1.5 * expected + kLeastSurprise) {
-    slow_client_ = nullptr;
+    slow_client_.reset();
     if (rate > bytes_per_s(now)) limit_to(rate, now);
     return;
   }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <optional>
+#include <string>
 
 #include "common/base/time.h"
 
@@ -40,12 +41,14 @@ class SendMeter {
 };
 
 // The gateway's own link. It shows only as the limit, when different clients in a row are slower than they used to be.
+// Connections that may share a link of their own are one client.
 class SharedSendMeter {
  public:
   double written() const { return written_; }
 
   // An answer has left. `written_before` is what written() gave when it began.
-  void record(const void* client, size_t bytes, double written_before, Duration took, Duration expected, Time now);
+  void record(const std::string& client, size_t bytes, double written_before, Duration took, Duration expected,
+              Time now);
   // Infinite unless it has lately been a limit.
   double bytes_per_s(Time now) const;
 
@@ -53,7 +56,7 @@ class SharedSendMeter {
   void limit_to(double rate, Time now);
 
   double written_ = 0, limit_ = 0;
-  const void* slow_client_ = nullptr;
+  std::optional<std::string> slow_client_;
   std::optional<Time> limited_;
 };
 

@@ -37,9 +37,9 @@ TEST(SendMeter, ANewConnectionFarAwayPaysForItsSmallWindow) {
 TEST(SharedSendMeter, BlamesTheGatewaysLinkOnlyWhenDifferentClientsInARowSlowDown) {
   SharedSendMeter meter;
   const Time now;
-  const int first = 0, second = 0;
-  const auto send = [&](const int& client, Duration took) {
-    meter.record(&client, 1'000'000, meter.written(), took, 10ms, now);
+  const std::string first = "first", second = "second";
+  const auto send = [&](const std::string& client, Duration took) {
+    meter.record(client, 1'000'000, meter.written(), took, 10ms, now);
   };
   send(first, 500ms);
   send(first, 500ms);
