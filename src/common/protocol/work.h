@@ -23,11 +23,17 @@ enum class Priority : uint8_t {
   pressing,    // Normal work that is due soon. It is told apart only so that its wait can be forecast.
   normal,      // Refinement.
   background,  // Refinement and heavy floors with a long limit, and work beyond its user's share.
+  patient,     // Background work that is not due soon, told apart for the same reason. It is ordered as background.
 };
-constexpr int kPriorities = 4;
+constexpr int kPriorities = 5;
+
+// With a longer limit, a frame can wait for interactive ones.
+constexpr int kLongestInteractiveMs = 5000;
 
 constexpr Priority priority_when_due_in(Duration time_left, Priority priority) {
-  if (priority != Priority::pressing && priority != Priority::normal) return priority;
+  if (priority == Priority::urgent) return priority;
+  if (priority >= Priority::background)
+    return time_left > std::chrono::milliseconds(kLongestInteractiveMs) ? Priority::patient : Priority::background;
   return time_left < std::chrono::milliseconds(800) ? Priority::pressing : Priority::normal;
 }
 

@@ -202,7 +202,8 @@ wire::Load to_wire(const HolderLoad& load) {
   message.set_urgent_backlog_s(load.backlog_s[0]);
   message.set_pressing_backlog_s(load.backlog_s[1]);
   message.set_backlog_s(load.backlog_s[2]);
-  message.set_total_backlog_s(load.backlog_s[3]);
+  message.set_total_backlog_s(load.backlog_s[4]);
+  message.set_patient_backlog_s(load.backlog_s[4] - load.backlog_s[3]);
   if (load.read_backlog_s.back() > 0)
     message.mutable_read_backlog_s()->Add(load.read_backlog_s.begin(), load.read_backlog_s.end());
   message.set_link_bytes_per_s(load.link_bytes_per_s);
@@ -219,6 +220,7 @@ HolderLoad from_wire(const wire::Load& message) {
                   .backlog_s = {bounded(message.urgent_backlog_s(), kMostBacklogSeconds),
                                 bounded(message.pressing_backlog_s(), kMostBacklogSeconds),
                                 bounded(message.backlog_s(), kMostBacklogSeconds),
+                                bounded(message.total_backlog_s() - message.patient_backlog_s(), kMostBacklogSeconds),
                                 bounded(message.total_backlog_s(), kMostBacklogSeconds)},
                   .link_bytes_per_s = bounded(message.link_bytes_per_s(), kMostBytes),
                   .unsent_bytes = bounded(message.unsent_bytes(), kMostBytes)};

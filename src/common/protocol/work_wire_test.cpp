@@ -135,13 +135,13 @@ TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
 }
 
 TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
-  HolderLoad sent{8, 16, {1, 2, 3, 4}, {0, 4, 5, 6}, {}, {}, 64, 32, {0, 1, 2, 3}};
+  HolderLoad sent{8, 16, {1, 2, 3, 4, 8}, {0, 4, 5, 6, 7}, {}, {}, 64, 32, {0, 1, 2, 3, 4}};
   sent.reads.warm.back() = {0x1p-18, 2, 0.5};
   EXPECT_THAT(from_wire(to_wire(sent)),
-              testing::FieldsAre(8, 16, testing::ElementsAre(1, 2, 3, 4), testing::ElementsAre(0, 4, 5, 6), testing::_,
-                                 testing::_, 64, 32, testing::ElementsAre(0, 1, 2, 3)));
+              testing::FieldsAre(8, 16, testing::ElementsAre(1, 2, 3, 4, 8), testing::ElementsAre(0, 4, 5, 6, 7),
+                                 testing::_, testing::_, 64, 32, testing::ElementsAre(0, 1, 2, 3, 4)));
   EXPECT_THAT(from_wire(to_wire(sent)).reads.warm.back(), testing::FieldsAre(0x1p-18, 2, 0.5));
-  sent = {NAN, INFINITY, {NAN, -5, 0, 1e30}, {NAN, -5, 0, 1e30}, {}, {}, INFINITY, NAN};
+  sent = {NAN, INFINITY, {NAN, -5, 0, 0, 1e30}, {NAN, -5, 0, 0, 1e30}, {}, {}, INFINITY, NAN};
   sent.reads.cold[0] = {-1, NAN, INFINITY};
   const HolderLoad load = from_wire(to_wire(sent));
   const ReadCost& cost = load.reads.cold[0];
@@ -150,7 +150,7 @@ TEST(WorkWire, AHoldersAbsurdMeasurementsAreBounded) {
                                                 load.link_bytes_per_s, load.unsent_bytes}) {
     EXPECT_TRUE(value >= 0 && std::isfinite(value)) << value;
   }
-  EXPECT_THAT(load.backlog_s, testing::ElementsAre(0, 0, 0, testing::Lt(to_seconds(Duration::max()) / 1000)));
+  EXPECT_THAT(load.backlog_s, testing::ElementsAre(0, 0, 0, 0, testing::Lt(to_seconds(Duration::max()) / 1000)));
 }
 
 }  // namespace

@@ -153,19 +153,13 @@ void Caller::end_send() {
   note_drained();
 }
 
-// Tabs, threads and colleagues share the link of their address. Tunnels and local proxies hide that, so there it goes by
-// the user. The admin token's connections count as separate users.
-std::string Caller::link_owner() const {
-  if (!address_.is_loopback()) return address_.to_string();
-  return user_.value_or("").empty() ? fmt::format("connection {}", descriptor_) : "user " + *user_;
-}
-
 bool Caller::note_transfer(size_t bytes, Duration took, const TcpPath& path) {
   const Time now = Clock::now();
   const Duration slow_start = slow_start_time(bytes, path);
   if (std::exchange(sending_bytes_, 0) > 0 && (stated_bytes_per_s_ || meter_.bytes_per_s(now))) {
     const Duration expected = std::max(from_seconds(bytes / bytes_per_s()), slow_start);
-    api_.sends.record(link_owner(), bytes, written_before_, took, expected, now);
+    api_.sends.record(link_owner(address_, user_.value_or(""), descriptor_), bytes, written_before_, took, expected,
+                      now);
   }
   const bool told = took > slow_start;
   is_warm_ = true;

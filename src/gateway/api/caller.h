@@ -67,7 +67,6 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   double shared_bytes_per_s() const override { return api_.sends.bytes_per_s(Clock::now()); }
 
  private:
-  std::string link_owner() const;
   double bytes_per_s() const;
   void believe(size_t bytes, Duration took);
   Duration time_at(double rate, size_t bytes) const;

@@ -1,6 +1,8 @@
 // How fast answers reach one client, and all clients together. Neither reads a clock.
 #pragma once
 
+#include <boost/asio/ip/address.hpp>
+
 #include <deque>
 #include <optional>
 #include <string>
@@ -40,13 +42,15 @@ class SendMeter {
   std::deque<Sample> samples_;
 };
 
+// The same for connections that may share a link at the client's end. `user` is empty for the admin token.
+std::string link_owner(const boost::asio::ip::address& address, const std::string& user, int connection);
+
 // The gateway's own link. It shows only as the limit, when different clients in a row are slower than they used to be.
-// Connections that may share a link of their own are one client.
 class SharedSendMeter {
  public:
   double written() const { return written_; }
 
-  // An answer has left. `written_before` is what written() gave when it began.
+  // An answer has left for that link_owner(). `written_before` is what written() gave when it began.
   void record(const std::string& client, size_t bytes, double written_before, Duration took, Duration expected,
               Time now);
   // Infinite unless it has lately been a limit.

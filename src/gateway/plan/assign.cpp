@@ -57,7 +57,7 @@ struct Offer {
     share.disk_seconds = std::min(share.disk_seconds, 1e4);
     const auto backlog_s = [&](Priority of) { return holder.disk.wait_s(of, now); };
     // What is coming may be for less urgent work, and would then be moved up.
-    const double disk_wait_s = std::max(backlog_s(priority), std::min(coming_s, backlog_s(Priority::background)));
+    const double disk_wait_s = std::max(backlog_s(priority), std::min(coming_s, backlog_s(Priority::patient)));
     wait_s = std::max(wait_s, std::min(misses, 1.0) * disk_wait_s + share.disk_seconds);
     set_up_s += effort / holder.speed;
   }

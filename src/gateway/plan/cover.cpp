@@ -58,7 +58,7 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
       sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
     assignment.risky = sharing.finish > terms.target;
     // A floor that can wait has long pieces. Its first is short, so that admission sees some of its answers.
-    const bool is_sample = cuts.is_floor() && terms.priority == Priority::background && plan.assignments.empty();
+    const bool is_sample = cuts.is_floor() && terms.priority >= Priority::background && plan.assignments.empty();
     if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
         (is_fragile || is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s)) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {

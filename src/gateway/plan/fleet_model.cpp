@@ -118,7 +118,7 @@ Seconds FleetModel::backlog(Priority priority, Time now) const {
     reading += weighed(holder.disk);
   }
   const double all = capacity();
-  return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s()};
+  return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s(priority)};
 }
 
 void FleetModel::sample(Time now) {

@@ -57,15 +57,19 @@ class LoopModel {
  public:
   // The loop has used this much processor time since the last call.
   void note_busy(double seconds);
-  void open() { ++open_; }
-  void end() { --open_, ++ended_; }
+  void open(Priority priority) { ++open_[priority == Priority::patient]; }
+  void end(Priority priority) { --open_[priority == Priority::patient], ++ended_; }
 
   double task_s() const { return task_s_; }
-  double backlog_s() const { return open_ * task_s(); }
+  // The loop knows no priorities. But patient tasks are answered when other work leaves time, maybe minutes from now.
+  double backlog_s(Priority priority) const {
+    return (open_[0] + (priority == Priority::patient ? open_[1] : 0)) * task_s();
+  }
 
  private:
   double task_s_ = 100e-6;
-  int open_ = 0, ended_ = 0;
+  std::array<int, 2> open_{};  // By whether they are patient.
+  int ended_ = 0;
 };
 
 class FleetModel {

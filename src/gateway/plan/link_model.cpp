@@ -30,12 +30,17 @@ double LinkModel::recent_bytes_per_s(Time now) const {
 bool LinkModel::is_full(Time now) const { return recent_bytes_per_s(now) > kTrustedShare * bytes_per_s(); }
 
 double LinkModel::backlog_s(Priority priority, Time now) const {
-  const int counted = is_full(now) ? kPriorities : static_cast<int>(priority) + 1;
-  return std::max(std::reduce(expected_.begin(), expected_.begin() + counted), 0.0) / bytes_per_s();
+  const auto up_to = [&](Priority last) {
+    return std::max(std::reduce(expected_.begin(), expected_.begin() + static_cast<int>(last) + 1), 0.0) /
+           bytes_per_s();
+  };
+  if (!is_full(now) || priority == Priority::patient) return up_to(priority);
+  return std::min(up_to(Priority::background) + queue_s_, up_to(Priority::patient));
 }
 
 void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time now) {
   recent_bytes_per_s_ = recent_bytes_per_s(now) + bytes / to_seconds(kLongDelay);
+  queue_s_ = std::max(to_seconds(delay), queue_s_ - to_seconds(now - answered_));
   if (now - std::exchange(answered_, now) > kLongDelay) spell_ = {now};
   if (now - spell_.start >= kSpell) learn_from(std::exchange(spell_, {now}), now);
   spell_.bytes += bytes;

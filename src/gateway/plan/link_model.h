@@ -27,7 +27,8 @@ class LinkModel {
 
   // Adds to the bytes that its frames expect, or takes from them.
   void expect(Priority priority, double bytes) { expected_[static_cast<int>(priority)] += bytes; }
-  // The link knows no priorities, so less urgent bytes count too, once they fill it.
+  // The link knows no priorities, so less urgent bytes count too, once they fill it. Patient ones may take minutes to
+  // be drawn and sent, so they count only for the queue that they have made.
   double backlog_s(Priority priority, Time now) const;
 
  private:
@@ -45,6 +46,7 @@ class LinkModel {
   double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, recent_bytes_per_s_ = 0;
   std::array<double, kPriorities> expected_{};
   Time answered_;
+  double queue_s_ = 0;  // The longest delay of recent answers.
   Spell spell_;
 };
 

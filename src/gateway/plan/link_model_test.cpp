@@ -31,6 +31,15 @@ TEST_F(Link, IsFullOnlyWhileItCarriesNearlyAllThatItCan) {
   EXPECT_FALSE(link.is_full(now + 100ms));
 }
 
+TEST_F(Link, AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade) {
+  link.expect(Priority::patient, 60 * kPeak);
+  receive(0.9 * kPeak, 500ms, 5, 300ms);
+  EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 0.3, 0.01);
+  EXPECT_NEAR(link.backlog_s(Priority::patient, now), 60, 0.01);
+  link.expect(Priority::background, kPeak);
+  EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 1.3, 0.01);
+}
+
 TEST_F(Link, GrowsWithItsTrafficUpToItsStatedLimit) {
   receive(3 * kPeak, 3s, 50, 0ms);
   EXPECT_NEAR(link.bytes_per_s(), LinkModel::kTrustedShare * 3 * kPeak, 0.01 * kPeak);

@@ -87,6 +87,7 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
   }
   if (frame.state != State::on_trial) return true;
   frame.state = State::drawing;
+  frame.work->commit();
   const Duration needed = frame.work->time_still_needed(now);
   const Duration lacking = now + needed - frame.times.finish;
   if (lacking > 0s && frame.work->has_heavy_floor()) refused_trials_.note(frame.trial, now);

@@ -81,14 +81,15 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     attempts_.back().borrows = !task.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
-    fleet_.loop.open();
+    fleet_.loop.open(task.priority);
     ordered_[task.priority == Priority::urgent] += task.effort;
     out_[task.priority == Priority::urgent] += task.effort;
-    if (is_early && task.priority != Priority::background)
+    if (is_early && task.priority < Priority::background)
       fleet_.prices.note_ordered(task.effort / assigner_.capacity());
     totals_.ordered += task.effort;
     if (is_hedge) totals_.hedged += task.effort;
     drawing.tasks.push_back(task.id);
+    task.priority = std::min(task.priority, Priority::background);
     outgoing_.tasks[share.by.holder].push_back(std::move(task));
   }
 }
@@ -101,7 +102,7 @@ void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
   out_[attempt.priority == Priority::urgent] -= attempt.effort;
   expect_bytes(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
-  fleet_.loop.end();
+  fleet_.loop.end(attempt.priority);
 }
 
 void Dispatcher::cancel(TaskId id) {
@@ -161,7 +162,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   } else if (result.kind == ResultKind::declined) {
     if (attempt.borrows) assigner_.shun(holder);
     // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
-    if (attempt.is_early && attempt.priority != Priority::background)
+    if (attempt.is_early && attempt.priority < Priority::background)
       fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);
     const Excuse excuse = attempt.is_early && !attempt.is_hopeless ? Excuse::early : excuse_of_running(attempt);
     drawing.failures.push_back({EventKind::timeout, holder, attempt.sent, now, attempt.priority, excuse});

@@ -28,8 +28,7 @@ FrameWork::FrameWork(std::shared_ptr<const RankedView> ranked_view, ReadyTimeste
       planner_(*ranked_view_, timestep_, fleet),
       dispatcher_(*ranked_view_, timestep_, times, fleet, totals, seed),
       passes_(*ranked_view_, dispatcher_),
-      recovery_(dispatcher_, passes_, fleet, times,
-                {policy.hedging, wishes.beyond_share ? Priority::background : Priority::urgent, wishes.full_detail}) {
+      recovery_(dispatcher_, passes_, fleet, times, {policy.hedging, wishes.floor, wishes.full_detail}) {
   if (!one_level_) refine_at_ = wishes.refine_from;
 }
 
@@ -37,10 +36,10 @@ PassPlan FrameWork::plan_floor(Time now) const {
   const auto plan = [&](Priority priority) {
     return planner_.plan_level(one_level_.value_or(kCoarsest), terms_for(priority, now));
   };
-  if (wishes_.beyond_share) return plan(Priority::background);
+  if (wishes_.beyond_share) return plan(wishes_.floor == Priority::background ? behind_others(now) : wishes_.floor);
   PassPlan urgent = plan(Priority::urgent);
   if (!wishes_.patient || std::ranges::max(urgent.demand) < kHeavyFloorSeconds) return urgent;
-  PassPlan patient = plan(Priority::background);
+  PassPlan patient = plan(behind_others(now));
   return patient.finish <= times_.safe(now) ? patient : urgent;
 }
 
@@ -48,13 +47,13 @@ bool FrameWork::has_heavy_floor() const {
   return std::max(dispatcher_.effort_surprise(), 1.0) * passes_.plan(0).demand[kHolders] >= kHeavyFloorSeconds;
 }
 
-Priority FrameWork::refinement_priority() const {
-  return wishes_.patient || wishes_.beyond_share ? Priority::background : Priority::normal;
+Priority FrameWork::refinement_priority(Time now) const {
+  return wishes_.patient || wishes_.beyond_share ? behind_others(now) : Priority::normal;
 }
 
 Tariff FrameWork::tariff(Time now) const {
   const double time_s = to_seconds(times_.safe(now) - now);
-  const Seconds backlog = fleet_.backlog(refinement_priority(), now);
+  const Seconds backlog = fleet_.backlog(refinement_priority(now), now);
   Tariff tariff = fleet_.prices.tariff(backlog, time_s, fleet_.tuning);
   if (wishes_.full_detail || is_alone_with_detail(now)) tariff.price = {};
   // On a narrow link a few floors are much of a frame's time, and one that finds no room is a hole or a refusal.
@@ -96,12 +95,12 @@ bool FrameWork::is_alone_with_detail(Time now) const {
 std::optional<PassPlan> FrameWork::plan_finer(Time now) {
   const Tariff prices = tariff(now);
   last_prices_ = fleet_.prices.is_contended() ? prices.price : Seconds{};
-  const Priority priority = is_alone_with_detail(now) ? Priority::background : refinement_priority();
+  const Priority priority = is_alone_with_detail(now) ? behind_others(now) : refinement_priority(now);
   return planner_.plan_finer(passes_.last_pieces(), prices, terms_for(priority, now));
 }
 
 void FrameWork::refine(Time now) {
-  const bool is_interactive = refinement_priority() == Priority::normal;
+  const bool is_interactive = refinement_priority(now) == Priority::normal;
   const bool is_in_vain = now >= times_.rescue() || (is_interactive && fleet_.is_swamped());
   std::optional<PassPlan> plan = is_in_vain ? std::nullopt : plan_finer(now);
   if (plan && wishes_.may_hold(bytes_ + plan->bytes)) return add_pass(std::move(*plan), now);

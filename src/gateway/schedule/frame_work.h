@@ -15,7 +15,8 @@ class FrameWork {
   struct Wishes {
     bool full_detail = false;
     bool patient = false;       // It can wait for interactive frames.
-    bool beyond_share = false;  // All its work waits for others': its user has another frame, or see RefusedTrials.
+    bool beyond_share = false;  // Its detail waits for others': its user has another frame, or see RefusedTrials.
+    Priority floor = Priority::urgent;  // At most.
     std::optional<Time> refine_from;
     std::function<bool(double)> may_hold;  // So many bytes of partial images in all.
   };
@@ -43,6 +44,8 @@ class FrameWork {
   // Before begin(): its finer passes go to blenders. See Assigner::link_share.
   void blend_elsewhere(double link_share);
   void begin(PassPlan floor, Time now);
+  // It can no longer be refused. So whatever its share, what would be a hole is now drawn before others' detail.
+  void commit() { recovery_.allow_urgency(); }
   // Keeps only the first pass.
   void stop_refining();
   void drop_all() { passes_.drop_from(0); }
@@ -68,7 +71,8 @@ class FrameWork {
   PassTerms terms_for(Priority priority, Time now) const {
     return {priority, now, times_.safe(now), times_.finish, seed_};
   }
-  Priority refinement_priority() const;
+  Priority behind_others(Time now) const { return priority_when_due_in(times_.finish - now, Priority::background); }
+  Priority refinement_priority(Time now) const;
   bool is_alone_with_detail(Time now) const;
   Tariff tariff(Time now) const;
   std::optional<PassPlan> plan_finer(Time now);

@@ -55,6 +55,15 @@ TEST_F(KnownIssues, ARefusedTrialLeavesABacklogThatCountsAgainstOthers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_s, 0.01), "backlog_s");
 }
 
+// The loop's backlog is all tasks that are out, though their answers are spread over seconds.
+TEST_F(KnownIssues, AFrameOfThousandsOfTasksGetsAVeryShortOneRefused) {
+  for (int task = 0; task < 5000; ++task) scheduler.fleet().loop.open(Priority::normal);
+  request(std::nullopt, 300);
+  run_for(500ms, all_draw);
+  const Received::Kind ending = delivered.at(0).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
+}
+
 TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
   request(std::nullopt);
   run_for(200ms, none_answers);

@@ -3,8 +3,14 @@
 #include <algorithm>
 
 namespace dlvr {
+namespace {
 
 using namespace std::chrono_literals;
+
+// A second tab or thread is no flood. So this many of a user's further floors rank with other users' detail.
+constexpr int kMostFurtherFloors = 2;
+
+}  // namespace
 
 Scheduler::Frame* Scheduler::find(FrameId frame) {
   const auto found = frames_.find(frame);
@@ -72,15 +78,24 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
 
 FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, Time now) {
   const std::string& user = streams_.at(frame.stream).user;
-  const auto competes = [&](const auto& entry) {
-    const Frame& other = entry.second;
-    return other.stream != frame.stream && other.work && !other.work->wishes().beyond_share &&
-           streams_.at(other.stream).user == user;
-  };
+  const bool patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs;
+  bool is_further = false;
+  int further_floors = 0;
+  for (const auto& [id, other] : frames_) {
+    if (user.empty() || other.stream == frame.stream || !other.work || streams_.at(other.stream).user != user) continue;
+    const FrameWork::Wishes& wishes = other.work->wishes();
+    // A frame that waits for interactive ones does not take their share.
+    is_further |= !wishes.beyond_share && (patient || !wishes.patient);
+    further_floors += wishes.floor == Priority::normal;
+  }
+  const bool is_repeat = refused_trials_.is_repeat(frame.trial, now);
+  const bool floor_waits = is_repeat || (is_further && (patient || further_floors >= kMostFurtherFloors));
   return {.full_detail = frame.request.full_detail,
-          .patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs,
-          .beyond_share =
-              (!user.empty() && std::ranges::any_of(frames_, competes)) || refused_trials_.is_repeat(frame.trial, now),
+          .patient = patient,
+          .beyond_share = is_further || is_repeat,
+          .floor = floor_waits  ? Priority::background
+                   : is_further ? Priority::normal
+                                : Priority::urgent,
           .refine_from = is_outdated(frame) ? std::nullopt : std::optional(frame.refine_from),
           .may_hold = [this, id = frame.id](double bytes) { return delivery_.hold(id, bytes); }};
 }

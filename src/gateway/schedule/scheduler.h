@@ -70,9 +70,6 @@ class Scheduler {
   void tick(Time now);
 
  private:
-  // With a longer limit, a frame can wait for interactive ones.
-  static constexpr int kLongestInteractiveMs = 5000;
-
   enum class State : uint8_t {
     waiting,    // Behind an older view of its stream, or for memory.
     ranking,    //

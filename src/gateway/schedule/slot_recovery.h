@@ -24,6 +24,7 @@ class SlotRecovery {
   // Only so many slots are recovered between two calls of this, so that one frame cannot hold up the gateway's loop.
   void renew_allowance() { allowance_ = kRecoveriesPerTick; }
   bool has_allowance() const { return allowance_ > 0; }
+  void allow_urgency() { terms_.most_urgent = Priority::urgent; }
   // While it is, what is handed back of finer passes waits. Hundreds of small backups can take the floor's own time.
   void set_floor_coming(bool is_coming) { is_floor_coming_ = is_coming; }
 
@@ -69,7 +70,7 @@ class SlotRecovery {
   PassTable& passes_;
   const FleetModel& fleet_;
   const FrameTimes& times_;
-  const Terms terms_;
+  Terms terms_;
   int allowance_ = kRecoveriesPerTick;
   bool is_floor_coming_ = false;
   double spent_s_ = 0;  // Of the fleet, on work that doubles other work or passes the queues.

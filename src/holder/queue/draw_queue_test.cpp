@@ -204,7 +204,7 @@ TEST_F(DrawQueueTest, HandsBackWhatItsLinkCannotDeliverInTime) {
   add(2, 10ms, 1s);
   add(3, 10ms, 2s, Priority::background);
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(2));
-  EXPECT_THAT(queue.load().backlog_bytes, ElementsAre(0, 0, 400'000, 800'000));
+  EXPECT_THAT(queue.load().backlog_bytes, ElementsAre(0, 0, 400'000, 800'000, 800'000));
 }
 
 TEST_F(DrawQueueTest, HandsBackEarlyWhatTurnsOutTooLargeForItsLink) {
@@ -263,7 +263,8 @@ TEST_F(DrawQueueTest, EachBacklogCountsTheEarlierPrioritiesToo) {
   add(1, 1s, 60s, Priority::urgent);
   add(2, 2s, 60s, Priority::normal);
   add(3, 4s, 60s, Priority::background);
-  EXPECT_THAT(queue.load().backlog_s, testing::Pointwise(testing::DoubleNear(0.1), {1, 1, 3, 7}));
+  add(4, 1s, 4500ms, Priority::background);
+  EXPECT_THAT(queue.load().backlog_s, testing::Pointwise(testing::DoubleNear(0.1), {1, 1, 3, 4, 8}));
 }
 
 TEST_F(DrawQueueTest, OnlyAsManyNewTasksAreHandedBackAsAnAcceptedOneNeeds) {

@@ -176,7 +176,7 @@ TEST_F(ReadingTest, DeclinesWhatTheDiskCannotDeliverButNotTheWarmWorkBehindIt) {
   for (const auto& [id, brick] : {std::pair(1, 1), {2, 2}, {3, 3}, {4, 2}, {5, 20}}) add(id, brick, 1200ms);
   EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
   const HolderLoad load = queue.load();
-  EXPECT_THAT(load.read_backlog_s, testing::Pointwise(testing::DoubleNear(0.05), {0, 0, 1, 1}));
+  EXPECT_THAT(load.read_backlog_s, testing::Pointwise(testing::DoubleNear(0.05), {0, 0, 1, 1, 1}));
   EXPECT_LT(load.backlog_s.back(), 0.05);
   EXPECT_THAT(load.bricks, testing::FieldsAre(ElementsAre(tag(20)), testing::UnorderedElementsAre(tag(1), tag(2))));
 }
