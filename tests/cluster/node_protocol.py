@@ -60,12 +60,14 @@ def call(to: Node, keys_of: Node | None, name: str, body: bytes = b"") -> bytes:
     packet = struct.pack("<5I", CALL, kind, 1, len(body), 0) + body
     with connect(to, keys_of) as connection, connection.makefile("rb") as stream:
         connection.sendall(struct.pack("<I", len(packet)) + packet)
-        control = b""
+        lanes: dict[int, bytes] = {}  # A read's reply takes the bulk lane.
         while header := stream.read(4):
-            chunk = stream.read(int.from_bytes(header[:3], "little"))
-            control += chunk if header[3] == 0 else b""
-            while len(control) >= 20 and len(control) >= (end := 20 + sum(struct.unpack_from("<2I", control, 12))):
-                packet, control = control[:end], control[end:]
+            lane = header[3]
+            lanes[lane] = lanes.get(lane, b"") + stream.read(int.from_bytes(header[:3], "little"))
+            while len(came := lanes[lane]) >= 20 and len(came) >= (
+                end := 20 + sum(struct.unpack_from("<2I", came, 12))
+            ):
+                packet, lanes[lane] = came[:end], came[end:]
                 if packet[0] == FAULT:
                     raise CallFault(field(packet[20:], 2).decode())
                 if packet[0] == REPLY:
