@@ -122,6 +122,23 @@ def test_a_gateway_that_starts_with_the_older_admin_token_does_not_bring_it_back
     assert status_for("a-new-secret", first) == 200
 
 
+@pytest.mark.xfail(
+    strict=True, reason="a token that was replaced under 0.2.0 is on no record, so it looks like a new one"
+)
+def test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, rebuilt = cluster.gateways
+    make_catalog_as_of_0_2_0(cluster)
+    its_folder = rebuilt.config_file.read_text()
+    for gateway in cluster.gateways:
+        restart_with_new_admin_token(cluster, gateway)
+    rebuilt.wipe()
+    rebuilt.config_file.write_text(its_folder)
+    rebuilt.restart()
+    assert wait_for(lambda: status_for(cluster.token, rebuilt), "the rebuilt gateway") == 401
+    assert status_for("a-new-secret", first) == 200
+
+
 @pytest.mark.parametrize("has_dataset", [True, False])
 def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
     start_cluster: StartCluster, has_dataset: bool
