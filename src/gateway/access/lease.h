@@ -26,7 +26,9 @@ class Lease {
   const Session& session() const { return session_; }
   // See Session.
   bool has_begun() const { return session_.has_begun(); }
-  bool is_valid() const { return session_.is_on_record() && Clock::now() < renewed_at() + kTerm; }
+  bool is_valid() const {
+    return Clock::now() < (session_.is_on_record() ? renewed_at() : session_.last_read_on_record()) + kTerm;
+  }
   // Whether holders have just ended a lapse, and the catalog has not been read since. They tell only of revocations.
   bool is_catching_up() const;
   // Why it is not valid, for a person.

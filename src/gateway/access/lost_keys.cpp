@@ -68,6 +68,14 @@ void LostKeys::follow_directory() {
   file_.write(std::move(text));
 }
 
+std::vector<std::string> LostKeys::tokens() const {
+  std::vector<std::string> hashes;
+  for (const auto& [kind, name] : entries_) {
+    if (kind == kToken) hashes.push_back(name);
+  }
+  return hashes;
+}
+
 void LostKeys::plan_revoking_again(const Directory& directory, Txn& txn) const {
   for (const auto& [kind, name] : entries_) {
     if (txn.puts.size() + txn.deletes.size() >= kMaxTxnOperations / 2) return;

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "gateway/access/kept_file.h"
 #include "gateway/cluster/context.h"
@@ -18,6 +19,9 @@ class LostKeys {
 
   // Revokes again whichever of them the catalog would let in. Throws if the catalog is down.
   Async<> revoke_again();
+
+  // Their hashes.
+  std::vector<std::string> tokens() const;
 
   // Returns once all that the replica shows is on the disk, or the disk has failed or dawdles.
   Async<> saved() { return file_.saved(); }

@@ -85,12 +85,15 @@ void Session::learn(const record::Revocation& revocation) {
 void Session::heed(const record::Revocation& revocation) {
   if (std::ranges::count(revocation.ends(), id_) == 0) return;
   if (revocation.has_gateway()) is_retired_ = true;
+  const Time last_read = is_on_record_ ? context_.catalog.current_at() : Time();
   begin_anew();
+  last_read_on_record_ = last_read;
 }
 
 void Session::begin_anew() {
   id_ = new_id();
   is_on_record_ = false;
+  last_read_on_record_ = {};
 }
 
 Async<> Session::keep() {

@@ -18,11 +18,11 @@ uint64_t writer_id(const std::string& token_hash) { return checksum(std::as_byte
 
 }  // namespace
 
-WriteGrants::WriteGrants(Context& context) : context_(context) {
+WriteGrants::WriteGrants(Context& context, const LostKeys& lost_keys) : context_(context), lost_keys_(lost_keys) {
   context.node.fleet().on_connect([this](const FleetMember& member) { spawn(context_.node.loop(), tell(member.id)); });
   context.catalog.on_edition([this] {
     const wire::Writers now = writers();
-    if (!std::ranges::equal(now.ids(), told_.ids()) || now.revoked_holders_size() != told_.revoked_holders_size()) {
+    if (now.lost_size() != told_.lost_size() || now.revoked_holders_size() != told_.revoked_holders_size()) {
       spawn(context_.node.loop(), tell_holders());
     }
   });
@@ -30,13 +30,7 @@ WriteGrants::WriteGrants(Context& context) : context_(context) {
 
 wire::Writers WriteGrants::writers() const {
   wire::Writers writers;
-  writers.set_edition(context_.catalog.directory().edition);
-  for (const auto& [hash, user] : context_.catalog.directory().users) {
-    if (user.rights >= Rights::write) writers.add_ids(writer_id(hash));
-  }
-  for (const auto& [gateway, hash] : context_.catalog.directory().admin_tokens) {
-    if (!context_.catalog.directory().lost_tokens.contains(hash)) writers.add_ids(writer_id(hash));
-  }
+  for (const std::string& hash : lost_keys_.tokens()) writers.add_lost(writer_id(hash));
   for (const auto& [name, holder] : context_.catalog.directory().holders) {
     if (holder.revoked()) writers.add_revoked_holders(name);
   }
@@ -55,7 +49,6 @@ std::string WriteGrants::grant(const TimestepKey& timestep, const Permit& permit
   *payload.mutable_of() = to_wire(timestep);
   payload.set_right(wire::StorageGrant::PUT);
   payload.set_writer(writer_id(permit.hash()));
-  payload.set_edition(context_.catalog.directory().edition);
   return grant = sign_grant(context_.node.endpoint().credentials(), payload, Context::kGrantLifetime + kGrantReuse);
 }
 

@@ -3,16 +3,17 @@
 #include <map>
 #include <string>
 
+#include "gateway/access/lost_keys.h"
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
 
 namespace dlvr {
 
-// Signs the grants with which loaders put blocks on holders. Each names its token, and is good only while that token
-// exists: so this also keeps every holder told of the tokens that may write (wire::Writers).
+// Signs the grants with which loaders put blocks on holders. Each names its token, and is good only until that token
+// is lost: so this also keeps every holder told of those (wire::Writers).
 class WriteGrants {
  public:
-  explicit WriteGrants(Context& context);
+  WriteGrants(Context& context, const LostKeys& lost_keys);
 
   // It lasts at least Context::kGrantLifetime.
   std::string grant(const TimestepKey& timestep, const Permit& permit);
@@ -25,6 +26,7 @@ class WriteGrants {
   Async<> tell(HolderId holder);
 
   Context& context_;
+  const LostKeys& lost_keys_;
   wire::Writers told_;
   // Signing takes a millisecond of the loop, so grants are used again for a while.
   std::map<std::pair<TimestepKey, std::string>, std::string> grants_;

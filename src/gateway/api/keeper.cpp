@@ -64,7 +64,7 @@ struct Keeper::Parts {
         revocations(context, session, lost_keys),
         layouts(context),
         tokens(context, lease, revocations),
-        write_grants(context),
+        write_grants(context, lost_keys),
         recovery(context, revocations),
         forgotten(context),
         director(context),

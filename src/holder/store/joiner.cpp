@@ -16,6 +16,7 @@ constexpr Duration kFirstPause = 50ms, kLongestPause = 1s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kDialPatience = 10s, kRedialPatience = 2s;
 constexpr Duration kTurn = 500ms;
+constexpr Duration kLongestSilence = 25s;  // A gateway that runs pings every 10 s.
 
 Async<Parcel<wire::AdvertisedAddress>> tell_address(std::string address) {
   Parcel<wire::AdvertisedAddress> reply;
@@ -28,9 +29,9 @@ Async<Parcel<wire::AdvertisedAddress>> tell_address(std::string address) {
 Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(std::move(speed)) {
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {
     if (connection->peer().role != Role::gateway) return;
-    ++gateways_connected_;
-    connection->on_close([this] {
-      --gateways_connected_;
+    gateways_.insert(connection);
+    connection->on_close([this, connection] {
+      gateways_.erase(connection);
       forgotten_at_ = Clock::now() + kRedialPatience;
     });
   });
@@ -53,8 +54,13 @@ Async<> Joiner::run() {
       co_await sleep_for(pause);
     }
     forgotten_at_ = Clock::now() + kDialPatience;
-    while (!must_join_ && (gateways_connected_ > 0 || Clock::now() < forgotten_at_)) co_await sleep_for(kTurn);
+    while (!must_join_ && (hears_a_gateway() || Clock::now() < forgotten_at_)) co_await sleep_for(kTurn);
   }
+}
+
+bool Joiner::hears_a_gateway() const {
+  return std::ranges::any_of(
+      gateways_, [](const ConnectionPtr& gateway) { return Clock::now() < gateway->last_heard() + kLongestSilence; });
 }
 
 Async<bool> Joiner::try_join(std::string gateway) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "common/node/node.h"
 #include "common/protocol/storage.pb.h"
@@ -8,7 +9,7 @@
 namespace dlvr {
 
 // Tells some gateway where this holder is. It does so at each start, and again whenever the catalog may have forgotten
-// it: when a gateway says so, or when none has had it connected for a while.
+// it: when a gateway says so, or when none has been heard for a while.
 class Joiner {
  public:
   // `speed` gives wire::Load's usual_speed, or 0 until that is measured. Joining waits for it.
@@ -16,12 +17,13 @@ class Joiner {
 
  private:
   Async<> run();
+  bool hears_a_gateway() const;
   Async<bool> try_join(std::string gateway);
 
   Node& node_;
   std::function<float()> speed_;
-  int gateways_connected_ = 0;
-  Time forgotten_at_;  // If no gateway is connected then.
+  std::set<ConnectionPtr> gateways_;
+  Time forgotten_at_;  // If no gateway is heard then.
   bool must_join_ = false;
   std::string refusal_;  // One that lasts until the operator acts.
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/net/concurrency.h"
 #include "common/net/endpoint.h"
@@ -8,8 +9,8 @@
 
 namespace dlvr {
 
-// What each gateway has last said of the tokens that may write, and of revoked holders. It hangs up on those that lose
-// their right. In memory only: gateways say it again on connecting.
+// What gateways have said of lost tokens, and of revoked holders. It hangs up on those that lose their right.
+// In memory only: gateways say it again on connecting.
 class WriterLists {
  public:
   explicit WriterLists(Endpoint& endpoint);
@@ -19,9 +20,10 @@ class WriterLists {
   Async<> require_unrevoked(ConnectionPtr bearer, wire::StorageGrant grant);
 
  private:
-  bool is_void(const wire::StorageGrant& grant) const;
+  bool is_void(const wire::StorageGrant& grant) const { return lost_.contains(grant.writer()); }
 
-  std::map<ConnectionPtr, wire::Writers> lists_;
+  bool was_told_ = false;
+  std::set<uint64_t> lost_;
   std::map<ConnectionPtr, wire::StorageGrant> loaders_;  // With the last grant that each has shown.
   Signal told_;
 };

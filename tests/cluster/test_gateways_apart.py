@@ -1,0 +1,66 @@
+"""One gateway's view of the cluster does no harm to the users of another."""
+
+from __future__ import annotations
+
+import re
+
+from harness import StartCluster, dlvr, http_call, wait_for
+from member_proxy import proxies_for
+from test_revocations_at_upgrades import DIRECTORY, ask_etcd
+from test_sessions import wait_until_started
+from uploads import meanwhile
+
+
+def test_a_gateway_serves_on_while_it_replaces_a_session_that_another_has_ended(start_cluster: StartCluster) -> None:
+    """Only the first gateway's grace period ends, so it finds the other's witnesses out of date."""
+    cluster = start_cluster("--set", "repair_grace_s=1", holders=4, gateways=2)
+    patient = cluster.gateways[1]
+    config = patient.config_file.read_text()
+    patient.config_file.write_text(re.sub(r"(?m)^repair_grace_s = .*", "repair_grace_s = 600.0", config))
+
+    def sessions() -> set[str]:
+        return set(ask_etcd(cluster, "get", "--prefix", "--keys-only", DIRECTORY + "session/").split())
+
+    with proxies_for(cluster, patient, cluster.catalog) as proxies:
+        for proxy in proxies:
+            proxy.delay_s = 0.1
+        before, health = sessions(), set()
+        with meanwhile(lambda _: health.add(http_call(patient.status_url, "GET", "/healthz").status)):
+            cluster.holders[3].kill()
+            wait_for(lambda: sessions() - before, "a new session", pause_s=0.5)
+    assert health == {200}
+
+
+def test_a_gateway_that_outlives_its_catalog_voids_no_new_tokens_grants(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    restarted = cluster.gateways[0]
+    for number in range(40):  # The new catalog's edition stays below the old one's.
+        wait_for(
+            lambda n=number: cluster.call("POST", "/v1/tokens", {"name": f"u{n}", "rights": "write"}).status != 503,
+            "a token",
+        )
+    for member in cluster.catalog:
+        member.wipe()
+    for node in *cluster.catalog, restarted:
+        node.restart()
+    wait_until_started(cluster, restarted)
+    wait_for(lambda: restarted.metrics()["dlvr_holders_ready"] == 3, "the holders")
+    made = wait_for(
+        lambda: (a := cluster.call("POST", "/v1/tokens", {"name": "ada", "rights": "write"})).status < 300 and a,
+        "a token",
+    )
+    (file := cluster.dir / "ada").write_text(made.json()["token"])
+    file.chmod(0o600)
+    dlvr("synth", "--url", restarted.url, "--token-file", file, "--dataset", "nova", "--shape", 32)
+
+
+def test_a_frozen_gateway_keeps_no_holder_from_a_new_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    restarted, frozen = cluster.gateways
+    frozen.pause()
+    restarted.kill()
+    for member in cluster.catalog:
+        member.wipe()
+    for node in *cluster.catalog, restarted:
+        node.restart()
+    wait_for(lambda: restarted.metrics()["dlvr_holders_ready"] == 3, "the holders")
