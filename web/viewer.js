@@ -81,7 +81,13 @@ export class Viewer {
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());
-    model.addEventListener("problem", () => stage.showProblem(`That did not work: ${model.problem}.`));
+    model.addEventListener("problem", () => {
+      const text = `That did not work: ${model.problem}.`;
+      // A slice's histogram fails with it, and must not take its button away.
+      const hasFailed = model.view?.slice && stage.state === "refused";
+      if (hasFailed) stage.showProblem(text, "Try again", () => model.change(() => {}));
+      else stage.showProblem(text);
+    });
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {

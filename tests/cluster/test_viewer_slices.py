@@ -112,6 +112,28 @@ def test_a_slice_outlives_a_stalled_gateway_but_tells_of_lost_holders(
     assert "z = 4.75 km" in page["caption"].text
 
 
+def test_a_slice_that_failed_in_an_outage_can_be_tried_again(browser: Browser, start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    python.Client.local(cluster.dir).upload("density", RAMP, RAMP + 1, **GRID)
+    page = opened(browser, cluster, 'dataset=density&slice={"axis":2,"at":[0,120,5],"zoom":1}')
+    # The histogram's failure is held back, so that it comes after the slice's.
+    page.run("""const plain = window.fetch;
+        window.fetch = (url, ...rest) => String(url).includes("/histogram") && !window.released
+            ? new Promise((_, fail) => { window.release = () => fail(new TypeError("down")); })
+            : plain(url, ...rest);""")
+    cluster.gateways[0].kill()
+    page.set("time", 1)
+    page.wait_for_state("refused")
+    page.run("window.released = true; window.release?.()")
+    wait_for(lambda: "That did not work" in page["problem"].text, "the histogram's failure")
+    assert page["retry"].text == "Try again"
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    page["retry"].click()
+    page.wait_for_state("final")
+    assert "timestep 1" in page["caption"].text
+
+
 def test_fields_on_one_grid_share_the_view_but_not_the_colours_and_back_works(
     browser: Browser, cluster: Cluster
 ) -> None:
