@@ -831,3 +831,27 @@ def test_a_forecast_has_its_own_time_and_not_that_of_its_start(routes, start, ow
     for n in 1, 2:
         field(n * RAMP, **{start: ((), 0.0, units), own: ((), 6.0 * n, units | marks)}).to_netcdf(f"{n}.nc")
     routes.python("2.nc", "1.nc").check(RAMP, 2 * RAMP, times=[6, 12])
+
+
+@pytest.mark.parametrize("layers", [1, 0])
+def test_mass_fractions_in_layers_flip_nothing(routes, layers):
+    height = np.indices(RAMP.shape)[0] / 10
+    fractions = {"X": 0.3 + layers * height, "Y": np.full(RAMP.shape, 0.2), "Z": 0.5 - height}
+    place = "--origin", "0,0,0", "--spacing", "1,1,1"
+    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **fractions})):
+        result.check(RAMP)
+
+
+@pytest.mark.parametrize("option", ["--fill", "--time", "--times", "--origin"])
+def test_an_empty_word_is_no_number(routes, option):
+    np.save("a.npy", RAMP)
+    routes.native(*["--append"] * (option == "--time"), option, "", "--", "a.npy").check_refused(option, "empty")
+
+
+def test_a_variable_of_several_netcdf_files_is_a_plain_array(routes):
+    for n in 0, 1:
+        field(RAMP[None] + n, ("time", *"zyx")).to_netcdf(f"{n}.nc", format="NETCDF3_64BIT", unlimited_dims=["time"])
+    with netCDF4.MFDataset(["0.nc", "1.nc"]) as files:
+        routes.upload(*(dlvr.Volume(files["rho"], at=n) for n in (0, 1))).check(RAMP, RAMP + 1)
+        with pytest.raises(dlvr.BadVolume, match="no array"):
+            dlvr.Volume(files)

@@ -7,6 +7,7 @@ import re
 import numpy as np
 
 from ..encoding import Encoding, text_of
+from ..errors import BadVolume
 from ..grid import Axis, role_of, with_joint_roles
 from .conventions import interpret
 from .described import Described, Sliceable
@@ -16,8 +17,15 @@ from .zarr_store import zarr_variable
 
 __all__ = ["Described", "Sliceable", "described"]
 
-# By the package that defines the array's class, so that none of them has to be imported to ask.
-_VARIABLES = {"h5py": hdf5_variable, "netCDF4": netcdf_variable, "xarray": xarray_variable, "zarr": zarr_variable}
+# By the array's class and its package, so that none of them has to be imported to ask. Their other classes, such as
+# the variables of netCDF4's MFDataset, are plain arrays.
+_VARIABLES = {
+    ("h5py", "Dataset"): hdf5_variable,
+    ("netCDF4", "Variable"): netcdf_variable,
+    ("xarray", "DataArray"): xarray_variable,
+    ("xarray", "Variable"): xarray_variable,
+    ("zarr", "Array"): zarr_variable,
+}
 
 # Dask names an array after its place in a graph, and xarray takes that name over.
 _GRAPH_KEY = re.compile(r".*-[0-9a-f]{32}")
@@ -34,8 +42,10 @@ def described(array: Sliceable | Described, order: str | None = None) -> Describ
 
 def _by_its_library(array: Sliceable, order: str | None) -> Described:
     for kind in type(array).__mro__:
-        if variable_of := _VARIABLES.get(kind.__module__.partition(".")[0]):
+        if variable_of := _VARIABLES.get((kind.__module__.partition(".")[0], kind.__name__)):
             return interpret(variable_of(array), order)
+    if not hasattr(array, "shape") or not hasattr(array, "dtype"):
+        raise BadVolume(f"a {type(array).__name__} is no array: it has no shape or dtype")
     attributes = dict(getattr(array, "attrs", {}))
     names = getattr(array, "dims", None) or getattr(array, "dimensions", None)
     names = [str(name) for name in names] if isinstance(names, tuple) else []

@@ -190,7 +190,9 @@ def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int]
         if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
             extent = replace(extent, start=extent.start - extent.step / 2)
         axes.append(Axis(roles[axis], extent))
-    return axes
+    # One alone that runs along its axis shows nothing: they may be mass fractions that lie in layers.
+    astray = sum(not axis.extent or axis.extent.step == 0 for axis in axes)
+    return [Axis(axis.role) for axis in axes] if astray > 1 else axes
 
 
 def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:

@@ -21,6 +21,10 @@ CLI::Validator decimal(bool must_be_whole, bool may_be_negative) {
   return {drop_zeros, ""};
 }
 
+std::string unless_blank(const std::string& word) {
+  return word.find_first_not_of(" \t\n") == std::string::npos ? "an empty word is not a number" : "";
+}
+
 }  // namespace
 
 void read_whole_numbers_as_decimal(CLI::App& command) {
@@ -29,6 +33,7 @@ void read_whole_numbers_as_decimal(CLI::App& command) {
     const std::string described = option->get_type_name(), type = described.substr(0, described.find(':'));
     const bool is_whole = type == "INT" || type == "UINT";
     if (is_whole || type.ends_with("X,Y,Z")) option->transform(decimal(is_whole, type != "UINT"));
+    if (type == "FLOAT" || type.find(',') != std::string::npos) option->check(unless_blank);
   }
   for (CLI::App* subcommand : command.get_subcommands(nullptr)) read_whole_numbers_as_decimal(*subcommand);
 }

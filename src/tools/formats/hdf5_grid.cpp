@@ -167,6 +167,11 @@ std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::
       extents.back().start -= extents.back().step / 2;  // The field lies on the cells' faces.
     }
   }
+  // One alone that runs along its axis shows nothing: they may be mass fractions that lie in layers.
+  int astray = 0;
+  for (size_t axis = 0; extents.size() == 3 && axis < 3; ++axis)
+    astray += !extents[axis].is_straight || (extents[axis].step == 0 && sizes[axis] > 1);
+  if (astray > 1) extents.assign(3, {.is_even = false, .is_straight = false});
   return extents;
 }
 
