@@ -37,6 +37,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
+| | [receipts](receipts.md) | How does a holder know that its copy was saved? |
 | | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
 | | [deployment](deployment.md) | How do 600 machines get their keys and settings? |
 | | [recalls](recalls.md) | How does a deletion reach a gateway that is cut off? |

@@ -16,10 +16,12 @@
 What the old disk cannot give is now left to repair (`StoreTest.HandsOverWhatAFailedDiskStillGives`).
 It also wanted room for a second copy of all that repair had put in the bare folder. When room is short, those packs are now left out (`StoreTest.NeedsNoRoomToHandOverWhatTheOtherFolderHas`).
 
-**Still open.** A holder that dies between the mount and the end of its copying starts on the new disk alone. It counts as lost, and its files stay under the mount. If all three of a block do that, the block cannot be read until an operator fetches them.
+**Still open.** A holder that dies between the mount and the end of its copying starts on the new disk alone. It counts as lost, and its files stay under the mount. If all three of a block do that, the block cannot be read until an operator unmounts the disk, starts the holder, and mounts it again. No byte is destroyed.
 `install` now makes each unit wait for its `data_dir`'s mounts, so this takes a disk that is mounted by hand. `test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_it` is expected to fail.
 
 | not built | why |
 |---|---|
-| Look under the mount | That takes a bind mount, which only root may make. A user namespace locks the mounts that it inherits. |
+| Look under the mount | That takes a bind mount, which only root may make. A user namespace locks the mounts that it inherits: tried on a real mount, both the bind and the unmount are refused. |
+| Have the unit look there as root, before each start | Root would copy files between folders that the holder's user can write, at every start, for a window of seconds. Old packs would come back each time. |
+| Have systemd keep the open folder | It does not outlast a reboot, and a holder without systemd gains nothing. |
 | Refuse to start on a bare folder | It looks just like a wiped one, on which a holder must start. Nothing outside `data_dir` is the holder's to write. |

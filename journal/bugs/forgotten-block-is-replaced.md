@@ -37,9 +37,9 @@ A gateway syncs a small file twice a second while the catalog changes.
 | Search the holders before every first upload, with no key | What a refused upload has left looks just like a forgotten block, and would become saved. |
 | Count every cold start as unsure | Each restart of a cluster would cost a recovery, which never ends while three dead holders are on record. |
 
-**What leaves no sign.** Three or more members come back as whole images, and every gateway has lost its own disk, or stopped within half a second of those images. Other bytes are then accepted,
-and [the old ones are kept](once-saved-content-is-dropped.md). Only a mark of "saved" on the holders could tell, at a second sync for every upload.
-`test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign` is expected to fail.
+**What left no sign.** Three or more members came back as whole images, and every gateway had lost its own disk, or stopped within half a second of those images. Other bytes were then accepted.
+Holders now keep [receipts](../receipts.md), and one that the catalog lacks sets `unsure`. The tests are `test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign` and
+`test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign`.
 
-**Two contents.** A recovery still records neither, and asks for the block again. Taking the one with more copies would give wrong voxels when the saved one has lost two.
-`test_a_block_comes_back_beside_what_a_refused_upload_left` is expected to fail.
+**Two contents.** A recovery recorded neither, since taking the one with more copies gives wrong voxels when the saved one has lost two. It now takes the one with a receipt:
+`test_a_block_comes_back_beside_what_a_refused_upload_left`. That test's first set-up saved both contents and had the catalog forget each, which no evidence could decide. It now has an upload really refused.

@@ -149,11 +149,15 @@ def test_copies_whose_record_is_missing_are_set_aside_and_taken_back(start_clust
 
 
 def test_content_that_was_saved_once_is_never_dropped(start_cluster: StartCluster) -> None:
-    """The catalog loses its record without a sign, and other content takes its place."""
+    """The catalog loses its record without a sign, and other content takes its place. 0.2.0 left no receipts."""
     cluster = start_cluster("--set", "orphan_age_s=1", "--set", "set_aside_s=0", holders=3)
     assert is_saved(Noise(cluster, side=1, seed=1).put(0))
     stored = saved_bytes(cluster)
     assert etcdctl(cluster.catalog[0], "del", "--prefix", HOMES).returncode == 0
+    for holder in cluster.holders:
+        for receipts in holder.dir.glob("*.receipts"):
+            receipts.unlink()
+        holder.restart()
     cluster.gateways[0].restart()
     cluster.wait_until_serving()
     later = Noise(cluster, side=1, seed=2).put_all()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import resource
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,7 @@ from catalog_records import lose_catalog
 from harness import Answer, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 from read_back import noise, read_back
 from test_recovery import lose_catalog_and_take_name
-from uploads import Noise, is_saved
+from uploads import Noise, block_bytes_on, is_saved
 
 SERIES = {"shape": [16, 16, 16], "block": 16, "timesteps": 1, "times": [0]}
 FORGETFUL, UNSURE = "dlvr/1/live/directory/forgetful", "dlvr/1/live/directory/unsure"
@@ -202,6 +203,47 @@ def test_a_dataset_whose_record_is_rewritten_after_a_restore_is_still_searched(
     assert (read_back(cluster, "run", 1) == values).all()
 
 
+@pytest.mark.parametrize("loss", ["restored", "emptied"])
+def test_a_fill_value_that_a_later_load_added_comes_back(
+    start_cluster: StartCluster, tmp_path: Path, loss: str
+) -> None:
+    cluster = start_cluster(holders=3)
+    np.save(tmp_path / "values.npy", noise(16, 16, 16))
+    load = "ingest", "--dataset", "run", "--block", 16, "--wait", 0, "--timesteps", 3, tmp_path / "values.npy"
+    cluster.run(*load, "--first-timestep", 0)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run(*load, "--first-timestep", 1, "--fill=-888")
+    described = cluster.call("GET", "/v1/datasets/run").json()
+    restore(cluster, cluster.holders) if loss == "restored" else lose_catalog(cluster)
+    cluster.run("recover")
+    assert cluster.call("GET", "/v1/datasets/run").json() == described
+    assert "fill" in cluster.run(*load, "--first-timestep", 2, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    "holder_is",
+    [
+        "back",
+        pytest.param("still down", marks=pytest.mark.xfail(strict=True, reason="nothing that runs knows of the block")),
+    ],
+)
+def test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy(
+    start_cluster: StartCluster, holder_is: str
+) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    for holder in cluster.holders[1:3]:
+        holder.wipe()
+    restore(cluster, cluster.holders[1:])
+    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover").stdout
+    if holder_is == "back":
+        only_these_run(cluster, cluster.holders)
+    assert not is_saved(other.put(0))
+
+
 def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
@@ -250,7 +292,6 @@ def test_other_bytes_are_refused_after_all_members_are_put_back(start_cluster: S
     saved.assert_reads_back()
 
 
-@pytest.mark.xfail(strict=True, reason="holders cannot tell a saved copy from one whose upload was refused")
 def test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     saved = Noise(cluster, side=1, seed=1)
@@ -258,6 +299,23 @@ def test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign(start_cluster:
     saved.put_all()
     restore_unnoticed(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
+
+
+def test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign(start_cluster: StartCluster) -> None:
+    """The upload is of an earlier timestep than the holder's newest receipt."""
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    assert cluster.call("PUT", "/v1/datasets/run", {**SERIES, "timesteps": 2, "times": [10, 20]}).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+
+    def put(timestep: int, value: float) -> int:
+        path = f"/v1/datasets/run/timesteps/{timestep}/blocks/0"
+        return cluster.call("PUT", path, np.full(16**3, value, np.float32).tobytes()).status
+
+    only_these_run(cluster, cluster.holders[:3])
+    assert is_saved(put(0, 10)) and is_saved(put(1, 20))
+    restore_unnoticed(cluster, cluster.holders[2:])
+    assert put(0, 30) == 409
+    wait_for(lambda: ready_times(cluster) == [10, 20], "the director to recover the other timestep")
 
 
 def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup(start_cluster: StartCluster) -> None:
@@ -273,6 +331,7 @@ def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup
 
 
 def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noise]:
+    """Both contents have receipts, since the catalog has forgotten each in turn."""
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, cluster.holders[:3])
     cluster.back_up(cluster.dir / "old.db")
@@ -283,10 +342,28 @@ def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noi
     return refused, saved
 
 
-@pytest.mark.xfail(strict=True, reason="holders cannot tell a saved copy from one whose upload was refused")
-def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: StartCluster) -> None:
-    _, saved = forget_a_block_beside_a_refused_upload(start_cluster("--set", "repair_grace_s=600"))
-    saved.cluster.run("recover", check=False)
+@pytest.mark.parametrize("then", ["recover", "upload"])
+def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: StartCluster, then: str) -> None:
+    """The refused upload has left two copies, and the saved one has lost two."""
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    refused, saved = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
+    early, late = cluster.holders[:3], cluster.holders[3:]
+    only_these_run(cluster, early)
+    assert all(is_saved(saved.put(block)) for block in saved.blocks[1:])
+    cluster.back_up(cluster.dir / "old.db")
+    early[2].command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *early[2].command]
+    early[2].restart()
+    wait_for(lambda: len(saved.holders(1)) == 3 and block_bytes_on(early[2]), "the holder")
+    resource.prlimit(early[2].pid, resource.RLIMIT_FSIZE, (0, 0))
+    wait_for(lambda: refused.put(0) == 503 and min(map(block_bytes_on, early[:2])) > block_bytes_on(early[2]), "copies")
+    only_these_run(cluster, late)
+    assert is_saved(saved.put(0))
+    for holder in late[1:]:
+        holder.wipe()
+    restore(cluster, cluster.holders)
+    if then == "recover":
+        cluster.run("recover")
+    assert refused.put(0) == 409
     saved.assert_reads_back()
 
 
@@ -382,6 +459,20 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in late), "the marks")
     assert all(holder.metrics()['dlvr_stored_bytes{kind="set_aside"}'] > 0 for holder in late)
+
+
+def test_a_revoked_name_hides_no_absent_holder_from_a_recovery(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    cluster.run("keys revoke", "a-holder-that-never-joined")
+    saved = Noise(cluster, side=1).put_all()
+    lists = [holder.dir / "holders" for holder in cluster.holders]
+    wait_for(lambda: all(b"never-joined" in note.read_bytes() for note in lists), "the lists of holders")
+    late = wait_for(lambda: len(homes := saved.holders(0)) == 3 and homes, "three holders")
+    for holder in late:
+        holder.kill()
+    lose_catalog(cluster)
+    done = cluster.run("recover", check=False)
+    assert done.returncode == 1 and all(holder.id in done.stderr for holder in late)
 
 
 def test_a_name_that_a_recovery_gave_outlasts_the_next_one(start_cluster: StartCluster) -> None:

@@ -157,7 +157,7 @@ def test_what_a_refused_upload_left_does_not_become_saved(start_cluster: StartCl
     [pack] = cluster.node("h2").dir.glob("*.blocks")
     content = pack.read_bytes()
     for holder in cluster.holders:
-        for stale in holder.dir.glob("*.blocks"):
+        for stale in *holder.dir.glob("*.blocks"), *holder.dir.glob("*.receipts"):
             stale.unlink()
         if holder.id in left_on:
             (holder.dir / pack.name).write_bytes(content)

@@ -178,6 +178,25 @@ def test_a_name_that_was_used_again_keeps_both_datasets(start_cluster: StartClus
     new.assert_reads_back()
 
 
+def test_a_dataset_gets_its_name_back_once_that_is_free(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    old = Noise(cluster, side=2, seed=1).put_all()
+    lose_catalog_and_take_name(old)
+    assert cluster.run("recover", check=False).returncode == 3
+    cluster.run("dataset delete", "noise")
+    assert "datasets: noise" in cluster.run("recover").stdout
+    for gateway in 0, 1:
+        old.assert_reads_back(gateway=gateway)
+        wait_for(lambda gateway=gateway: old.draws_whole(gateway), "a frame")
+    assert datasets_of(cluster).keys() == {"noise"}
+
+    notes = list(cluster.dir.glob("data/*/*.dataset"))
+    wait_for(lambda: all(b"noise-" not in note.read_bytes() for note in notes), "the notes")
+    lose_catalog(cluster)
+    cluster.run("recover")
+    old.assert_reads_back()
+
+
 def expect_release_values(cluster: Cluster, dataset: str, stored: Path) -> None:
     values = np.load(stored / "values.npy")
     for block, corner in enumerate(np.ndindex(GRID)):

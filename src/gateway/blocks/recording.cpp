@@ -4,7 +4,7 @@
 
 #include "common/net/parallel.h"
 #include "common/protocol/copy.h"
-#include "gateway/blocks/superseded.h"
+#include "gateway/blocks/outcomes.h"
 
 namespace dlvr {
 namespace {
@@ -84,10 +84,12 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
     co_return fenced;
   };
   std::vector<Recorded> results = co_await try_until_settled(changes.size(), attempt);
-  std::vector<BlockChange> losers;
+  std::vector<BlockChange> losers, saved;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].conflict && changes[i].summary) losers.push_back(changes[i]);
+    if (results[i].done() && upload) saved.push_back(changes[i]);
   }
+  co_await give_receipts(context, TimestepKey(dataset->id, timestep), std::move(saved));
   co_await mark_superseded(context, TimestepKey(dataset->id, timestep), std::move(losers));
   co_return results;
 }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/hash.h"
+#include "common/protocol/copy.h"
 
 namespace dlvr {
 namespace {
@@ -19,7 +20,8 @@ constexpr size_t kMaxControlBytes = 16 << 10;
 
 uint64_t checksum_of(const std::string& text) { return checksum(std::as_bytes(std::span(text))); }
 
-uint64_t value_or_zero(const google::protobuf::Map<uint64_t, uint64_t>& values, DatasetId dataset) {
+template <class Value>
+Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, DatasetId dataset) {
   return values.contains(dataset) ? values.at(dataset) : 0;
 }
 
@@ -29,19 +31,28 @@ uint64_t times_digest(const Dataset& dataset, uint32_t timesteps) {
   return dataset.times.empty() ? 0 : checksum(std::as_bytes(std::span(dataset.times).first(timesteps)));
 }
 
+Growth growth_of(const Dataset& dataset) {
+  const bool has_fills = dataset.conversion && dataset.conversion->fills;
+  return {dataset.timesteps, has_fills ? dataset.conversion->fills->size() : 0};
+}
+
 wire::DatasetNote note_of(const DatasetEntry& dataset) {
   wire::DatasetNote note;
   note.set_id(dataset.id);
   note.set_name(dataset.description.name);
   note.set_record(dataset.record);
   note.set_version(dataset.description.timesteps);
+  note.set_fills(growth_of(dataset.description).second);
   note.set_times_digest(times_digest(dataset.description, dataset.description.timesteps));
   return note;
 }
 
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge)
     : node_(node), catalog_(catalog), roster_(roster) {
-  node.fleet().on_connect([this](const FleetMember& member) { noted_.erase(member.id); });
+  node.fleet().on_connect([this](const FleetMember& member) {
+    noted_.erase(member.id);
+    awaited_until_.erase(member.id);
+  });
   catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
 }
@@ -74,7 +85,8 @@ bool NoteSender::has_other_times(const Noted::Description& noted, const DatasetE
 
 bool NoteSender::describes(const Noted& noted, const DatasetEntry& dataset) {
   const auto found = noted.described.find(dataset.id);
-  return found != noted.described.end() && found->second.version >= dataset.description.timesteps &&
+  return found != noted.described.end() &&
+         Growth(found->second.version, found->second.fills) >= growth_of(dataset.description) &&
          !has_other_times(found->second, dataset);
 }
 
@@ -84,7 +96,7 @@ bool NoteSender::needs(const Noted& noted, const DatasetEntry& dataset) {
   const Noted::Description& has = found->second;
   if (has.version > dataset.description.timesteps || has_other_times(has, dataset)) return false;
   const bool is_renamed = has.name_checksum != 0 && has.name_checksum != checksum_of(dataset.description.name);
-  return has.version < dataset.description.timesteps || is_renamed;
+  return Growth(has.version, has.fills) < growth_of(dataset.description) || is_renamed;
 }
 
 Async<bool> NoteSender::describe(HolderId holder, DatasetId dataset) {
@@ -136,6 +148,24 @@ uint32_t NoteSender::most_timesteps(DatasetId dataset) const {
     if (found != noted.described.end()) most = std::max(most, found->second.version);
   }
   return most;
+}
+
+Async<std::set<BlockKey>> NoteSender::newest_saved(DatasetId dataset) {
+  for (const auto& [id, member] : roster_.members()) {
+    if (member.has_failed() || noted_.contains(id)) continue;
+    if (updating_.insert(id).second) spawn(node_.loop(), update(id));
+  }
+  const auto is_awaited = [this](HolderId id) {
+    return !noted_.contains(id) &&
+           Clock::now() < awaited_until_.try_emplace(id, Clock::now() + kSpreadPatience).first->second;
+  };
+  while (std::ranges::any_of(updating_, is_awaited)) co_await updated_.wait(Clock::now() + kLookAgain);
+  std::set<BlockKey> blocks;
+  for (const auto& [holder, noted] : noted_) {
+    if (const auto found = noted.newest_saved.find(dataset); found != noted.newest_saved.end())
+      blocks.insert(found->second);
+  }
+  co_return blocks;
 }
 
 bool NoteSender::is_noted_as_deleted(DatasetId dataset) const {
@@ -206,8 +236,10 @@ Async<> NoteSender::send_missing(HolderId holder) {
     const wire::NotedDatasets& has = reply.message;
     Noted& noted = noted_[holder] = {.deleted = {has.deleted().begin(), has.deleted().end()},
                                      .holders_digest = holders_sent != 0 ? holders_sent : has.holders_digest()};
+    for (const BlockKey& key : from_wire(has.newest_saved())) noted.newest_saved[key.of.dataset] = key;
     for (const auto& [dataset, version] : has.described()) {
-      noted.described[dataset] = {version, value_or_zero(has.times_digests(), dataset),
+      noted.described[dataset] = {version, value_or_zero(has.fills(), dataset),
+                                  value_or_zero(has.times_digests(), dataset),
                                   value_or_zero(has.name_checksums(), dataset)};
       if (!on_record_.contains(dataset)) unknown_[noted.described[dataset].name_checksum].insert(dataset);
     }

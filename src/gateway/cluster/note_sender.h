@@ -11,6 +11,11 @@ namespace dlvr {
 // Of the times of a dataset's first `timesteps`. 0 if it has no times.
 uint64_t times_digest(const Dataset& dataset, uint32_t timesteps);
 
+// Its timesteps and its fill values. A record changes only by gaining some, so this orders its versions.
+using Growth = std::pair<uint32_t, uint32_t>;
+Growth growth_of(const Dataset& dataset);
+inline Growth growth_of(const wire::DatasetNote& note) { return {note.version(), note.fills()}; }
+
 wire::DatasetNote note_of(const DatasetEntry& dataset);
 
 // Gives holders a copy of each dataset's record, of each deletion and of the list of holders, for `dlvr recover`. Their
@@ -30,6 +35,9 @@ class NoteSender {
   // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
   uint32_t most_timesteps(DatasetId dataset) const;
 
+  // The block of the dataset that was saved last on each holder. Waits a moment for those that have yet to be asked.
+  Async<std::set<BlockKey>> newest_saved(DatasetId dataset);
+
   // Throws a conflict if the catalog has the dataset, though a holder has said that it was deleted. A recovery would
   // delete it again, with all that it had been given meanwhile. Its name must pass the next check too.
   Async<> require_undeleted(DatasetId dataset);
@@ -40,12 +48,13 @@ class NoteSender {
  private:
   struct Noted {
     struct Description {
-      uint32_t version = 0;
+      uint32_t version = 0, fills = 0;
       uint64_t times_digest = 0, name_checksum = 0;  // 0 if the holder has none.
     };
 
     std::map<DatasetId, Description> described;
     std::set<DatasetId> deleted;
+    std::map<DatasetId, BlockKey> newest_saved;
     uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
   };
@@ -66,7 +75,8 @@ class NoteSender {
   Node& node_;
   Catalog& catalog_;
   Roster& roster_;
-  std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
+  std::map<HolderId, Noted> noted_;         // As each holder has said, on its present connection.
+  std::map<HolderId, Time> awaited_until_;  // For its first answer on that connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
   std::set<DatasetId> on_record_;
   // By their names' checksums: datasets that a holder has described, and that the replica did not have then.

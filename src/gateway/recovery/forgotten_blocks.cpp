@@ -2,23 +2,58 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/keys.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
 
 namespace dlvr {
 
+namespace {
+
 constexpr Duration kUploadPatience = std::chrono::seconds(20);
 
+bool is_in_doubt(const Directory& directory, DatasetId id) {
+  const Revision doubt = std::max(directory.unsure_revision, directory.forgetful_revision);
+  const DatasetPtr dataset = directory.find(id);
+  return doubt != 0 && dataset && dataset->created <= doubt;
+}
+
+}  // namespace
+
 size_t fewest_groups_to_recover(const Directory& directory) { return directory.forgetful_revision != 0 ? 1 : kCopies; }
+
+// A catalog that goes back loses its newest records first, so each holder's newest receipt is enough.
+Async<> ForgottenBlocks::compare_with_receipts(DatasetId dataset) {
+  if (is_in_doubt(context_.catalog.directory(), dataset)) co_return;
+  const std::function doubt = [dataset](const Directory& directory, Txn& txn) {
+    if (directory.find(dataset) && !is_in_doubt(directory, dataset)) txn.puts.push_back({keys::kUnsure});
+  };
+  std::set<BlockKey> newest = co_await context_.notes.newest_saved(dataset);
+  for (const BlockKey& key : newest) {
+    if (compared_[dataset].contains(key)) continue;
+    if (const bool is_known = co_await is_on_record(key); is_known) continue;
+    co_await context_.catalog.catch_up();
+    if (const bool is_known = co_await is_on_record(key); is_known) continue;
+    spdlog::warn("a holder has the receipt of a block that the catalog has forgotten");
+    co_await context_.catalog.edit(doubt);
+    break;
+  }
+  compared_[dataset] = std::move(newest);
+}
+
+Async<bool> ForgottenBlocks::is_on_record(BlockKey key) {
+  const DatasetPtr dataset = context_.catalog.directory().find(key.of.dataset);
+  if (!dataset || key.of.timestep >= dataset->description.timesteps) co_return !dataset;
+  const BlockTable block_table = co_await context_.block_table(dataset, key.of.timestep);
+  co_return key.block < block_table.replicas().size() && is_saved(block_table.replicas()[key.block]);
+}
 
 bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
   const Directory& directory = context_.catalog.directory();
   const std::pair doubt(directory.unsure_revision, directory.forgetful_revision);
   if (std::exchange(doubt_, doubt) != doubt) searched_.clear();
-  if (doubt.first == 0 && doubt.second == 0) return true;
-  const DatasetPtr dataset = directory.find(key.dataset);
-  if (!dataset || dataset->created > std::max(doubt.first, doubt.second)) return true;
+  if (!is_in_doubt(directory, key.dataset)) return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
   const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
@@ -26,6 +61,7 @@ bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
 }
 
 Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep) {
+  co_await compare_with_receipts(dataset->id);
   const std::function search = [this, dataset, timestep](size_t) { return recover_once(dataset, timestep); };
   const Hedging once{1, {}, Clock::now() + kUploadPatience};
   try {

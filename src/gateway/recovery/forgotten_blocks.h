@@ -1,14 +1,15 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "gateway/cluster/context.h"
 
 namespace dlvr {
 
-// In how many groups holders must have a block that is on no record, for a recovery that nobody has asked for. Unless
-// the catalog is known to have forgotten something, fewer copies than three are what a refused upload has left.
+// In how many groups holders must have a block with no record and no receipt, for a recovery that nobody has asked for.
+// Unless the catalog is known to have forgotten something, fewer copies than three are what a refused upload has left.
 size_t fewest_groups_to_recover(const Directory& directory);
 
 // Keeps an upload from replacing a saved block that the catalog has forgotten, until a recovery has ended. See
@@ -22,6 +23,8 @@ class ForgottenBlocks {
   Async<> recover(DatasetPtr dataset, uint32_t timestep);
 
  private:
+  Async<> compare_with_receipts(DatasetId dataset);
+  Async<bool> is_on_record(BlockKey key);
   bool is_recovered(const TimestepKey& key);
   Async<bool> recover_once(DatasetPtr dataset, uint32_t timestep);
   Async<> search_holders(DatasetPtr dataset, uint32_t timestep);
@@ -29,6 +32,7 @@ class ForgottenBlocks {
   Context& context_;
   std::pair<Revision, Revision> doubt_;  // Of keys::kUnsure and keys::kForgetful, when `searched_` was begun.
   std::map<TimestepKey, std::vector<HolderId>> searched_;  // With the holders that were down then.
+  std::map<DatasetId, std::set<BlockKey>> compared_;
   SingleFlight<TimestepKey> searching_;
 };
 

@@ -20,6 +20,10 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
         contents.push_back({block, copy->fingerprint});
       }
       contents.back().holders.push_back(copy->holder);
+      if (copy->has_receipt) contents.back().has_receipt = true;
+    }
+    if (std::ranges::any_of(contents, &FoundBlock::has_receipt)) {
+      std::erase_if(contents, [](const FoundBlock& content) { return !content.has_receipt; });
     }
     if (contents.size() == 1) {
       found.clear.push_back(std::move(contents[0]));

@@ -14,6 +14,7 @@ struct FoundCopy {
   BlockId block = 0;
   Fingerprint fingerprint = 0;
   HolderId holder = 0;
+  bool has_receipt = false;
   auto operator<=>(const FoundCopy&) const = default;
 };
 
@@ -21,6 +22,7 @@ struct FoundBlock {
   BlockId block = 0;
   Fingerprint fingerprint = 0;
   std::vector<HolderId> holders;  // Rising.
+  bool has_receipt = false;       // On any of them. It was saved then, however few they are.
   bool operator==(const FoundBlock&) const = default;
 };
 
@@ -30,7 +32,7 @@ struct FoundBlocks {
 };
 
 // Leaves out the blocks that are on record. One copy is enough, since a saved block may have lost two. `superseded` is
-// the content that is known to have lost a race.
+// the content that is known to have lost a race. Of the others, one with a receipt beats those without.
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
                           const std::set<BlockKey>& superseded);
 

@@ -29,6 +29,22 @@ TEST(FoundBlocks, TheLoserOfARaceNeverComesBackAndNumbersDecideNothing) {
   EXPECT_THAT(found.disputed, ElementsAre(1, 2));
 }
 
+TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
+  const FoundBlocks found = choose_blocks(three_blocks(),
+                                          {{0, 10, 0},
+                                           {0, 10, 1},
+                                           {0, 10, 2},
+                                           {0, 11, 3, true},
+                                           {0, 11, 4},
+                                           {1, 20, 0, true},
+                                           {1, 21, 1, true},
+                                           {2, 30, 0, true},
+                                           {2, 31, 1}},
+                                          {{kKey, 2, 30}});
+  EXPECT_THAT(found.clear, ElementsAre(FoundBlock{0, 11, {3, 4}, true}, FoundBlock{2, 31, {1}}));
+  EXPECT_THAT(found.disputed, ElementsAre(1));
+}
+
 TEST(FoundBlocks, ReplicasLieInThreeGroups) {
   const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
   EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 4}}, holders, 1), (Replicas{0, 2, 4}));

@@ -18,12 +18,22 @@ constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
 using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Draining if any note says so.
 
+// A holder that was revoked before it joined has none.
+bool is_address(const std::string& text) {
+  try {
+    HostPort::parse(text);
+    return true;
+  } catch (const Fault&) {
+    return false;
+  }
+}
+
 Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
   const wire::ReadHolderList request;
   try {
     const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::control, kCallTimeout);
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
-      HostPort::parse(other.address());
+      if (!other.draining() && !is_address(other.address())) continue;
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
       if (other.draining()) known.set_draining(true);
     }

@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
 constexpr uint64_t kBytesForEachCall = 64 << 20;
 constexpr size_t kBlocksNamed = 10;
+constexpr Duration kReceiptsTimeout = std::chrono::seconds(60);
 
 class TimestepRecovery {
  public:
@@ -38,7 +39,8 @@ class TimestepRecovery {
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
     disputed_ = found.disputed.size();
-    std::erase_if(found.clear, [&](const FoundBlock& block) { return groups_with(block) < fewest_groups; });
+    std::erase_if(found.clear,
+                  [&](const FoundBlock& block) { return !block.has_receipt && groups_with(block) < fewest_groups; });
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
@@ -87,9 +89,17 @@ class TimestepRecovery {
   Async<> list(HolderId holder) {
     wire::TakeInventory request;
     *request.add_list() = to_wire(key_);
+    wire::ReadReceipts question;
+    *question.mutable_of() = to_wire(key_);
     try {
       const wire::Inventory inventory = co_await context_.roster.take_inventory(holder, request);
-      for (const BlockKey& key : from_wire(inventory.listed())) copies_.push_back({key.block, key.fingerprint, holder});
+      const auto kept =
+          co_await context_.roster.call<wire::ReceiptsKept>(holder, question, Lane::control, kReceiptsTimeout);
+      const std::vector<BlockKey> keys = from_wire(kept.message.blocks());
+      const std::set<BlockKey> receipts(keys.begin(), keys.end());
+      for (const BlockKey& key : from_wire(inventory.listed())) {
+        copies_.push_back({key.block, key.fingerprint, holder, receipts.contains(key)});
+      }
     } catch (const Fault&) {
       note_absent(context_, holder, report_);
     }

@@ -13,6 +13,20 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 constexpr size_t kKeptNameLength = 100;  // Leaves room for a suffix.
+constexpr std::string_view kUnknownName = "recovered";
+
+std::string stand_in_name(std::string_view name, DatasetId id) {
+  return fmt::format("{:.{}}-{:016x}", name, kKeptNameLength, id);
+}
+
+// Only a recovery can have put a dataset's random id in its name.
+std::optional<std::string> name_yielded_by(const DatasetEntry& dataset) {
+  const std::string& present = dataset.description.name;
+  std::string name = present.substr(0, present.rfind('-'));
+  const bool is_whole = name != kUnknownName && name.size() < kKeptNameLength;
+  if (!is_whole || stand_in_name(name, dataset.id) != present) return std::nullopt;
+  return name;
+}
 
 bool is_absent(const Roster::Member& member, const RecoveryReport& report) {
   return std::ranges::count(report.absent_holders, member.link->name) > 0;
@@ -117,7 +131,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
                                      RecoveryReport& report) {
   DatasetPtr newest = context.catalog.directory().find(id);
   for (const auto& [version, holders] : std::views::reverse(found.described)) {
-    if (newest && version.timesteps <= newest->description.timesteps &&
+    if (newest && Growth(version.timesteps, version.fills) <= growth_of(newest->description) &&
         version.times_digest == times_digest(newest->description, version.timesteps)) {
       continue;
     }
@@ -128,7 +142,7 @@ Async<DatasetPtr> newest_description(Context& context, DatasetId id, HolderSurve
     const std::optional<uint32_t> parting =
         newest ? first_other_time(newest->description, noted->description) : std::nullopt;
     if (!parting) {
-      if (!newest || noted->description.timesteps > newest->description.timesteps) newest = noted;
+      if (!newest || growth_of(noted->description) > growth_of(newest->description)) newest = noted;
       continue;
     }
     report.warnings.push_back(
@@ -150,7 +164,7 @@ Async<wire::DatasetNote> guess_note(Context& context, DatasetId id, const Holder
   request.set_dataset(id);
   const auto& [last_timestep, holders] = *found.timesteps.rbegin();
   const auto reply = co_await context.roster.call<wire::Geometry>(holders.front(), request, Lane::bulk, kCallTimeout);
-  const Dataset description{fmt::format("recovered-{:016x}", id), from_wire(reply.message), last_timestep + 1};
+  const Dataset description{stand_in_name(kUnknownName, id), from_wire(reply.message), last_timestep + 1};
   validate(description);
   const int edge = automatic_cluster_edge(description.geometry, context.roster.members().size());
   wire::DatasetNote note;
@@ -198,6 +212,30 @@ Async<> leave_out_other_times(Context& context, DatasetId dataset, HolderSurvey:
   co_await newest_description(context, dataset, found, report);
 }
 
+Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit, RecoveryReport& report) {
+  std::map<std::string, std::vector<DatasetId>> claims;
+  for (const auto& [present, dataset] : context.catalog.directory().datasets) {
+    if (const std::optional<std::string> name = name_yielded_by(*dataset)) claims[*name].push_back(dataset->id);
+  }
+  for (const auto& claim : claims) {
+    const std::string& name = claim.first;
+    if (claim.second.size() > 1 || context.catalog.directory().datasets.contains(name)) continue;
+    co_await revocations.settled("dataset/" + name);
+    const std::function plan = [&](const Directory& directory, Txn& txn) {
+      permit.require();
+      const DatasetPtr dataset = directory.find(claim.second[0]);
+      if (!dataset || directory.datasets.contains(name) || revocations.is_pending("dataset/" + name)) return;
+      put_back(name, note_of(*dataset), txn);
+      txn.deletes.push_back(
+          {keys::kDatasets + dataset->description.name});  // After the put, so replicas keep its blocks.
+    };
+    co_await context.catalog.edit(plan);
+    const DatasetPtr renamed = context.catalog.directory().find(claim.second[0]);
+    if (renamed && renamed->description.name == name) report.datasets.push_back(name);
+  }
+  if (!claims.empty()) co_await context.notes.spread();
+}
+
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report) {
   co_await recover_deletions(context, revocations, permit, survey, report);
@@ -214,7 +252,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       permit.require();
       if (directory.deleted.contains(note.id())) return;
       if (const DatasetPtr shorter = directory.find(note.id())) {
-        if (shorter->description.timesteps >= note.version()) return;
+        if (growth_of(shorter->description) >= growth_of(note)) return;
         if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
@@ -224,7 +262,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
         throw Fault(FaultKind::unavailable, "unsettled", note.name() + " is being deleted: try again");
       }
       const bool is_free = !is_contested && !directory.datasets.contains(note.name());
-      name = is_free ? note.name() : fmt::format("{:.{}}-{:016x}", note.name(), kKeptNameLength, note.id());
+      name = is_free ? note.name() : stand_in_name(note.name(), note.id());
       if (directory.datasets.contains(name)) throw Fault(FaultKind::conflict, "dataset_exists", name + " is taken");
       put_back(name, note, txn);
     };
@@ -232,7 +270,9 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
     if (name.empty()) continue;
     report.datasets.push_back(name);
     if (name != note.name()) {
-      report.warnings.push_back(fmt::format("{}: it was named {}, as another dataset is", name, note.name()));
+      report.warnings.push_back(fmt::format(
+          "{}: it was named {}, as another dataset is. To give it that name, delete the other and run this again", name,
+          note.name()));
     }
   }
   co_await revive_kept(context, survey, report);

@@ -30,7 +30,7 @@ Recovery::Recovery(Context& context, Revocations& revocations) : context_(contex
 void Recovery::start(Permit permit) {
   if (report_.state == "running") return;
   report_ = {.id = fmt::format("{:016x}", random_id()), .state = "running"};
-  spawn(context_.node.loop(), run(std::move(permit), 1, report_));
+  spawn(context_.node.loop(), run(std::move(permit), Occasion::asked, 1, report_));
 }
 
 Async<> Recovery::run_when_unsure() {
@@ -61,7 +61,7 @@ Async<> Recovery::run_if_unsure() {
   spdlog::warn("the catalog may have lost writes, so it is compared with the holders");
   RecoveryReport report;
   const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
-  co_await run(Permit::of_cluster(), fewest_groups, report);
+  co_await run(Permit::of_cluster(), Occasion::unsure, fewest_groups, report);
   if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
   const auto is_awaited = [this](const std::string& name) {
@@ -77,12 +77,12 @@ Async<> Recovery::run_if_unsure() {
   co_await context_.catalog.commit(std::move(done));
 }
 
-Async<> Recovery::run(Permit permit, size_t fewest_groups, RecoveryReport& report) {
+Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
   const std::function end_doubt = [](const Directory& directory, Txn& txn) {
     if (directory.forgetful_revision != 0) txn.deletes.push_back({keys::kForgetful});
   };
   try {
-    co_await recover(permit, fewest_groups, report);
+    co_await recover(permit, occasion, fewest_groups, report);
   } catch (const Fault& fault) {
     report.failure = fault.what();
   }
@@ -103,7 +103,7 @@ Async<> Recovery::await_holders() {
   }
 }
 
-Async<> Recovery::recover(const Permit& permit, size_t fewest_groups, RecoveryReport& report) {
+Async<> Recovery::recover(const Permit& permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
   co_await context_.catalog.catch_up();
   co_await await_holders();
   co_await record_forgotten_holders(context_, permit);
@@ -111,6 +111,7 @@ Async<> Recovery::recover(const Permit& permit, size_t fewest_groups, RecoveryRe
   if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
   require_few_absent(context_, report);
   co_await recover_datasets(context_, revocations_, permit, survey, report);
+  if (occasion == Occasion::asked) co_await give_names_back(context_, revocations_, permit, report);
   co_await recover_blocks(context_, permit, survey, fewest_groups, report);
   require_few_absent(context_, report);
 }

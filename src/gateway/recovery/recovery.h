@@ -19,11 +19,13 @@ class Recovery {
   const RecoveryReport& report() const { return report_; }
 
  private:
+  enum class Occasion { asked, unsure };  // Only an operator's run renames datasets.
+
   Async<> run_when_unsure();
   Async<> run_if_unsure();
-  Async<> run(Permit permit, size_t fewest_groups, RecoveryReport& report);
+  Async<> run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report);
   Async<> await_holders();
-  Async<> recover(const Permit& permit, size_t fewest_groups, RecoveryReport& report);
+  Async<> recover(const Permit& permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report);
 
   Context& context_;
   Revocations& revocations_;

@@ -24,7 +24,8 @@ Async<> ask(Roster& roster, HolderId holder, std::optional<TimestepKey> only, Ho
   for (const DatasetId dataset : deleted) survey.datasets[dataset].deleted.push_back(holder);
   for (const auto& [dataset, version] : noted.message.described()) {
     const auto& digests = noted.message.times_digests();
-    survey.datasets[dataset].described[{version, digests.contains(dataset) ? digests.at(dataset) : 0}].push_back(
+    const uint32_t fills = noted.message.fills().contains(dataset) ? noted.message.fills().at(dataset) : 0;
+    survey.datasets[dataset].described[{version, fills, digests.contains(dataset) ? digests.at(dataset) : 0}].push_back(
         holder);
   }
   for (const wire::TimestepDigest& digest : inventory.digests()) {

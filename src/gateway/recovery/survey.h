@@ -12,7 +12,7 @@ namespace dlvr {
 // What the holders have, in outline.
 struct HolderSurvey {
   struct Version {
-    uint32_t timesteps = 0;
+    uint32_t timesteps = 0, fills = 0;
     uint64_t times_digest = 0;
     auto operator<=>(const Version&) const = default;
   };

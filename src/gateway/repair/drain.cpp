@@ -88,7 +88,7 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   try {
     const auto note = co_await context.roster.call<wire::DatasetNote>(leaver, question, Lane::bulk, kCallTimeout);
     const DatasetPtr on_record = context.catalog.directory().find(dataset);
-    if (on_record && note.message.version() <= on_record->description.timesteps) co_return;
+    if (on_record && growth_of(note.message) <= growth_of(on_record->description)) co_return;
     *notes.add_notes() = note.message;
   } catch (const Fault& fault) {
     if (fault.kind != FaultKind::not_found) throw;

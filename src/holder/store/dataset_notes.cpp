@@ -16,7 +16,7 @@ constexpr uint32_t kDeletion = UINT32_MAX;
 }  // namespace
 
 DatasetNotes::Outline DatasetNotes::outline_of(const wire::DatasetNote& note) {
-  return {note.deleted() ? kDeletion : note.version(), note.times_digest(),
+  return {note.deleted() ? kDeletion : note.version(), note.fills(), note.times_digest(),
           checksum(std::as_bytes(std::span(note.name())))};
 }
 
@@ -36,7 +36,8 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
     if (const auto found = outlines_.find(note.id()); found != outlines_.end()) {
       const Outline& known = found->second;
       const bool is_renamed = outline.rank == known.rank && outline.name_checksum != known.name_checksum;
-      if (outline.rank <= known.rank && !is_renamed && !(request.revive() && known.rank == kDeletion)) continue;
+      const bool is_newer = std::pair(outline.rank, outline.fills) > std::pair(known.rank, known.fills);
+      if (!is_newer && !is_renamed && !(request.revive() && known.rank == kDeletion)) continue;
     }
     write_note(disk_, name_of(note.id()), note);
     outlines_[note.id()] = outline;
@@ -49,6 +50,7 @@ wire::NotedDatasets DatasetNotes::keep(const wire::KeepDatasetNotes& request) {
     }
     (*noted.mutable_described())[dataset] = outline.rank;
     (*noted.mutable_name_checksums())[dataset] = outline.name_checksum;
+    if (outline.fills != 0) (*noted.mutable_fills())[dataset] = outline.fills;
     if (outline.times_digest != 0) (*noted.mutable_times_digests())[dataset] = outline.times_digest;
   }
   return noted;

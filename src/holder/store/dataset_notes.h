@@ -17,8 +17,8 @@ class DatasetNotes {
   // Leaves out damaged files, so that a gateway sends those notes again.
   explicit DatasetNotes(Disk& disk);
 
-  // A deletion, a higher version or the same under another name replaces a description. Only a request to revive
-  // replaces a deletion.
+  // A deletion, a higher version, or the same with more fills or under another name replaces a description. Only a
+  // request to revive replaces a deletion.
   wire::NotedDatasets keep(const wire::KeepDatasetNotes& request);
 
   // Throws a not_found Fault if it has no good note.
@@ -27,6 +27,7 @@ class DatasetNotes {
  private:
   struct Outline {
     uint32_t rank = 0;  // The note's version, or the highest of all for a deletion.
+    uint32_t fills = 0;
     uint64_t times_digest = 0, name_checksum = 0;
   };
   static Outline outline_of(const wire::DatasetNote& note);

@@ -55,14 +55,22 @@ wire::BlockSummaries summarize_blocks(StorageWorkers& workers, const wire::Summa
 EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     : notes_(workers.store.disk()),
       holders_(workers.store.disk()),
+      receipts_(workers.store.disk()),
       marks_(workers.store, from_seconds(node.config().policy.orphan_age_s),
              from_seconds(node.config().policy.set_aside_s)) {
   serve<wire::KeepDatasetNotes>(node, workers, Work::notes, [this](const auto& call) {
     wire::NotedDatasets noted = notes_.keep(call);
     if (call.has_holders()) holders_.keep(call.holders());
     noted.set_holders_digest(holders_.digest());
+    receipts_.complete(noted);
     return noted;
   });
+  serve<wire::KeepReceipts>(node, workers, Work::notes, [this](const auto& call) {
+    receipts_.keep(call);
+    return wire::ReceiptsKept();
+  });
+  serve<wire::ReadReceipts>(node, workers, Work::notes,
+                            [this](const auto& call) { return receipts_.read(from_wire(call.of())); });
   serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,

@@ -2,6 +2,7 @@
 
 #include "holder/store/dataset_notes.h"
 #include "holder/store/holder_notes.h"
+#include "holder/store/receipts.h"
 #include "holder/store/set_aside.h"
 #include "holder/store/workers.h"
 
@@ -17,6 +18,7 @@ class EvidenceService {
  private:
   DatasetNotes notes_;
   HolderNotes holders_;
+  Receipts receipts_;
   SetAsideMarks marks_;
 };
 

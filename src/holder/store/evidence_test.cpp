@@ -3,6 +3,7 @@
 #include "holder/store/dataset_notes.h"
 #include "holder/store/faulty_disk.h"
 #include "holder/store/holder_notes.h"
+#include "holder/store/receipts.h"
 #include "holder/store/sample_blocks.h"
 #include "holder/store/set_aside.h"
 
@@ -37,6 +38,32 @@ TEST(DatasetNotes, OnlyAHigherVersionOrADeletionReplacesANote) {
   const wire::NotedDatasets noted = DatasetNotes(disk).keep(note_of(7, 4, "late"));
   EXPECT_THAT(noted.deleted(), ElementsAre(7));
   EXPECT_TRUE(noted.described().empty());
+}
+
+std::vector<BlockKey> newest_in(Receipts receipts, wire::NotedDatasets noted = {}) {
+  receipts.complete(noted);
+  return from_wire(noted.newest_saved());
+}
+
+TEST(Receipts, OutlastAPowerCutAndATornWriteButNotTheirDataset) {
+  const BlockKey old{{7, 0}, 1, 10}, newest{{7, 1}, 0, 11}, repeated{{7, 0}, 2, 12};
+  FaultyDisk disk;
+  wire::KeepReceipts first, second;
+  add_key(*first.mutable_first(), old);
+  add_key(*second.mutable_first(), newest);
+  add_key(*second.mutable_again(), repeated);
+  Receipts(disk).keep(first);
+  const std::vector<std::byte> torn(50, std::byte{1});
+  disk.open("0000000000000007.receipts", OpenMode::update)->write(32, torn);
+  Receipts(disk).keep(second);
+  disk.restart_after_power_cut();
+  EXPECT_THAT(from_wire(Receipts(disk).read({7, 0}).blocks()), ElementsAre(old, repeated));
+  EXPECT_THAT(newest_in(Receipts(disk)), ElementsAre(newest));
+
+  wire::NotedDatasets deleted;
+  deleted.add_deleted(7);
+  EXPECT_THAT(newest_in(Receipts(disk), deleted), IsEmpty());
+  EXPECT_THAT(disk.list(), IsEmpty());
 }
 
 TEST(DatasetNotes, ANewNameReplacesTheSameVersion) {

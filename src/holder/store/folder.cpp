@@ -11,6 +11,7 @@
 #include "holder/store/dataset_notes.h"
 #include "holder/store/index.h"
 #include "holder/store/listing.h"
+#include "holder/store/receipts.h"
 
 namespace dlvr {
 namespace {
@@ -179,8 +180,8 @@ void Folder::copy_to(const std::shared_ptr<Disk>& other) const {
   std::vector<std::string> names;
   unless_media_fails([&] { names = has_its_identity() ? disk_->list() : names; });
   std::erase_if(names, [&](const std::string& name) {
-    return present.contains(name) ||
-           !(is_pack_name(name) || name.ends_with(kDamagedSuffix) || name.ends_with(DatasetNotes::kSuffix));
+    return present.contains(name) || !(is_pack_name(name) || name.ends_with(kDamagedSuffix) ||
+                                       name.ends_with(DatasetNotes::kSuffix) || name.ends_with(Receipts::kSuffix));
   });
   const auto fits = [&] {
     uint64_t bytes = 0;

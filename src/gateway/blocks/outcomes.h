@@ -1,0 +1,17 @@
+// Tells holders how their uploads have ended, so that `dlvr recover` takes the saved content and no other. A holder
+// that fails to answer is passed over.
+#pragma once
+
+#include <vector>
+
+#include "gateway/cluster/context.h"
+
+namespace dlvr {
+
+// These uploads are on record. One without a summary repeats an earlier one.
+Async<> give_receipts(Context& context, TimestepKey timestep, std::vector<BlockChange> uploads);
+
+// Other content was saved first. A holder that misses this is told by its next audit.
+Async<> mark_superseded(Context& context, TimestepKey timestep, std::vector<BlockChange> uploads);
+
+}  // namespace dlvr

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "common/protocol/evidence.pb.h"
+#include "common/volume/keys.h"
+#include "holder/store/disk.h"
+
+namespace dlvr {
+
+// A receipt says that the catalog has recorded an upload to this holder. It tells a saved copy from what a refused
+// upload has left, and shows when the catalog has gone back. See docs/formats.md. Thread-safe.
+class Receipts {
+ public:
+  static constexpr std::string_view kSuffix = ".receipts";
+
+  explicit Receipts(Disk& disk);
+
+  // Returns once they are synced. Throws a Fault, "disk_failed".
+  void keep(const wire::KeepReceipts& request);
+
+  // Leaves out those that are damaged or unreadable.
+  wire::ReceiptsKept read(const TimestepKey& timestep) const;
+
+  // Drops the receipts of the datasets that `noted` has as deleted, and adds the newest block of each other one.
+  void complete(wire::NotedDatasets& noted);
+
+ private:
+  Disk& disk_;
+  mutable std::mutex mutex_;
+  std::map<DatasetId, std::optional<BlockKey>> newest_;  // Of each dataset that has a file.
+};
+
+}  // namespace dlvr
