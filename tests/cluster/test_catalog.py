@@ -345,6 +345,32 @@ def test_a_member_that_the_others_removed_comes_back_at_its_next_start(cluster: 
     assert len(set_aside(member)) == 1
 
 
+def test_a_removed_members_disk_does_not_keep_copied_folders_from_opening(cluster: Cluster) -> None:
+    """It is the only intact one, so it is among the best three, but the others refuse its vote."""
+    removed, *others = cluster.catalog
+    cluster.gateways[0].kill()
+    wait_for_five_voters(cluster)
+    removed.kill()
+    seat = f"{wait_for(lambda: voters(others[0]), 'the seats')[removed.id]:x}"
+    wait_for(lambda: etcdctl(others[0], "member", "remove", seat) and len(voters(others[0])) == 4, "the removal")
+    put(others[0], "before")
+    for member in others:
+        assert first_answer(member) == {"before"}
+    for member in others:
+        member.kill()
+        (member.dir / "etcd/stamp").unlink()
+    for member in cluster.catalog:
+        member.restart()
+
+    def has_rejoined() -> bool:
+        if not removed.running:
+            removed.restart()  # As systemd does.
+        return bool(set_aside(removed))
+
+    wait_for(has_rejoined, "a quorum without the removed member", pause_s=1)
+    wait_until_whole(cluster, {"before"})
+
+
 def config_elsewhere(cluster: Cluster, member: Node) -> str:
     """With the ports of a holder, which is stopped."""
     port_owner, text = cluster.holders[0], member.config_file.read_text()

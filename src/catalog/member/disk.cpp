@@ -12,6 +12,7 @@
 #include "catalog/member/wal.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
+#include "common/net/credentials.h"
 
 namespace dlvr {
 namespace {
@@ -22,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr const char* kAnchor = "anchor";
 constexpr const char* kStamp = "stamp";
 constexpr const char* kFoundingToken = "founding";
+constexpr const char* kLastCertificate = "last-certificate.pem";
 
 // In nanoseconds. 0 if the file is absent, or its file system does not keep that time.
 struct FileTimes {
@@ -58,6 +60,10 @@ std::string hash_of_snapshot(const fs::path& file) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+std::string certificate_of(const NodeConfig& config) {
+  return read_text(CredentialFiles::of_catalog(config.keys_dir).certificate);
+}
+
 }  // namespace
 
 MemberDisk inspect_disk(const fs::path& folder) {
@@ -80,6 +86,18 @@ void stamp_disk(const fs::path& folder) {
   write_private_text(folder / kAnchor, "");
   write_private_text(folder / kStamp, std::to_string(times_of(folder / kAnchor).changed));
   sync_folder(folder);
+}
+
+void note_certificate(const NodeConfig& config) {
+  const fs::path note = etcd_dir(config) / kLastCertificate;
+  if (fs::exists(note) && !is_issued_anew(config)) return;
+  write_private_text(note, certificate_of(config));
+  sync_folder(etcd_dir(config));
+}
+
+bool is_issued_anew(const NodeConfig& config) {
+  const fs::path note = etcd_dir(config) / kLastCertificate;
+  return fs::exists(note) && read_text(note) != certificate_of(config);
 }
 
 void agree_to_found(const fs::path& folder, const std::string& token) {

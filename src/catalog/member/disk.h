@@ -25,6 +25,11 @@ MemberDisk inspect_disk(const std::filesystem::path& folder);
 // From now on the folder counts as intact, until someone copies it or puts other files into it.
 void stamp_disk(const std::filesystem::path& folder);
 
+// Notes the certificate that the member starts with.
+void note_certificate(const NodeConfig& config);
+// Whether it has been given another since, as when an operator moves a member to this machine.
+bool is_issued_anew(const NodeConfig& config);
+
 void agree_to_found(const std::filesystem::path& folder, const std::string& token);
 
 // Empties etcd's folder. Any data that it has moves to a new folder under `set-aside`, and stays there.

@@ -1,6 +1,7 @@
 #include "catalog/member/etcd.h"
 
 #include <boost/asio/experimental/awaitable_operators.hpp>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -26,10 +27,12 @@ CommandLine tls_flags(const CredentialFiles& files, const std::string& prefix) {
 
 // Without a body, it is a GET.
 Async<std::string> ask(const NodeConfig& config, std::string address, std::string path,
-                       std::shared_ptr<const std::string> body, std::string* cluster = nullptr) {
+                       std::shared_ptr<const std::string> body, std::string* cluster = nullptr,
+                       const MemberClient::Headers* headers = nullptr) {
   const auto loop = co_await asio::this_coro::executor;
   Link link(static_cast<asio::io_context&>(loop.context()), {});
-  MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link);
+  MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link,
+                      headers != nullptr ? *headers : MemberClient::Headers());
   std::string answer = co_await member.post(path, body, Clock::now() + kMemberPatience);
   if (cluster != nullptr) *cluster = member.cluster_header();
   co_return answer;
@@ -144,6 +147,20 @@ Async<std::optional<SelfReport>> ask_self_report(const NodeConfig& config, EtcdM
   if (seats.is_discarded()) co_return std::nullopt;
   co_return SelfReport{std::strtoull(cluster.c_str(), nullptr, 16),
                        std::any_of(seats.begin(), seats.end(), is_its_vote)};
+}
+
+// It asks for a stream as that member would. The request names no receiver, so no stream is ever opened.
+Async<bool> says_removed(const NodeConfig& config, std::string peer_address, uint64_t cluster, uint64_t member) {
+  const MemberClient::Headers headers = {{"X-Etcd-Cluster-ID", fmt::format("{:x}", cluster)},
+                                         {"X-Server-Version", "3.4.0"},
+                                         {"X-Min-Cluster-Version", "3.0.0"}};
+  const std::string path = fmt::format("/raft/stream/message/{:x}", member);
+  try {
+    co_await ask(config, peer_address, path, nullptr, nullptr, &headers);
+    co_return false;
+  } catch (const Fault& refusal) {
+    co_return std::string_view(refusal.what()).find("removed member") != std::string_view::npos;
+  }
 }
 
 Async<bool> is_listening(std::string address) {

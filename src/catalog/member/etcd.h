@@ -57,6 +57,9 @@ struct SelfReport {
 };
 Async<std::optional<SelfReport>> ask_self_report(const NodeConfig& config, EtcdMember member);
 
+// Whether the etcd at this address says that the member with this id has been removed. It needs no quorum for that.
+Async<bool> says_removed(const NodeConfig& config, std::string peer_address, uint64_t cluster, uint64_t member);
+
 // etcd serves clients only once it has had a quorum, but its ports are open from the start.
 Async<bool> is_listening(std::string address);
 

@@ -129,6 +129,7 @@ void run_catalog_member(const NodeConfig& config, const CommandLine& aftercare) 
   become_node(config);
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const Start start = make_disk_fit_to_vote(config);
+  note_certificate(config);
   std::optional<Child> carer;  // It lasts through the exec, and no longer than etcd.
   if (start.needs_aftercare) carer.emplace(aftercare);
   spdlog::info("starting etcd");

@@ -107,7 +107,9 @@ class Rejoin {
   void require_no_namesake(const Seat& seat) const {
     if (seat.peer_url == own_url_) return;
     require_stopped(seat);
-    if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact) throw name_in_use(seat, "empty this data_dir");
+    if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact && !is_issued_anew(config_)) {
+      throw name_in_use(seat, "renew and install, or empty this data_dir");
+    }
   }
 
   // The voters stay a majority of all members. Otherwise something that stops every etcd in turn would leave just one.

@@ -7,6 +7,7 @@
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
+#include "catalog/member/wal.h"
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/net/endpoint.h"
@@ -20,6 +21,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPause = 50ms;
 constexpr Duration kSelfReportPause = 500ms;
 constexpr Duration kReportEvery = 10s;
+constexpr Duration kRemovalPatience = 3s;
 
 std::string describe(const std::optional<MemberDisk>& disk) {
   if (!disk) return "does not answer";
@@ -68,7 +70,7 @@ void note_told(MemberState& member, const MemberDisk& disk) {
 class Survey {
  public:
   Survey(const NodeConfig& config, Endpoint& endpoint, MemberDisk& disk)
-      : config_(config), endpoint_(endpoint), disk_(disk) {
+      : config_(config), endpoint_(endpoint), disk_(disk), own_id_(member_in(etcd_dir(config))) {
     endpoint.router().serve<wire::AskMemberDisk, wire::MemberDisk>(
         Role::catalog, [this](auto ask) { return trade_disks(std::move(ask)); });
     endpoint.listen(own_peer_listen(config), Role::catalog);
@@ -77,6 +79,7 @@ class Survey {
       others_.push_back({member.name});
       is_unopened_.push_back(true);
       denies_vote_.push_back(false);
+      has_judged_.push_back(own_id_ == 0);
       spawn(endpoint.loop(), keep_asking(member, others_.size() - 1));
       spawn(endpoint.loop(), keep_asking_etcd(member, others_.size() - 1));
     }
@@ -86,12 +89,14 @@ class Survey {
     for (Time reported = Clock::now(); !quorum_; co_await sleep_for(kPause)) {
       let_pass(kPause);  // Not the clock's time: while this member stalls, it gives the others no chance to answer.
       if (disk_.kind == MemberDisk::restored) disk_.token = restoring_token(disk_, others_);
+      if (is_removed_) disk_.kind = MemberDisk::damaged;
       switch (next_start_step(config_.name, disk_, others_, waited_)) {
         case StartStep::agree_to_found:
           agree_to_found(etcd_dir(config_), founding_token(others_).value_or(fmt::format("{:x}", random_id())));
           disk_ = inspect_disk(etcd_dir(config_));
           continue;
         case StartStep::start:
+          if (may_hear_of_removal()) break;
           if (disk_.kind == MemberDisk::intact) co_return StartTurn{.is_unsure = is_unsure()};
           spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
           stamp_disk(etcd_dir(config_));
@@ -106,7 +111,7 @@ class Survey {
       if (Clock::now() - reported < kReportEvery) continue;
       reported = Clock::now();
       report();
-      if (disk_.kind != MemberDisk::damaged) continue;
+      if (disk_.kind != MemberDisk::damaged || is_removed_) continue;
       disk_ = inspect_disk(etcd_dir(config_));  // Whatever stopped etcd may have passed.
       co_return StartTurn{};
     }
@@ -117,6 +122,17 @@ class Survey {
   bool is_unsure() const {
     const auto is_silent = [](const MemberState& other) { return !other.disk; };
     return disk_.token.empty() && (waited_ >= kHeadStart || std::ranges::any_of(others_, is_silent));
+  }
+
+  // A removed member that took the majority's last place would stop at once, and take it again at each start.
+  bool may_hear_of_removal() const {
+    size_t running = 0, unheard = 0;
+    for (size_t i = 0; i < others_.size(); ++i) {
+      if (!others_[i].disk || others_[i].disk->kind != MemberDisk::running) continue;
+      ++running;
+      if (!has_judged_[i]) ++unheard;
+    }
+    return running + 1 >= majority_of(others_.size() + 1) && unheard > 0 && waited_ < kRemovalPatience;
   }
 
   void let_pass(Duration time) {
@@ -187,6 +203,11 @@ class Survey {
       if (!report) continue;
       other.told.kind = MemberDisk::running;
       other.told.cluster = report->cluster;
+      if (own_id_ != 0) {
+        const bool is_removed = co_await says_removed(config_, member.peer_address, disk_.cluster, own_id_);
+        if (is_removed && !std::exchange(is_removed_, true)) spdlog::warn("the others have removed this disk's member");
+        has_judged_[index] = true;
+      }
       co_await sleep_for(kSelfReportPause);
     }
   }
@@ -194,9 +215,12 @@ class Survey {
   const NodeConfig& config_;
   Endpoint& endpoint_;
   MemberDisk& disk_;
+  const uint64_t own_id_;  // 0 if the disk has no log.
   std::vector<MemberState> others_;
   std::vector<bool> is_unopened_;  // For each of the others: its etcd has not been seen to open its files.
   std::vector<bool> denies_vote_;
+  std::vector<bool> has_judged_;  // It has been asked whether this member is removed.
+  bool is_removed_ = false;
   Duration waited_{};
   std::optional<ServingMember> quorum_;
 };

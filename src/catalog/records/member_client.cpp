@@ -59,6 +59,7 @@ struct MemberClient::State {
   Async<> send(Channel& channel, const std::string& path, std::string_view body) const {
     http::request<http::span_body<const char>> request(body.empty() ? http::verb::get : http::verb::post, path, 11);
     request.set(http::field::host, address.to_string());
+    for (const auto& [name, value] : headers) request.set(name, value);
     request.body() = {body.data(), body.size()};
     request.prepare_payload();
     co_await http::async_write(channel.tls, request, use_awaitable);
@@ -71,6 +72,7 @@ struct MemberClient::State {
 
   HostPort address;
   Link& link;
+  Headers headers;
   asio::ssl::context context{asio::ssl::context::tls_client};
   std::vector<std::shared_ptr<Channel>> idle;
   std::weak_ptr<Channel> streaming;
@@ -79,8 +81,8 @@ struct MemberClient::State {
   std::string cluster_header;
 };
 
-MemberClient::MemberClient(const std::string& address, const CredentialFiles& files, Link& link)
-    : state_(new State{HostPort::parse(address), link}) {
+MemberClient::MemberClient(const std::string& address, const CredentialFiles& files, Link& link, Headers headers)
+    : state_(new State{HostPort::parse(address), link, std::move(headers)}) {
   asio::ssl::context& context = state_->context;
   context.load_verify_file(files.authority);
   context.use_certificate_chain_file(files.certificate);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -13,7 +14,9 @@ namespace dlvr {
 // HTTPS to one etcd member, over connections that are kept for reuse. Every failure is an unavailable Fault.
 class MemberClient {
  public:
-  MemberClient(const std::string& address, const CredentialFiles& files, Link& link);
+  using Headers = std::map<std::string, std::string>;
+  // Every request bears `headers`.
+  MemberClient(const std::string& address, const CredentialFiles& files, Link& link, Headers headers = {});
   ~MemberClient();
 
   // Is told how much of a long answer has come. It gives the call's new deadline, or throws a Fault to give it up.
