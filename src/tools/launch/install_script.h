@@ -13,6 +13,27 @@ cd "$(dirname "$0")"
 export DEBIAN_FRONTEND=noninteractive
 roles="@ROLES@" # An earlier copy may have left the folders of others.
 has() { echo "$roles" | grep -qw "$1"; }
+data_dir_in() { sed -n 's/^data_dir = .\(.*\).$/\1/p' "$1/node.toml"; }
+has_data() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
+
+for role in $roles; do
+  target="${DESTDIR:-}/etc/dlvr/$role"
+  [ -f "$target/node.toml" ] || continue
+  on_purpose="If you mean it, delete $target/node.toml. Then install again."
+  # Lists, such as those of revoked names and of addresses, rightly change with the keys.
+  dropped=$(grep -E '^[a-z_]+ = [^[]' "$target/node.toml" | grep -vxFf "$role/node.toml" || true)
+  if [ -n "$dropped" ] && [ "$(cat "$target"/keys/*-ca.pem)" != "$(cat "$role"/keys/*-ca.pem)" ]; then
+    printf 'Nothing is installed: these keys are of a new site, which lacks settings of this %s:\n%s\n' \
+      "$role" "$dropped" >&2
+    echo "Make the site in a folder that has the old one's shared.toml. $on_purpose" >&2
+    exit 1
+  fi
+  if has_data "$(data_dir_in "$target")" && ! has_data "$(data_dir_in "$role")"; then
+    echo "Nothing is installed: this $role's data is in $(data_dir_in "$target"), but its data_dir would become" >&2
+    echo "$(data_dir_in "$role"). Stop it and move the data, or set data_dir back and renew. $on_purpose" >&2
+    exit 1
+  fi
+done
 
 # A token that was put there by hand may have replaced the site's because that was stolen.
 token="${DESTDIR:-}/etc/dlvr/gateway/keys/admin-token"
@@ -45,7 +66,7 @@ for role in catalog gateway holder; do
   chown -R dlvr: "$target"
   chmod -R go= "$target"
   # A node that started before its disk was mounted would write under the mount.
-  data_dir=$(sed -n 's/^data_dir = .\(.*\).$/\1/p' "$target/node.toml")
+  data_dir=$(data_dir_in "$target")
   unit="${DESTDIR:-}/etc/systemd/system/dlvr@$role.service.d"
   mkdir -p "$unit"
   printf '[Unit]\nRequiresMountsFor="%s"\n' "$data_dir" >"$unit/dlvr-mounts.conf"

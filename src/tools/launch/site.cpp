@@ -107,8 +107,13 @@ void set_addresses(NodeConfig& shared, const SiteOptions& options) {
   }
 }
 
-NodeConfig shared_config(const SiteOptions& options) {
-  NodeConfig shared;
+// A new site goes on from the settings of an earlier one, if they have been copied into its folder.
+NodeConfig inherited_config(const fs::path& site) {
+  return fs::exists(site / kSharedConfig) ? NodeConfig::load_partial(site / kSharedConfig) : NodeConfig();
+}
+
+NodeConfig shared_config(const fs::path& site, const SiteOptions& options) {
+  NodeConfig shared = inherited_config(site);
   set_addresses(shared, options);
   for (const std::string& setting : options.settings) {
     shared.set(setting);
@@ -219,7 +224,7 @@ std::vector<NodeConfig> node_configs(const NodeConfig& shared, const std::vector
 }  // namespace
 
 void create_site(const fs::path& dir, const SiteOptions& options) {
-  const NodeConfig shared = shared_config(options);
+  const NodeConfig shared = shared_config(dir, options);
   Keyring::create(dir);
   write_private_text(dir / kAdminToken, random_secret());
   shared.save(dir / kSharedConfig);
@@ -234,10 +239,13 @@ void issue_node(const fs::path& site, const MachineOptions& options, const fs::p
 }
 
 IssuedFleet create_fleet(const fs::path& site, const FleetOptions& options, const std::vector<std::string>& settings) {
-  const std::vector<ListedNode> nodes = read_host_list(options.host_list);
+  std::vector<ListedNode> nodes = read_host_list(options.host_list);
   SiteOptions site_options = hosts_in(nodes);
+  if (const NodeConfig inherited = inherited_config(site); !inherited.catalog.endpoints.empty()) {
+    site_options.catalog_hosts = keep_members_names(inherited, nodes);
+  }
   site_options.settings = settings;
-  node_configs(shared_config(site_options), nodes);  // So that a mistake leaves no site behind.
+  node_configs(shared_config(site, site_options), nodes);  // So that a mistake leaves no site behind.
   create_site(site, site_options);
   return issue_fleet(site, options);
 }

@@ -15,7 +15,8 @@ struct SiteOptions {
   std::vector<std::string> settings;       // For NodeConfig::set, on every node.
 };
 
-// Makes the authorities, the admin token and the settings that all nodes share.
+// Makes the authorities, the admin token and the settings that all nodes share. Those start from the folder's
+// shared.toml, if it has one.
 void create_site(const std::filesystem::path& dir, const SiteOptions& options);
 
 // Writes all that a node needs into the new folder `out`: node.toml and keys/. It can be moved anywhere.

@@ -1,0 +1,86 @@
+"""Changes to a running site that keep its data: moving a member, and making new keys."""
+
+from __future__ import annotations
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import wait_for
+from test_deploy import Site, site
+
+__all__ = ["site"]
+
+
+def test_a_member_moves_back_to_a_machine_that_still_has_its_old_disk(site: Site) -> None:
+    def install(verb: str, members: list[int]) -> None:
+        site.hosts.write_text("".join(site.line(n, "catalog") for n in members) + site.line(9, "gateway"))
+        site.keys(verb, "--hosts", site.hosts)
+        for number in members if verb == "init" else members[:1]:
+            site.install(site.host(number))
+        for number in members:
+            wait_for(lambda number=number: votes(number), f"machine {number} to vote")
+
+    def process_on(number: int) -> subprocess.Popen[bytes]:
+        return site.running[site.folder / site.host(number) / "etc/dlvr/catalog/node.toml"]
+
+    def votes(number: int) -> bool:
+        keys = site.secrets / "machines" / site.host(number) / "catalog/keys"
+        access = f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"
+        read = "etcdctl", f"--endpoints=https://{site.host(number)}:7420", *access, "get", "x"
+        is_etcd = Path(f"/proc/{process_on(number).pid}/comm").read_text() == "etcd\n"
+        return is_etcd and subprocess.run(read, capture_output=True, check=False).returncode == 0
+
+    install("init", [0, 1, 2])
+    for old, new in (0, 3), (3, 0):
+        process_on(old).kill()
+        process_on(old).wait()
+        install("renew", [new, 1, 2])
+    assert list(site.folder.glob("data/catalog0/set-aside/*/member"))
+
+
+def test_new_keys_drop_no_setting(site: Site) -> None:
+    host, old = site.host(0), site.secrets
+    members = [f"{site.host(n)} g{n} catalog data_dir={site.folder}/data/catalog{n}\n" for n in range(3)]
+    others = [f"{host} g0 holder status_listen=\n", site.line(9, "gateway")]
+    site.hosts.write_text("".join(members + others))
+    site.keys("init", "--hosts", site.hosts, "--set", f"data_dir={site.folder}/data", "--set", "holder.disk_mb=77")
+    site.install(host)
+    installed = site.folder / host / "etc/dlvr"
+
+    def files(pattern: str) -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in installed.rglob(pattern)}
+
+    configs, keys = files("*.toml"), files("*.key")
+    site.secrets = site.folder / "without-the-settings"
+    site.keys("init", "--hosts", site.hosts)
+    with pytest.raises(subprocess.CalledProcessError):
+        site.install(host)
+    assert (files("*.toml"), files("*.key")) == (configs, keys)
+
+    site.secrets = site.folder / "with-the-settings"
+    site.secrets.mkdir()
+    shutil.copy(old / "shared.toml", site.secrets)
+    site.hosts.write_text("".join(members[::-1] + others))
+    site.keys("init", "--hosts", site.hosts)
+    holder = installed / "holder/node.toml"
+    holder.write_text('revoked = [\n  "stolen"\n]\n' + holder.read_text())
+    site.install(host)
+    assert files("*.toml") == configs and not set(files("*.key").values()) & set(keys.values())
+
+
+def test_installing_leaves_no_data_behind(site: Site) -> None:
+    host, old, new = site.host(0), site.folder / "data/holder0", site.folder / "data/elsewhere"
+    lines = site.line(0, "holder") + site.line(1, "catalog") + site.line(2, "gateway")
+    site.hosts.write_text(lines)
+    site.keys("init", "--hosts", site.hosts)
+    site.install(host)
+    wait_for((old / "identity").exists, "the holder to start")
+    site.hosts.write_text(lines.replace(str(old), str(new)))
+    site.keys("renew", "--hosts", site.hosts)
+    with pytest.raises(subprocess.CalledProcessError):
+        site.install(host)
+    old.rename(new)
+    assert "systemctl restart dlvr@holder" in site.install(host)
