@@ -157,6 +157,13 @@ TEST_F(HolderFaults, ACoarseFrameSaysWhatLimitedIt) {
   EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
 }
 
+TEST_F(HolderFaults, ABetterLimitAllowsForTheTimeThatDeliveryTakes) {
+  add_test_holders(scheduler.fleet(), 4e6);
+  send_time = 1700ms;
+  request(std::nullopt);
+  EXPECT_GT(run_to_end(all_draw).limited_by.value_or(LimitedBy()).better_limit_ms, 2000);
+}
+
 TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {
   const FrameRequest wish{
       .limit_ms = 60'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
