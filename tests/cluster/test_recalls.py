@@ -85,8 +85,10 @@ def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(star
     assert {entry["name"]: entry["state"] for entry in status_of(cluster, gateway=1)["holders"]}[shut_out.id] == "down"
 
 
-@pytest.mark.parametrize("trouble", ["stalled", "cut"])
-def test_requests_that_await_a_gateway_meet_what_it_has_missed(start_cluster: StartCluster, trouble: str) -> None:
+@pytest.mark.parametrize(("trouble", "wait_s"), [("stalled", 0), ("stalled", 0.3), ("cut", 0)])
+def test_requests_that_await_a_gateway_meet_what_it_has_missed(
+    start_cluster: StartCluster, trouble: str, wait_s: float
+) -> None:
     cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
     doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")
     token = new_token(cluster, "ada")
@@ -96,6 +98,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(start_cluster: St
         Noise(cluster, name="doomed", side=2, seed=2).put_all()
         cluster.run("token revoke", "ada")
         exchanges = admin.send(doomed.request()), ada.send(kept.request())
+        time.sleep(wait_s)
     for user in admin, ada:
         user.close()
     assert not any(exchange.frames for exchange in exchanges)

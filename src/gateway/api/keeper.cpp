@@ -166,10 +166,12 @@ struct Keeper::Parts {
     };
     const Time verdict = frame.arrived + kFramePatience;
     if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return;
-    if (co_await context.etcd.is_majority_silent(verdict)) co_return;
-    // The suggested limit is a patient one, or a catalog that is always slow could never deny anything.
-    const Time deadline =
-        frame.limit_ms < kPatientLimitMs ? verdict : frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2;
+    // The suggested limit is a patient one, or a catalog that is always slow could never deny anything. Such a frame
+    // gives the members their whole time to be heard, even if this gateway was late to see it.
+    const bool is_patient = frame.limit_ms >= kPatientLimitMs;
+    const Time heard_by = is_patient ? Clock::now() + kFramePatience * 5 / 6 : verdict;
+    if (co_await context.etcd.is_majority_silent(heard_by)) co_return;
+    const Time deadline = is_patient ? frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2 : verdict;
     if (!co_await result_by(deadline, catch_up)) throw no_time_for_catalog(frame);
   }
 
