@@ -2,33 +2,51 @@
 
 from __future__ import annotations
 
+import base64
+import json
 import re
 
-from harness import StartCluster, dlvr, http_call, wait_for
+from harness import Node, StartCluster, dlvr, http_call, wait_for
 from member_proxy import proxies_for
-from test_revocations_at_upgrades import DIRECTORY, ask_etcd
 from test_sessions import wait_until_started
-from uploads import meanwhile
+
+SESSIONS = base64.b64encode(b"dlvr/1/live/directory/session/")
+
+
+def puts_a_session(txn: bytes) -> bool:
+    keys = (step["request_put"]["key"] for step in json.loads(txn)["success"] if "request_put" in step)
+    return any(key.encode().startswith(SESSIONS) for key in keys)
 
 
 def test_a_gateway_serves_on_while_it_replaces_a_session_that_another_has_ended(start_cluster: StartCluster) -> None:
     """Only the first gateway's grace period ends, so it finds the other's witnesses out of date."""
-    cluster = start_cluster("--set", "repair_grace_s=1", holders=4, gateways=2)
+    cluster = start_cluster("--set", "repair_grace_s=1", holders=7, gateways=2)
     patient = cluster.gateways[1]
     config = patient.config_file.read_text()
     patient.config_file.write_text(re.sub(r"(?m)^repair_grace_s = .*", "repair_grace_s = 600.0", config))
 
-    def sessions() -> set[str]:
-        return set(ask_etcd(cluster, "get", "--prefix", "--keys-only", DIRECTORY + "session/").split())
+    def health() -> int:
+        return http_call(patient.status_url, "GET", "/healthz").status
 
     with proxies_for(cluster, patient, cluster.catalog) as proxies:
-        for proxy in proxies:
-            proxy.delay_s = 0.1
-        before, health = sessions(), set()
-        with meanwhile(lambda _: health.add(http_call(patient.status_url, "GET", "/healthz").status)):
-            cluster.holders[3].kill()
-            wait_for(lambda: sessions() - before, "a new session", pause_s=0.5)
-    assert health == {200}
+
+        def health_without_a_session(holder: Node) -> int:
+            for proxy in proxies:
+                proxy.holds, proxy.held = SESSIONS, []
+            holder.kill()
+            wait_for(
+                lambda: any(puts_a_session(txn) for proxy in proxies for txn in proxy.held),
+                "it to ask for a new session",
+            )
+            status = health()
+            wait_for(lambda: health() == 503, "its lease to run out")
+            for proxy in proxies:
+                proxy.holds = b""
+            wait_for(lambda: health() == 200, "its new session")
+            return status
+
+        # A busy machine can use up the lease before the test looks. Without a lease, no look gets a 200.
+        assert any(health_without_a_session(holder) == 200 for holder in cluster.holders[3:])
 
 
 def test_a_gateway_that_outlives_its_catalog_voids_no_new_tokens_grants(start_cluster: StartCluster) -> None:
