@@ -178,6 +178,17 @@ TEST_F(NarrowGateway, FloorsThatAreLateTogetherAllLeaveInTime) {
   EXPECT_LE(now + 100ms, kStart + 2200ms);
 }
 
+TEST_F(NarrowGateway, NoPreviewSharesTheLinkWithAFinalPictureThatHasLostItsMargin) {
+  const FrameId tight = ask(open(kWide)), other = ask(open(kWide), 9s);
+  const Time due = delivery.due(tight);
+  now = due - 120ms;
+  make(tight, final, kBytes);
+  make(other, preview, kBytes);
+  EXPECT_EQ(wait_for_png().frame, tight);
+  EXPECT_EQ(wait_for_png().frame, other);
+  EXPECT_EQ(now, due);
+}
+
 TEST_F(DeliveryTest, ALinkThatSeemsToCollapseDoesNotEndACrowdsFloorsAtTheirStart) {
   std::vector<FrameId> frames(16);
   for (FrameId& frame : frames) frame = ask(open(kWide));

@@ -29,6 +29,7 @@ Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
 bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const {
   if (sent_by_ > now + kOverlap) return false;
   if (final && now + kOverlap + margin >= latest_start(ticket, png)) return true;
+  if (now < clear_until_) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
   // A final picture frees its own slot, which leaves room for the later ones.
   return std::ranges::none_of(slots_, [&](const auto& entry) {

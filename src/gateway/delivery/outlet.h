@@ -43,13 +43,15 @@ class Outlet {
   // A PNG waits for a gap between the other frames' slots, or else for its own. Slots begin `margin` early.
   bool may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const;
   void note_sent(size_t bytes, Time now) { sent_by_ = std::max(sent_by_, now) + time_for(bytes); }
+  // Until then only a final picture whose own slot has come may leave.
+  void keep_clear_until(Time until) { clear_until_ = std::max(clear_until_, until); }
   // When the link will have carried the PNGs that have left.
   Time sent_by() const { return sent_by_; }
 
  private:
   double bytes_per_s_ = 1;
   std::map<Ticket, Slot> slots_;
-  Time sent_by_;
+  Time sent_by_, clear_until_;
 };
 
 }  // namespace dlvr
