@@ -355,3 +355,17 @@ These were read, and not run against broken code.
 | `pack_fuzz.cpp` | It covers more, but one check is laxer: any damage excuses any file that stays. The format does say that damaged files stay. |
 | `RefinementUsesTheTimeThatThereIs` | Stricter on late blocks, which count from 200 ms again. But its shortest time went from 1 ms to 0, needlessly: 1, 2 and 5 ms pass. It is 1 ms again. |
 | A lone user's prices | Their own backlog still costs exactly nothing. A large pass now has a price by design, which is held only within a factor of about six. |
+
+## Twenty scenarios on four shared cores
+
+Each ran once or twice, with seed 8101 or 8102, at load averages of 30 to 150. No picture was wrong, and no frame went backwards.
+
+| scenario | result |
+|---|---|
+| `wiped`, `mixed`, `catalog` | Passed with both seeds. The earlier breaches, on three cores, did not show. |
+| `bare`, `odd`, `figures`, `stutter`, `saving`, `leader`, `tiles`, `borrow`, `hot`, `blend`, `retire`, `failover` | Passed. |
+| `mass` | One alarm was [the judge's](bugs/judge-overlooks-filling.md). Then it passed. |
+| `spells` | One needless refusal, 1.7 s after a slowdown by 1,000 had ended. Other floors were still overdue, and that refuses a frame before its size is known. |
+| `overload` | In the first half second of 24 streams, 14 refusals took up to 384 ms and three frames had untrue `timeout`s. One later refusal was needless. |
+| `trickle` | Fails with both seeds, after [drags that outrun the link](bugs/request-time-not-counted.md). |
+| `choke` | Fails, both before and after the rule for stalled groups. While the link is a twentieth of what it was and drops packets, `timeout`s end early, and holders that cannot be heard get `failure`s. No final frame was late. |

@@ -11,4 +11,8 @@ With a shorter limit, a floor that would have been small is refused.
 nor the ranking tell which ([one attempt](floor-size-guesses.md)). So a gateway must either admit some that prove too large, or refuse some that would have fitted.
 Allowing for 3 bytes would refuse every new look of 1024² under 5 s on that link, though of 120 measured floors none took over 1.1.
 
+**What failed.** In two more runs, 2 of 240 settled frames were black, both of thin shells. One floor was whole after 243 ms but too large. The other waited for a straggler until 752 ms.
+Neither could be known by the verdict. Stronger compression would not save them: zlib's best level took 0.3 to 4 s, and made seven such PNGs from 6% smaller to 4% larger.
+To allow that look 1.4 times its largest floor so far would refuse nearly all of its views from new places, most of which fit, so it was not built.
+
 **Tests.** `AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed`. The two `AnUnseenLooksFloor…` tests in `known_issues_test.cpp` show the rest.

@@ -17,3 +17,5 @@
 - `trickle`'s drags are shorter, and would fit if requests passed holders' answers. To stop reading from holders would do that under the injected cap, where bytes wait in the gateway's
   own socket. On a real link it would free nothing until their windows had filled, and it would let one user's requests take the link from others' frames, so it was not built.
   A cure needs holders to send at a rate that the gateway grants.
+- In `8101 trickle`, twelve such requests left 20 ms apart, which is 16 Mbit/s, and the last ones ended after 4 s. Such a drag also jams the link with its floors, so other users' floors come late or not at all.
+  Their `timeout`s then end up to 550 ms before the limit.
