@@ -85,7 +85,7 @@ That build now has no clones. At `a1fb0c8` neither build then reported anything:
 At `dbd0269` both builds ran all 202 cluster tests but those of the viewer and the package, side by side, at load averages of up to 120. Neither reported
 anything, and each failed one test. Under the thread sanitizer, a refusal came after 290 ms and timeouts came early. Under the address sanitizer,
 `test_an_old_frame_never_replaces_a_new_one` got a black frame while its holders were slowed a hundredfold for 4.7 s. Its blocks probably ran out of time, but
-its manifest was not kept, and four more runs that printed the manifests did not repeat it.
+its manifest was not kept, and four more runs that printed the manifests did not repeat it. It was [traced later](bugs/black-frame-under-sanitizers.md).
 
 ## The second round
 

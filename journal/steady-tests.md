@@ -33,4 +33,4 @@ The four are the failover tests that post a frame. It is the second gateway's fi
 Under the sanitizer that takes 210 to 290 ms, against 15 on one core with AVX2. Streams pass, as their previews correct the estimate first.
 Timing one picture when a gateway starts would remove the assumption, and has not been done.
 
-The six had late answers, mostly refusals, or early `timeout`s. Two instrumented clusters shared two cores, so the gateways were probably starved. They were not traced.
+The six had late answers, mostly refusals, or early `timeout`s. Two instrumented clusters shared two cores, so the gateways were probably starved. [Later runs](bugs/black-frame-under-sanitizers.md) measured that.
