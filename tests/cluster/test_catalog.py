@@ -23,7 +23,7 @@ import pytest
 
 from catalog_records import has_started, leads
 from distance import far_from
-from harness import DLVR, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
+from harness import DLVR, Cluster, Node, StartCluster, dlvr, etcdctl, pause_together, wait_for
 from loopback_server import serving
 
 
@@ -152,8 +152,7 @@ def test_the_whole_cluster_comes_back_after_being_killed_at_once(cluster: Cluste
     dataset = {"shape": [16, 16, 16], "block": 16, "timesteps": 1}
     assert cluster.call("PUT", "/v1/datasets/kept", dataset).status < 300
     put(cluster.catalog[0], "before")
-    for node in cluster.nodes:
-        node.pause()
+    pause_together(cluster.nodes)
     for node in cluster.nodes:
         node.kill()
     for node in cluster.nodes:
@@ -203,8 +202,7 @@ def test_old_images_that_look_intact_do_not_outvote_the_one_disk_that_has_a_writ
     for member in others:
         member.restart()
     assert etcdctl(others[0], "get", "test/rare").returncode != 0
-    for member in others:  # Their wait for it then does not depend on how fast a process starts.
-        member.pause()
+    pause_together(others)  # Their wait for it then does not depend on how fast a process starts.
     witness.restart()
     wait_for(lambda: socket.create_connection(addresses_of(witness)[1]), "the witness to answer").close()
     for member in others:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import itertools
 import re
+import time
 from functools import partial
 
 import pytest
@@ -99,6 +100,7 @@ def test_a_record_without_a_checksum_needs_a_majority_and_then_gets_one(start_cl
         wait_for(partial(flip_in, member, unchecked, 192 * BLOCK + 7, 7), "the page to reach the disk")
     gateway.restart()
     cluster.wait_until_serving()
+    wait_for(lambda: gateway.metrics()["dlvr_timesteps_in_memory"], "the summaries")
     assert manifest_of(noise.frame().body)["blocks"] == ranking
     wait_for(lambda: records(cluster.catalog[4], SUMMARIES)[key][:-CHECKSUM_BYTES] == unchecked, "the checksum")
 
@@ -123,7 +125,11 @@ def test_a_gateway_that_has_only_a_damaged_record_refuses(start_cluster: StartCl
     gateway.keep_first("endpoints")
     gateway.restart()
     cluster.wait_until_serving()
-    answer = noise.frame()
+    began, answer = time.monotonic(), noise.frame()
+    assert answer.status == 503
+    if answer.json()["reason"] == "no_time":  # A frame gives a silent catalog 130 ms. This call waits for it.
+        assert time.monotonic() - began > 0.1
+        answer = cluster.call("POST", "/v1/resolve", noise.request())
     assert answer.status == 503 and "dlvr recover" in answer.json()["message"]
 
     gateway.config_file.write_text(config)
