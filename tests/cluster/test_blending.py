@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from harness import Json, StartCluster, wait_for
+from harness import Json, Node, StartCluster, wait_for
 from promises import broken_promises
 from recording import Exchange, Record
 
@@ -24,9 +24,9 @@ VIEW: Json = {
 HOLDERS = 6
 
 
-@pytest.fixture
-def record(start_cluster: StartCluster) -> Record:
+def start_blending(start_cluster: StartCluster, *options: str) -> Record:
     cluster = start_cluster(
+        *options,
         "--set",
         "log_level=debug",
         "--set",
@@ -39,7 +39,13 @@ def record(start_cluster: StartCluster) -> Record:
     )
     cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *VOLUME)
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_blenders_ready"] == HOLDERS, "the blenders")
+    wait_for(lambda: (got := cluster.call("GET", "/v1/status").json()["regions"])["copies"] == got["wanted"], "regions")
     return Record(cluster)
+
+
+@pytest.fixture
+def record(start_cluster: StartCluster) -> Record:
+    return start_blending(start_cluster)
 
 
 def counted(record: Record, what: str) -> float:
@@ -61,12 +67,11 @@ def test_a_blended_picture_equals_the_reference_and_spares_the_gateways_link(rec
     assert broken_promises(record, *TRUTH, pixels=2000) == []
 
 
-@pytest.mark.parametrize("kind", ["kill", "pause"])
-def test_the_gateway_takes_over_the_band_of_a_blender_that_fails(record: Record, kind: str) -> None:
+def frame_during_which_a_blender_fails(record: Record, kind: str, among: list[Node]) -> Exchange:
     with record.user() as user:
         frame = user.send(VIEW)
         owner = wait_for(
-            lambda: next((one for one in record.cluster.holders if one.metrics()["dlvr_holder_band_parts"] > 0), None),
+            lambda: next((one for one in among if one.metrics()["dlvr_holder_band_parts"] > 0), None),
             "parts at a blender",
             timeout_s=10,
             pause_s=0.005,
@@ -74,6 +79,23 @@ def test_the_gateway_takes_over_the_band_of_a_blender_that_fails(record: Record,
         with record.outage(kind, owner):
             user.wait_for_endings()
     assert counted(record, "bands_taken_over") >= 1
+    assert broken_promises(record, *TRUTH, pixels=500) == []
+    return frame
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_the_gateway_takes_over_the_band_of_a_blender_that_fails(start_cluster: StartCluster, kind: str) -> None:
+    """It is new, with nothing to draw, so every part of its band can be sent again. Its speed makes it an owner."""
+    record = start_blending(start_cluster, "--set", f"region_copies=3,{HOLDERS},{HOLDERS}")
+    cluster = record.cluster
+    cluster.up("--holders", HOLDERS + 1, "--slowdown", "2:2")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_blenders_ready"] == HOLDERS + 1, "the new blender")
+    frame = frame_during_which_a_blender_fails(record, kind, cluster.holders[-1:])
     assert counted(record, "pictures_blended") == 1
     assert 0 in levels_of(frame)
-    assert broken_promises(record, *TRUTH, pixels=500) == []
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_a_frame_is_whole_though_a_blender_fails_that_has_drawn_parts_too(record: Record, kind: str) -> None:
+    """What it has finished for its own band is lost with it, and then the floor is sent."""
+    assert -1 not in levels_of(frame_during_which_a_blender_fails(record, kind, record.cluster.holders))
