@@ -46,6 +46,18 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
+// The verdict counts the floor's own work among the holders' backlog, and allows for twice that.
+TEST_F(KnownIssues, AFloorThatNeedsHalfOfItsTimeOnAnIdleFleetIsRefused) {
+  add_test_holders(scheduler.fleet(), 1e5);
+  request(std::nullopt);
+  for (const HolderModel& holder : scheduler.fleet().holders())
+    ASSERT_LT(holder.processor.wait_s(Priority::urgent, now), 1);
+  run_for(1s, none_answers);
+  run_for(1200ms, all_draw);
+  const Received::Kind ending = delivered.at(0).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
+}
+
 TEST_F(KnownIssues, ARefusedTrialLeavesABacklogThatCountsAgainstOthers) {
   add_test_holders(scheduler.fleet(), 5e4);
   request(1);
