@@ -13,7 +13,7 @@ what a refused upload had left, and nothing showed a loss of the catalog if the 
 
 A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holder that fails to answer all leave the old behaviour: a warning, and no guess. That is why an upload does not fail for want of one.
 
-**Cost.** One more round trip and sync for each commit, and 32 bytes for each copy. A gateway's first upload waits up to 2 s for a holder that it has not yet heard.
+**Cost.** One more round trip and sync for each commit, and 32 bytes for each copy. With a round trip of 40 ms and disks in memory, a small block's `PUT` takes 150 ms in place of 108 (medians of 40, two runs each, on a busy machine). A gateway's first upload waits up to 2 s for a holder that it has not yet heard.
 
 | not built | why |
 |---|---|
