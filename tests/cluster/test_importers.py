@@ -829,7 +829,9 @@ def test_a_walltime_alone_does_not_reorder_timesteps(routes):
 def test_a_forecast_has_its_own_time_and_not_that_of_its_start(routes, start, own, marks):
     units = {"units": "hours since 2020-01-01"}
     for n in 1, 2:
-        field(n * RAMP, **{start: ((), 0.0, units), own: ((), 6.0 * n, units | marks)}).to_netcdf(f"{n}.nc")
+        forecast = field(n * RAMP, **{start: ((), 0.0, units), own: ((), 6.0 * n, units | marks)})
+        forecast.encoding["coordinates"] = f"{start} {own}"
+        forecast.to_netcdf(f"{n}.nc")
     routes.python("2.nc", "1.nc").check(RAMP, 2 * RAMP, times=[6, 12])
 
 
