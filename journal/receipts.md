@@ -15,6 +15,9 @@ A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holde
 
 **Cost.** One more round trip and sync for each commit, and 32 bytes for each copy. With a round trip of 40 ms and disks in memory, a small block's `PUT` takes 150 ms in place of 108 (medians of 40, two runs each, on a busy machine). A gateway's first upload waits up to 2 s for a holder that it has not yet heard.
 
+**What went wrong.** The first version read a file of receipts in one piece, so a damaged size stopped its holder at every start. A tester, a model, found that:
+`test_forgetful_catalog.py::test_a_holder_starts_though_its_receipts_have_a_damaged_size`.
+
 | not built | why |
 |---|---|
 | The older or the newer copy wins | A refused upload can come before the saved one or after it. |
@@ -23,5 +26,6 @@ A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holde
 | Ask every holder before each timestep's first upload | Every load would wait for the slowest holder. The newest receipts travel with the notes, which are sent anyway. |
 | Receipts for repair's copies | Audits mark the losers within ten minutes, so a receipt matters mostly while the first three holders have the block. |
 
-**What is left.** If the catalog forgets a block without a sign while all three of its holders are down, other bytes are accepted, and both contents have receipts. Both are kept.
+**What is left.** A recovery that [misses a holder](bugs/recovery-misses-the-last-copy.md) may put back its newest block and not its older ones, which then show no loss.
+If the catalog forgets a block without a sign while all three of its holders are down, other bytes are accepted, and both contents have receipts. Both are kept.
 A recovery that meets two such contents records neither. Receipts of two commits can also pass each other, so a loss of only the last few milliseconds can hide behind the other's.

@@ -6,7 +6,7 @@
 
 **Cause.** A recovery goes on unless holders that are not drained are down in three groups, and then ends the catalog's doubt.
 
-**Fix.** Once such a holder is back, its [receipts](../receipts.md) show the loss, and other bytes get a 409.
+**Fix.** Once such a holder is back, its [receipts](../receipts.md) show the loss, and other bytes get a 409. That holds only if its newest block is among those that are still forgotten: a recovery that has put that one back hides the others, as a second tester, a model, showed.
 
 **Still open.** While it is down, nothing that runs knows of the block. That takes the loss of the catalog and of all three holders at once. Both contents are kept.
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import os
 import resource
 import signal
 from collections.abc import Iterator
@@ -316,6 +317,17 @@ def test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign(start_
     restore_unnoticed(cluster, cluster.holders[2:])
     assert put(0, 30) == 409
     wait_for(lambda: ready_times(cluster) == [10, 20], "the director to recover the other timestep")
+
+
+def test_a_holder_starts_though_its_receipts_have_a_damaged_size(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    saved, holder = Noise(cluster, side=1).put_all(), cluster.holders[0]
+    receipts = wait_for(lambda: next(holder.dir.glob("*.receipts"), None), "the receipt")
+    holder.kill()
+    os.truncate(receipts, 1 << 40)
+    holder.restart()
+    assert wait_for(lambda: block_bytes_on(holder) or not holder.running, "the holder") and holder.running
+    saved.wait_until_whole()
 
 
 def test_other_bytes_are_refused_after_the_restore_of_an_earlier_releases_backup(start_cluster: StartCluster) -> None:

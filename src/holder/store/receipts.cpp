@@ -24,14 +24,21 @@ struct Receipt {
 };
 static_assert(sizeof(Receipt) == 32);
 
+constexpr uint64_t kReceiptsForEachRead = 32 << 10;
+
 std::string name_of(DatasetId dataset) { return fmt::format("{:016x}{}", dataset, Receipts::kSuffix); }
 
 std::vector<Receipt> receipts_in(Disk& disk, DatasetId dataset) {
   try {
     const auto file = disk.open(name_of(dataset), OpenMode::read);
-    std::vector<Receipt> receipts(file->size() / sizeof(Receipt));
-    if (!file->read(0, std::as_writable_bytes(std::span(receipts)))) return {};
-    std::erase_if(receipts, [](const Receipt& receipt) { return receipt.sum != receipt.right_sum(); });
+    std::vector<Receipt> receipts;
+    for (uint64_t at = 0, count = file->size() / sizeof(Receipt); at < count; at += kReceiptsForEachRead) {
+      std::vector<Receipt> piece(std::min(kReceiptsForEachRead, count - at));
+      if (!file->read(at * sizeof(Receipt), std::as_writable_bytes(std::span(piece)))) break;
+      std::erase_if(piece, [](const Receipt& receipt) { return receipt.sum != receipt.right_sum(); });
+      if (piece.empty()) break;  // The file's size may be damaged.
+      receipts.insert(receipts.end(), piece.begin(), piece.end());
+    }
     return receipts;
   } catch (const std::system_error&) {
     return {};
