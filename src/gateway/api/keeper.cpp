@@ -196,6 +196,10 @@ struct Keeper::Parts {
     }
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
+    ready.newest_replicas = [this, key = ready.facts->key, content = ready.facts->content] {
+      const BlockTable* newest = context.catalog.replica().find(key);
+      return newest && newest->is_complete() && newest->content() == content ? newest->shared_replicas() : nullptr;
+    };
     co_return ready;
   }
 

@@ -38,6 +38,7 @@ DrawingId Dispatcher::add_part(const Piece& part, DrawingId whole) {
   const DrawingId id = add(assigner_.estimate(part, drawings_[whole].estimate.cuts));
   drawings_[id].failures = drawings_[whole].failures;
   drawings_[id].replicas_failed = drawings_[whole].replicas_failed;
+  drawings_[id].homes_then = drawings_[whole].homes_then;
   return id;
 }
 
@@ -213,6 +214,7 @@ void Dispatcher::blame_replicas(DrawingId id, Time now) {
   Drawing& drawing = drawings_[id];
   if (drawing.replicas_failed) return;
   drawing.replicas_failed = now;
+  drawing.homes_then = timestep_.replicas;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
     fleet_.make_room_for(std::ranges::max(assigner_.replicas(entry)));
   }
@@ -225,7 +227,7 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
     const Drawing& drawing = drawings_[id];
     if (!drawing.replicas_failed) continue;
     for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
-      for (const HolderId home : assigner_.replicas(entry)) {
+      for (const HolderId home : (*drawing.homes_then)[ranked_view_.ranking()[entry.rank].id]) {
         const auto is_its = [&](const TaskFailure& s) {
           return s.holder == home && s.kind == EventKind::failure && s.excuse == Excuse::full;
         };

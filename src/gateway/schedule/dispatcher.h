@@ -46,6 +46,7 @@ struct Drawing {
   std::vector<Drawer> lacking;  // The copies that are absent or damaged.
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
+  ReadyTimestep::Homes homes_then;
 
   // By its tasks that have ended.
   Excuse excuse() const {

@@ -126,7 +126,14 @@ void FrameWork::lose(HolderId holder, Time now) {
   for (const DrawingId id : dispatcher_.lose(holder, now)) recovery_.review(passes_.slot_of(id), now);
 }
 
+// Repair keeps a moved copy for some seconds, which is enough only for an interactive frame.
+void FrameWork::follow_moves(Time now) {
+  if (now < times_.arrived + std::chrono::milliseconds(kLongestInteractiveMs)) return;
+  if (ReadyTimestep::Homes newest = timestep_.newest_replicas()) timestep_.replicas = std::move(newest);
+}
+
 void FrameWork::review_all(Time now) {
+  follow_moves(now);
   const Duration listened = std::min(now - std::exchange(reviewed_, now), kReviewStep);
   dispatcher_.assigner().set_silent_groups(silent_groups_.review(dispatcher_.attempts(), fleet_, listened, now));
   recovery_.set_floor_coming(std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {

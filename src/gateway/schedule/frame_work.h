@@ -83,12 +83,13 @@ class FrameWork {
   bool is_owed_to_floor(const Attempt& attempt) const {
     return attempt.owed && passes_.slot(passes_.slot_of(attempt.drawing)).pass == 0;
   }
+  void follow_moves(Time now);
   void review_all(Time now);
   bool is_beyond_rescue() const;
   Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;
 
   const std::shared_ptr<const RankedView> ranked_view_;
-  const ReadyTimestep timestep_;
+  ReadyTimestep timestep_;
   const FrameTimes& times_;
   FleetModel& fleet_;
   const std::optional<Level> one_level_;

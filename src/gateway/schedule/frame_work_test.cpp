@@ -83,6 +83,20 @@ TEST_F(Hedges, StripesThatBothHaveSentAreBlendedOnce) {
   expect_whole_floor();
 }
 
+TEST_F(HolderFaults, ALongFrameFindsBlocksThatRepairHasMovedMeanwhile) {
+  auto moved = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
+  std::ranges::replace(*moved, Replicas{0, 1, 2}, Replicas{3, 4, 8});
+  timestep.newest_replicas = [moved] { return moved; };
+  const FrameRequest request{
+      .limit_ms = 60'000, .view = {.width = 320, .height = 320, .camera = kTestCamera}, .full_detail = true};
+  scheduler.request(stream, request, timestep, std::nullopt, now, now);
+  run_for(6s, only_draw([](const SentTask& task) { return task.finest() == kCoarsest || task.holder > 2; }));
+  run_for(5s, [](const SentTask& task) { return task.holder > 2 ? ResultKind::drawn : ResultKind::absent; });
+  ASSERT_EQ(delivered.size(), 1);
+  EXPECT_THAT(delivered[0].manifest.levels, Each(0));
+  EXPECT_THAT(delivered[0].manifest.events, IsEmpty());
+}
+
 TEST_F(HolderFaults, RepeatedAndMisaddressedResultsAreIgnored) {
   request(1);
   run_for(20ms, none_answers);

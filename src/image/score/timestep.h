@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -35,8 +36,12 @@ using Replicas = std::array<HolderId, kCopies>;
 
 // All that a frame needs from the catalog. Repair replaces `replicas`, and never changes it in place.
 struct ReadyTimestep {
+  using Homes = std::shared_ptr<const std::vector<Replicas>>;
+
   std::shared_ptr<const TimestepFacts> facts;
-  std::shared_ptr<const std::vector<Replicas>> replicas;
+  Homes replicas;
+  // What is on record now, or null. Only for the gateway's loop.
+  std::function<Homes()> newest_replicas = [] { return nullptr; };
 };
 
 }  // namespace dlvr
