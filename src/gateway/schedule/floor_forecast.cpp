@@ -6,8 +6,13 @@
 namespace dlvr {
 
 // Other gateways admit floors at the same time, which this one cannot see yet. The fuller the queues, the more they do.
-Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority priority, Time now) const {
-  const Seconds backlog = fleet_.backlog(priority, now);
+// The floor's own part of the backlog is no sign of them. It counts once, since holders tell of a surprise only from
+// twice the forecast on.
+Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority priority, Time now,
+                                double own_backlog_s) const {
+  Seconds backlog = fleet_.backlog(priority, now);
+  backlog[kHolders] -=
+      std::min(own_backlog_s, backlog[kHolders]) * (1 - 1 / std::max(fleet_.tuning.backlog_margin, 1.0));
   return from_seconds(
       std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
                 own_s + fleet_.tuning.delay_margin * fleet_.floor_delay_s, backlog[kGatewayLink] + more[kGatewayLink],
@@ -44,7 +49,7 @@ Duration FrameWork::floor_delay() const {
 
 Duration FrameWork::time_still_needed(Time now) const {
   if (is_first_pass_over()) return {};
-  double own_s = 0, unforeseen_bytes = 0;
+  double own_s = 0, unforeseen_bytes = 0, effort_out = 0;
   std::map<HolderId, double> unforeseen_by_holder;
   for (const Attempt& attempt : dispatcher_.attempts()) {
     const PieceSlot& slot = passes_.slot(passes_.slot_of(attempt.drawing));
@@ -57,6 +62,7 @@ Duration FrameWork::time_still_needed(Time now) const {
       }
       continue;
     }
+    effort_out += std::max(attempt.effort - attempt.effort_seen, 0.0);
     unforeseen_bytes += dispatcher_.bytes_surprise() * attempt.bytes - std::max(attempt.bytes, attempt.bytes_seen);
     double& unforeseen_s = unforeseen_by_holder[attempt.holder];
     unforeseen_s += (dispatcher_.effort_surprise() - 1) * attempt.effort / fleet_.holders()[attempt.holder].speed;
@@ -65,7 +71,7 @@ Duration FrameWork::time_still_needed(Time now) const {
                       now > attempt.expected ? to_seconds(now - attempt.sent) / 2 : 0});
   }
   return with_margin(fleet_.tuning.hope * own_s, {0, 0, unforeseen_bytes / fleet_.link.bytes_per_s()},
-                     passes_.plan(0).priority, now);
+                     passes_.plan(0).priority, now, effort_out / fleet_.capacity());
 }
 
 }  // namespace dlvr

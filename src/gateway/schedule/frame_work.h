@@ -86,7 +86,7 @@ class FrameWork {
   void follow_moves(Time now);
   void review_all(Time now);
   bool is_beyond_rescue() const;
-  Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now) const;
+  Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now, double own_backlog_s = 0) const;
 
   const std::shared_ptr<const RankedView> ranked_view_;
   ReadyTimestep timestep_;

@@ -46,7 +46,7 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
-// The verdict counts the floor's own work among the holders' backlog, and allows for twice that.
+// The verdict allows for a floor to take over twice its forecast, since its holders would not yet have said so.
 TEST_F(KnownIssues, AFloorThatNeedsHalfOfItsTimeOnAnIdleFleetIsRefused) {
   add_test_holders(scheduler.fleet(), 1e5);
   request(std::nullopt);

@@ -267,6 +267,13 @@ TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
   }
 }
 
+TEST_F(Endings, AFloorsOwnWorkIsNotTakenForOtherGatewaysLoad) {
+  add_test_holders(scheduler.fleet(), 1.5e5);
+  request(std::nullopt);
+  run_for(700ms, none_answers);
+  run_to_end(all_draw);
+}
+
 TEST_F(Endings, AHeavyFloorThatCanWaitDoesNotGetInteractiveFramesRefused) {
   add_test_holders(scheduler.fleet(), 5e4);
   request_on(scheduler.open("", *this, now), 7, 600'000, 4096);
