@@ -4,8 +4,10 @@
 
 **Cause.** The gateway takes its own link to have narrowed when different clients in a row get slower. It counted connections, and two that share a link slow each other down.
 
-**Fix.** Connections from one address are one client. On loopback, where tunnels and proxies end, those of one user are.
+**Fix.** Connections from one address are one client.
 
-**Cost.** Behind a proxy on another machine, each connection learns of a narrowed link by itself.
+**What failed.** At first, connections on loopback went by their user, since tunnels end there. The tester of this fix, a model, got the same refusals with the admin token, and with two users in one tunnel.
 
-**Test.** `SharedSendMeter.ConnectionsThatMayShareALinkOfTheirOwnSayNothingOfTheGateways`.
+**Cost.** Behind a proxy, or in tunnels, each connection learns of a narrowed link by itself.
+
+**Test.** `test_two_tabs_on_one_narrow_link_get_no_other_user_refused`.

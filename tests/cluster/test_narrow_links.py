@@ -131,6 +131,24 @@ def test_a_slow_streams_first_frame_is_on_time_and_as_fine_as_its_link_allows(sl
     slow_user.close()
 
 
+def test_two_tabs_on_one_narrow_link_get_no_other_user_refused(
+    cluster: Cluster, tunnel: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each gets slower than it was, which says nothing of the link that other users' frames are planned for."""
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster.gateways[0], "url", tunnel)
+        tabs = [User(cluster.gateways[0], cluster.token) for _ in range(2)]
+    for bytes_per_s in 8 * SLOWEST_BYTES_PER_S, SLOWEST_BYTES_PER_S:
+        monkeypatch.setitem(globals(), "SLOWEST_BYTES_PER_S", bytes_per_s)
+        for tab in tabs:
+            tab.send(NOISE | {"limit_ms": 20_000, "width": 480, "height": 480})
+            tab.wait_for_endings()
+    for tab in tabs:
+        assert [exchange.ending and exchange.ending.status for exchange in tab.exchanges] == ["final"] * 2
+        tab.close()
+    assert cluster.gateways[0].metrics()["dlvr_client_link_narrowed"] == 0
+
+
 def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_limit_works(slow_user: User) -> None:
     refused = slow_user.send(NOISE | {"limit_ms": 500})
     slow_user.wait_for_endings()

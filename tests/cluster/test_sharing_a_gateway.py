@@ -22,7 +22,7 @@ import websocket
 import dlvr
 from harness import Cluster, Node, StartCluster, manifest_of, wait_for
 from read_back import noise, read_back
-from uploads import Noise, meanwhile
+from uploads import Noise, is_saved, meanwhile
 
 BLOCK_BYTES = 4 * 272**3
 SMALL = {"dataset": "nova", "width": 64, "limit_ms": 30_000}
@@ -205,6 +205,7 @@ def test_a_large_upload_on_a_narrow_link_holds_up_no_read(start_cluster: StartCl
             began = time.monotonic()
             assert old.get(0).status == 200
             assert time.monotonic() - began < 3
+    assert is_saved(upload.result())
 
 
 def test_a_frame_is_refused_rather_than_wait_long_for_a_histogram(start_cluster: StartCluster, tmp_path: Path) -> None:

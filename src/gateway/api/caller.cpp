@@ -158,8 +158,7 @@ bool Caller::note_transfer(size_t bytes, Duration took, const TcpPath& path) {
   const Duration slow_start = slow_start_time(bytes, path);
   if (std::exchange(sending_bytes_, 0) > 0 && (stated_bytes_per_s_ || meter_.bytes_per_s(now))) {
     const Duration expected = std::max(from_seconds(bytes / bytes_per_s()), slow_start);
-    api_.sends.record(link_owner(address_, user_.value_or(""), descriptor_), bytes, written_before_, took, expected,
-                      now);
+    api_.sends.record(address_, bytes, written_before_, took, expected, now);
   }
   const bool told = took > slow_start;
   is_warm_ = true;

@@ -47,14 +47,7 @@ std::optional<double> SendMeter::bytes_per_s(Time now) const {
   return has_narrowed ? last.bytes_per_s : median;
 }
 
-// Tabs, threads and colleagues share the link of their address. Tunnels and local proxies hide the address, so there it
-// goes by the user. The admin token's connections count as separate users.
-std::string link_owner(const boost::asio::ip::address& address, const std::string& user, int connection) {
-  if (!address.is_loopback()) return address.to_string();
-  return user.empty() ? "connection " + std::to_string(connection) : "user " + user;
-}
-
-void SharedSendMeter::record(const std::string& client, size_t bytes, double written_before, Duration took,
+void SharedSendMeter::record(const boost::asio::ip::address& client, size_t bytes, double written_before, Duration took,
                              Duration expected, Time now) {
   written_ += bytes;
   const double rate = (written_ - written_before) / std::max(to_seconds(took), 1e-6);

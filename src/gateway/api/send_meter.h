@@ -5,7 +5,6 @@
 
 #include <deque>
 #include <optional>
-#include <string>
 
 #include "common/base/time.h"
 
@@ -42,17 +41,15 @@ class SendMeter {
   std::deque<Sample> samples_;
 };
 
-// The same for connections that may share a link at the client's end. `user` is empty for the admin token.
-std::string link_owner(const boost::asio::ip::address& address, const std::string& user, int connection);
-
 // The gateway's own link. It shows only as the limit, when different clients in a row are slower than they used to be.
+// A client is an address, since the tabs, threads and colleagues behind one slow each other down.
 class SharedSendMeter {
  public:
   double written() const { return written_; }
 
-  // An answer has left for that link_owner(). `written_before` is what written() gave when it began.
-  void record(const std::string& client, size_t bytes, double written_before, Duration took, Duration expected,
-              Time now);
+  // An answer has left. `written_before` is what written() gave when it began.
+  void record(const boost::asio::ip::address& client, size_t bytes, double written_before, Duration took,
+              Duration expected, Time now);
   // Infinite unless it has lately been a limit.
   double bytes_per_s(Time now) const;
 
@@ -60,7 +57,7 @@ class SharedSendMeter {
   void limit_to(double rate, Time now);
 
   double written_ = 0, limit_ = 0;
-  std::optional<std::string> slow_client_;
+  std::optional<boost::asio::ip::address> slow_client_;
   std::optional<Time> limited_;
 };
 

@@ -34,28 +34,11 @@ TEST(SendMeter, ANewConnectionFarAwayPaysForItsSmallWindow) {
   EXPECT_LT(slow_start_time(63 * 14'000, {100ms, 4'000'000}), 40ms);
 }
 
-TEST(SharedSendMeter, ConnectionsThatMayShareALinkOfTheirOwnSayNothingOfTheGateways) {
-  const auto is_blamed = [](const char* address, const char* user, const char* other_address, const char* other_user) {
-    SharedSendMeter meter;
-    for (const std::string& client : {link_owner(boost::asio::ip::make_address(address), user, 1),
-                                      link_owner(boost::asio::ip::make_address(other_address), other_user, 2)}) {
-      meter.record(client, 1'000'000, meter.written(), 500ms, 10ms, {});
-    }
-    return meter.bytes_per_s({}) < HUGE_VAL;
-  };
-  EXPECT_FALSE(is_blamed("192.0.2.1", "ada", "192.0.2.1", "ada"));
-  EXPECT_FALSE(is_blamed("192.0.2.1", "ada", "192.0.2.1", "bob"));
-  EXPECT_FALSE(is_blamed("127.0.0.1", "ada", "127.0.0.1", "ada"));
-  EXPECT_TRUE(is_blamed("192.0.2.1", "ada", "192.0.2.2", "bob"));
-  EXPECT_TRUE(is_blamed("127.0.0.1", "ada", "127.0.0.1", "bob"));
-  EXPECT_TRUE(is_blamed("127.0.0.1", "", "127.0.0.1", ""));
-}
-
 TEST(SharedSendMeter, BlamesTheGatewaysLinkOnlyWhenDifferentClientsInARowSlowDown) {
   SharedSendMeter meter;
   const Time now;
-  const std::string first = "first", second = "second";
-  const auto send = [&](const std::string& client, Duration took) {
+  const auto first = boost::asio::ip::make_address("192.0.2.1"), second = boost::asio::ip::make_address("192.0.2.2");
+  const auto send = [&](const boost::asio::ip::address& client, Duration took) {
     meter.record(client, 1'000'000, meter.written(), took, 10ms, now);
   };
   send(first, 500ms);

@@ -34,6 +34,8 @@ ApiServer::ApiServer(Node& node, asio::thread_pool& workers, Keeper& keeper, Fra
       tls_(tls_context(node.config().gateway)) {
   node.metrics().gauge("dlvr_client_connections", "Open connections of users.", [this] { return api_.connections; });
   node.metrics().gauge("dlvr_client_streams", "Open WebSockets.", [this] { return api_.streams; });
+  node.metrics().gauge("dlvr_client_link_narrowed", "1 once sending to different clients has shown a limit.",
+                       [this] { return std::isfinite(api_.sends.bytes_per_s(Clock::now())); });
   node.add_health_check(
       [&] { return keeper.started() && !node.fleet().has_met_all() ? "still dialling holders" : ""; });
   listen_tcp(node.loop(), node.config().gateway.http_listen, [this](asio::ip::tcp::socket socket) -> Async<> {

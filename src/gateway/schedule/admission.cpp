@@ -90,7 +90,9 @@ bool Scheduler::survives_verdict(Frame& frame, Time now) {
   frame.work->commit();
   const Duration needed = frame.work->time_still_needed(now);
   const Duration lacking = now + needed - frame.times.finish;
-  if (lacking > 0s && frame.work->has_heavy_floor()) refused_trials_.note(frame.trial, now);
+  // A further frame's floor may have failed only for its user's other work.
+  const bool is_own_fault = !frame.work->wishes().beyond_share || refused_trials_.is_repeat(frame.trial, now);
+  if (lacking > 0s && is_own_fault && frame.work->has_heavy_floor()) refused_trials_.note(frame.trial, now);
   return survives(frame, lacking, now + needed - frame.times.arrived, now);
 }
 

@@ -16,7 +16,8 @@ class RefusedTrials {
     std::string user;
     StreamId stream = 0;
     Style style{};
-    double effort_per_ms = 0;  // Of its floor, over its limit.
+    int limit_ms = 1;
+    double effort = 0;  // Of its floor.
   };
 
   void note(Trial trial, Time now) {
@@ -24,13 +25,14 @@ class RefusedTrials {
     refused_.emplace_back(std::move(trial), now + kMemory);
   }
 
-  // A request that follows the suggested limit is no repeat.
+  // A request that follows the suggested limit is no repeat, and nor is a lighter one.
   bool is_repeat(const Trial& trial, Time now) const {
     return std::ranges::any_of(refused_, [&](const auto& entry) {
       const auto& [refused, until] = entry;
       const bool is_related = refused.style == trial.style || refused.stream == trial.stream ||
                               (!trial.user.empty() && refused.user == trial.user);
-      return now < until && is_related && trial.effort_per_ms > kAlikeShare * refused.effort_per_ms;
+      const double more_time = std::max(1.0 * trial.limit_ms / refused.limit_ms, 1.0);
+      return now < until && is_related && trial.effort > kAlikeShare * more_time * refused.effort;
     });
   }
 

@@ -108,9 +108,8 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   fleet_.rates.meet(ranked_view->style());
   const Seconds backlog = fleet_.backlog(Priority::normal, now);
   fleet_.prices.note_arrival(backlog);
-  frame->trial = {streams_.at(frame->stream).user, frame->stream, ranked_view->style()};
-  for (const RankedBlock& block : ranked_view->ranking())
-    frame->trial.effort_per_ms += block.effort[kCoarsest] / frame->request.limit_ms;
+  frame->trial = {streams_.at(frame->stream).user, frame->stream, ranked_view->style(), frame->request.limit_ms};
+  for (const RankedBlock& block : ranked_view->ranking()) frame->trial.effort += block.effort[kCoarsest];
   frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
                                             wishes_of(*frame, now), seed_ + (id << 16));
   if (!survives_task_count(*frame, now)) return;

@@ -48,6 +48,17 @@ TEST_F(Shares, AFurtherFrameThatWasAdmittedComesWholeThoughOnlyUrgentWorkGetsATu
   for (const int64_t seq : {1, 2, 3, 4}) EXPECT_THAT(final_of(seq).levels, Each(testing::Ne(kMissing))) << seq;
 }
 
+TEST_F(Shares, ALighterFloorIsNoRepeatOfAnotherUsersRefusedOneThatHadMoreTime) {
+  add_test_holders(scheduler.fleet(), 2e4);
+  ask("ada", 1, 5000);
+  run_for(200ms, none_answers);
+  ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));
+  add_test_holders(scheduler.fleet(), 1e8);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor = {};
+  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 16));
+  EXPECT_EQ(ask("bob", 2, 500), Priority::urgent);
+}
+
 TEST_F(Shares, TasksThatAreNotDueSoonAreInNoInteractiveFramesWay) {
   for (int task = 0; task < 30'000; ++task) scheduler.fleet().loop.open(Priority::patient);
   for (HolderId id = 0; id < kTestHolders; ++id)
