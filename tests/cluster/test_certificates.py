@@ -93,6 +93,15 @@ def test_a_holder_cannot_pose_as_a_server_of_its_name(machine: Path) -> None:
     assert clients_that_trust(holder, site) <= {"other"}
 
 
+def test_an_expired_certificate_is_called_that(machine: Path) -> None:
+    site, keys = machine.parents[1], machine / "gateway/keys"
+    (hosts := machine / "hosts.cnf").write_text("subjectAltName=DNS:localhost")
+    sign_again(keys / "cluster.pem", site / "cluster-ca.pem", "-days", -1, "-extfile", hosts)
+    with https_server(keys) as (url, _):
+        access = "--url", url, "--token-file", site / "admin-token", "--ca-file", site / "cluster-ca.pem"
+        assert "has expired" in dlvr("status", *access, check=False).stderr
+
+
 def test_certificates_last_at_most_825_days(machine: Path) -> None:
     certificates = [file for file in machine.rglob("*.pem") if not file.stem.endswith("-ca")]
     assert len(certificates) == 4

@@ -40,12 +40,17 @@ std::unique_ptr<asio::ssl::context> tls_context(const Access& access, const Url&
 }
 
 // Null for an error that may pass.
-const char* mistake_behind(const boost::system::error_code& error) {
+const char* mistake_behind(const boost::system::error_code& error, long verdict) {
   if (error == asio::error::host_not_found) return "there is no such host";
   if (error.category() != asio::error::get_ssl_category()) return nullptr;
   const int reason = ERR_GET_REASON(error.value());
   if (reason == SSL_R_WRONG_VERSION_NUMBER) return "it does not speak TLS. Should the URL begin with http://?";
   if (reason != SSL_R_CERTIFICATE_VERIFY_FAILED) return nullptr;
+  if (verdict == X509_V_ERR_CERT_HAS_EXPIRED) {
+    return "its certificate has expired, or this machine's clock is wrong. The operator renews it: `dlvr keys renew`";
+  }
+  if (verdict == X509_V_ERR_CERT_NOT_YET_VALID)
+    return "its certificate is not valid yet. Is this machine's clock right?";
   return "its certificate is not trusted for that host. Is --ca-file the cluster's cluster-ca.pem?";
 }
 
@@ -113,7 +118,8 @@ void Line::run(asio::awaitable<void> task, Time deadline) {
     if (!timed_out) std::rethrow_exception(*outcome);
   } catch (const boost::system::system_error& error) {
     cause = error.code().message();
-    if (const char* mistake = mistake_behind(error.code())) {
+    const long verdict = stream_.tls() ? SSL_get_verify_result(stream_.tls()->native_handle()) : X509_V_OK;
+    if (const char* mistake = mistake_behind(error.code(), verdict)) {
       throw Fault(FaultKind::unavailable, kBadSetup, fmt::format("cannot use {}: {}", url_.authority, mistake));
     }
   }
