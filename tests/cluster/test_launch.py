@@ -7,6 +7,8 @@ import http.client
 import re
 import shutil
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -101,6 +103,21 @@ def test_a_failed_start_says_why_and_leaves_nothing(tmp_path: Path, setting: str
     assert processes_of(cluster) == []
     cluster.up()
     cluster.down()
+
+
+def test_up_refuses_a_cluster_that_runs_another_release(start_cluster: StartCluster) -> None:
+    """Python stands in for it: it holds the gateway's pid file, and tells another version."""
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    gateway.kill()
+    hold = "import fcntl, sys; fcntl.lockf(file := open(sys.argv[1], 'a'), fcntl.LOCK_EX); print(flush=True); input()"
+    command = sys.executable, "-c", hold, gateway.config["pid_file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as other:
+        other.stdout.readline()
+        done = cluster.run("up", check=False)
+        other.kill()
+    assert done.returncode != 0 and "dlvr down --dir" in done.stderr
+    cluster.up()
 
 
 def test_a_copy_of_a_cluster_leaves_the_original_alone(start_cluster: StartCluster, tmp_path: Path) -> None:

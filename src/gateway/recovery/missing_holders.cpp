@@ -68,6 +68,14 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
   while (has_more) co_await context.catalog.edit(plan);
 }
 
+bool are_too_many_down(const Roster& roster) {
+  std::set<int> groups;
+  for (const auto& [id, member] : roster.members()) {
+    if (member.has_failed() && !member.draining) groups.insert(member.group);
+  }
+  return groups.size() >= kCopies;
+}
+
 void require_few_absent(const Context& context, const RecoveryReport& report) {
   std::set<std::string> names, groups;
   for (const std::string& name : report.absent_holders) {

@@ -10,6 +10,9 @@ namespace dlvr {
 // Puts on record the holders that others have notes of, but that have not joined this catalog.
 Async<> record_forgotten_holders(Context& context, const Permit& permit);
 
+// Whether the holders that are known to be down are enough for the next to throw.
+bool are_too_many_down(const Roster& roster);
+
 // Throws if absent holders that are not draining lie in three groups. All copies of a saved block may then be among
 // them, and what the others have may be an upload that was refused.
 void require_few_absent(const Context& context, const RecoveryReport& report);

@@ -54,7 +54,7 @@ Async<> Recovery::run_if_unsure() {
   if (asked == 0) co_return;
   const auto count_up = [this] {
     return std::ranges::count_if(context_.roster.members(),
-                                 [](const auto& entry) { return !entry.second.has_failed(); });
+                                 [](const auto& entry) { return !entry.second.has_failed() || entry.second.draining; });
   };
   const int64_t up = count_up();
   if (asked == unfinished_.first && up <= unfinished_.second) co_return;
@@ -62,13 +62,18 @@ Async<> Recovery::run_if_unsure() {
   RecoveryReport report;
   const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
   co_await run(Permit::of_cluster(), Occasion::unsure, fewest_groups, report);
-  if (!report.failure.empty()) throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
+  // Then no other run would get further, until a holder has come back or has been drained.
+  const bool lacks_holders = are_too_many_down(context_.roster);
+  const bool has_stopped_for_them = lacks_holders && fewest_groups < kCopies;
+  if (!report.failure.empty() && !has_stopped_for_them)
+    throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
+  if (!lacks_holders) require_few_absent(context_, report);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
   const auto is_awaited = [this](const std::string& name) {
     return !context_.catalog.directory().holders.at(name).draining();
   };
-  if (!report.warnings.empty() &&
-      std::ranges::any_of(report.absent_holders, is_awaited)) {  // They may have the other copies.
+  // They may have the other copies.
+  if (lacks_holders || (!report.warnings.empty() && std::ranges::any_of(report.absent_holders, is_awaited))) {
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }
@@ -109,11 +114,12 @@ Async<> Recovery::recover(const Permit& permit, Occasion occasion, size_t fewest
   co_await record_forgotten_holders(context_, permit);
   HolderSurvey survey = co_await survey_holders(context_, report);
   if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
-  require_few_absent(context_, report);
+  // Otherwise it takes only blocks with a receipt or with copies in three groups, as an upload's search does.
+  if (fewest_groups < kCopies) require_few_absent(context_, report);
   co_await recover_datasets(context_, revocations_, permit, survey, report);
   if (occasion == Occasion::asked) co_await give_names_back(context_, revocations_, permit, report);
   co_await recover_blocks(context_, permit, survey, fewest_groups, report);
-  require_few_absent(context_, report);
+  if (fewest_groups < kCopies) require_few_absent(context_, report);
 }
 
 }  // namespace dlvr

@@ -30,7 +30,8 @@ class Recovery {
   Context& context_;
   Revocations& revocations_;
   RecoveryReport report_;
-  std::pair<Revision, int64_t> unfinished_;  // The request that a run left open, and how many holders were up.
+  // The request that a run left open, and how many holders were up or draining.
+  std::pair<Revision, int64_t> unfinished_;
   size_t holders_ = 0;
   Time holders_changed_ = Clock::now();
 };

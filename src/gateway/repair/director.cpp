@@ -65,8 +65,10 @@ void Director::note_news() {
 
 bool Director::would_do_better() const {
   const Directory& directory = context_.catalog.directory();
-  return context_.catalog.is_up() && context_.catalog.replica().unloaded().empty() && has_fresh_report(directory) &&
-         holders_reached(context_.roster) > directory.repair.holders_reached();
+  if (!context_.catalog.is_up() || !context_.catalog.replica().unloaded().empty()) return false;
+  if (has_fresh_report(directory)) return holders_reached(context_.roster) > directory.repair.holders_reached();
+  // A gateway of 0.2.0 signs no report and records no admin token, and it cannot reach the holders that this one does.
+  return !directory.admin_tokens.contains(directory.director) && holders_reached(context_.roster) > 0;
 }
 
 void Director::take_over() {

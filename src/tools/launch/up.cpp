@@ -74,6 +74,26 @@ void require_free_ports(const std::vector<NodeConfig>& nodes) {
   }
 }
 
+// Nodes that run are left alone, so after an upgrade of the program the cluster would go on as the old release.
+void require_own_release(const ClusterFolder& folder, const std::vector<NodeConfig>& nodes) {
+  for (const NodeConfig& node : nodes) {
+    const std::optional<pid_t> pid = running_pid(node.pid_file);
+    if (node.role != Role::gateway || !pid) continue;
+    const std::string program = fmt::format("/proc/{}/exe", *pid);
+    std::string release;
+    try {
+      release = output_of({program, "--version"});
+    } catch (const Fault&) {
+      continue;  // It has just ended.
+    }
+    if (release == output_of({"/proc/self/exe", "--version"})) continue;
+    throw Fault(FaultKind::conflict, "other_release",
+                fmt::format("this cluster still runs dlvr {}. Stop it with `dlvr down --dir {}`, which keeps its data, "
+                            "and try again",
+                            release.substr(0, release.find('\n')), folder.root().string()));
+  }
+}
+
 // A member becomes etcd once its disk is fit to vote with. etcd has then yet to open or make its files.
 bool votes(const NodeConfig& member) {
   std::error_code ended;
@@ -90,6 +110,7 @@ class Launch {
         nodes_(prepare_nodes(folder_, options, ports_)) {}
 
   std::vector<std::string> run() {
+    require_own_release(folder_, nodes_);
     require_free_ports(nodes_);
     try {
       start_nodes();
