@@ -576,6 +576,7 @@ components:
       properties:
         catalog_up: {type: boolean}
         catalog_members: {type: object, additionalProperties: {enum: [up, joining, down]}}
+        catalog_seats: {type: integer, description: "The voters on etcd's own record, or 0 if no member has told yet."}
         catalog_room:
           type: object
           properties:

@@ -38,13 +38,14 @@ function cards(status, silent, unchecked) {
   const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
   const repairing = repair.copies_to_make > 0 ? `; ${formatSeconds(repair.seconds_left)} of repair left` : "";
   const members = Object.values(catalog_members);
+  const seats = Math.max(members.length, status.catalog_seats || 0);
   const voting = members.filter((state) => state === "up").length;
   return [
     card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, down > 0),
     card(countOrLeast(blocks, blocks_counted), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
     card(countOrLeast(repair.blocks_short, repair.current), `short of copies${repairing}`, repair.blocks_short > 0),
     card(countOrLeast(repair.blocks_unreadable, repair.current), "with no live copy", repair.blocks_unreadable > 0),
-    card(`${voting} of ${members.length}`, "catalog members vote", !catalog_up || voting < members.length),
+    card(`${voting} of ${seats}`, "catalog members vote", !catalog_up || voting < seats),
     unchecked > 0
       ? card(String(gateways.length), `gateways; ${unchecked} cannot be checked from this address`, silent > 0)
       : card(`${gateways.length - silent} of ${gateways.length}`, "gateways answer", silent > 0),

@@ -133,6 +133,7 @@ interface HolderStatus {
 interface ClusterStatus {
   catalog_up: boolean;
   catalog_members: Record<string, "up" | "joining" | "damaged" | "down">;
+  catalog_seats: number;
   catalog_room: { full: boolean };
   datasets: number;
   blocks: number;

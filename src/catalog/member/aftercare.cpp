@@ -8,23 +8,22 @@
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
+#include "catalog/member/member_records.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/wal.h"
-#include "catalog/records/checksum.h"
-#include "catalog/records/etcd_json.h"
 #include "catalog/records/keys.h"
 #include "common/base/fault.h"
-#include "common/base/secret.h"
 
 namespace dlvr {
 namespace {
 
 constexpr Duration kPause = std::chrono::milliseconds(100);
 
-void ask_for_recovery(const NodeConfig& config, const std::string& address) {
-  Txn txn{.puts = {{keys::kUnsure}, {keys::kBeacon, fmt::format("{:016x}", random_id())}}};
-  for (Txn::Put& put : txn.puts) append_checksum(put.key, put.value);
-  wait_for(call_member(config, address, "/v3/kv/txn", nlohmann::json::parse(etcd_json::txn_request(txn))));
+// A gateway tells a restore by the catalog's record of its identity, which a back-up of 0.2.0 lacks.
+void mark_as_restored(const NodeConfig& config, const std::string& address, uint64_t cluster) {
+  const std::string once = keys::kRestored + std::to_string(cluster);
+  commit_through_member(config, address,
+                        {.unchanged = {{once, 0}, {keys::kOrigin, 0}}, .puts = {{once}, {keys::kForgetful}}});
 }
 
 }  // namespace
@@ -45,10 +44,12 @@ void care_for_started_member(const NodeConfig& config) {
         kill(etcd, SIGKILL);
         return;
       }
-      if (std::filesystem::exists(unsure_mark(config))) ask_for_recovery(config, address);
+      if (is_from_snapshot(etcd_dir(config))) mark_as_restored(config, address, *cluster);
+      if (std::filesystem::exists(unsure_mark(config)))
+        commit_through_member(config, address, {.puts = {{keys::kUnsure}}});
       std::filesystem::remove(unsure_mark(config));
       if (!promote_if_learner(config, address)) continue;
-      return update_own_address(config, address);
+      return update_seats(config, address);
     } catch (const Fault& fault) {
       if (fault.kind == FaultKind::conflict) return;  // Its old address may be another name of this machine.
     }

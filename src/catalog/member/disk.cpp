@@ -107,6 +107,10 @@ void agree_to_found(const fs::path& folder, const std::string& token) {
   stamp_disk(folder);
 }
 
+bool is_from_snapshot(const fs::path& folder) {
+  return fs::exists(folder / kFoundingToken) && read_text(folder / kFoundingToken).find('-') != std::string::npos;
+}
+
 void set_disk_aside(const NodeConfig& config) {
   if (!fs::exists(etcd_dir(config) / "member")) {
     fs::remove_all(etcd_dir(config));

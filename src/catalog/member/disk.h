@@ -32,6 +32,9 @@ bool is_issued_anew(const NodeConfig& config);
 
 void agree_to_found(const std::filesystem::path& folder, const std::string& token);
 
+// Whether this member has made the folder's catalog from a back-up.
+bool is_from_snapshot(const std::filesystem::path& folder);
+
 // Empties etcd's folder. Any data that it has moves to a new folder under `set-aside`, and stays there.
 void set_disk_aside(const NodeConfig& config);
 

@@ -73,7 +73,7 @@ void pause_after(const Fault& fault) {
 
 bool is_seated_here(const NodeConfig& config, const ServingMember& quorum) {
   try {
-    update_own_address(config, quorum.client_address);
+    update_seats(config, quorum.client_address);
     return true;
   } catch (const Fault& fault) {
     pause_after(fault);

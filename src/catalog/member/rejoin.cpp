@@ -7,6 +7,7 @@
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
+#include "catalog/member/seats.h"
 #include "catalog/member/wal.h"
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
@@ -20,25 +21,18 @@ using nlohmann::json;
 constexpr Duration kPause = 200ms;
 constexpr Duration kDeadLearnerAfter = 15s;
 
-// A member as the quorum knows it.
-struct Seat {
-  std::string id, name, peer_url;
-  bool learner = false;
-
-  std::string peer_address() const { return peer_url.substr(peer_url.rfind('/') + 1); }
-};
-
 class Rejoin {
  public:
   Rejoin(const NodeConfig& config, std::string address)
-      : config_(config), address_(std::move(address)), own_url_(own_member(config).peer_url()) {}
+      : config_(config), seats_(config, std::move(address)), own_url_(own_member(config).peer_url()) {}
 
   void run() {
     leave();
     set_disk_aside(config_);
     std::filesystem::remove_all(learner_dir(config_));
     wait_until_no_learner();
-    const json added = member("add", {{"peerURLs", json::array({own_url_})}, {"isLearner", true}});
+    make_room();
+    const json added = seats_.call("add", {{"peerURLs", json::array({own_url_})}, {"isLearner", true}});
     const std::string id = added.at("member").at("ID");
     // Left to itself, etcd would look up every member's name, and take its id from any that answers, however stale.
     begin_log(learner_dir(config_), cluster_of_answer(added), std::stoull(id));
@@ -49,19 +43,20 @@ class Rejoin {
   }
 
   void update_address() const {
-    const std::vector<Seat> all = seats();
+    const std::vector<Seat> all = seats_.list();
     if (std::ranges::count(all, own_url_, &Seat::peer_url) > 0) return;
     const auto own = std::ranges::find(all, std::to_string(member_in(etcd_dir(config_))), &Seat::id);
     if (own == all.end()) return;
     require_stopped(*own);
     spdlog::info("this member has moved from {}", own->peer_address());
-    member("update", {{"ID", own->id}, {"peerURLs", json::array({own_url_})}});
+    seats_.note_vacated(*own);
+    seats_.call("update", {{"ID", own->id}, {"peerURLs", json::array({own_url_})}});
   }
 
   bool promote_if_learner() const {
     try {
-      const std::optional<Seat> own = own_seat(seats());
-      if (own && own->learner) member("promote", {{"ID", own->id}});
+      const std::optional<Seat> own = own_seat(seats_.list());
+      if (own && own->learner) seats_.call("promote", {{"ID", own->id}});
       return true;
     } catch (const Fault&) {
       return false;
@@ -69,27 +64,11 @@ class Rejoin {
   }
 
  private:
-  json member(const std::string& verb, json request = json::object()) const {
-    return wait_for(call_member(config_, address_, "/v3/cluster/member/" + verb, std::move(request)));
-  }
-
-  std::vector<Seat> seats() const {
-    const json list = member("list");
-    std::vector<Seat> seats;
-    for (const json& seat : list.at("members")) {
-      seats.push_back(
-          {seat.at("ID"), seat.value("name", ""), seat.at("peerURLs").at(0), seat.value("isLearner", false)});
-    }
-    return seats;
-  }
-
   // By name too, so that a member can move to another machine. But a seat at another member's address is that one's.
   std::optional<Seat> own_seat(const std::vector<Seat>& all) const {
     if (const auto here = std::ranges::find(all, own_url_, &Seat::peer_url); here != all.end()) return *here;
-    const std::vector<EtcdMember> members = configured_members(config_);
     for (const Seat& seat : all) {
-      if (seat.name == config_.name && std::ranges::count(members, seat.peer_url, &EtcdMember::peer_url) == 0)
-        return seat;
+      if (seat.name == config_.name && seats_.is_unlisted(seat)) return seat;
     }
     return std::nullopt;
   }
@@ -106,6 +85,7 @@ class Rejoin {
   // The machine that a member has moved from may be switched on again, and the two would evict each other for ever.
   void require_no_namesake(const Seat& seat) const {
     if (seat.peer_url == own_url_) return;
+    seats_.require_not_vacated();
     require_stopped(seat);
     if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact && !is_issued_anew(config_)) {
       throw name_in_use(seat, "renew and install, or empty this data_dir");
@@ -114,7 +94,7 @@ class Rejoin {
 
   // The voters stay a majority of all members. Otherwise something that stops every etcd in turn would leave just one.
   void leave() const {
-    const std::vector<Seat> all = seats();
+    const std::vector<Seat> all = seats_.list();
     const auto old = own_seat(all);
     if (!old) return;
     require_no_namesake(*old);
@@ -122,19 +102,31 @@ class Rejoin {
     if (!old->learner && voters <= majority_of(config_.catalog.peers.size())) {
       throw Fault(FaultKind::unavailable, "too_few_voters", "another member must rejoin before this one leaves");
     }
-    member("remove", {{"ID", old->id}});
+    seats_.note_vacated(*old);
+    seats_.call("remove", {{"ID", old->id}});
+  }
+
+  // The seat that this member has moved from may have another name, or none.
+  void make_room() const {
+    const size_t others = config_.catalog.peers.size() - 1;
+    if (seats_.list().size() <= others) return;
+    seats_.require_not_vacated();
+    if (seats_.reduce_to(others)) return;
+    throw Fault(FaultKind::conflict, "no_seat",
+                "every seat is taken, one by a machine that runs and is not in this config. Switch that one off, or "
+                "install the newest folder here");
   }
 
   // etcd allows one learner at a time. One that runs is waited for, however slow. One that has died is removed.
   void wait_until_no_learner() const {
     std::string watched;
     for (Time last_seen;; std::this_thread::sleep_for(kPause)) {
-      const std::vector<Seat> all = seats();
+      const std::vector<Seat> all = seats_.list();
       const auto learner = std::ranges::find_if(all, &Seat::learner);
       if (learner == all.end()) return;
       const bool is_new = std::exchange(watched, learner->id) != learner->id;
       if (is_new || wait_for(is_listening(learner->peer_address()))) last_seen = Clock::now();
-      if (Clock::now() - last_seen > kDeadLearnerAfter) member("remove", {{"ID", learner->id}});
+      if (Clock::now() - last_seen > kDeadLearnerAfter) seats_.call("remove", {{"ID", learner->id}});
     }
   }
 
@@ -150,23 +142,22 @@ class Rejoin {
   // If the member that is asked fails, the next one is asked, so that a long catching up is not undone.
   bool try_promotion(const std::string& id) {
     try {
-      const std::vector<Seat> all = seats();
+      const std::vector<Seat> all = seats_.list();
       const auto seat = std::ranges::find(all, id, &Seat::id);
       if (seat != all.end() && !seat->name.empty()) {  // The learner has announced itself.
-        if (seat->learner) member("promote", {{"ID", id}});
+        if (seat->learner) seats_.call("promote", {{"ID", id}});
         return true;
       }
     } catch (const Fault& fault) {
       spdlog::debug("{}", fault.what());
-      const std::vector<std::string>& addresses = config_.catalog.endpoints;
-      address_ = addresses[++failures_ % addresses.size()];
+      seats_.ask_another_member();
     }
     return false;
   }
 
   const NodeConfig& config_;
-  std::string address_, own_url_;
-  size_t failures_ = 0;
+  Seats seats_;
+  std::string own_url_;
 };
 
 }  // namespace
@@ -175,8 +166,9 @@ void rejoin_afresh(const NodeConfig& config, const std::string& client_address) 
   Rejoin(config, client_address).run();
 }
 
-void update_own_address(const NodeConfig& config, const std::string& client_address) {
+void update_seats(const NodeConfig& config, const std::string& client_address) {
   Rejoin(config, client_address).update_address();
+  Seats(config, client_address).reduce_to(config.catalog.peers.size());
 }
 
 bool promote_if_learner(const NodeConfig& config, const std::string& client_address) {

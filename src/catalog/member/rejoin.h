@@ -15,7 +15,7 @@ void rejoin_afresh(const NodeConfig& config, const std::string& client_address);
 bool promote_if_learner(const NodeConfig& config, const std::string& client_address);
 
 // For a member that has moved with its disk: has the others dial its new address. Throws a conflict while something
-// listens at the old one.
-void update_own_address(const NodeConfig& config, const std::string& client_address);
+// listens at the old one. Also removes any seats beyond the number of members.
+void update_seats(const NodeConfig& config, const std::string& client_address);
 
 }  // namespace dlvr

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <openssl/evp.h>
 
+#include <algorithm>
+
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -155,6 +157,13 @@ bool renew_answer(const std::string& text) {
 
 bool status_answer(const std::string& text) {
   return parse(text, [](const json& answer) { return answer.contains("leader") && !answer.value("isLearner", false); });
+}
+
+size_t voters_answer(const std::string& text) {
+  return parse(text, [](const json& answer) -> size_t {
+    const json& seats = answer.at("members");
+    return std::count_if(seats.begin(), seats.end(), [](const json& seat) { return !seat.value("isLearner", false); });
+  });
 }
 
 MemberId member_of_answer(const std::string& text) { return parse(text, member_of); }

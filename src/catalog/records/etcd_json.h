@@ -84,6 +84,9 @@ bool renew_answer(const std::string& text);
 // Whether the member votes, and has a leader.
 bool status_answer(const std::string& text);
 
+// How many of the members in a list vote, whether they run or not.
+size_t voters_answer(const std::string& text);
+
 // Who gave this answer, of any kind.
 MemberId member_of_answer(const std::string& text);
 std::string remove_request(MemberId member);

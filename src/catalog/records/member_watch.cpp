@@ -68,6 +68,16 @@ Async<> MemberWatch::note_answer(std::string address, std::string answer, const 
   spdlog::warn("catalog member {} has been removed. It joins afresh when it is started again", address);
 }
 
+Async<> MemberWatch::count_seats(MemberClient& member) {
+  const auto request = std::make_shared<const std::string>("{}");
+  try {
+    const std::string answer = co_await member.post("/v3/cluster/member/list", request, Clock::now() + kAskingPatience);
+    seats_ = etcd_json::voters_answer(answer);
+  } catch (const Fault& fault) {
+    spdlog::debug("counting the catalog's seats: {}", fault.what());
+  }
+}
+
 Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClient> member) {
   const auto request = std::make_shared<const std::string>("{}");
   while (true) {
@@ -78,6 +88,7 @@ Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClie
       bool is_up = false;
       if (votes) is_up = co_await keeps_up(*member);
       co_await note_answer(address, answer, is_up ? "up" : votes ? "down" : "joining");
+      if (states_[address] == "up") co_await count_seats(*member);
     } catch (const Fault&) {
       if (states_[address] != "damaged") states_[address] = is_on_record(address) ? "damaged" : "down";
     }

@@ -18,15 +18,19 @@ class MemberWatch {
   // that others have contradicted is "damaged" until it has joined afresh.
   const std::map<std::string, std::string>& states() const { return states_; }
   size_t count_up() const;
+  // How many voters etcd has on record, of which a quorum is a majority. 0 until a member has told.
+  size_t seats() const { return seats_; }
 
  private:
   Async<> keep_asking(std::string address, std::unique_ptr<MemberClient> member);
   bool is_on_record(const std::string& address) const;
+  Async<> count_seats(MemberClient& member);
   Async<> note_answer(std::string address, std::string answer, const char* state);
 
   Catalog& catalog_;
   std::map<std::string, std::string> states_;
   std::map<std::string, MemberId> found_damaged_;  // By this gateway.
+  size_t seats_ = 0;
 };
 
 }  // namespace dlvr

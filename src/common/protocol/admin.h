@@ -81,6 +81,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatasetStatus, timesteps, ready_timesteps, di
 struct ClusterStatus {
   bool catalog_up = false;
   std::map<std::string, std::string> catalog_members;  // By address: "up", "joining", "damaged" or "down".
+  uint64_t catalog_seats = 0;  // The voters on etcd's own record. More than the members if one was left behind.
   uint64_t datasets = 0, blocks = 0;
   bool blocks_counted = true;  // If not, the gateway has read only part of the catalog, so its counts are too low.
   std::vector<std::string> gateways;  // Their URLs.
@@ -93,8 +94,8 @@ struct ClusterStatus {
   nlohmann::json policy = nlohmann::json::object();    // The gateway's `policy` keys.
   std::map<std::string, int64_t> certificates_expire;  // See gateway/cluster/certificates.h.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, datasets, blocks,
-                                                blocks_counted, gateways, gateways_by_name, holders, repair, regions,
-                                                catalog_room, datasets_by_name, policy, certificates_expire)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, catalog_seats, datasets,
+                                                blocks, blocks_counted, gateways, gateways_by_name, holders, repair,
+                                                regions, catalog_room, datasets_by_name, policy, certificates_expire)
 
 }  // namespace dlvr

@@ -95,6 +95,7 @@ Async<ClusterStatus> cluster_status(Context& context) {
   const Directory& directory = context.catalog.directory();
   ClusterStatus status{.catalog_up = context.catalog.is_up(),
                        .catalog_members = context.members.states(),
+                       .catalog_seats = context.members.seats(),
                        .datasets = directory.datasets.size(),
                        .blocks_counted = has_all_blocks,
                        .repair = repair};

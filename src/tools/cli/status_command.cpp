@@ -41,15 +41,20 @@ std::string settings_in(const nlohmann::json& policy) {
 
 void print_catalog(const ClusterStatus& status) {
   const auto is_up = [](const auto& member) { return member.second == "up"; };
+  const size_t listed = status.catalog_members.size(), seats = std::max<size_t>(status.catalog_seats, listed);
   fmt::print("catalog   {}; {} of {} members vote; {} of {} used\n",
              status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait",
-             std::ranges::count_if(status.catalog_members, is_up), status.catalog_members.size(),
-             in_units(status.catalog_room.used_bytes), in_units(status.catalog_room.limit_bytes));
+             std::ranges::count_if(status.catalog_members, is_up), seats, in_units(status.catalog_room.used_bytes),
+             in_units(status.catalog_room.limit_bytes));
   if (status.catalog_room.full) fmt::print("          FULL: uploads are refused until you delete a dataset\n");
   for (const auto& member : status.catalog_members) {
     const char* cure = member.second == "damaged" ? ": start it again, and it is replaced" : "";
     if (!is_up(member)) fmt::print("          {} is {}{}\n", member.first, member.second, cure);
   }
+  if (seats == listed) return;
+  fmt::print(
+      "          {} of them not in this gateway's config: switch off any former member, and restart a present one\n",
+      seats - listed);
 }
 
 // What a gateway says by itself. Nothing if it does not answer.

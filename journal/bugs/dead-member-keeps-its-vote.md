@@ -1,0 +1,28 @@
+# A member that has moved leaves a dead voter behind
+
+**Found by** the second operator tester, a model, before the release of 0.3.0.
+
+**How it showed.** A dead member was moved to a new machine after a restore, or with new keys from a reordered list. The status said 5 of 5, but etcd had six voters. Two more losses ended the catalog.
+
+**Cause.** A joining member knew its old seat only by address or by name. A restored seat has no name until its member runs, and new keys can rename the members. So it added a seat, and nothing removed the other.
+
+**The invariant.** There are never more seats than a member's config has members.
+
+| rule | why it is safe |
+|---|---|
+| A member that joins a full catalog first removes a seat that its config lacks, and at which nothing listens. If there is none, it waits and says why. | It replaces one silent seat with its own. A wrong guess costs the other member a fresh join, and no write. |
+| Any start removes such seats while there are too many, as 0.2.0 may have left them. | A config that is merely out of date removes nothing, since the number is right. |
+| Whoever removes or moves a seat records its address, with the date of its own certificate. A machine at that address with an older certificate takes nobody's seat. | One machine dates all of a site's configs. |
+
+The last rule mends a lead of the same tester: an emptied former machine waited for its successor to restart, and then took the seat. The status now counts etcd's own voters.
+
+**Cost.** One more call at a member's start, and one a second from each gateway to each member. A start waits up to 10 s for each extra seat whose machine is off. New are the keys under `stored/vacated/`, and `catalog_seats` in the status.
+
+**Tests.** `test_seats.py`.
+
+| not built | why |
+|---|---|
+| Remove every silent seat that a config lacks | During a move most configs lack the new machine, which may be restarting. |
+| A gateway removes the other seats once all its members vote | A gateway's config may list only some members. |
+
+**What is left.** A restore forgets the moves since its back-up, so the last rule does not cover those.

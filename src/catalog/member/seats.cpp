@@ -1,0 +1,77 @@
+#include "catalog/member/seats.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "catalog/member/etcd.h"
+#include "catalog/member/member_records.h"
+#include "catalog/records/keys.h"
+#include "common/base/fault.h"
+#include "common/net/credentials.h"
+#include "common/net/openssl.h"
+
+namespace dlvr {
+namespace {
+
+// A config is written together with its certificate, and all of a site's on one machine.
+int64_t date_of(const NodeConfig& config) {
+  return openssl::start_of(
+      *openssl::parse_certificate(CredentialFiles::of_catalog(config.keys_dir).load().certificate));
+}
+
+}  // namespace
+
+void Seats::ask_another_member() {
+  const std::vector<std::string>& addresses = config_.catalog.endpoints;
+  address_ = addresses[++failures_ % addresses.size()];
+}
+
+nlohmann::json Seats::call(const std::string& verb, nlohmann::json request) const {
+  return wait_for(call_member(config_, address_, "/v3/cluster/member/" + verb, std::move(request)));
+}
+
+std::vector<Seat> Seats::list() const {
+  const nlohmann::json answer = call("list");
+  std::vector<Seat> seats;
+  for (const nlohmann::json& seat : answer.at("members")) {
+    seats.push_back({seat.at("ID"), seat.value("name", ""), seat.at("peerURLs").at(0), seat.value("isLearner", false)});
+  }
+  return seats;
+}
+
+bool Seats::is_unlisted(const Seat& seat) const {
+  return std::ranges::count(configured_members(config_), seat.peer_url, &EtcdMember::peer_url) == 0;
+}
+
+bool Seats::reduce_to(size_t most) const {
+  const auto is_spare = [this](const Seat& seat) {
+    return is_unlisted(seat) && !wait_for(is_listening(seat.peer_address()));
+  };
+  for (std::vector<Seat> all = list(); all.size() > most; all = list()) {
+    // First those that have no data to lose.
+    std::ranges::stable_partition(all, [](const Seat& seat) { return seat.name.empty(); });
+    const auto spare = std::ranges::find_if(all, is_spare);
+    if (spare == all.end()) return false;
+    if (list().size() <= most) break;  // Waiting for silence takes long, and another member may have made room.
+    spdlog::warn("the catalog has a seat at {}, where no member is any more, so it is removed", spare->peer_address());
+    note_vacated(*spare);
+    call("remove", {{"ID", spare->id}});
+  }
+  return true;
+}
+
+void Seats::note_vacated(const Seat& seat) const {
+  const Txn note{.puts = {{keys::kVacated + seat.peer_address(), std::to_string(date_of(config_))}}};
+  if (is_unlisted(seat)) commit_through_member(config_, address_, note);
+}
+
+void Seats::require_not_vacated() const {
+  const auto date = read_through_member(config_, address_, keys::kVacated + own_member(config_).peer_address);
+  if (!date || std::stoll(*date) <= date_of(config_)) return;
+  throw Fault(FaultKind::conflict, "moved_away",
+              "this machine's member has been moved to another since this config was made. Switch it off, or to move "
+              "the member back, renew and install");
+}
+
+}  // namespace dlvr
