@@ -14,9 +14,9 @@
 | Any start removes such seats while there are too many, as 0.2.0 may have left them. | A config that is merely out of date removes nothing, since the number is right. |
 | Whoever removes or moves a seat records its address, with the date of its own certificate. A machine at that address with an older certificate takes nobody's seat. | One machine dates all of a site's configs. |
 
-The last rule mends a lead of the same tester: an emptied former machine waited for its successor to restart, and then took the seat. The status now counts etcd's own voters.
+The last rule mends a lead of the same tester: an emptied former machine waited for its successor to restart, and then took the seat. A later tester, a model, did the same with one that had been given a renewal before the move. The status now counts etcd's own voters.
 
-**Cost.** One more call at a member's start, and one a second from each gateway to each member. A start waits up to 10 s for each extra seat whose machine is off. New are the keys under `stored/vacated/`, and `catalog_seats` in the status.
+**Cost.** One more call at a member's start, and one a second from each gateway. A start waits up to 10 s for each extra seat whose machine is off. New are the keys under `stored/vacated/`, and `catalog_seats` in the status.
 
 **Tests.** `test_seats.py`.
 

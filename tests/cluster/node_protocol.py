@@ -12,6 +12,7 @@ import xxhash
 from harness import Node
 
 CALL, REPLY, FAULT = 1, 2, 3
+BULK_LANE = 2
 
 
 class CallFault(Exception):
@@ -54,7 +55,7 @@ def connect(to: Node, keys_of: Node | None, version: str = "dlvr/3") -> ssl.SSLS
     return context.wrap_socket(socket.create_connection((host, port), timeout=60))
 
 
-def call(to: Node, keys_of: Node | None, name: str, body: bytes = b"") -> bytes:
+def call(to: Node, keys_of: Node | None, name: str, body: bytes = b"", reply_lane: int | None = None) -> bytes:
     """Gives the reply's body. Raises CallFault, or an OSError if the node hangs up."""
     kind = xxhash.xxh3_64_intdigest(f"dlvr.wire.{name}".encode()) & 0xFFFFFFFF
     packet = struct.pack("<5I", CALL, kind, 1, len(body), 0) + body
@@ -71,5 +72,6 @@ def call(to: Node, keys_of: Node | None, name: str, body: bytes = b"") -> bytes:
                 if packet[0] == FAULT:
                     raise CallFault(field(packet[20:], 2).decode())
                 if packet[0] == REPLY:
+                    assert reply_lane in (None, lane)
                     return packet[20:]
     raise ConnectionResetError

@@ -16,6 +16,7 @@ import pytest
 
 from catalog_records import lose_catalog
 from harness import Answer, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
+from node_protocol import BULK_LANE, call
 from read_back import noise, read_back
 from test_recovery import lose_catalog_and_take_name
 from uploads import Noise, block_bytes_on, is_saved
@@ -245,6 +246,25 @@ def test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy(
     assert not is_saved(other.put(0))
 
 
+def test_blocks_that_a_recovery_missed_come_back_with_their_holder(start_cluster: StartCluster) -> None:
+    """Its newest receipt is of a block that the recovery has found elsewhere, so that shows no loss."""
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
+    late, *emptied = cluster.holders[:3]
+    cluster.back_up(cluster.dir / "old.db")
+    for block, holders in enumerate([[late, *emptied], [late, *cluster.holders[4:]]]):
+        only_these_run(cluster, holders)
+        wait_for(lambda block=block: is_saved(saved.put(block)), "the upload")
+    for holder in emptied:
+        holder.wipe()
+    restore(cluster, cluster.holders[1:])
+    assert f"no answer from: {late.id}" in cluster.run("recover", check=False).stdout
+    saved.assert_reads_back([1])
+    only_these_run(cluster, cluster.holders)
+    assert not is_saved(other.put(0))
+    wait_for(lambda: saved.get(0).body == saved.cut(0), "the block to come back")
+
+
 def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
@@ -403,6 +423,13 @@ def test_a_busy_holder_holds_up_no_upload_after_a_restore(start_cluster: StartCl
             assert is_saved(small.put(0))
         finally:
             cluster.gateways[0].kill()
+
+
+def test_a_holders_receipts_give_way_to_frames(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    dataset = int(cluster.call("GET", f"/v1/datasets/{Noise(cluster, side=1).put_all().name}").json()["id"], 16)
+    question = b"\x0a\x09\x09" + dataset.to_bytes(8, "little")
+    assert call(cluster.holders[0], cluster.gateways[0], "ReadReceipts", question, reply_lane=BULK_LANE)
 
 
 def test_other_bytes_are_refused_while_a_recovery_is_unfinished(start_cluster: StartCluster) -> None:

@@ -69,6 +69,18 @@ def test_a_seat_that_was_left_behind_shows_in_the_status_until_a_member_restarts
     assert wait_for(lambda: seats_of(member), "the seats") == set(map(url_of, cluster.catalog))
 
 
+def test_a_member_starts_though_it_cannot_note_its_certificate(start_cluster: StartCluster) -> None:
+    """A folder in the note's place stands in for a full disk."""
+    cluster = start_cluster(holders=3)
+    member = cluster.catalog[0]
+    member.kill()
+    (note := member.dir / "etcd/last-certificate.pem").unlink()
+    note.mkdir()
+    member.restart()
+    wait_until_whole(cluster, set())
+    assert note.is_dir()
+
+
 def config_on(site: Site, number: int) -> Path:
     return site.folder / site.host(number) / "etc/dlvr/catalog/node.toml"
 
@@ -118,12 +130,19 @@ def test_new_keys_that_rename_the_members_leave_no_seat_behind(site: Site) -> No
     expect_seats(site, [3, 1, 0])
 
 
-def test_an_emptied_machine_does_not_take_the_seat_of_its_restarting_successor(
-    site: Site, capfd: pytest.CaptureFixture[str]
+@pytest.mark.parametrize("former", ["emptied", "renewed"])
+def test_a_former_machine_does_not_take_the_seat_of_its_restarting_successor(
+    site: Site, capfd: pytest.CaptureFixture[str], former: str
 ) -> None:
     install(site, "init", [0, 1, 2])
     switch_off(site, 0)
-    shutil.rmtree(site.folder / "data/catalog0")
+    if former == "emptied":
+        shutil.rmtree(site.folder / "data/catalog0")
+    else:
+        site.keys("renew", "--hosts", site.hosts)
+        shutil.copytree(
+            site.secrets / "machines" / site.host(0) / "catalog", config_on(site, 0).parent, dirs_exist_ok=True
+        )
     time.sleep(1)  # Certificates are dated in seconds.
     install(site, "renew", [3, 1, 2])
     switch_off(site, 3)

@@ -90,9 +90,13 @@ void stamp_disk(const fs::path& folder) {
 
 void note_certificate(const NodeConfig& config) {
   const fs::path note = etcd_dir(config) / kLastCertificate;
-  if (fs::exists(note) && !is_issued_anew(config)) return;
-  write_private_text(note, certificate_of(config));
-  sync_folder(etcd_dir(config));
+  try {
+    if (fs::exists(note) && !is_issued_anew(config)) return;
+    write_private_text(note, certificate_of(config));
+    sync_folder(etcd_dir(config));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());  // etcd has reserved room for its log, so it may run on a full disk.
+  }
 }
 
 bool is_issued_anew(const NodeConfig& config) {

@@ -25,7 +25,7 @@ MemberDisk inspect_disk(const std::filesystem::path& folder);
 // From now on the folder counts as intact, until someone copies it or puts other files into it.
 void stamp_disk(const std::filesystem::path& folder);
 
-// Notes the certificate that the member starts with.
+// Notes the certificate that the member starts with, if it can.
 void note_certificate(const NodeConfig& config);
 // Whether it has been given another since, as when an operator moves a member to this machine.
 bool is_issued_anew(const NodeConfig& config);

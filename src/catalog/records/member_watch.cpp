@@ -88,7 +88,8 @@ Async<> MemberWatch::keep_asking(std::string address, std::unique_ptr<MemberClie
       bool is_up = false;
       if (votes) is_up = co_await keeps_up(*member);
       co_await note_answer(address, answer, is_up ? "up" : votes ? "down" : "joining");
-      if (states_[address] == "up") co_await count_seats(*member);
+      const auto first_up = std::ranges::find_if(states_, [](const auto& entry) { return entry.second == "up"; });
+      if (first_up != states_.end() && first_up->first == address) co_await count_seats(*member);
     } catch (const Fault&) {
       if (states_[address] != "damaged") states_[address] = is_on_record(address) ? "damaged" : "down";
     }

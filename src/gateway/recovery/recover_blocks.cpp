@@ -93,8 +93,7 @@ class TimestepRecovery {
     *question.mutable_of() = to_wire(key_);
     try {
       const wire::Inventory inventory = co_await context_.roster.take_inventory(holder, request);
-      const auto kept =
-          co_await context_.roster.call<wire::ReceiptsKept>(holder, question, Lane::control, kReceiptsTimeout);
+      const auto kept = co_await context_.roster.fetch<wire::ReceiptsKept>(holder, question, kReceiptsTimeout);
       const std::vector<BlockKey> keys = from_wire(kept.message.blocks());
       const std::set<BlockKey> receipts(keys.begin(), keys.end());
       for (const BlockKey& key : from_wire(inventory.listed())) {

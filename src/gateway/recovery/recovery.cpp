@@ -17,6 +17,12 @@ namespace {
 constexpr Duration kJoinsEndAfter = std::chrono::seconds(4);
 constexpr Duration kUnsureTurn = std::chrono::seconds(1), kPauseAfterFailure = std::chrono::seconds(5);
 
+// Whether it has left something unfinished, while a holder that may have the other copies was absent.
+bool may_have_missed_copies(const Directory& directory, const RecoveryReport& report) {
+  const auto is_awaited = [&](const std::string& name) { return !directory.holders.at(name).draining(); };
+  return !report.warnings.empty() && std::ranges::any_of(report.absent_holders, is_awaited);
+}
+
 }  // namespace
 
 Recovery::Recovery(Context& context, Revocations& revocations) : context_(context), revocations_(revocations) {
@@ -69,11 +75,7 @@ Async<> Recovery::run_if_unsure() {
     throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   if (!lacks_holders) require_few_absent(context_, report);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  const auto is_awaited = [this](const std::string& name) {
-    return !context_.catalog.directory().holders.at(name).draining();
-  };
-  // They may have the other copies.
-  if (lacks_holders || (!report.warnings.empty() && std::ranges::any_of(report.absent_holders, is_awaited))) {
+  if (lacks_holders || may_have_missed_copies(context_.catalog.directory(), report)) {
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }
@@ -83,7 +85,8 @@ Async<> Recovery::run_if_unsure() {
 }
 
 Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
-  const std::function end_doubt = [](const Directory& directory, Txn& txn) {
+  const std::function end_doubt = [&report](const Directory& directory, Txn& txn) {
+    if (may_have_missed_copies(directory, report)) txn.puts.push_back({keys::kUnsure});
     if (directory.forgetful_revision != 0) txn.deletes.push_back({keys::kForgetful});
   };
   try {

@@ -11,7 +11,7 @@ enum class Work { reads, writes, notes };
 
 // `answer` runs on a worker.
 template <class Request, class Answer>
-void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer) {
+void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer, Lane reply_lane = Lane::control) {
   using Reply = std::invoke_result_t<Answer, const Request&>;
   const auto handler = [&workers, kind, answer](Incoming<Request> call) -> Async<Parcel<Reply>> {
     const auto work = [&] { return Parcel<Reply>{answer(call.message)}; };
@@ -20,7 +20,7 @@ void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer) {
     if (kind == Work::notes || changes_nothing) co_return co_await workers.write_note(work);
     co_return co_await workers.write(work);
   };
-  node.router().serve<Request, Reply>(Role::gateway, handler);
+  node.router().serve<Request, Reply>(Role::gateway, handler, reply_lane);
 }
 
 wire::Geometry geometry_of(const Store& store, DatasetId dataset) {
@@ -69,8 +69,9 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
     receipts_.keep(call);
     return wire::ReceiptsKept();
   });
-  serve<wire::ReadReceipts>(node, workers, Work::notes,
-                            [this](const auto& call) { return receipts_.read(from_wire(call.of())); });
+  serve<wire::ReadReceipts>(
+      node, workers, Work::reads, [this](const auto& call) { return receipts_.read(from_wire(call.of())); },
+      Lane::bulk);
   serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,
