@@ -4,5 +4,6 @@
 - **How it showed.** The loader died of SIGSEGV, or saved a wrong voxel.
 - **Cause.** Blosc trusts the length in the chunk's header.
 - **Fix.** The loader holds that length against the chunk's before it is decoded.
-- **Cost.** Such chunks are read once more. Chunks within shards, and those that xarray reads, are not checked.
+- **Cost.** Such chunks are read once more.
+- **Open.** Chunks that xarray reads are not checked. It records no path for a store, and an array that is loaded or computed has no way back to it. `test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray` is an expected failure.
 - **Test.** `test_readers.py`: `test_a_blosc_chunk_that_is_cut_short_is_refused` and `test_zarr_3_refuses_such_a_chunk_too`.

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -75,6 +75,19 @@ class Packing:
         misses = np.abs(nearest * self.scale + self.offset - values)
         return bool(np.all(misses <= 4 * epsilon * (np.abs(values) + abs(self.offset))))
 
+    def require_none_like_unwritten(self, values: npt.NDArray[Any]) -> None:
+        """Among values that do not all fit, one that unpacking would give for no data may be that, or a true one."""
+        if self.unwritten is None:
+            return
+        epsilon = np.finfo(values.dtype).eps if values.dtype.kind == "f" else 0
+        scaled = self.unwritten * self.scale
+        misses = np.abs(values.astype(np.float64) - (scaled + self.offset))
+        if (alike := values[misses <= 2 * epsilon * (abs(scaled) + abs(self.offset))]).size:
+            raise BadVolume(
+                f"the array was changed or joined, and holds {float(alike[0])}, which its first file has where nothing "
+                f"was written. If that means no data, give a.where(a != {float(alike[0])}), or else a.encoding.clear()."
+            )
+
     def is_unwritten(self, values: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
         if self.unwritten is None:
             return np.zeros(values.shape, bool)
@@ -92,7 +105,9 @@ class Encoding:
     offset: float = 0.0
     is_unsigned: bool = False  # Signed integers stand for unsigned ones.
     is_range_inherited: bool = False  # From the array that this one was computed from, and so perhaps not meant for it.
+    are_foreign: Callable[[Any], bool] | None = None  # Whether some values outside the range are not its file's.
     packing: Packing | None = None  # Of values that come unpacked.
+    broken_packing: Packing | None = None  # The same, once some value has not fitted it.
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
@@ -127,12 +142,20 @@ class Encoding:
 
     def without_packing(self) -> Encoding:
         """For values that do not fit it. Their range came from the same place."""
-        return replace(self, packing=None, is_range_inherited=True)
+        return replace(self, packing=None, broken_packing=self.packing, is_range_inherited=True)
 
-    def require_range_meant(self, stored: Any) -> None:
-        if self.is_range_inherited and np.any(
-            np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
-        ):
+    def outside_range(self, stored: Any) -> npt.NDArray[Any]:
+        """The stored numbers that only the range makes no data."""
+        is_outside = np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
+        return np.asarray(np.asarray(stored)[is_outside])
+
+    def require_marks_meant(self, stored: Any) -> None:
+        if self.broken_packing:
+            self.broken_packing.require_none_like_unwritten(np.asarray(stored))
+        if not (self.is_range_inherited or self.are_foreign):
+            return
+        outside = self.outside_range(stored)
+        if outside.size and (self.is_range_inherited or (self.are_foreign and self.are_foreign(outside))):
             raise BadVolume(
                 "the array was computed or joined, and has values outside a valid_range, valid_min or valid_max that "
                 "may be left from its source. Load each file by itself. Or remove those from its attrs, and use "

@@ -110,7 +110,7 @@ class Volume:
             if not self._encoding.fits_packing(stored):
                 self._encoding = self._encoding.without_packing()
                 return self.survey(pieces)
-            self._encoding.require_range_meant(stored)
+            self._encoding.require_marks_meant(stored)
             values = self._encoding.decode(stored)
             checksums.append(zlib.crc32(_as_float32(values).data))
             if found.is_empty or not is_exact:

@@ -15,6 +15,7 @@ import h5py
 import netCDF4
 import numpy as np
 import pytest
+import xarray
 import zarr
 from astropy.io import fits
 from test_volume import RAMP, whole
@@ -246,14 +247,14 @@ def test_ome_zarr_and_a_path_that_leads_into_a_store(tmp_path: Path) -> None:
         assert volume.spacing == [2, 1, 4]
 
 
-def read_with_newer_libraries(folder: Path, writing: str, stderr: int | None = None) -> Any:
+def read_with_newer_libraries(folder: Path, writing: str, stderr: int | None = None, **options: Any) -> Any:
     """`writing` saves the array `ramp` as "volume"."""
     np.save(folder / "ramp.npy", RAMP)
     script = f"""
 import dlvr, nrrd, numpy as np, zarr
 ramp = np.load("ramp.npy")
 {writing}
-volume = dlvr.open_volume("volume")
+volume = dlvr.open_volume("volume", **{options})
 np.savez("read", values=volume.read(tuple(slice(0, n) for n in volume.shape)), spacing=volume.spacing or [],
          origin=volume.origin or [])
 """
@@ -586,9 +587,20 @@ def test_a_shard_that_was_only_begun_is_refused(tmp_path: Path, place: str) -> N
 def test_zarr_3_leaves_out_zeros_where_there_is_no_fill_value(tmp_path: Path) -> None:
     mask = 'data=(ramp > 310).astype("i4")'
     writing = f'zarr.create_array("volume", {mask}, chunks=(2, 4, 3), fill_value=None, zarr_format=2)'
-    read = read_with_newer_libraries(tmp_path, writing)
+    read = read_with_newer_libraries(tmp_path, writing, sparse=True)
     assert not (tmp_path / "volume/0.0.0").exists()
     np.testing.assert_array_equal(read["values"], RAMP > 310)
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("chunks", [(2, 4, 3), (5, 4, 3)])
+def test_zarr_3_with_no_fill_value_needs_every_chunk_too(tmp_path: Path, chunks: tuple[int, ...]) -> None:
+    writing = f'zarr.create_array("volume", data=ramp.astype("i4"), chunks={chunks}, fill_value=None, zarr_format=2)'
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+    max((tmp_path / "volume").glob("*.0.0")).unlink()
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+    assert b"it is incomplete" in failure.value.stderr
 
 
 @pytest.mark.parametrize("lost", [1, 100, -5])
@@ -609,3 +621,65 @@ def test_zarr_3_refuses_such_a_chunk_too(tmp_path: Path, layout: str) -> None:
     with pytest.raises(subprocess.CalledProcessError) as failure:
         read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
     assert b"cut short" in failure.value.stderr
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("place", ["start", "end"])
+@pytest.mark.parametrize("codec", ["zarr.codecs.BloscCodec()", "None"])
+def test_a_shard_that_is_cut_short_anywhere_is_refused(tmp_path: Path, place: str, codec: str) -> None:
+    shards = {"shape": (6, 4, 3), "index_location": place}
+    writing = f"""
+import pathlib
+zarr.create_array("volume", data=ramp, chunks=(2, 4, 3), shards={shards}, compressors={codec}, fill_value=np.nan)
+shard = pathlib.Path("volume/c/0/0/0")
+stored = shard.read_bytes()
+for length in *range(0, len(stored), 4), len(stored) - 1:
+    shard.write_bytes(stored[:length])
+    try:
+        dlvr.open_volume("volume").read(np.s_[0:5, 0:4, 0:3])
+        raise SystemExit(f"it loaded with {{length}} bytes")
+    except dlvr.BadVolume as error:
+        assert "cut short" in str(error), (length, error)
+shard.write_bytes(stored)"""
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+
+
+@pytest.mark.xfail(strict=True, reason="xarray reads the store by itself, and does not say where it is")
+def test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray(tmp_path: Path) -> None:
+    # Blosc only copies such a chunk, and the one byte that it reads past the end is the zero after Python's bytes.
+    encoding = {"rho": {"compressor": zarr.Blosc(clevel=0)}}
+    xarray.Dataset({"rho": (tuple("zyx"), RAMP)}).to_zarr(tmp_path / "store", encoding=encoding)
+    (chunk := tmp_path / "store/rho/0.0.0").write_bytes(chunk.read_bytes()[:-1])
+    with pytest.raises(BadVolume):
+        whole(Volume(xarray.open_zarr(tmp_path / "store", chunks=None)["rho"]))
+
+
+@needs_newer_libraries
+@pytest.mark.parametrize("text", ["a.nrrd", "a.txt"], ids=["attached", "detached"])
+def test_nrrd_as_text_that_is_cut_within_its_last_number_is_refused(tmp_path: Path, text: str) -> None:
+    name = "a.nrrd" if text == "a.nrrd" else "a.nhdr"
+    writing = f'nrrd.write("{name}", ramp.T, {{"encoding": "ascii"}}); import os; os.symlink("{name}", "volume")'
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+    os.truncate(tmp_path / text, (tmp_path / text).stat().st_size - 2)
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+    assert b"cut short" in failure.value.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the file is that of a whole array with another last number")
+def test_legacy_vtk_with_numbers_of_many_lengths_that_is_cut_within_its_last_is_refused(tmp_path: Path) -> None:
+    with pytest.raises(BadVolume):
+        open_volume(ascii_vtk(tmp_path / "a.vtk", " ".join(f"{value:g}" for value in RAMP.ravel())[:-1]))
+
+
+def test_the_name_of_a_vtk_array_is_no_number(tmp_path: Path) -> None:
+    path = ascii_vtk(tmp_path / "a.vtk", "".join(f"{value}\n" for value in RAMP.ravel()))
+    path.write_text(path.read_text().replace("rho", "flux_0.1-100GeV"))
+    np.testing.assert_array_equal(whole(open_volume(path)), RAMP)
+
+
+@pytest.mark.xfail(strict=True, reason="only the keyword TIME is read")
+def test_a_fits_axis_of_time_gives_the_times(tmp_path: Path) -> None:
+    header = fits.Header({"CTYPE4": "TIME", "CRPIX4": 1, "CRVAL4": 10.0, "CDELT4": 2.0})
+    fits.writeto(tmp_path / "a.fits", np.stack([RAMP, -RAMP]), header)
+    assert open_volume(tmp_path / "a.fits", at=1).time == 12

@@ -850,10 +850,108 @@ def test_an_empty_word_is_no_number(routes, option):
     routes.native(*["--append"] * (option == "--time"), option, "", "--", "a.npy").check_refused(option, "empty")
 
 
-def test_a_variable_of_several_netcdf_files_is_a_plain_array(routes):
+def test_a_variable_of_several_netcdf_files_is_refused_with_its_cure(routes):
     for n in 0, 1:
         field(RAMP[None] + n, ("time", *"zyx")).to_netcdf(f"{n}.nc", format="NETCDF3_64BIT", unlimited_dims=["time"])
     with netCDF4.MFDataset(["0.nc", "1.nc"]) as files:
-        routes.upload(*(dlvr.Volume(files["rho"], at=n) for n in (0, 1))).check(RAMP, RAMP + 1)
+        with pytest.raises(dlvr.BadVolume, match="each file's own variable"):
+            dlvr.Volume(files["rho"], at=0)
         with pytest.raises(dlvr.BadVolume, match="no array"):
             dlvr.Volume(files)
+
+
+@pytest.mark.parametrize("precision", [np.float32, np.float64])
+def test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values(routes, precision):
+    with netCDF4.Dataset("a.nc", "w") as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
+        file["rho"].setncatts({"scale_factor": precision(0.37), "add_offset": precision(100)})
+    edited = xarray.load_dataarray("a.nc")
+    edited[0, 0, 0] = 0
+    fill = float(edited[-1, 0, 0])
+    routes.upload(edited).check_refused(f"a.where(a != {fill})")
+    routes.upload(edited.where(edited != fill)).check(np.where(RAMP < 300, edited, np.nan))
+    edited.encoding.clear()
+    routes.upload(edited).check(edited)
+
+
+@pytest.mark.xfail(strict=True, reason="xarray keeps only the first file's packing")
+def test_joined_packed_files_with_a_valid_range_load(routes):
+    limits = {"valid_range": np.int16([-32500, 32500])}
+    files = [packed_like_its_values(f"{n}.nc", n * RAMP.astype("f8"), **limits) for n in (1, 2)]
+    routes.upload(*xarray.concat(files, "time")).check(*files)
+
+
+@pytest.mark.xfail(strict=True, reason="xarray unpacks the default fill, and then forgets the packing")
+def test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic(routes):
+    packed_like_its_values("a.nc", RAMP.astype("f8"))
+    with netCDF4.Dataset("a.nc", "a") as file:
+        file["rho"][3:] = np.ma.masked
+    read = xarray.load_dataarray("a.nc")
+    routes.upload(2 * read).check(np.where(RAMP < 300, 2 * read, np.nan))
+
+
+@pytest.mark.parametrize("names", ["xyz", "XYZ"])
+def test_a_grid_that_is_turned_about_a_falling_z_is_flipped(routes, names):
+    k, j, i = np.indices(RAMP.shape, "f8")
+    mesh = dict(zip(names, (0.8 * i - 0.6 * j, 0.6 * i + 0.8 * j, -k), strict=True))
+    place = "--origin", "0,0,0", "--spacing", "1,1,1"
+    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **mesh})):
+        result.check(RAMP[::-1])
+
+
+@pytest.mark.xfail(strict=True, reason="they are taken for the coordinates of a curved grid")
+def test_mass_fractions_need_no_options(routes):
+    metals = RAMP / 1000
+    fractions = {"X": 0.75 * (1 - metals), "Y": 0.25 * (1 - metals), "Z": metals}
+    for result in routes.commands("--array", "rho", hdf5("a.h5", {"rho": RAMP, **fractions})):
+        result.check(RAMP)
+
+
+@pytest.mark.parametrize(
+    ("dimension", "other", "own"),
+    [
+        ("snap", {"T": [300.0, 200]}, "sim_time"),
+        ("snap", {"T": [200.0, 300]}, "sim_time"),
+        ("time", {"time": [0, 1]}, "valid_time"),
+    ],
+)
+def test_neither_a_temperature_nor_a_counter_is_taken_for_time(routes, dimension, other, own):
+    lines = {name: (dimension, line) for name, line in other.items()}
+    lines[own] = dimension, [6.0, 12], {"standard_name": "time"} if own == "valid_time" else {}
+    field(np.stack([RAMP, -RAMP]), (dimension, *"zyx"), **lines).to_netcdf("a")
+    routes.python("--first-axis-is-time", "a").check(RAMP, -RAMP, times=[6, 12])
+
+
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}], ids=["plain", "packed"])
+@pytest.mark.parametrize("mark", [7, -999])
+def test_the_first_files_valid_range_takes_no_values_of_a_joined_one(routes, packing, mark):
+    stored, scale = np.where(RAMP == 7, mark, RAMP).astype("i2" if packing else "f4"), packing.get("scale_factor", 1)
+    for n in 1, 2:
+        limits = {"valid_range": np.array([0, 500 * n], stored.dtype)}
+        field(n * stored).assign_attrs(limits | packing).to_netcdf(f"{n}.nc")
+    narrow, wide = xarray.load_dataarray("1.nc"), xarray.load_dataarray("2.nc")
+    values = np.where(stored < 0, np.nan, stored * scale)
+    routes.upload(*xarray.concat([narrow, wide], "time")).check_refused("joined", "valid_range")
+    routes.upload(narrow, wide).check(values, 2 * values)
+    routes.upload(narrow[:2]).check(values[:2])
+    routes.upload(xarray.load_dataarray("1.nc", mask_and_scale=False)).check(values)
+
+
+def test_the_default_fill_is_no_data_after_where_or_astype(routes):
+    with netCDF4.Dataset("a.nc", "w") as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("rho", "f4", tuple("zyx"))[:3] = RAMP[:3]
+    read = xarray.load_dataarray("a.nc")
+    for computed in read.where(read >= 0), read.astype("f8"):
+        routes.upload(computed).check(np.where(RAMP < 300, RAMP, np.nan))
+
+
+@pytest.mark.xfail(strict=True, reason="with another name, it cannot be held against the first file")
+def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
+    for n in 1, 2:
+        field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc")
+    joined = xarray.concat([xarray.load_dataarray(f"{n}.nc") for n in (1, 2)], "time")
+    routes.upload(*joined.rename("density")).check_refused("joined")

@@ -109,7 +109,13 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
         assert client._gateways.call_for_bytes("GET", "/v1/datasets", timeout_s=5) == b"[]"
 
 
-def test_a_long_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize(
+    "limit_ms",
+    [60_000, pytest.param(2000, marks=pytest.mark.xfail(strict=False, reason="a short one reuses it, and is late"))],
+)
+def test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(
+    start_cluster: StartCluster, limit_ms: int
+) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32)
     gateway, opened, forgotten = urlsplit(cluster.gateways[0].url), [], set()
@@ -127,7 +133,7 @@ def test_a_long_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(start
         client.datasets()
         forgotten.update(opened)
         time.sleep(1.1)
-        assert client.render("nova", width=32, limit_ms=60_000).final
+        assert client.render("nova", width=32, limit_ms=limit_ms).final
 
 
 @pytest.mark.parametrize("status", [None, 429])

@@ -17,8 +17,7 @@ from .zarr_store import zarr_variable
 
 __all__ = ["Described", "Sliceable", "described"]
 
-# By the array's class and its package, so that none of them has to be imported to ask. Their other classes, such as
-# the variables of netCDF4's MFDataset, are plain arrays.
+# By the array's class and its package, so that none of them has to be imported to ask.
 _VARIABLES = {
     ("h5py", "Dataset"): hdf5_variable,
     ("netCDF4", "Variable"): netcdf_variable,
@@ -46,6 +45,11 @@ def _by_its_library(array: Sliceable, order: str | None) -> Described:
             return interpret(variable_of(array), order)
     if not hasattr(array, "shape") or not hasattr(array, "dtype"):
         raise BadVolume(f"a {type(array).__name__} is no array: it has no shape or dtype")
+    if type(array).__module__.partition(".")[0] in ("h5py", "netCDF4"):
+        raise BadVolume(
+            "a view, as from MFDataset or astype(), hides what its files say of their axes and values. Pass each "
+            "file's own variable, or dlvr.open_volume(FILE)."
+        )
     attributes = dict(getattr(array, "attrs", {}))
     names = getattr(array, "dims", None) or getattr(array, "dimensions", None)
     names = [str(name) for name in names] if isinstance(names, tuple) else []

@@ -95,13 +95,13 @@ def _auxiliaries(variable: Variable) -> Iterator[Variable]:
 
 
 def _doubt_as_time(array: Variable) -> int:
-    """Of several that are named like time, the one with the least is the field's. _MERELY_ALIKE is the most."""
+    """Of several that are named like time, the one with the least is the field's. T is mostly a temperature."""
     signs = (
         text_of(array.attributes.get("standard_name", "")) == "time",
-        array.name.lower() in ("time", "t"),
+        array.name.lower() == "time" or array.name == "t",
         " since " in array.units or text_of(array.attributes.get("axis", "")).lower() == "t",
     )
-    return signs.index(True) if any(signs) else _MERELY_ALIKE
+    return signs.index(True) if any(signs) else _MERELY_ALIKE + (array.name == "T")
 
 
 def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float]:
@@ -116,7 +116,7 @@ def times_of(variable: Variable) -> Iterator[tuple[float, str]]:
     arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
     stated = list(_times_in([variable.attributes, *variable.group_attributes]))
     for array in sorted((*arrays, *filter(None, map(variable.numbers_named, _TIME_NAMES))), key=_doubt_as_time):
-        if stated and _doubt_as_time(array) == _MERELY_ALIKE:
+        if stated and _doubt_as_time(array) >= _MERELY_ALIKE:
             break
         time = float(array.values().item()) if math.prod(array.array.shape) == 1 else math.nan
         nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
@@ -141,7 +141,7 @@ def _straight_extent(coordinate: Variable, axis: int, *, are_edges: bool = False
 
 
 def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
-    """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate comes first."""
+    """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate yields only to CF's standard time."""
     for other in sorted(_auxiliaries(variable), key=_doubt_as_time):
         if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
             continue
@@ -149,9 +149,11 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
         # Along an axis in space, what is named like time is a profile, such as a temperature.
         own = found.axes[numbers[0]]
         is_free = own.role == "" or (own.role == "t" and own.times is None)
-        if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and is_free:
+        rival = variable.numbers_named(other.dimensions[0]) if own.role == "t" else None
+        outranks = rival is not None and _doubt_as_time(other) == 0 < _doubt_as_time(rival)
+        if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and (is_free or outranks):
             times = other.values().astype("f8")
-            if _doubt_as_time(other) < _MERELY_ALIKE or np.all(np.diff(times) > 0):
+            if (is_free and _doubt_as_time(other) < _MERELY_ALIKE) or np.all(np.diff(times) > 0):
                 found.axes[numbers[0]] = Axis("t", times=times, time_units=other.units)
         is_placed = any(axis.role == other.role and axis.extent for axis in found.axes)
         if other.role not in ("x", "y", "z") or is_placed or math.prod(other.array.shape) == 1:
@@ -176,6 +178,10 @@ def _array_of_times(variable: Variable, found: Described) -> None:
                 return
 
 
+def _may_be_mass_fraction(array: Variable) -> bool:
+    return array.name.isupper() and not np.any(np.abs(_lines(array, 0)[1] - 0.5) > 0.5 + grid.TOLERANCE)
+
+
 def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int], least_surplus: int) -> list[Axis]:
     """Empty if the arrays do not fit. An axis has no extent if it is curved."""
     shapes = [array.array.shape for array in arrays]
@@ -190,9 +196,9 @@ def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int]
         if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
             extent = replace(extent, start=extent.start - extent.step / 2)
         axes.append(Axis(roles[axis], extent))
-    # One alone that runs along its axis shows nothing: they may be mass fractions that lie in layers.
+    # Mass fractions may lie in layers, so one alone that runs along its axis shows nothing.
     astray = sum(not axis.extent or axis.extent.step == 0 for axis in axes)
-    return [Axis(axis.role) for axis in axes] if astray > 1 else axes
+    return [Axis(axis.role) for axis in axes] if astray > 1 and all(map(_may_be_mass_fraction, arrays)) else axes
 
 
 def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, Packing, marks_of_no_data, netcdf_default_fill
+from ..encoding import Encoding, Packing, ValueRange, marks_of_no_data, netcdf_default_fill
 from ..pieces import boxes
 from .classic_netcdf import require_whole
 from .conventions import Variable, times_of
@@ -66,7 +67,39 @@ def xarray_variable(array: Any) -> Variable:
     variable = _xarray_variable(array, str(getattr(array, "name", None) or ""))
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
     attributes = {**array.attrs, "coordinates": auxiliary}
-    return replace(variable, attributes=attributes, find=find, time_in_its_file=lambda: _time_in_its_file(array))
+    variable = replace(variable, attributes=attributes, find=find, encoding=lambda: _held_to_its_file(array))
+    return replace(variable, time_in_its_file=lambda: _time_in_its_file(array))
+
+
+def _held_to_its_file(array: Any) -> Encoding:
+    """xarray keeps the first file's valid range when it joins several, and after a change in place."""
+    encoding, path = _what_is_left(array), Path(array.encoding.get("source", ""))
+    if not path.is_file() or not any(name in array.attrs for name in _LIMITS):
+        return encoding
+    is_decoded = not any(name in array.attrs for name in (*_PACKING, "_FillValue", "missing_value"))
+    source = path.absolute(), path.stat().st_mtime_ns, getattr(array, "name", None), is_decoded, encoding
+    return replace(encoding, are_foreign=functools.partial(_are_foreign, source))
+
+
+def _are_foreign(source: tuple[Any, ...], values: Any) -> bool:
+    spans, values = _spans_outside_range(*source), values.astype(np.float64)
+    return bool(spans) and not np.any([(span.low <= values) & (values <= span.high) for span in spans], axis=0).all()
+
+
+@functools.lru_cache(64)
+def _spans_outside_range(path: Path, _stamp: int, name: str, is_decoded: bool, encoding: Encoding) -> list[ValueRange]:
+    """Of a variable's values below its valid range, and of those above. Empty if it cannot be found."""
+    import xarray
+
+    options = {"cache": False, "mask_and_scale": is_decoded, **_AS_NUMBERS}
+    with contextlib.suppress(OSError, ValueError, KeyError), xarray.open_dataset(path, **options) as file:
+        whole, below, above = file.variables[name], ValueRange(), ValueRange()
+        for box in boxes(whole.shape, ((1,) * whole.ndim + _PIECE_SHAPE)[-whole.ndim :]):
+            outside = encoding.outside_range(whole[box].values).astype(np.float64)
+            below.add(outside[outside < encoding.high])
+            above.add(outside[outside >= encoding.high])
+        return [below, above]
+    return []
 
 
 def _time_in_its_file(array: Any) -> tuple[float | None, str]:
@@ -122,12 +155,13 @@ def _what_is_left(array: Any) -> Encoding:
     """xarray unpacks values, but leaves the valid range and NetCDF's default fill in the packed units."""
     stored_type = np.dtype(array.encoding.get("dtype", array.dtype))
     is_zarr = "preferred_chunks" in array.encoding and "zlib" not in array.encoding
+    is_computed = array.dtype.kind == "f" and "dtype" not in array.encoding
     is_netcdf = "source" in array.encoding and not is_zarr
-    unwritten = netcdf_default_fill({**array.attrs, **array.encoding}, stored_type) if is_netcdf else []
+    unwritten = netcdf_default_fill({**array.attrs, **array.encoding}, stored_type)
+    unwritten = unwritten if is_netcdf or is_computed else []  # where() and astype() keep it, but not the source.
     undone = {name: array.encoding[name] for name in _PACKING if name in array.encoding}
     if not undone:
         # Arithmetic drops the record of the packing, and may keep limits that only packed values can be held against.
-        is_computed = array.dtype.kind == "f" and "dtype" not in array.encoding
         packed = [name for name in _LIMITS if is_computed and np.asarray(array.attrs.get(name)).itemsize <= 2]
         applied = {key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)}
         marks = set(marks_of_no_data(applied)).difference(map(float, applied.values())) if stored_type == "f8" else ()

@@ -52,10 +52,15 @@ def _chunks_in_shard(array: Any, shard: tuple[int, ...]) -> npt.NDArray[np.bool_
     layout = array.metadata.codecs[0].to_dict()["configuration"]
     size = 16 * math.prod(counts) + 4 * sum(codec["name"] == "crc32c" for codec in layout["index_codecs"])
     place = RangeByteRequest(0, size) if layout["index_location"] == "start" else SuffixByteRequest(size)
-    index = sync((array.store_path / array.metadata.encode_chunk_key(shard)).get(byte_range=place))
-    if index is None:
+    path = array.store_path / array.metadata.encode_chunk_key(shard)
+    if (index := sync(path.get(byte_range=place))) is None:
         return np.zeros(counts, bool)
-    return np.asarray(np.frombuffer(index.to_bytes(), "i8", 2 * math.prod(counts))[::2] != -1).reshape(counts)
+    if len(index) == size:
+        offsets, lengths = np.frombuffer(index.to_bytes(), "<i8", 2 * math.prod(counts)).reshape(-1, 2).T
+        end = sync(path.store.getsize(path.path)) - size * (layout["index_location"] != "start")
+        if np.all((offsets == -1) | ((offsets >= 0) & (lengths > 0) & (lengths <= end - offsets))):
+            return np.asarray(offsets != -1).reshape(counts)
+    raise BadVolume(f"its shard {shard} is cut short or damaged. Copy it again.")
 
 
 def _finder_of_chunks(array: Any) -> Callable[[tuple[int, ...]], bool]:
@@ -97,17 +102,22 @@ def _stored_chunk(array: Any, index: tuple[int, ...]) -> bytes | None:
     return None if found is None else bytes(found.to_bytes())
 
 
-def _guarded(array: Any) -> Any:
-    """Blosc trusts the length in a chunk's header, and reads past the end of one that is cut short."""
-    compressors = [array.compressor] if _has_library_2(array) else [] if array.shards else array.compressors
-    if not compressors or "Blosc" not in type(compressors[-1]).__name__:
-        return array
+def _require_whole_blosc(array: Any, index: tuple[int, ...]) -> None:
+    chunk = _stored_chunk(array, index)
+    if chunk is not None and len(chunk) < max(int.from_bytes(chunk[12:16], "little"), 16):
+        raise BadVolume(f"its chunk {index} is cut short or damaged. Copy it again.")
 
-    @functools.cache
-    def require_whole(index: tuple[int, ...]) -> None:
-        chunk = _stored_chunk(array, index)
-        if chunk is not None and len(chunk) < max(int.from_bytes(chunk[12:16], "little"), 16):
-            raise BadVolume(f"its chunk {index} is cut short or damaged. Copy it again.")
+
+def _guarded(array: Any) -> Any:
+    """zarr trusts a shard's index, and Blosc a chunk's header. Neither notices that the rest is cut short."""
+    compressors = [array.compressor] if _has_library_2(array) else array.compressors
+    require_whole: Callable[[tuple[int, ...]], object]
+    if getattr(array, "shards", None):
+        require_whole = _finder_of_chunks(array)
+    elif compressors and "Blosc" in type(compressors[-1]).__name__:
+        require_whole = functools.cache(functools.partial(_require_whole_blosc, array))
+    else:
+        return array
 
     def read(key: Any) -> Any:
         cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
@@ -120,7 +130,7 @@ def _guarded(array: Any) -> Any:
     return LazyArray(array.shape, array.dtype, read)
 
 
-def _finder_of_lost_chunks(array: Any, fill: Any) -> Callable[[Any], bool]:
+def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
     """Writers may leave out chunks that hold only the fill value. Such a background shows in others too."""
     is_stored, values = _finder_of_chunks(array), _guarded(array)
 
@@ -128,7 +138,7 @@ def _finder_of_lost_chunks(array: Any, fill: Any) -> Callable[[Any], bool]:
     def is_dense(timestep: tuple[int | None, ...]) -> bool:
         box = as_slices([slice(0, n) if at is None else at for at, n in zip(timestep, array.shape, strict=True)])
         stored = [part for index, part in _chunks_meeting(array, box) if is_stored(index)]
-        return bool(stored) and not any(0 < np.mean(values[part] == fill) < 1 for part in stored)
+        return bool(stored) and not any(0 < np.mean(values[part] == array.fill_value) < 1 for part in stored)
 
     def is_lost(key: Any) -> bool:
         is_whole = all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
@@ -138,17 +148,20 @@ def _finder_of_lost_chunks(array: Any, fill: Any) -> Callable[[Any], bool]:
 
 
 def zarr_variable(array: Any) -> Variable:
-    # With no fill value, zarr 3 leaves out chunks of zeros, and zarr 2 reads those as unset memory.
-    if array.fill_value is not None or not _has_library_2(array):
-        fill = 0 if array.fill_value is None else array.fill_value
-        return replace(_variable(array), is_unwritten=_finder_of_lost_chunks(array, fill), filling=fill)
+    if array.fill_value is not None:
+        return replace(_variable(array), is_unwritten=_finder_of_lost_chunks(array), filling=array.fill_value)
     is_stored = _finder_of_chunks(array)
-    if not all(is_stored(index) for index, _ in _chunks_meeting(array, [slice(0, n) for n in array.shape])):
+
+    def lacks_chunks(key: Any) -> bool:
+        return not all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
+
+    # With no fill value, zarr 3 leaves out chunks of zeros, and zarr 2 reads those as unset memory.
+    if _has_library_2(array) and lacks_chunks([slice(0, n) for n in array.shape]):
         raise BadVolume(
             "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 "
-            "wrote it, load it with zarr 3."
+            "wrote it, load it with zarr 3 and --sparse."
         )
-    return _variable(array)
+    return replace(_variable(array), is_unwritten=lacks_chunks)
 
 
 def _variable(array: Any) -> Variable:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from pathlib import Path
 from typing import Any
 
@@ -30,10 +31,23 @@ def _axis(header: dict[str, Any], number: int) -> Axis:
     return Axis(role, Extent(float(start), float(step), units), centres, units)
 
 
+def _require_ended_text(path: Path) -> None:
+    """NRRD's writers end it with a newline, and nothing else shows that its last number is whole."""
+    with path.open("rb") as file:
+        file.seek(-1, os.SEEK_END)
+        if not file.read().isspace():
+            raise BadVolume(
+                "it seems cut short: no newline follows its last number. Copy it again, or if it is whole, add the "
+                "newline."
+            )
+
+
 def read_nrrd(path: Path) -> dict[str, Described]:
     import nrrd
 
     array, header = nrrd.read(str(path), index_order="C")
+    if header["encoding"].lower() in ("ascii", "text", "txt"):
+        _require_ended_text(path.parent / header.get("data file", header.get("datafile", path.name)))
     others = set(header.get("kinds", [])) - {"domain", "space", "time", "stub", "scalar", "list", "???", "none"}
     if others:
         raise BadVolume(f"it has an axis of kind {others.pop()}, but a dataset is one scalar field")

@@ -14,7 +14,7 @@ _SEARCHED_BYTES = 4096
 _PIECE_BYTES = 1 << 20
 
 # Fortran's E format leaves out the E of an exponent with three digits. VTK reads that as two numbers.
-_BARE_EXPONENT = re.compile(r"\.\d+[-+]\d{3}(?![\d.])")
+_BARE_EXPONENT = re.compile(r"\.\d+[-+]\d{3}(?![\w.])")
 
 
 def require_plain_numbers(text: str) -> None:

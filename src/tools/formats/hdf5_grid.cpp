@@ -149,14 +149,20 @@ Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
   return extent;
 }
 
+bool may_be_mass_fraction(hid_t array, char letter) {
+  const auto is_outside = [](double value) { return std::abs(value - 0.5) > 0.5 + kTolerance; };
+  return boost::is_upper()(letter) && std::ranges::none_of(line_of(array, 0, 0.5), is_outside);
+}
+
 // From the arrays with these names, one for each axis in the field's order. Fewer than three if they do not fit.
 std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::vector<uint64_t>& sizes,
                                      const std::string& prefix, const std::string& letters, bool may_be_staggered) {
   // Arrays with three axes show by themselves which way they run, so they may be in any order.
   const bool must_be_mesh = !boost::iequals(letters, "zyx") && !boost::iequals(letters, "xyz");
   std::vector<Extent> extents;
+  std::vector<Handle> arrays;
   for (size_t axis = 0; axis < 3; ++axis) {
-    const auto array = find_numbers(groups, prefix + letters[axis]);
+    auto array = find_numbers(groups, prefix + letters[axis]);
     const std::vector<uint64_t> lengths = array ? sizes_of(*array) : std::vector<uint64_t>{};
     if (!array || (lengths.size() != 3 && (lengths.size() != 1 || must_be_mesh))) break;
     const size_t along = axis % lengths.size();
@@ -166,11 +172,14 @@ std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::
       extents.push_back(extent_of(*array, along, false));
       extents.back().start -= extents.back().step / 2;  // The field lies on the cells' faces.
     }
+    arrays.push_back(std::move(*array));
   }
-  // One alone that runs along its axis shows nothing: they may be mass fractions that lie in layers.
+  // Mass fractions may lie in layers, so one alone that runs along its axis shows nothing.
   int astray = 0;
-  for (size_t axis = 0; extents.size() == 3 && axis < 3; ++axis)
+  for (size_t axis = 0; extents.size() == 3 && axis < 3; ++axis) {
+    if (!may_be_mass_fraction(arrays[axis], letters[axis])) return extents;
     astray += !extents[axis].is_straight || (extents[axis].step == 0 && sizes[axis] > 1);
+  }
   if (astray > 1) extents.assign(3, {.is_even = false, .is_straight = false});
   return extents;
 }
