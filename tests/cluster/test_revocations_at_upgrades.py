@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 import time
 
 import pytest
@@ -29,6 +30,10 @@ def ask_etcd(cluster: Cluster, *arguments: str) -> str:
         return result.returncode == 0 and result
 
     return wait_for(attempt, "etcd").stdout
+
+
+def sessions_in(cluster: Cluster) -> list[str]:
+    return ask_etcd(cluster, "get", "--prefix", "--keys-only", DIRECTORY + "session/").split()
 
 
 def make_catalog_as_of_0_2_0(cluster: Cluster) -> None:
@@ -122,6 +127,21 @@ def test_a_gateway_that_starts_with_the_older_admin_token_does_not_bring_it_back
     assert status_for("a-new-secret", first) == 200
 
 
+def test_a_second_replacement_of_the_admin_token_does_not_hang_on_clocks(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, second = cluster.gateways
+    for gateway, token, clock_ahead_s in (first, "second-secret", 3600), (second, "third-secret", 0):
+        gateway.kill()
+        file = cluster.dir / token
+        file.write_text(token)
+        os.utime(file, (time.time() + clock_ahead_s,) * 2)
+        config = gateway.config_file.read_text()
+        gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], str(file)))
+        gateway.restart()
+        assert wait_for(lambda gateway=gateway, token=token: status_for(token, gateway), "an answer") == 200
+    wait_for(lambda: status_for("second-secret", first) == 401, "the other gateway to hear of it")
+
+
 @pytest.mark.xfail(
     strict=True, reason="a token that was replaced under 0.2.0 is on no record, so it looks like a new one"
 )
@@ -165,7 +185,7 @@ def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
 
 
 def restore_and_start_a_gateway_with_a_replaced_admin_token(
-    start_cluster: StartCluster, has_back_up: bool = True
+    start_cluster: StartCluster, has_back_up: bool = True, has_data_dir: bool = True
 ) -> Cluster:
     """The holders are left down."""
     cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
@@ -180,6 +200,8 @@ def restore_and_start_a_gateway_with_a_replaced_admin_token(
         node.kill()
     for member in cluster.catalog:
         member.wipe()
+    if not has_data_dir:
+        absent.wipe()
     if has_back_up:
         cluster.restore(cluster.dir / "old.db")
     for node in *cluster.catalog, absent:
@@ -206,6 +228,45 @@ def test_a_replaced_admin_token_is_refused_after_a_restore_before_the_holders(
     for holder in cluster.holders:
         holder.restart()
     assert wait_for(lambda: status_for(cluster.token, cluster.gateways[0]), "an answer") == 401
+
+
+def test_a_gateway_that_starts_twice_on_a_catalog_founded_again_still_waits_for_the_holders(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = restore_and_start_a_gateway_with_a_replaced_admin_token(start_cluster, has_back_up=False)
+    gateway = cluster.gateways[0]
+    origin = re.findall(r'"Value" : "(\d{12})', ask_etcd(cluster, "get", "--write-out=fields", DIRECTORY + "origin"))[0]
+    wait_for(lambda: origin.encode() in (gateway.dir / "seen-1/records/records").read_bytes(), "it to note the catalog")
+    start(cluster, gateway)
+    assert status_for(cluster.token, gateway) is None
+    for holder in cluster.holders:
+        holder.restart()
+    assert wait_for(lambda: status_for(cluster.token, gateway), "an answer") == 401
+
+
+@pytest.mark.xfail(strict=True, reason="to it, a catalog that was founded again looks like a new cluster's")
+def test_a_gateway_with_an_empty_data_dir_takes_no_replaced_admin_token(start_cluster: StartCluster) -> None:
+    cluster = restore_and_start_a_gateway_with_a_replaced_admin_token(
+        start_cluster, has_back_up=False, has_data_dir=False
+    )
+    assert wait_for(lambda: status_for(cluster.token, cluster.gateways[0]), "an answer") == 401
+
+
+@pytest.mark.xfail(strict=True, reason="a catalog that was founded again knows only the holders that have joined it")
+def test_one_holder_of_five_cannot_vouch_for_a_replaced_admin_token(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
+    (absent, witness), late = cluster.gateways, cluster.holders[4]
+    Noise(cluster, side=1).put_all()
+    for node in absent, late:
+        node.kill()
+    restart_with_new_admin_token(cluster, witness)
+    for node in witness, *cluster.holders:
+        node.kill()
+    for member in cluster.catalog:
+        member.wipe()
+    for node in *cluster.catalog, absent, late:
+        node.restart()
+    assert wait_for(lambda: status_for(cluster.token, absent), "an answer") == 401
 
 
 def test_a_replaced_admin_token_that_the_back_up_lacks_is_refused(start_cluster: StartCluster) -> None:
@@ -241,8 +302,14 @@ def test_the_operator_can_repair_a_restored_cluster_that_has_lost_most_holders(s
     cluster.run("recover")
 
 
-def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=4, gateways=2)
+HANGS_UP = pytest.mark.xfail(strict=True, reason="it cannot learn whether blocks move to that holder, or which")
+
+
+@pytest.mark.parametrize("grace_s", [600, pytest.param(20, marks=HANGS_UP)])
+def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(
+    start_cluster: StartCluster, grace_s: int
+) -> None:
+    cluster = start_cluster("--set", f"repair_grace_s={grace_s}", holders=4, gateways=2)
     cut_off, drain = cluster.gateways[1], f"/v1/holders/{cluster.holders[3].id}/drain"
     assert cluster.call("PUT", drain).status == 200
     cut_off.keep_first("endpoints")
@@ -255,9 +322,25 @@ def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_clu
         assert status_for(token, cut_off) == 200
         time.sleep(0.5)
     cut_off.kill()
-    wait_for(
-        lambda: len(ask_etcd(cluster, "get", "--prefix", "--keys-only", DIRECTORY + "session/").split()) == 1, "its end"
-    )
+    wait_for(lambda: len(sessions_in(cluster)) == 1, "its end")
+
+
+def test_a_gateway_without_the_catalog_hangs_up_when_holders_that_it_lacks_are_filled(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=6, gateways=2)
+    cut_off, drains = cluster.gateways[1], [f"/v1/holders/{holder.id}/drain" for holder in cluster.holders[3:]]
+    for drain in drains:
+        assert cluster.call("PUT", drain).status == 200
+    Noise(cluster).put_all()
+    cut_off.keep_first("endpoints")
+    cut_off.restart()
+    token = token_known_everywhere(cluster, "ada")
+    cluster.catalog[0].kill()
+    for drain in drains:
+        wait_for(lambda drain=drain: cluster.call("DELETE", drain).status == 200, "the holder's return")
+    wait_for(lambda: len(sessions_in(cluster)) == 1, "the end of its session")
+    wait_for(lambda: status_for(token, cut_off) is None, "it to hang up")
 
 
 def test_a_cancelled_drain_stays_out_of_a_catalog_that_was_founded_again(start_cluster: StartCluster) -> None:

@@ -33,7 +33,7 @@ void AdminToken::plan(const Directory& directory, Txn& txn) const {
   for (const auto& [gateway, hash] : directory.admin_tokens) {
     if (hash != hash_ && is_valid(hash)) others.insert(hash);
   }
-  const bool is_newest = others.empty() || (has_run && is_valid(last->second)) || written_ > directory.admin_written;
+  const bool is_newest = others.empty() || has_run || written_ > directory.admin_written;
   if (!is_newest) {
     spdlog::warn("another gateway has a newer admin token, so this one's is revoked");
     return replace_admin_token(hash_, txn);

@@ -8,7 +8,7 @@
 namespace dlvr {
 
 // The token in this gateway's file. A cluster has one valid admin token, so of two, one replaces the other: that with
-// which a gateway restarts in place of the valid one, or else that whose file was written later.
+// which a gateway restarts in place of its last, or else that whose file was written later.
 class AdminToken {
  public:
   explicit AdminToken(const NodeConfig& config);

@@ -86,12 +86,12 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
   if (directory.identity != identity) txn.puts.push_back({keys::kIdentity, identity});
   const bool was_used = !directory.datasets.empty() || !directory.gateway_urls.empty();
   if (directory.identity.empty() && !was_used) txn.puts.push_back({keys::kOrigin, identity});
-  // A catalog of 0.2.0 looks just like its back-up, unless this gateway has run on another.
+  // A catalog of 0.2.0 looks just like its back-up, and a new cluster's like one that was founded again, unless this
+  // gateway has run on another.
   const bool may_be_restored = directory.identity.empty() && was_used;
-  const bool is_restored =
-      may_be_restored ? has_run_on_another(catalog) : !directory.identity.empty() && directory.identity != identity;
+  const bool is_another = directory.identity.empty() ? has_run_on_another(catalog) : directory.identity != identity;
   // Even if they are there, since datasets that are newer than the marks count as whole.
-  if (is_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kForgetful});
+  if (is_another || has_gone_back(catalog)) txn.puts.push_back({keys::kForgetful});
   if (may_be_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kUnsure});
 }
 

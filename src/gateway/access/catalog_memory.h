@@ -14,8 +14,9 @@ class CatalogMemory {
  public:
   explicit CatalogMemory(Context& context);
 
-  // Before the gateway serves. Marks a catalog that was restored or has gone back in time as keys::kForgetful. Either
-  // is given its drains again, and the second its tokens. Throws if the catalog is down.
+  // Before the gateway serves. Marks a catalog that was restored, founded again or has gone back in time as
+  // keys::kForgetful. The first and last are given their drains again, and the last its tokens. Throws if the catalog
+  // is down.
   Async<> remind(ClusterId catalog);
 
   // Whether the run before this one followed another catalog.

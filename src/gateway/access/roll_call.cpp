@@ -32,9 +32,11 @@ Witnesses RollCall::holders_to_ask() const {
   return holders;
 }
 
-void RollCall::note_alive(const std::string& session, Time now) {
+void RollCall::note_alive(const std::string& session, const Witnesses& fillable, Time now) {
   const auto found = awaited_.find(session);
-  if (found != awaited_.end() && only_lacks_holders(found->second.listed)) found->second.due = now + kDelay;
+  if (found == awaited_.end()) return;
+  Awaited& awaited = found->second;
+  if (only_lacks_holders(awaited.listed) && std::ranges::includes(awaited.listed, fillable)) awaited.due = now + kDelay;
 }
 
 bool RollCall::is_due(Time now) const {

@@ -17,7 +17,8 @@ Witnesses witnesses_of(const record::Session& session);
 // A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there. So once
 // the holders have changed, each session is looked at, and ended if it has not followed. This says when.
 //
-// A list that only lacks holders does no harm while its gateway lives, so each sign of life puts that one's turn off.
+// A list that only lacks holders does no harm while its gateway lives, until blocks move to those. So long, each sign
+// of life puts that one's turn off.
 class RollCall {
  public:
   // By then a gateway that is well has followed.
@@ -28,7 +29,8 @@ class RollCall {
 
   // The witnesses of the sessions that a sign of life would help.
   Witnesses holders_to_ask() const;
-  void note_alive(const std::string& session, Time now);
+  // Blocks may soon move to those that are `fillable`.
+  void note_alive(const std::string& session, const Witnesses& fillable, Time now);
 
   bool is_due(Time now) const;
   bool is_due(const std::string& session, Time now) const;

@@ -43,13 +43,20 @@ TEST(RollCall, WaitsForALivingGatewayOnlyWhileAllItsWitnessesAreThere) {
   RollCall roll_call;
   roll_call.follow(with_session({0, 1}), {0, 1, 2}, kStart);
   EXPECT_EQ(roll_call.holders_to_ask(), (Witnesses{0, 1}));
-  roll_call.note_alive("other", kStart + 9s);
+  roll_call.note_alive("other", {0, 1}, kStart + 9s);
   EXPECT_FALSE(roll_call.is_due(kStart + 18s));
 
   roll_call.follow(with_session({0, 1}), {1, 2}, kStart + 10s);
   EXPECT_EQ(roll_call.holders_to_ask(), Witnesses());
-  roll_call.note_alive("other", kStart + 18s);
+  roll_call.note_alive("other", {1}, kStart + 18s);
   EXPECT_TRUE(roll_call.is_due("other", kStart + 9s + RollCall::kDelay));
+}
+
+TEST(RollCall, DoesNotWaitForAGatewayThatLacksAHolderToWhichBlocksMove) {
+  RollCall roll_call;
+  roll_call.follow(with_session({0, 1}), {0, 1, 2}, kStart);
+  roll_call.note_alive("other", {0, 1, 2}, kStart + 9s);
+  EXPECT_TRUE(roll_call.is_due("other", kStart + RollCall::kDelay));
 }
 
 }  // namespace

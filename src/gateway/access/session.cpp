@@ -127,12 +127,23 @@ Async<> Session::keep() {
 // A gateway that cannot follow, because it lacks the catalog, renews its lease with its witnesses.
 Async<> Session::keep_asking_who_lives() {
   const auto answered = [this](HolderId /*holder*/, const wire::RecentRevocations& answer) {
-    for (const std::string& id : answer.renewing()) roll_call_.note_alive(id, Clock::now());
+    for (const std::string& id : answer.renewing()) roll_call_.note_alive(id, fillable_holders(), Clock::now());
   };
   while (true) {
     co_await sleep_for(kAskingTurn);
     if (has_begun()) trade_revocations(context_, roll_call_.holders_to_ask(), {}, RollCall::kDelay, answered);
   }
+}
+
+// The director fills a holder that has been up for the grace period. This looks ahead by the time that it takes to end
+// a session.
+Witnesses Session::fillable_holders() const {
+  const Time grace_began = Clock::now() + 2 * RollCall::kDelay - context_.repair_grace();
+  Witnesses holders;
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (!member.draining && member.has_been_up_since(grace_began)) holders.insert(id);
+  }
+  return holders;
 }
 
 bool Session::is_roll_call_due() const { return has_begun() && roll_call_.is_due(Clock::now()); }

@@ -51,6 +51,7 @@ class Session {
  private:
   Async<> keep();
   Async<> keep_asking_who_lives();
+  Witnesses fillable_holders() const;
   void follow_directory();
   void heed(const record::Revocation& revocation);
   void begin_anew();
