@@ -6,6 +6,6 @@
 
 **Cause.** A holder joined again only once no gateway's connection was open, however silent.
 
-**Fix.** A connection that has brought nothing for 10 s does not count.
+**Fix.** A connection that has brought nothing for 25 s does not count.
 
 **Test.** `test_a_frozen_gateway_keeps_no_holder_from_a_new_catalog`

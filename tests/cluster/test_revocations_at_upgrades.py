@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import os
 import re
 import time
@@ -17,6 +18,7 @@ from test_sessions import (
     sessions_on_record,
     status_for,
     token_known_everywhere,
+    wait_until_noted_as_lost,
     wait_until_started,
 )
 from uploads import Noise, status_of
@@ -194,8 +196,8 @@ def restore_and_start_a_gateway_with_a_replaced_admin_token(
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
     restart_with_new_admin_token(cluster, witness)
-    # It returns once the holders have all lost tokens.
     assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1).status == 200
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
     for node in witness, *cluster.holders:
         node.kill()
     for member in cluster.catalog:

@@ -43,6 +43,13 @@ def wait_until_started(cluster: Cluster, gateway: Node) -> None:
     wait_for(lambda: http_call(gateway.url, "GET", "/v1/gateways", token=cluster.token).status == 200, "the gateway")
 
 
+def wait_until_noted_as_lost(holders: list[Node], name_or_hash: str) -> None:
+    def has_noted(holder: Node) -> bool:
+        return any(name_or_hash.encode() in note.read_bytes() for note in holder.dir.rglob("lost-tokens"))
+
+    wait_for(lambda: all(map(has_noted, holders)), "the holders' notes")
+
+
 def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
     cluster.gateways[0].kill()
     cluster.restore(cluster.dir / "old.db")
@@ -279,6 +286,7 @@ def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_af
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
     assert cluster.call("PUT", f"/v1/holders/{stolen.id}/revoked", gateway=1).status == 200
+    wait_until_noted_as_lost(cluster.holders[:3], stolen.id)
     cluster.gateways[1].kill()
     for holder in cluster.holders:
         holder.kill()
