@@ -6,7 +6,7 @@
 
 **Cause.** A gateway revokes only the admin token that is on record under its own name, and 0.2.0 records none. The same goes for a new gateway.
 
-**Fix.** A cluster has one valid admin token. A gateway that restarts with another in place of the valid one replaces it, as before. For any other gateway,
+**Fix.** A cluster has one valid admin token. A gateway that restarts with another in place of its last replaces the valid one. For any other gateway,
 the token whose file was written later wins, and the other is revoked. `install` keeps the file's time while the token stays the same.
 
 "The last to start wins" needs no clock, but a gateway that is upgraded late, with the stolen token, would revoke the good one.
