@@ -86,7 +86,8 @@ def frame_during_which_a_blender_fails(record: Record, kind: str, among: list[No
 @pytest.mark.parametrize("kind", ["kill", "pause"])
 def test_the_gateway_takes_over_the_band_of_a_blender_that_fails(start_cluster: StartCluster, kind: str) -> None:
     """It is new, with nothing to draw, so every part of its band can be sent again. Its speed makes it an owner."""
-    record = start_blending(start_cluster, "--set", f"region_copies=3,{HOLDERS},{HOLDERS}")
+    stays_empty = "--set", f"region_copies=3,{HOLDERS},{HOLDERS}", "--set", "repair_grace_s=600"
+    record = start_blending(start_cluster, *stays_empty)
     cluster = record.cluster
     cluster.up("--holders", HOLDERS + 1, "--slowdown", "2:2")
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_blenders_ready"] == HOLDERS + 1, "the new blender")

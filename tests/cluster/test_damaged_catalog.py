@@ -125,12 +125,17 @@ def test_a_gateway_that_has_only_a_damaged_record_refuses(start_cluster: StartCl
     gateway.keep_first("endpoints")
     gateway.restart()
     cluster.wait_until_serving()
-    began, answer = time.monotonic(), noise.frame()
-    assert answer.status == 503
-    if answer.json()["reason"] == "no_time":  # A frame gives a silent catalog 130 ms. This call waits for it.
-        assert time.monotonic() - began > 0.1
-        answer = cluster.call("POST", "/v1/resolve", noise.request())
-    assert answer.status == 503 and "dlvr recover" in answer.json()["message"]
+
+    def names_the_cure() -> bool:
+        began, answer = time.monotonic(), noise.frame()
+        assert answer.status == 503
+        if answer.json()["reason"] == "no_time":  # A frame gives a silent catalog 130 ms.
+            assert time.monotonic() - began > 0.1
+            return False
+        assert "dlvr recover" in answer.json()["message"]
+        return True
+
+    wait_for(names_the_cure, "a frame that hears from the catalog")
 
     gateway.config_file.write_text(config)
     gateway.restart()
