@@ -129,6 +129,34 @@ def test_a_gateway_that_starts_with_the_older_admin_token_does_not_bring_it_back
     assert status_for("a-new-secret", first) == 200
 
 
+def test_a_stale_gateways_admin_token_does_not_revoke_the_newest_after_a_restore(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    current, stale = cluster.gateways
+    Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    for node in *cluster.gateways, *cluster.holders:
+        node.kill()
+    current.wipe()
+    cluster.restore(cluster.dir / "old.db")
+    for member in cluster.catalog:
+        member.restart()
+    for gateway, token, age_s in (current, "third-secret", 0), (stale, "second-secret", 3600):
+        file = cluster.dir / token
+        file.write_text(token)
+        os.utime(file, (time.time() - age_s,) * 2)
+        config = gateway.config_file.read_text()
+        gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], str(file)))
+        gateway.restart()
+        wait_for(lambda gateway=gateway: "admin token, so" in gateway.log.read_text(), "its verdict on the token")
+        wait_for(lambda: ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "forgetful"), "the mark of the restore")
+        digest, key = hashlib.sha256(token.encode()).hexdigest(), f"{DIRECTORY}admin/{gateway.id}"
+        wait_for(lambda d=digest, k=key: d in ask_etcd(cluster, "get", "--write-out=fields", k), "its record")
+    for holder in cluster.holders:
+        holder.restart()
+    assert wait_for(lambda: status_for("third-secret", current), "an answer") == 200
+    assert wait_for(lambda: status_for("second-secret", stale), "an answer") == 401
+
+
 def test_a_second_replacement_of_the_admin_token_does_not_hang_on_clocks(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways

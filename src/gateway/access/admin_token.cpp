@@ -33,7 +33,9 @@ void AdminToken::plan(const Directory& directory, Txn& txn) const {
   for (const auto& [gateway, hash] : directory.admin_tokens) {
     if (hash != hash_ && is_valid(hash)) others.insert(hash);
   }
-  const bool is_newest = others.empty() || has_run || written_ > directory.admin_written;
+  // A catalog that has gone back may have forgotten that this gateway has run with its token already.
+  const bool has_changed = has_run && (is_valid(last->second) || directory.forgetful_revision == 0);
+  const bool is_newest = others.empty() || has_changed || written_ > directory.admin_written;
   if (!is_newest) {
     spdlog::warn("another gateway has a newer admin token, so this one's is revoked");
     return replace_admin_token(hash_, txn);
