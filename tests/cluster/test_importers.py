@@ -955,3 +955,29 @@ def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
         field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc")
     joined = xarray.concat([xarray.load_dataarray(f"{n}.nc") for n in (1, 2)], "time")
     routes.upload(*joined.rename("density")).check_refused("joined")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray forgets that they were integers")
+def test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast(routes):
+    with netCDF4.Dataset("a.nc", "w") as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+        file.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
+    routes.upload(xarray.load_dataarray("a.nc").astype("f4")).check(np.where(RAMP < 300, RAMP, np.nan))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first file is searched in its root group only")
+def test_the_first_files_valid_range_takes_no_values_of_a_join_in_groups(routes):
+    for n in 1, 2:
+        field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc", group="fine")
+    joined = xarray.concat([xarray.load_dataarray(f"{n}.nc", group="fine") for n in (1, 2)], "time")
+    routes.upload(*joined).check_refused("joined")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken for the coordinates of a curved grid")
+def test_mass_fractions_in_per_cent_flip_nothing(routes):
+    metals = 3 - np.indices(RAMP.shape, "f8")[0] / 10
+    fractions = {"X": 0.75 * (100 - metals), "Y": 0.25 * (100 - metals), "Z": metals}
+    place = "--origin", "0,0,0", "--spacing", "1,1,1"
+    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **fractions})):
+        result.check(RAMP)
