@@ -12,6 +12,13 @@
 If none waited, a gateway whose catalog is always that slow could never say 404, not even for a deleted dataset.
 So `test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow` is an expected failure.
 
+A denial is true only after a read that began after the request, and so it cannot be quick while reads are slow. Two ways round that were weighed.
+
+| not built | why |
+|---|---|
+| Answer a repeated request from the read that the first one began | The timestep may have been saved between the two. A late answer becomes a wrong one. |
+| Acknowledge a new dataset or timestep only once every gateway has heard, as for a revocation | Each timestep's upload would take 3 s more while any gateway is down, and an election that outlasts the lease would still delay a denial. |
+
 **What no design can do.** A gateway that cannot reach most of the catalog cannot know what is new. It answers from memory, so that what was deleted still gets its 404.
 
 **Test.** `test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep`, `test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset`

@@ -18,6 +18,7 @@ That alone would refuse a frame straight after an upload whenever etcd syncs slo
 **What no design can do.** A catalog that answers and then stalls, or stalls past a long limit, is found out too late for a refusal within 200 ms. No frame can be made without
 summaries, and to refuse every such request at once would be needless. The refusal then comes at the limit.
 To refuse whenever the summaries are not there at the verdict would keep every refusal in time. But it would refuse the first frame of each large timestep that is not in memory, with no fault at all, which is the commoner harm.
+`test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries` is an expected failure: until its refusal is due, the gateway sees the same bytes as if no stall were to come.
 
 **Tests.** `test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog`, `test_a_new_gateways_frame_waits_for_no_other_dataset`
 

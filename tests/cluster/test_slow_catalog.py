@@ -99,6 +99,31 @@ def test_a_frame_is_refused_at_once_though_a_minority_of_the_catalog_answers(
         assert refusal["reason"] == "no_time" and time.monotonic() - began < 2
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="when a refusal is due, the summaries are still coming")
+def test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    noise, ended = Noise(cluster, side=1).put_all(), threading.Event()
+
+    def begin_and_stall(self: Relay, status: int, body: bytes) -> None:
+        blanks = b" " * 16384
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(30 * len(blanks) + len(body)))
+        self.end_headers()
+        for _ in range(30):
+            self.wfile.write(blanks)
+            time.sleep(0.01)
+        ended.wait(60)
+
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog), contextlib.ExitStack() as stack:
+        stack.callback(ended.set)
+        monkeypatch.setattr(Relay, "answer", begin_and_stall)
+        began = time.monotonic()
+        assert cluster.call("POST", "/v1/frames", noise.request() | {"limit_ms": 2000}).status == 503
+        assert time.monotonic() - began < 0.2
+
+
 def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -119,7 +144,7 @@ def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
         assert 409 in statuses, "the dataset is there, though its block is not"
 
 
-@pytest.mark.xfail(reason="it waits to learn whether the dataset is new, and a true answer is put before a quick one")
+@pytest.mark.xfail(raises=AssertionError, reason="it waits to learn whether the dataset is new, rather than guess")
 def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
