@@ -5,10 +5,10 @@
   a client that knew one gateway, waited out that limit in the same way.
 - **Cause.** The gateway was checked on another connection, so the call was taken to be merely slow.
 - **Fix.** A call that is safe to repeat, and has had no header for 3 s on a reused connection, is made on a new one too. The first answer wins.
-  A frame with a limit over 9 s reuses no connection that has been idle for a second.
-- **Cost.** A read that is merely slow is made twice. So the wait grows to twice the slowest recent answer, and a 429 for the second call is not final.
+  A frame reuses no connection that has been idle for a second, if dialling takes at most a quarter of its limit.
+- **Cost.** A read that is merely slow is made twice. So the wait grows to twice the slowest recent answer, and a 429 for the second call is not final. A frame after a pause loses one round trip, or two with TLS.
 - **Tests.** `tests/cluster/test_python_failover.py`: `test_a_read_leaves_a_connection_whose_packets_are_dropped`, `test_a_read_leaves_a_connection_that_a_relay_has_forgotten`,
   `test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten` and `test_a_slow_read_is_repeated_once_and_keeps_its_own_answer`.
 - **What failed.** Reusing a connection only within a second missed one that dies between two quick calls, and made
   ordinary reads from far away nearly three times as slow. `TCP_USER_TIMEOUT` exists only on Linux, and misses a relay that acknowledges what it drops.
-- **Open.** A frame with a shorter limit is `Late` once, since dialling anew would cost each such frame round trips. That case of the test is an expected failure.
+- **Open.** A frame with a limit under eight round trips is `Late` once, since dialling anew would get many such frames refused. That case of the test is an expected failure.

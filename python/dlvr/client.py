@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted
-from .gateways import LONGEST_IDLE_S, Gateways, Timing, dataset_path, to_json
+from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
 from .race import Race, complete_request
@@ -27,9 +27,9 @@ from .voxels import READ_TIMEOUT_S, Triple, Voxels, read_voxels, timestep_path, 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
-# A frame costs too much to ask for twice. One with a long limit has time to dial, so it does not risk all that time on
-# a connection that may have been forgotten while it lay idle.
-_LONG_FRAME_S, _BRIEF_IDLE_S = 10.0, 1.0
+# A frame costs too much to ask for twice, so it does not risk its time on a connection that may have been forgotten
+# while it lay idle, unless dialling would take over this share of its limit.
+_BRIEF_IDLE_S, _MOST_DIALLING_SHARE = 1.0, 0.25
 
 
 def _first_ready(dataset: Json) -> int:
@@ -86,6 +86,8 @@ class Client:
         The limit begins once the link has been measured, which the first frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
+        if self._gauge.dialling_s() <= _MOST_DIALLING_SHARE * complete["limit_ms"] / 1000:
+            self._gateways.close(_BRIEF_IDLE_S)
         try:
             (frame,) = Race(self._gateways, complete, self._post, self._gauge.prepare(complete)).start().frames()
         except DlvrError as error:
@@ -237,7 +239,6 @@ class Client:
                 hangup=race.hangup,
                 headers=self._gauge.headers(),
                 timing=timing,
-                longest_idle_s=_BRIEF_IDLE_S if timeout_s > _LONG_FRAME_S else LONGEST_IDLE_S,
             )
             self._gauge.note_frame(len(png), timing)
             race.deliver(Frame(png))

@@ -317,14 +317,15 @@ class Gateways(ForkSafe):
                 self._idle[url].append((connection, time.monotonic()))
             return _body_or_raise(url, response.status, answer)
 
-    def close(self) -> None:
+    def close(self, least_idle_s: float = 0) -> None:
         for url in self.urls:
-            self.close_idle(url)
+            self.close_idle(url, least_idle_s)
 
-    def close_idle(self, url: str) -> None:
+    def close_idle(self, url: str, least_idle_s: float = 0) -> None:
         with self._lock:
-            for connection, _ in self._idle.pop(url, []):
-                connection.close()
+            idle = self._idle[url]
+            while idle and time.monotonic() - idle[0][1] >= least_idle_s:
+                idle.pop(0)[0].close()
 
     def _take_connection(self, url: str, longest_idle_s: float) -> http.client.HTTPConnection:
         with self._lock:

@@ -16,6 +16,7 @@ _UNTIMED_BYTES = 16 << 10  # So much may come together with the header.
 # A body that takes this long, and this many round trips, has timed the link and not a thread or TCP's slow start.
 _LONG_ENOUGH_S = 0.08
 _SLOW_START_ROUND_TRIPS = 4
+_DIALLING_ROUND_TRIPS = 2  # TCP's and TLS's.
 
 
 def _rate_of(size: int, timing: Timing) -> float:
@@ -38,6 +39,10 @@ class LinkGauge:
             return {}
         mbit = min(max(link[0] / 125e3, 0.01), 1e6)
         return {"Dlvr-Link-Mbit": f"{mbit:.2f}", "Dlvr-Link-Rtt-Ms": f"{1000 * link[1]:.1f}"}
+
+    def dialling_s(self) -> float:
+        """What a new connection would take of a frame's limit. Nothing if the link must first be measured."""
+        return _DIALLING_ROUND_TRIPS * link[1] if (link := self._link) else 0.0
 
     def prepare(self, request: Json) -> float:
         """Measures the link unless it is known. Returns the seconds that were lost to silent gateways."""

@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import dlvr
+from distance import far_from
 from dlvr.gateways import USUAL_TIMEOUT_S
 from harness import StartCluster, wait_for
 from loopback_server import serving
@@ -110,11 +111,17 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
 
 
 @pytest.mark.parametrize(
-    "limit_ms",
-    [60_000, pytest.param(2000, marks=pytest.mark.xfail(strict=False, reason="a short one reuses it, and is late"))],
+    ("limit_ms", "round_trip_s"),
+    [
+        (60_000, 0),
+        (5000, 0),
+        pytest.param(
+            2000, 0.3, marks=pytest.mark.xfail(strict=True, raises=dlvr.Late, reason="it has no time to dial")
+        ),
+    ],
 )
 def test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(
-    start_cluster: StartCluster, limit_ms: int
+    start_cluster: StartCluster, limit_ms: int, round_trip_s: float
 ) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32)
@@ -127,7 +134,11 @@ def test_a_frame_leaves_an_idle_connection_that_a_relay_has_forgotten(
                 if near not in forgotten:
                     (far if end is near else near).sendall(data.replace(b'["http://', b'["none://'))
 
-    with serving(relay) as address, dlvr.Client(f"http://{address}", cluster.token) as client:
+    with (
+        serving(relay) as firewall,
+        far_from(firewall, round_trip_s) as address,
+        dlvr.Client(f"http://{address}", cluster.token) as client,
+    ):
         assert client.render("nova", width=32, limit_ms=60_000).final
         client._gateways.is_silent = lambda url, timeout_s: False  # No check may take those connections first.
         client.datasets()
