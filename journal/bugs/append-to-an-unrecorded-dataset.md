@@ -13,4 +13,5 @@
 - **Still open.** Another scale. No fix is possible: 0.2.0 kept only the products, so files of v at scale 1 and of v/10
   at scale 10 left the same bytes, and the scale that is right for one is wrong for the other. A jump in size would not
   show it either, since each file's advised scale brings it to the same size. Recording the first later scale would turn
-  one mistake into a rule that refuses the right command.
+  one mistake into a rule that refuses the right command. The same goes for a fill value: a file with marks and `--fill`, and one with NaN,
+  left the same bytes. Both have expected failures in `test_unmixed.py`.

@@ -5,5 +5,5 @@
 - **Cause.** Blosc trusts the length in the chunk's header.
 - **Fix.** The loader holds that length against the chunk's before it is decoded.
 - **Cost.** Such chunks are read once more.
-- **Open.** Chunks that xarray reads are not checked. It records no path for a store, and an array that is loaded or computed has no way back to it. `test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray` is an expected failure.
+- **Through xarray.** See [that page](zarr-through-xarray.md).
 - **Test.** `test_readers.py`: `test_a_blosc_chunk_that_is_cut_short_is_refused` and `test_zarr_3_refuses_such_a_chunk_too`.

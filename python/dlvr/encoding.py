@@ -25,6 +25,10 @@ def text_of(value: object) -> str:
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip(" ")
 
 
+def epsilon_of(dtype: np.dtype[Any]) -> float:
+    return float(np.finfo(dtype).eps) if dtype.kind == "f" else 0
+
+
 def _numbers(attributes: Mapping[str, Any], name: str, count: int | None = None) -> npt.NDArray[Any]:
     values = np.ravel(attributes.get(name, []))
     if values.dtype.kind not in "fiu" or (count and len(values) not in (0, count)):
@@ -66,10 +70,18 @@ class Packing:
     least: int
     greatest: int
     unwritten: float | None  # The one that means no data.
+    epsilon: float = 0  # Of the type that they were unpacked to, if they may have been cast since.
+    has_unwritten: Callable[[], bool] | None = None  # Whether its file has any, if that must be asked.
+
+    def _epsilon_of(self, values: npt.NDArray[Any]) -> float:
+        return max(self.epsilon, epsilon_of(values.dtype))
+
+    def _may_have_unwritten(self) -> bool:
+        return not self.has_unwritten or self.has_unwritten()
 
     def fits(self, values: npt.NDArray[Any]) -> bool:
         """Whether unpacking could have given all that are finite."""
-        epsilon = np.finfo(values.dtype).eps if values.dtype.kind == "f" else 0
+        epsilon = self._epsilon_of(values)
         values = values[np.isfinite(values)].astype(np.float64)
         nearest = np.clip(np.rint((values - self.offset) / self.scale), self.least, self.greatest)
         misses = np.abs(nearest * self.scale + self.offset - values)
@@ -79,19 +91,21 @@ class Packing:
         """Among values that do not all fit, one that unpacking would give for no data may be that, or a true one."""
         if self.unwritten is None:
             return
-        epsilon = np.finfo(values.dtype).eps if values.dtype.kind == "f" else 0
-        scaled = self.unwritten * self.scale
+        epsilon, scaled = self._epsilon_of(values), self.unwritten * self.scale
         misses = np.abs(values.astype(np.float64) - (scaled + self.offset))
-        if (alike := values[misses <= 2 * epsilon * (abs(scaled) + abs(self.offset))]).size:
+        alike = values[misses <= 2 * epsilon * (abs(scaled) + abs(self.offset))]
+        if alike.size and self._may_have_unwritten():
             raise BadVolume(
                 f"the array was changed or joined, and holds {float(alike[0])}, which its first file has where nothing "
-                f"was written. If that means no data, give a.where(a != {float(alike[0])}), or else a.encoding.clear()."
+                f"was written. If that means no data, give a.where(a != {float(alike[0])}), or else "
+                + ("give the array another name." if self.has_unwritten else "a.encoding.clear().")
             )
 
     def is_unwritten(self, values: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
         if self.unwritten is None:
             return np.zeros(values.shape, bool)
-        return np.asarray(np.rint((values.astype(np.float64) - self.offset) / self.scale) == self.unwritten)
+        matches = np.asarray(np.rint((values.astype(np.float64) - self.offset) / self.scale) == self.unwritten)
+        return matches if matches.any() and self._may_have_unwritten() else np.zeros(values.shape, bool)
 
 
 @dataclass(frozen=True)
@@ -157,9 +171,9 @@ class Encoding:
         outside = self.outside_range(stored)
         if outside.size and (self.is_range_inherited or (self.are_foreign and self.are_foreign(outside))):
             raise BadVolume(
-                "the array was computed or joined, and has values outside a valid_range, valid_min or valid_max that "
-                "may be left from its source. Load each file by itself. Or remove those from its attrs, and use "
-                "where() on any values that are no data."
+                "the array may have been computed or joined, and has values outside a valid_range, valid_min or "
+                "valid_max that may be left from its source. Give each file by itself to dlvr.open_volume. Or remove "
+                "those from its attrs, and use where() on any values that are no data."
             )
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:

@@ -15,7 +15,7 @@ import numpy.typing as npt
 from . import grid
 from .encoding import ValueRange
 from .errors import BadVolume
-from .metadata import Described, Sliceable, described
+from .metadata import INCOMPLETE, Described, Sliceable, described
 from .pieces import Box, boxes
 
 __all__ = ["Sliceable", "Volume"]
@@ -66,7 +66,7 @@ class Volume:
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
         if self.axes not in (None, "zyx", "xyz"):
             raise BadVolume(f'axes must be "zyx" or "xyz", not {self.axes!r}. For another order, transpose the array.')
-        self._source = source = described(self.array, self.axes)
+        self._source = source = described(self.array, self.axes, is_sparse=self.sparse)
         if np.dtype(source.array.dtype).kind not in "fiub":
             raise BadVolume(f"the array holds {source.array.dtype}, but a dataset is one real field")
         self.path = source.path  # Of its file, if that is known.
@@ -209,10 +209,7 @@ class Volume:
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
             if self._must_be_written and self._source.is_unwritten(tuple(key)):
-                raise BadVolume(
-                    "it is incomplete: all or part of its array was never written, or not copied. If the writer left "
-                    "that out on purpose, or this is a sparse copy, give --sparse, or sparse=True."
-                )
+                raise BadVolume(INCOMPLETE)
             stored = _as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.
             raise BadVolume(f"{self.name} cannot be read: {error}") from error

@@ -644,9 +644,7 @@ shard.write_bytes(stored)"""
     np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
 
 
-@pytest.mark.xfail(strict=True, reason="xarray reads the store by itself, and does not say where it is")
 def test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray(tmp_path: Path) -> None:
-    # Blosc only copies such a chunk, and the one byte that it reads past the end is the zero after Python's bytes.
     encoding = {"rho": {"compressor": zarr.Blosc(clevel=0)}}
     xarray.Dataset({"rho": (tuple("zyx"), RAMP)}).to_zarr(tmp_path / "store", encoding=encoding)
     (chunk := tmp_path / "store/rho/0.0.0").write_bytes(chunk.read_bytes()[:-1])
@@ -666,7 +664,9 @@ def test_nrrd_as_text_that_is_cut_within_its_last_number_is_refused(tmp_path: Pa
     assert b"cut short" in failure.value.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the file is that of a whole array with another last number")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the file is that of a whole array with another last number"
+)
 def test_legacy_vtk_with_numbers_of_many_lengths_that_is_cut_within_its_last_is_refused(tmp_path: Path) -> None:
     with pytest.raises(BadVolume):
         open_volume(ascii_vtk(tmp_path / "a.vtk", " ".join(f"{value:g}" for value in RAMP.ravel())[:-1]))
@@ -678,8 +678,79 @@ def test_the_name_of_a_vtk_array_is_no_number(tmp_path: Path) -> None:
     np.testing.assert_array_equal(whole(open_volume(path)), RAMP)
 
 
-@pytest.mark.xfail(strict=True, reason="only the keyword TIME is read")
 def test_a_fits_axis_of_time_gives_the_times(tmp_path: Path) -> None:
     header = fits.Header({"CTYPE4": "TIME", "CRPIX4": 1, "CRVAL4": 10.0, "CDELT4": 2.0})
     fits.writeto(tmp_path / "a.fits", np.stack([RAMP, -RAMP]), header)
     assert open_volume(tmp_path / "a.fits", at=1).time == 12
+
+
+def test_a_fits_axis_of_time_may_come_before_one_of_length_1(tmp_path: Path) -> None:
+    header = fits.Header({"CTYPE4": "UTC", "CUNIT4": "s", "CRPIX4": 2, "CDELT4": 0.5, "CTYPE5": "STOKES"})
+    fits.writeto(tmp_path / "a.fits", np.stack([RAMP, -RAMP])[None], header)
+    volume = open_volume(tmp_path / "a.fits", at=1)
+    assert (volume.time, volume.time_units) == (0, "s")
+    np.testing.assert_array_equal(whole(volume), -RAMP)
+
+
+@needs_newer_libraries
+def test_a_shard_with_a_big_endian_index(tmp_path: Path) -> None:
+    index = '[zarr.codecs.BytesCodec(endian="big"), zarr.codecs.Crc32cCodec()]'
+    codecs = f"[zarr.codecs.ShardingCodec(chunk_shape=(2, 4, 3), index_codecs={index})]"
+    writing = f'zarr.create(store="volume", shape=ramp.shape, dtype="f4", chunks=(4, 4, 3), codecs={codecs})[:] = ramp'
+    np.testing.assert_array_equal(read_with_newer_libraries(tmp_path, writing)["values"], RAMP)
+
+
+def run_that_has_lost_a_chunk(store: Path, dtype: str) -> Any:
+    run = xarray.Dataset({"rho": (("time", *"zyx"), np.stack([RAMP, RAMP + 1]).astype(dtype))})
+    run.to_zarr(store, encoding={"rho": {"chunks": (1, 2, 4, 3)}})
+    (store / "rho/1.2.0.0").unlink()
+    return xarray.open_zarr(store, chunks=None)["rho"]
+
+
+def test_a_lost_zarr_chunk_is_refused_through_xarray_if_it_is_read(tmp_path: Path) -> None:
+    run = run_that_has_lost_a_chunk(tmp_path / "integers", "i4")
+    for lacking in Volume(run, at=1), Volume(run[1]), Volume(run[1].T), Volume(run[1, [0, 4]].variable):
+        for volume in lacking, pickle.loads(pickle.dumps(lacking)):
+            with pytest.raises(BadVolume, match="incomplete"):
+                whole(volume)
+    np.testing.assert_array_equal(whole(Volume(run, at=0)), RAMP)
+    np.testing.assert_array_equal(whole(Volume(run[1, 3::-1].T)), RAMP[3::-1] + 1)
+    marked = run_that_has_lost_a_chunk(tmp_path / "floats", "f4")
+    np.testing.assert_array_equal(whole(Volume(marked, at=1)), np.where(RAMP < 400, RAMP + 1, np.nan))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an array in memory has no way back to its store")
+def test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it(tmp_path: Path) -> None:
+    loaded = run_that_has_lost_a_chunk(tmp_path / "store", "i4")[1].load()
+    with pytest.raises(BadVolume):
+        whole(Volume(loaded))
+
+
+@pytest.mark.parametrize(("number", "gap"), [("{:g} ", "\n"), ("{:.3f}", " ")], ids=["as VTK writes", "fixed point"])
+def test_the_layout_of_a_legacy_vtk_text_shows_a_cut_in_its_last_number(tmp_path: Path, number: str, gap: str) -> None:
+    text = gap.join(map(number.format, RAMP.ravel()))
+    np.testing.assert_array_equal(whole(open_volume(ascii_vtk(tmp_path / "a.vtk", text))), RAMP)
+    with pytest.raises(BadVolume, match="cut short"):
+        open_volume(ascii_vtk(tmp_path / "b.vtk", text[:-2]))
+
+
+@pytest.mark.xfail(strict=True, raises=BadVolume, reason="the file is that of another that is cut short")
+def test_legacy_vtk_that_ends_in_its_shortest_number_needs_no_last_newline(tmp_path: Path) -> None:
+    open_volume(ascii_vtk(tmp_path / "a.vtk", " ".join(["0.25"] * 59 + ["0"])))
+
+
+@needs_newer_libraries
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="it may be cut short")
+def test_nrrd_as_text_needs_no_last_newline(tmp_path: Path) -> None:
+    nrrd = "NRRD0004\ntype: float\ndimension: 3\nsizes: 2 1 1\nencoding: ascii\n\n1 2"
+    (tmp_path / "volume").write_text(nrrd)
+    read_with_newer_libraries(tmp_path, "", subprocess.PIPE)
+
+
+def test_a_lost_zarr_chunk_is_refused_through_dask(tmp_path: Path) -> None:
+    pytest.importorskip("dask.array")
+    run_that_has_lost_a_chunk(tmp_path, "i4")
+    doubled = 2 * xarray.open_zarr(tmp_path)["rho"]
+    np.testing.assert_array_equal(whole(Volume(doubled, at=0)), 2 * RAMP)
+    with pytest.raises(BadVolume, match="incomplete"):
+        whole(Volume(doubled, at=1))

@@ -548,7 +548,11 @@ def test_a_contiguous_array_with_holes_is_refused(routes):
         routes.upload(dlvr.Volume(file["run"], at=1)).check_refused("never written")
 
 
-@pytest.mark.xfail(strict=True, reason="with no hole in it, the file is that of a whole array that ends in zeros")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="with no hole in it, the file is that of a whole array that ends in zeros",
+)
 def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
     with h5py.File("a.h5", "w") as file:
         file.create_dataset("rho", RAMP.shape, "f4")[:2] = RAMP[:2]
@@ -573,7 +577,7 @@ def test_a_dense_zarr_array_needs_every_chunk_and_a_background_does_not(routes):
     routes.python("--first-axis-is-time", "store").check(*run)
 
 
-@pytest.mark.xfail(strict=True, reason="the store is that of a whole array with more background")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store is that of a whole array with more background")
 def test_a_zarr_array_with_a_background_that_has_lost_a_chunk_is_refused(routes):
     zarr_without_empty_chunks(np.where(RAMP > 10, RAMP, 0), (2, 4, 3))
     Path("store/1.0.0").unlink()
@@ -876,14 +880,16 @@ def test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values(rou
     routes.upload(edited).check(edited)
 
 
-@pytest.mark.xfail(strict=True, reason="xarray keeps only the first file's packing")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray keeps only the first file's packing")
 def test_joined_packed_files_with_a_valid_range_load(routes):
     limits = {"valid_range": np.int16([-32500, 32500])}
     files = [packed_like_its_values(f"{n}.nc", n * RAMP.astype("f8"), **limits) for n in (1, 2)]
     routes.upload(*xarray.concat(files, "time")).check(*files)
 
 
-@pytest.mark.xfail(strict=True, reason="xarray unpacks the default fill, and then forgets the packing")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="xarray unpacks the default fill, and then forgets the packing"
+)
 def test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic(routes):
     packed_like_its_values("a.nc", RAMP.astype("f8"))
     with netCDF4.Dataset("a.nc", "a") as file:
@@ -901,7 +907,6 @@ def test_a_grid_that_is_turned_about_a_falling_z_is_flipped(routes, names):
         result.check(RAMP[::-1])
 
 
-@pytest.mark.xfail(strict=True, reason="they are taken for the coordinates of a curved grid")
 def test_mass_fractions_need_no_options(routes):
     metals = RAMP / 1000
     fractions = {"X": 0.75 * (1 - metals), "Y": 0.25 * (1 - metals), "Z": metals}
@@ -925,9 +930,9 @@ def test_neither_a_temperature_nor_a_counter_is_taken_for_time(routes, dimension
 
 
 @pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}], ids=["plain", "packed"])
-@pytest.mark.parametrize("mark", [7, -999])
+@pytest.mark.parametrize("mark", [11, -999])
 def test_the_first_files_valid_range_takes_no_values_of_a_joined_one(routes, packing, mark):
-    stored, scale = np.where(RAMP == 7, mark, RAMP).astype("i2" if packing else "f4"), packing.get("scale_factor", 1)
+    stored, scale = np.where(RAMP == 11, mark, RAMP).astype("i2" if packing else "f4"), packing.get("scale_factor", 1)
     for n in 1, 2:
         limits = {"valid_range": np.array([0, 500 * n], stored.dtype)}
         field(n * stored).assign_attrs(limits | packing).to_netcdf(f"{n}.nc")
@@ -949,7 +954,6 @@ def test_the_default_fill_is_no_data_after_where_or_astype(routes):
         routes.upload(computed).check(np.where(RAMP < 300, RAMP, np.nan))
 
 
-@pytest.mark.xfail(strict=True, reason="with another name, it cannot be held against the first file")
 def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
     for n in 1, 2:
         field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc")
@@ -957,7 +961,7 @@ def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
     routes.upload(*joined.rename("density")).check_refused("joined")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray forgets that they were integers")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no coordinates, nothing names the file")
 def test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast(routes):
     with netCDF4.Dataset("a.nc", "w") as file:
         for name, size in zip("zyx", RAMP.shape, strict=True):
@@ -966,7 +970,6 @@ def test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast(routes):
     routes.upload(xarray.load_dataarray("a.nc").astype("f4")).check(np.where(RAMP < 300, RAMP, np.nan))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first file is searched in its root group only")
 def test_the_first_files_valid_range_takes_no_values_of_a_join_in_groups(routes):
     for n in 1, 2:
         field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc", group="fine")
@@ -974,10 +977,111 @@ def test_the_first_files_valid_range_takes_no_values_of_a_join_in_groups(routes)
     routes.upload(*joined).check_refused("joined")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are taken for the coordinates of a curved grid")
 def test_mass_fractions_in_per_cent_flip_nothing(routes):
     metals = 3 - np.indices(RAMP.shape, "f8")[0] / 10
     fractions = {"X": 0.75 * (100 - metals), "Y": 0.25 * (100 - metals), "Z": metals}
     place = "--origin", "0,0,0", "--spacing", "1,1,1"
     for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **fractions})):
         result.check(RAMP)
+
+
+@pytest.mark.parametrize("names", ["xyz", "XYZ"])
+@pytest.mark.parametrize("kind", ["layered in other units", "mixed", "mixed with gaps", "uniform"])
+def test_mass_fractions_of_any_kind_are_no_coordinates(routes, names, kind):
+    metals = (0.03 - np.indices(RAMP.shape)[0] / 1000 * (kind != "uniform")).astype("f4")
+    hydrogen = 0.7 - ("mixed" in kind) * np.random.default_rng(1).random(RAMP.shape, "f4") / 10
+    hydrogen[0, 0, 1] = np.nan if "gaps" in kind else hydrogen[0, 0, 1]
+    fractions = hydrogen, 1 - hydrogen - metals, metals / (0.0134 if "units" in kind else 1)
+    hdf5("a.h5", {"rho": RAMP, **dict(zip(names, fractions, strict=True))})
+    for place in [], ["--origin", "0,0,0", "--spacing", "1,1,1"]:
+        for result in routes.commands("--array", "rho", *place, "a.h5"):
+            result.check(RAMP, spacing=[1, 1, 1])
+
+
+@pytest.mark.parametrize("kind", ["turned", "polar"])
+def test_curved_coordinates_within_the_unit_cube_are_no_mass_fractions(routes, kind):
+    k, j, i = np.indices(RAMP.shape, "f8")
+    across = 0.8 * i - 0.6 * j + 1j * (0.6 * i + 0.8 * j) if kind == "turned" else i * np.exp(2j * np.pi * j / 3)
+    hdf5("a.h5", {"rho": RAMP, "X": 0.5 + across.real / 10, "Y": 0.5 + across.imag / 10, "Z": 1 - k / 4})
+    for result in routes.commands("--array", "rho", "a.h5"):
+        result.check_refused("curved")
+    for result in routes.commands("--array", "rho", "--origin", "0,0,0", "--spacing", "1,1,1", "a.h5"):
+        result.check(RAMP[::-1])
+
+
+@pytest.mark.parametrize("precision", [None, np.float32, np.float64])
+@pytest.mark.parametrize("group", ["/", "fine"])
+def test_coordinates_lead_to_the_default_fill_of_integers_after_where_or_astype(routes, precision, group):
+    with netCDF4.Dataset("a.nc", "w") as file:
+        inner = file.createGroup(group) if group != "/" else file
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            inner.createDimension(name, size)
+            inner.createVariable(name, "f8", (name,))[:] = np.arange(size)
+        inner.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
+        inner.createVariable("whole", "i2", tuple("zyx"))[:] = RAMP - 32766
+        if precision:
+            inner["rho"].setncatts({"scale_factor": precision(0.37), "add_offset": precision(100)})
+    file = xarray.load_dataset("a.nc", group=group)
+    read, expected = file.rho, np.where(RAMP < 300, file.rho, np.nan)
+    for computed in read.astype("f4"), read.astype("f8"), read.where(read < 1e4), read.astype("f4").T:
+        routes.upload(computed).check(expected)
+    edited = read.astype("f8").where(read != read[0, 0, 1], 0.125)
+    routes.upload(edited).check_refused("nothing was written", "another name")
+    routes.upload(edited.rename("density")).check(edited)
+    routes.upload(file.whole - 1.0).check(RAMP - 32767)
+
+
+def with_a_mark(scale=1, mark=-999):
+    return field(np.where(RAMP == 11, mark, scale * RAMP)).assign_attrs(valid_range=np.float32([0, 500 * scale]))
+
+
+def test_a_variable_keeps_its_valid_range_in_a_group_or_under_another_name(routes):
+    field().to_netcdf("a.nc")
+    with_a_mark().to_netcdf("a.nc", "a", group="run/fine")
+    read = xarray.load_dataarray("a.nc", group="run/fine")
+    for array in read, read.rename("density"), read[:2]:
+        routes.upload(array).check(np.where(RAMP == 11, np.nan, RAMP)[: len(array)])
+
+
+@pytest.mark.parametrize("first", ["deleted", "in Zarr", "with wild values"])
+def test_a_valid_range_takes_only_values_that_are_known_to_be_its_files(routes, first):
+    for n in 1, 2:
+        values = with_a_mark(n, 9999)
+        values[0, 0, 1] = 501 if first == "with wild values" else 1
+        values.to_dataset().to_zarr(f"{n}") if first == "in Zarr" else values.to_netcdf(f"{n}")
+    engine = "zarr" if first == "in Zarr" else "netcdf4"
+    with xarray.open_dataarray("1", engine=engine) as unread:
+        routes.upload(unread).check(unread.where(unread <= 500))
+    joined = xarray.concat([xarray.load_dataarray(f"{n}", engine=engine) for n in (1, 2)], "time")
+    if first == "deleted":
+        Path("1").unlink()
+    routes.upload(joined[1]).check_refused("joined", "valid_range")
+
+
+def test_a_zarr_array_that_stores_its_background_needs_every_chunk(routes):
+    values = np.where((RAMP > 10) & (RAMP < 400), RAMP, 0)
+    zarr.array(values, chunks=(2, 4, 3), store="store", write_empty_chunks=True)
+    routes.python("store").check(values)
+    Path("store/1.0.0").unlink()
+    routes.python("store").check_refused("incomplete", "--sparse")
+
+
+def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
+    run = np.stack([np.where((RAMP > 210) & (RAMP < 400), RAMP, 0), np.where((RAMP > 10) & (RAMP < 400), RAMP, 0)])
+    zarr_without_empty_chunks(run, (2, 2, 4, 3))
+    routes.python("--first-axis-is-time", "store").check(*run)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the store is that of a dense array that has lost a chunk"
+)
+def test_a_zarr_array_whose_background_ends_at_the_faces_of_chunks_needs_no_option(routes):
+    values = np.where(RAMP < 200, RAMP + 1, 0)
+    zarr_without_empty_chunks(values, (2, 4, 3))
+    routes.python("store").check(values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same as a part of a join")
+def test_zarr_that_xarray_has_loaded_keeps_its_valid_range(routes):
+    with_a_mark().to_dataset().to_zarr("store")
+    routes.upload(xarray.load_dataarray("store", engine="zarr")).check(np.where(RAMP == 11, np.nan, RAMP))

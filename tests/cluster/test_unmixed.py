@@ -299,11 +299,23 @@ def test_an_unrecorded_dataset_refuses_openpmds_factor(client, name, tmp_path):
             client.append(name, file["rho"], first_timestep=1, progress=False)
 
 
-@pytest.mark.xfail(strict=True, reason="release 0.2.0 kept no trace of the scale that it was given")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 kept no trace of the scale that it was given"
+)
 @pytest.mark.usefixtures("unrecorded")
 def test_an_unrecorded_dataset_refuses_another_scale(client, name):
     with pytest.raises(dlvr.Refused):
         client.append(name, dlvr.Volume(noise(4, 4, 4), scale=10), first_timestep=1, units="g", progress=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 kept no trace of fill values")
+def test_an_unrecorded_dataset_refuses_a_forgotten_fill(cluster, client, name):
+    marked = np.where(noise(4, 4, 4) > np.median(noise(4, 4, 4)), np.float32(-999), noise(4, 4, 4))
+    assert cluster.call("PUT", f"/v1/datasets/{name}", {"shape": [4, 4, 4], "block": 16, "timesteps": 1}).status == 200
+    saved = np.where(marked == -999, np.float32("nan"), marked)
+    assert cluster.call("PUT", f"/v1/datasets/{name}/timesteps/0/blocks/0", saved.tobytes()).status == 200
+    with pytest.raises(dlvr.Refused):
+        client.append(name, marked, first_timestep=1, progress=False)
 
 
 def test_forked_workers_share_no_connection(cluster, client, name):

@@ -10,12 +10,12 @@ from ..encoding import Encoding, text_of
 from ..errors import BadVolume
 from ..grid import Axis, role_of, with_joint_roles
 from .conventions import interpret
-from .described import Described, Sliceable
+from .described import INCOMPLETE, Described, Sliceable
 from .hdf5 import hdf5_variable
 from .netcdf import netcdf_variable, xarray_variable
 from .zarr_store import zarr_variable
 
-__all__ = ["Described", "Sliceable", "described"]
+__all__ = ["INCOMPLETE", "Described", "Sliceable", "described"]
 
 # By the array's class and its package, so that none of them has to be imported to ask.
 _VARIABLES = {
@@ -30,19 +30,24 @@ _VARIABLES = {
 _GRAPH_KEY = re.compile(r".*-[0-9a-f]{32}")
 
 
-def described(array: Sliceable | Described, order: str | None = None) -> Described:
+def described(array: Sliceable | Described, order: str | None = None, *, is_sparse: bool = False) -> Described:
     """`order` is that of the axes, "zyx" or "xyz", if the user has stated it."""
     if isinstance(array, Described):
         return array
-    found = _by_its_library(array, order)
+    found = _by_its_library(array, order, is_sparse)
     found.field = "" if _GRAPH_KEY.fullmatch(found.field) else found.field
     return found
 
 
-def _by_its_library(array: Sliceable, order: str | None) -> Described:
+def _by_its_library(array: Sliceable, order: str | None, is_sparse: bool) -> Described:
     for kind in type(array).__mro__:
         if variable_of := _VARIABLES.get((kind.__module__.partition(".")[0], kind.__name__)):
-            return interpret(variable_of(array), order)
+            found = interpret(variable_of(array), order)
+            if variable_of is xarray_variable:
+                from .xarray_backends import with_zarr_checked
+
+                found.array = with_zarr_checked(array, is_sparse)
+            return found
     if not hasattr(array, "shape") or not hasattr(array, "dtype"):
         raise BadVolume(f"a {type(array).__name__} is no array: it has no shape or dtype")
     if type(array).__module__.partition(".")[0] in ("h5py", "netCDF4"):

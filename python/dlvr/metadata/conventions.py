@@ -178,8 +178,17 @@ def _array_of_times(variable: Variable, found: Described) -> None:
                 return
 
 
-def _may_be_mass_fraction(array: Variable) -> bool:
-    return array.name.isupper() and not np.any(np.abs(_lines(array, 0)[1] - 0.5) > 0.5 + grid.TOLERANCE)
+def _fill_no_volume(arrays: Sequence[Variable]) -> bool:
+    """Whether, as coordinates, they would put a row of cells at one point, or all in a plane, as mass fractions do."""
+    shape = tuple(arrays[0].array.shape)
+    if len(shape) != 3 or math.prod(shape) == 1 or any(tuple(array.array.shape) != shape for array in arrays):
+        return False
+    along = [np.array([_lines(array, axis) for array in arrays], "f8") for axis in range(3) if shape[axis] > 1]
+    if any(np.all(lines == lines[..., :1]) for lines in along):
+        return True
+    points = np.concatenate([lines.reshape(3, -1) for lines in along], axis=1)
+    points = points[:, np.isfinite(points).all(axis=0)]
+    return points.size > 0 and bool(np.ptp(points.sum(axis=0)) <= grid.TOLERANCE * np.ptp(points, axis=1).max())
 
 
 def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int], least_surplus: int) -> list[Axis]:
@@ -196,9 +205,7 @@ def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int]
         if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
             extent = replace(extent, start=extent.start - extent.step / 2)
         axes.append(Axis(roles[axis], extent))
-    # Mass fractions may lie in layers, so one alone that runs along its axis shows nothing.
-    astray = sum(not axis.extent or axis.extent.step == 0 for axis in axes)
-    return [Axis(axis.role) for axis in axes] if astray > 1 and all(map(_may_be_mass_fraction, arrays)) else axes
+    return axes
 
 
 def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:
@@ -220,7 +227,7 @@ def _coordinate_arrays(variable: Variable, found: Described, order: str | None) 
             for arrays, roles in zip(tries, orders, strict=True)
             if (axes := _axes_by_arrays(arrays, roles, sizes, least_surplus))
         ]
-        if fits:
+        if fits and not _fill_no_volume(list(by_role.values())):
             straight = next((axes for axes in fits if all(axis.extent for axis in axes)), None)
             found.axes[-3:] = straight or fits[0]
             found.irregularity = found.irregularity if straight else grid.CURVED

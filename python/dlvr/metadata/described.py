@@ -11,6 +11,11 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
 
+INCOMPLETE = (
+    "it is incomplete: all or part of its array was never written, or not copied. If the writer left that out on "
+    "purpose, or this is a sparse copy, give --sparse, or sparse=True."
+)
+
 
 class Sliceable(Protocol):
     """An array of NumPy, h5py, Zarr, xarray, netCDF4, Dask or the like."""

@@ -4,21 +4,22 @@ from __future__ import annotations
 
 import contextlib
 import functools
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, Packing, ValueRange, marks_of_no_data, netcdf_default_fill
+from ..encoding import Encoding, Packing, epsilon_of, marks_of_no_data, netcdf_default_fill
 from ..pieces import boxes
 from .classic_netcdf import require_whole
 from .conventions import Variable, times_of
 from .described import LazyArray
+from .xarray_files import AS_NUMBERS, SourceFile
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
 _LIMITS = "valid_range", "valid_min", "valid_max"
-_AS_NUMBERS = {"decode_times": False, "decode_timedelta": False}
 _PIECE_SHAPE = 64, 128, 512
 
 
@@ -73,33 +74,76 @@ def xarray_variable(array: Any) -> Variable:
 
 def _held_to_its_file(array: Any) -> Encoding:
     """xarray keeps the first file's valid range when it joins several, and after a change in place."""
-    encoding, path = _what_is_left(array), Path(array.encoding.get("source", ""))
-    if not path.is_file() or not any(name in array.attrs for name in _LIMITS):
+    from .xarray_backends import has_one_source, is_unread
+
+    encoding = _what_is_left(array)
+    if "dtype" not in array.encoding:
+        return replace(encoding, packing=encoding.packing or _packing_before_computing(array))
+    if is_unread(array) or not (limits := _limits_of(array)):
         return encoding
+    if not (file := SourceFile.of(array)):
+        return replace(encoding, is_range_inherited=not has_one_source(array))
     is_decoded = not any(name in array.attrs for name in (*_PACKING, "_FillValue", "missing_value"))
-    source = path.absolute(), path.stat().st_mtime_ns, getattr(array, "name", None), is_decoded, encoding
+    source = file, getattr(array, "name", None), limits, is_decoded, encoding
     return replace(encoding, are_foreign=functools.partial(_are_foreign, source))
 
 
+def _limits_of(array: Any) -> str:
+    return "; ".join(f"{name} {np.ravel(array.attrs[name]).tolist()}" for name in _LIMITS if name in array.attrs)
+
+
+def _pieces_of(whole: Any) -> Iterator[Any]:
+    sides = ((1,) * whole.ndim + _PIECE_SHAPE)[len(_PIECE_SHAPE) :]
+    return (whole[box].values for box in boxes(whole.shape, sides))
+
+
 def _are_foreign(source: tuple[Any, ...], values: Any) -> bool:
-    spans, values = _spans_outside_range(*source), values.astype(np.float64)
-    return bool(spans) and not np.any([(span.low <= values) & (values <= span.high) for span in spans], axis=0).all()
+    return not any(np.isin(values, own).all() for own in _outside_range(*source))
+
+
+@functools.lru_cache(4)
+def _outside_range(file: SourceFile, name: str, limits: str, is_decoded: bool, encoding: Encoding) -> list[Any]:
+    """The distinct values that the range takes, of each variable that the array may have been read from."""
+    with file.variables(is_decoded) as variables:
+        named = [whole for its_name, whole in variables if its_name == name]
+        return [
+            np.unique(np.concatenate([np.unique(encoding.outside_range(piece)) for piece in _pieces_of(whole)]))
+            for whole in named or [whole for _, whole in variables if _limits_of(whole) == limits]
+            if whole.size and whole.dtype.kind in "fiu"
+        ]
+
+
+def _packing_before_computing(array: Any) -> Packing | None:
+    """where() and astype() keep what was never written, but only the coordinates still name the file."""
+    files = filter(None, map(SourceFile.of, getattr(array, "coords", {}).values()))
+    return next(filter(None, (_packing_in(file, array.name) for file in dict.fromkeys(files))), None)
 
 
 @functools.lru_cache(64)
-def _spans_outside_range(path: Path, _stamp: int, name: str, is_decoded: bool, encoding: Encoding) -> list[ValueRange]:
-    """Of a variable's values below its valid range, and of those above. Empty if it cannot be found."""
-    import xarray
+def _packing_in(file: SourceFile, name: str) -> Packing | None:
+    with file.variables() as variables:
+        for number, (its_name, whole) in enumerate(variables):
+            if its_name == name and (packing := _packing_of(whole)):
+                has_unwritten = functools.partial(_has_unwritten, file, number, packing)
+                return replace(packing, epsilon=epsilon_of(whole.dtype), has_unwritten=has_unwritten)
+    return None
 
-    options = {"cache": False, "mask_and_scale": is_decoded, **_AS_NUMBERS}
-    with contextlib.suppress(OSError, ValueError, KeyError), xarray.open_dataset(path, **options) as file:
-        whole, below, above = file.variables[name], ValueRange(), ValueRange()
-        for box in boxes(whole.shape, ((1,) * whole.ndim + _PIECE_SHAPE)[-whole.ndim :]):
-            outside = encoding.outside_range(whole[box].values).astype(np.float64)
-            below.add(outside[outside < encoding.high])
-            above.add(outside[outside >= encoding.high])
-        return [below, above]
-    return []
+
+def _packing_of(whole: Any) -> Packing | None:
+    """If it is stored as integers, with NetCDF's default fill."""
+    stored_type, marks = np.dtype(whole.encoding.get("dtype", whole.dtype)), {**whole.attrs, **whole.encoding}
+    if stored_type.kind not in "iu" or not (unwritten := netcdf_default_fill(marks, stored_type)):
+        return None
+    integers, packed = np.iinfo(stored_type), Encoding.of(marks, stored_type)
+    return Packing(packed.scale, packed.offset, integers.min, integers.max, unwritten[0]) if packed.scale else None
+
+
+@functools.lru_cache(64)
+def _has_unwritten(file: SourceFile, number: int, packing: Packing) -> bool:
+    with file.variables() as variables:
+        return any(
+            packing.is_unwritten(piece).any() for _, whole in variables[number:][:1] for piece in _pieces_of(whole)
+        )
 
 
 def _time_in_its_file(array: Any) -> tuple[float | None, str]:
@@ -109,7 +153,7 @@ def _time_in_its_file(array: Any) -> tuple[float | None, str]:
     path, name = Path(array.encoding.get("source", "")), getattr(array, "name", None)
     if not path.is_file() or sum(n > 1 for n in array.shape) > 3:
         return None, ""
-    with contextlib.suppress(OSError, ValueError), xarray.open_dataset(path, cache=False, **_AS_NUMBERS) as file:
+    with contextlib.suppress(OSError, ValueError), xarray.open_dataset(path, cache=False, **AS_NUMBERS) as file:
 
         def find(name: str) -> Variable | None:
             return _xarray_variable(file.variables[name], name) if name in file.variables else None

@@ -20,7 +20,12 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..pieces import Box
 from .conventions import Variable
-from .described import LazyArray, as_slices
+from .described import INCOMPLETE, LazyArray, as_slices
+
+_NO_FILL_VALUE = (
+    "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 wrote it, "
+    "load it with zarr 3 and --sparse."
+)
 
 
 def _groups_above(array: Any) -> list[Any]:
@@ -56,7 +61,9 @@ def _chunks_in_shard(array: Any, shard: tuple[int, ...]) -> npt.NDArray[np.bool_
     if (index := sync(path.get(byte_range=place))) is None:
         return np.zeros(counts, bool)
     if len(index) == size:
-        offsets, lengths = np.frombuffer(index.to_bytes(), "<i8", 2 * math.prod(counts)).reshape(-1, 2).T
+        is_big = any(codec.get("configuration", {}).get("endian") == "big" for codec in layout["index_codecs"])
+        entries = np.frombuffer(index.to_bytes(), ">i8" if is_big else "<i8", 2 * math.prod(counts))
+        offsets, lengths = entries.reshape(-1, 2).T
         end = sync(path.store.getsize(path.path)) - size * (layout["index_location"] != "start")
         if np.all((offsets == -1) | ((offsets >= 0) & (lengths > 0) & (lengths <= end - offsets))):
             return np.asarray(offsets != -1).reshape(counts)
@@ -108,7 +115,7 @@ def _require_whole_blosc(array: Any, index: tuple[int, ...]) -> None:
         raise BadVolume(f"its chunk {index} is cut short or damaged. Copy it again.")
 
 
-def _guarded(array: Any) -> Any:
+def _checker_of_chunks(array: Any) -> Callable[[Any], None]:
     """zarr trusts a shard's index, and Blosc a chunk's header. Neither notices that the rest is cut short."""
     compressors = [array.compressor] if _has_library_2(array) else array.compressors
     require_whole: Callable[[tuple[int, ...]], object]
@@ -117,51 +124,92 @@ def _guarded(array: Any) -> Any:
     elif compressors and "Blosc" in type(compressors[-1]).__name__:
         require_whole = functools.cache(functools.partial(_require_whole_blosc, array))
     else:
-        return array
+        return lambda key: None
+
+    def check(key: Any) -> None:
+        cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
+        box = [slice(*cut.indices(n)) for cut, n in zip(cuts, array.shape, strict=True)]
+        for index, _ in _chunks_meeting(array, box):
+            require_whole(index)
+
+    return check
+
+
+def _guarded(array: Any) -> LazyArray:
+    check = _checker_of_chunks(array)
 
     def read(key: Any) -> Any:
-        cuts = [slice(None)] * len(array.shape) if key is ... else as_slices(key)
-        for index, _ in _chunks_meeting(
-            array, [slice(*cut.indices(n)) for cut, n in zip(cuts, array.shape, strict=True)]
-        ):
-            require_whole(index)
+        check(key)
         return array[key]
 
     return LazyArray(array.shape, array.dtype, read)
 
 
 def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
-    """Writers may leave out chunks that hold only the fill value. Such a background shows in others too."""
+    """Writers may leave out chunks that hold only the fill value. They then store none such, and that background shows
+    in others too.
+    """
     is_stored, values = _finder_of_chunks(array), _guarded(array)
 
+    def is_only_fill(index: tuple[int, ...]) -> bool:
+        chunk = tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))
+        return bool(np.all(values[chunk] == array.fill_value))
+
     @functools.cache
-    def is_dense(timestep: tuple[int | None, ...]) -> bool:
+    def needs_every_chunk(timestep: tuple[int | None, ...]) -> bool:
+        if array.fill_value is None:
+            return True
         box = as_slices([slice(0, n) if at is None else at for at, n in zip(timestep, array.shape, strict=True)])
-        stored = [part for index, part in _chunks_meeting(array, box) if is_stored(index)]
-        return bool(stored) and not any(0 < np.mean(values[part] == array.fill_value) < 1 for part in stored)
+        shares_of_fill = []
+        for index, part in _chunks_meeting(array, box):
+            if is_stored(index):
+                shares_of_fill.append(np.mean(values[part] == array.fill_value))
+                if shares_of_fill[-1] == 1 and is_only_fill(index):
+                    return True
+        return bool(shares_of_fill) and not any(0 < share < 1 for share in shares_of_fill)
 
     def is_lost(key: Any) -> bool:
         is_whole = all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
-        return not is_whole and is_dense(tuple(None if isinstance(cut, slice) else cut for cut in key))
+        return not is_whole and needs_every_chunk(tuple(None if isinstance(cut, slice) else cut for cut in key))
 
     return is_lost
 
 
+def _reads_unset_memory(array: Any) -> bool:
+    """For an absent chunk. With no fill value, zarr 3 gives zeros instead, and leaves out chunks of those."""
+    return _has_library_2(array) and array.fill_value is None
+
+
+def checker_of_boxes(array: Any, is_sparse: bool) -> Callable[[Any], None]:
+    """For an array that another library reads. It raises what reading array[key] as a Volume would."""
+    require_whole, is_lost = _checker_of_chunks(array), _finder_of_lost_chunks(array)
+    filling = _encoding(array).decode(np.full(1, array.fill_value or 0, array.dtype))
+    must_be_written = not is_sparse and np.isfinite(filling[0])
+
+    def check(key: Any) -> None:
+        if _reads_unset_memory(array) and is_lost(key):
+            raise BadVolume(_NO_FILL_VALUE)
+        if must_be_written and is_lost(key):
+            raise BadVolume(INCOMPLETE)
+        require_whole(key)
+
+    return check
+
+
 def zarr_variable(array: Any) -> Variable:
-    if array.fill_value is not None:
-        return replace(_variable(array), is_unwritten=_finder_of_lost_chunks(array), filling=array.fill_value)
-    is_stored = _finder_of_chunks(array)
+    is_lost = _finder_of_lost_chunks(array)
+    if _reads_unset_memory(array) and is_lost([slice(0, n) for n in array.shape]):
+        raise BadVolume(_NO_FILL_VALUE)
+    return replace(_variable(array), is_unwritten=is_lost, filling=0 if array.fill_value is None else array.fill_value)
 
-    def lacks_chunks(key: Any) -> bool:
-        return not all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
 
-    # With no fill value, zarr 3 leaves out chunks of zeros, and zarr 2 reads those as unset memory.
-    if _has_library_2(array) and lacks_chunks([slice(0, n) for n in array.shape]):
-        raise BadVolume(
-            "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 "
-            "wrote it, load it with zarr 3 and --sparse."
-        )
-    return replace(_variable(array), is_unwritten=lacks_chunks)
+def _encoding(array: Any) -> Encoding:
+    marks = dict(array.attrs)
+    if isinstance(marks.get("_FillValue"), str):  # JSON has no NaN, so xarray writes a float's bytes.
+        marks["_FillValue"] = struct.unpack("<d", base64.b64decode(marks["_FillValue"]))
+    # Zarr's fill value is an ordinary one, but in version 2 xarray keeps its mark for missing data there.
+    marks_missing = "_ARRAY_DIMENSIONS" in marks and array.fill_value is not None
+    return Encoding.of(marks, array.dtype, [array.fill_value] if marks_missing else [])
 
 
 def _variable(array: Any) -> Variable:
@@ -175,14 +223,7 @@ def _variable(array: Any) -> Variable:
         others = (group[name] for group in groups[skipped:] if name in group)
         return next((_variable(other) for other in others if isinstance(other, zarr.Array)), None)
 
-    def encoding() -> Encoding:
-        marks = dict(attributes)
-        if isinstance(marks.get("_FillValue"), str):  # JSON has no NaN, so xarray writes a float's bytes.
-            marks["_FillValue"] = struct.unpack("<d", base64.b64decode(marks["_FillValue"]))
-        # Zarr's fill value is an ordinary one, but in version 2 xarray keeps its mark for missing data there.
-        marks_missing = "_ARRAY_DIMENSIONS" in attributes and array.fill_value is not None
-        return Encoding.of(marks, array.dtype, [array.fill_value] if marks_missing else [])
-
+    encoding = functools.partial(_encoding, array)
     above = [dict(group.attrs) for group in groups]
     variable = Variable(_guarded(array), array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
     return replace(variable, find_above=lambda name: find(name, 1), group=array.path.rpartition("/")[0])

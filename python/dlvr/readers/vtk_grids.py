@@ -22,7 +22,19 @@ from .vtk_xml import require_plain_numbers, require_whole_xml
 _GHOSTS, _VALID_POINTS = "vtkGhostType", "vtkValidPointMask"
 _HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
 _COMPARED_BYTES = 1 << 16
+_NUMBER = re.compile(rb"[-+]?\d")
 _TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)", re.IGNORECASE)
+
+
+def _is_last_number_cut(text: bytes) -> bool:
+    """Only the way in which those before it are written can show that."""
+    *_, line_before, _ = b"", *text.splitlines()
+    if _NUMBER.match(line_before.lstrip()) and line_before.endswith(b" "):
+        return True  # A space follows every number, as in VTK's own files.
+    *others, last = (word.lstrip(b"-+") for word in text.split()[1:] or [b""])
+    numbers = list(itertools.takewhile(_NUMBER.match, reversed(others)))
+    tails = {len(number.partition(b".")[2]) for number in numbers}
+    return len(last) < min(map(len, numbers), default=0) or len(last.partition(b".")[2]) < min(tails, default=0)
 
 
 @contextlib.contextmanager
@@ -35,17 +47,15 @@ def _checked_text(path: Path) -> Iterator[Path]:
     if text[-1:].isspace():
         yield path
         return
-    *others, last = (word.lstrip(b"-+") for word in text[-_COMPARED_BYTES:].split()[1:] or [b""])
-    numbers = list(itertools.takewhile(lambda word: word[:1].isdigit(), reversed(others)))
-    if len(last) < min(map(len, numbers), default=0):
-        raise BadVolume(
-            "it seems cut short: no newline follows its last number, which is shorter than all before it. Copy it "
-            "again, or if it is whole, add the newline."
-        )
     with tempfile.TemporaryDirectory() as folder:
         with (ended := Path(folder, path.name)).open("wb") as file:
             file.writelines([*head, text, b"\n"])
         yield ended
+    if _is_last_number_cut(text[-_COMPARED_BYTES:]):
+        raise BadVolume(
+            "it seems cut short: no newline follows its last number, which does not end as those before it do. Copy it "
+            "again, or if it is whole, add the newline."
+        )
 
 
 def read_legacy_vtk(path: Path) -> dict[str, Described]:

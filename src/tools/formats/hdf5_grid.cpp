@@ -149,9 +149,30 @@ Extent extent_of(hid_t coordinates, size_t axis, bool are_edges) {
   return extent;
 }
 
-bool may_be_mass_fraction(hid_t array, char letter) {
-  const auto is_outside = [](double value) { return std::abs(value - 0.5) > 0.5 + kTolerance; };
-  return boost::is_upper()(letter) && std::ranges::none_of(line_of(array, 0, 0.5), is_outside);
+// Whether, as coordinates, they would put a row of cells at one point, or all in a plane, as mass fractions do.
+bool fill_no_volume(const std::vector<Handle>& arrays) {
+  const std::vector<uint64_t> sizes = sizes_of(arrays[0]);
+  if (sizes.size() != 3 || sizes_of(arrays[1]) != sizes || sizes_of(arrays[2]) != sizes) return false;
+  std::array<std::vector<double>, 3> points;
+  std::vector<double> sums;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (sizes[axis] == 1) continue;
+    bool moves = false;
+    for (const double share : {0.0, 0.5, 1.0}) {
+      const std::array lines{line_of(arrays[0], axis, share), line_of(arrays[1], axis, share),
+                             line_of(arrays[2], axis, share)};
+      for (const auto& line : lines) moves |= std::ranges::adjacent_find(line, std::not_equal_to{}) != line.end();
+      for (size_t n = 0; n < sizes[axis]; ++n) {
+        const double sum = lines[0][n] + lines[1][n] + lines[2][n];
+        if (!std::isfinite(sum)) continue;
+        sums.push_back(sum);
+        for (size_t which = 0; which < 3; ++which) points[which].push_back(lines[which][n]);
+      }
+    }
+    if (!moves) return true;
+  }
+  const auto width = [](const auto& values) { return std::ranges::max(values) - std::ranges::min(values); };
+  return !sums.empty() && width(sums) <= kTolerance * std::max({width(points[0]), width(points[1]), width(points[2])});
 }
 
 // From the arrays with these names, one for each axis in the field's order. Fewer than three if they do not fit.
@@ -174,13 +195,7 @@ std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::
     }
     arrays.push_back(std::move(*array));
   }
-  // Mass fractions may lie in layers, so one alone that runs along its axis shows nothing.
-  int astray = 0;
-  for (size_t axis = 0; extents.size() == 3 && axis < 3; ++axis) {
-    if (!may_be_mass_fraction(arrays[axis], letters[axis])) return extents;
-    astray += !extents[axis].is_straight || (extents[axis].step == 0 && sizes[axis] > 1);
-  }
-  if (astray > 1) extents.assign(3, {.is_even = false, .is_straight = false});
+  if (extents.size() == 3 && fill_no_volume(arrays)) extents.clear();
   return extents;
 }
 
