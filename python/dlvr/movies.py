@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
@@ -30,6 +31,9 @@ if TYPE_CHECKING:
 
 _SAMPLED_TIMESTEPS = 16
 
+# A gateway allows a user 60 frames a second.
+_LEAST_FRAME_S = 0.02
+
 # Browsers show a picture with a shorter delay for 100 ms.
 _SHORTEST_DELAY_MS = 20
 
@@ -41,9 +45,17 @@ def _movie_request(request: str | Json | Frame, options: Json) -> Json:
     return complete_request(request, options if has_chosen else options | {"full_detail": True})
 
 
+def _paced(frames: Iterable[Frame]) -> Iterator[Frame]:
+    asked = time.monotonic()
+    for frame in frames:
+        yield frame
+        time.sleep(max(asked + _LEAST_FRAME_S - time.monotonic(), 0))
+        asked = time.monotonic()
+
+
 def _of_one_dataset(frames: Iterable[Frame]) -> Iterator[Frame]:
     ids = set()
-    for frame in frames:
+    for frame in _paced(frames):
         ids.add(frame.manifest.get("dataset_id"))
         if len(ids) > 1:
             raise DlvrError(f"{frame.request['dataset']} has been deleted and made again since the first frame")

@@ -1,5 +1,6 @@
 from __future__ import annotations
 
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -60,3 +61,14 @@ def test_a_labelled_frames_manifest_is_read_whatever_bytes_follow_it(tmp_path: P
     dlvr.save_movie(pictures, tmp_path / "frames")
     for path, picture in zip(sorted((tmp_path / "frames").iterdir()), pictures, strict=True):
         assert dlvr.load_manifests(path) == [picture.info["manifest"]]
+
+
+@pytest.mark.parametrize(("movie", "frames"), [(dlvr.orbit, 31), (dlvr.time_sweep, range(31))])
+def test_a_movie_keeps_within_a_users_frames_a_second(movie: Any, frames: Any) -> None:
+    client = SimpleNamespace(
+        resolve=lambda request: {"camera": {"azimuth_deg": 0}},
+        render=lambda look, **options: SimpleNamespace(manifest={}),
+    )
+    began = time.monotonic()
+    assert len(list(movie(client, "nova", frames))) == 31
+    assert time.monotonic() - began > 30 / 60
