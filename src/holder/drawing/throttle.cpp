@@ -36,6 +36,10 @@ Throttle::Exemption::~Exemption() {
 
 void Throttle::resume() { charge(true); }
 
-void Throttle::pace(Duration leeway) { std::this_thread::sleep_until(charge(false) - leeway); }
+void Throttle::pace(Duration leeway) {
+  std::this_thread::sleep_until(charge(false) - leeway);
+  const std::scoped_lock lock(mutex_);
+  paid_until_ = std::max(paid_until_, Clock::now() - kLongestOversleep);
+}
 
 }  // namespace dlvr

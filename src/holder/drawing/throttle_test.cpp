@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <ctime>
 #include <thread>
 
@@ -52,6 +53,27 @@ TEST(Throttle, IdleTimeEarnsNoCredit) {
   throttle.resume();
   std::this_thread::sleep_for(300ms);
   EXPECT_LE(share_of_a_core(throttle), 0.1);
+}
+
+// A signal's handler keeps the sleeper from waking, as a busy machine would.
+TEST(Throttle, WakingLateEarnsNoCredit) {
+  const std::atomic<double> further = 1;
+  Throttle throttle(20, further);
+  const auto handler_before = std::signal(SIGUSR1, [](int) { sleep(1); });
+  throttle.resume();
+  burn(0.02);
+  {
+    const std::jthread other([sleeper = pthread_self()] {
+      std::this_thread::sleep_for(100ms);
+      pthread_kill(sleeper, SIGUSR1);
+    });
+    throttle.pace();
+  }
+  const Time start = Clock::now();
+  burn(0.02);
+  throttle.pace();
+  EXPECT_GE(Clock::now() - start, 300ms);
+  std::signal(SIGUSR1, handler_before);
 }
 
 TEST(Throttle, AFurtherSlowdownMultipliesAndAlsoSlowsAnUnslowedHolder) {
