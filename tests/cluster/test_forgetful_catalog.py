@@ -222,13 +222,7 @@ def test_a_fill_value_that_a_later_load_added_comes_back(
     assert "fill" in cluster.run(*load, "--first-timestep", 2, check=False).stderr
 
 
-@pytest.mark.parametrize(
-    "holder_is",
-    [
-        "back",
-        pytest.param("still down", marks=pytest.mark.xfail(strict=True, reason="nothing that runs knows of the block")),
-    ],
-)
+@pytest.mark.parametrize("holder_is", ["back", "still down"])
 def test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy(
     start_cluster: StartCluster, holder_is: str
 ) -> None:
@@ -276,8 +270,10 @@ def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: 
     Noise(cluster, side=1, name="newer-than-the-restore").put_all()
     only_these_run(cluster, cluster.holders[2:])
     assert other.put(0) == 409
-    assert is_saved(other.put(1))
+    assert other.put(1) == 503
     saved.assert_reads_back([0])
+    only_these_run(cluster, cluster.holders)
+    assert is_saved(other.put(1))
 
     cluster.run("recover", check=False)
     only_these_run(cluster, cluster.holders[3:])
@@ -411,8 +407,9 @@ def test_a_busy_holder_holds_up_no_upload_after_a_restore(start_cluster: StartCl
     cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
     small, large, slow = Noise(cluster, side=1), Noise(cluster, side=2, block=128, name="large"), cluster.holders[0]
     cluster.back_up(cluster.dir / "old.db")
-    restore(cluster, cluster.holders[:3])
+    restore(cluster, cluster.holders)
     assert is_saved(large.put(0))
+    only_these_run(cluster, cluster.holders[:3])
     cluster.fault("slow", slow, 2000)
     with ThreadPoolExecutor(len(large.blocks)) as pool:
         for block in large.blocks[1:]:

@@ -72,7 +72,7 @@ Snapshot as_asked(const Snapshot& snapshot, const std::vector<KeyRange>& ranges)
   for (size_t i = 0; i < ranges.size(); ++i) {
     for (const KeyValue& entry : snapshot.ranges.at(i)) {
       result.ranges[i].push_back(
-          {entry.key, ranges[i].keys_only ? "" : entry.value, entry.revision, false, entry.version});
+          {entry.key, ranges[i].keys_only ? "" : entry.value, entry.revision, false, entry.version, entry.created});
     }
   }
   return result;

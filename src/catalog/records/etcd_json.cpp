@@ -53,8 +53,8 @@ const json& list_at(const json& object, const char* field) {
 }
 
 KeyValue key_value(const json& object) {
-  return {bytes_at(object, "key"), bytes_at(object, "value"), number_at(object, "mod_revision"), false,
-          number_at(object, "version")};
+  return {bytes_at(object, "key"),      bytes_at(object, "value"),           number_at(object, "mod_revision"), false,
+          number_at(object, "version"), number_at(object, "create_revision")};
 }
 
 json range_json(const KeyRange& range) {

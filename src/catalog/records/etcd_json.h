@@ -30,6 +30,7 @@ struct KeyValue {
   Revision revision = 0;
   bool deleted = false;  // Only from a watch.
   int64_t version = 0;   // Counts the key's own changes.
+  Revision created = 0;  // Of the first of those.
   bool operator==(const KeyValue&) const = default;
 };
 

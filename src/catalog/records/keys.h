@@ -32,6 +32,7 @@ inline const std::string kDamaged = kDirectory + "damaged/";        // + a membe
 inline const std::string kRecovered = kDirectory + "recovered";     // Empty. Touching it has every holder audited.
 inline const std::string kUnsure = kDirectory + "unsure";           // Empty. A write may have been outvoted: recover.
 inline const std::string kForgetful = kDirectory + "forgetful";  // Empty. It may lack saved blocks, until a recovery.
+inline const std::string kUnheard = kDirectory + "unheard";      // record::Unheard
 inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.

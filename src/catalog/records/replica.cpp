@@ -33,8 +33,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
-                                                     entry.value, record.appended(),
-                                                     entry.version == 1 ? entry.revision : 0});
+                                                     entry.value, record.appended(), entry.created});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -114,6 +113,9 @@ void Directory::apply(const KeyValue& change) {
     unsure_revision = revision;
   } else if (change.key == keys::kForgetful) {
     forgetful_revision = revision;
+  } else if (change.key == keys::kUnheard) {
+    unheard = parsed<record::Unheard>(change);
+    unheard_revision = revision;
   } else if (change.key == keys::kIdentity) {
     identity = change.value;
   } else if (change.key == keys::kOrigin) {

@@ -22,7 +22,7 @@ struct DatasetEntry {
   int cluster_edge = 1;
   std::string record;     // As the catalog has it.
   uint32_t appended = 0;  // How many of its timesteps were added after its creation.
-  Revision created = 0;   // 0 once its record has been written again.
+  Revision created = 0;   // Under its present name.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;
@@ -58,6 +58,8 @@ struct Directory {
   record::Repair repair;
   Revision repair_revision = 0;
   Revision recovered_revision = 0, unsure_revision = 0, forgetful_revision = 0;
+  record::Unheard unheard;
+  Revision unheard_revision = 0;
   std::string identity, origin;
   int64_t admin_written = 0;
 };

@@ -13,15 +13,16 @@ struct RecoveryReport {
   std::string id;              // Of the run.
   std::string state = "idle";  // Then "running", and "done" or "failed".
   std::string failure;
-  uint64_t holders = 0;                     // That answered.
-  std::vector<std::string> absent_holders;  // On record, but did not answer some call.
-  std::vector<std::string> datasets;        // That were put back on record.
-  std::vector<std::string> deleted;         // That were on record, though they had been deleted.
-  std::vector<std::string> warnings;        // For a person. Each is about something that did not come back as it was.
+  uint64_t holders = 0;                      // That answered.
+  std::vector<std::string> absent_holders;   // On record, but did not answer some call.
+  std::vector<std::string> awaited_holders;  // Older datasets take no new blocks until these are back or drained.
+  std::vector<std::string> datasets;         // That were put back on record.
+  std::vector<std::string> deleted;          // That were on record, though they had been deleted.
+  std::vector<std::string> warnings;         // For a person. Each is about something that did not come back as it was.
   uint64_t timesteps = 0, timesteps_done = 0;  // That holders have blocks of, and that were not whole on record.
   uint64_t blocks = 0;                         // That were put back on record.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryReport, id, state, failure, holders, absent_holders, datasets, deleted,
-                                   warnings, timesteps, timesteps_done, blocks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryReport, id, state, failure, holders, absent_holders, awaited_holders,
+                                   datasets, deleted, warnings, timesteps, timesteps_done, blocks)
 
 }  // namespace dlvr

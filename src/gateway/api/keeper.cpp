@@ -320,9 +320,9 @@ Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit
   co_await parts_->context.catalog.catch_up();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
-  co_await parts_->forgotten.recover(dataset, path.timestep);
-  co_await save_blocks(parts_->context, parts_->layouts, target, path.block, path.last.value_or(path.block),
-                       std::move(upload));
+  const BlockId last = path.last.value_or(path.block);
+  co_await parts_->forgotten.recover(dataset, path.timestep, uploaded_blocks(target.geometry(), path.block, last));
+  co_await save_blocks(parts_->context, parts_->layouts, target, path.block, last, std::move(upload));
   co_await parts_->read_summaries_if_complete(target.key());
 }
 

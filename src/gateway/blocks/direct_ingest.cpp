@@ -104,7 +104,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
-  co_await forgotten.recover(dataset, target.timestep);
+  co_await forgotten.recover(dataset, target.timestep, blocks_asked_for(request, target.geometry()));
   co_await context.notes.require_undeleted(dataset->id);
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
@@ -132,7 +132,7 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forg
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
     changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
-  co_await forgotten.recover(dataset, target.timestep);
+  co_await forgotten.recover(dataset, target.timestep, std::vector(seen.begin(), seen.end()));
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
   co_await context.notes.require_undeleted(dataset->id);
   wire::IngestReceipt receipt;

@@ -97,6 +97,13 @@ size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last) {
   return geometry.voxels_of(blocks_between(geometry, first, last), 0, kUploadMargin).count() * sizeof(float);
 }
 
+std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, BlockId last) {
+  const IndexBox box = blocks_between(geometry, first, last);
+  std::vector<BlockId> blocks(box.count());
+  for (int64_t n = 0; n < box.count(); ++n) blocks[n] = geometry.block_id(box.at(n));
+  return blocks;
+}
+
 Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, BlockId first, BlockId last,
                     std::string upload) {
   target.require_standing(context.catalog.directory());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "gateway/blocks/layouts.h"
 #include "gateway/blocks/upload_target.h"
@@ -10,6 +11,7 @@ namespace dlvr {
 
 // `first` and `last` are the box's lowest and highest blocks. It has one margin, around the whole.
 size_t upload_bytes(const Geometry& geometry, BlockId first, BlockId last);
+std::vector<BlockId> uploaded_blocks(const Geometry& geometry, BlockId first, BlockId last);
 
 // Returns once every block is synced on three holders in three groups, and recorded. Each is saved by itself, so some
 // may be saved when it throws. One that is saved already is put again, which replaces any copy that is lost or damaged.

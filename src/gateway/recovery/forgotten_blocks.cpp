@@ -1,5 +1,7 @@
 #include "gateway/recovery/forgotten_blocks.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
@@ -51,16 +53,35 @@ Async<bool> ForgottenBlocks::is_on_record(BlockKey key) {
 
 bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
   const Directory& directory = context_.catalog.directory();
-  const std::pair doubt(directory.unsure_revision, directory.forgetful_revision);
+  const Doubt doubt{directory.unsure_revision, directory.forgetful_revision, directory.unheard_revision};
   if (std::exchange(doubt_, doubt) != doubt) searched_.clear();
-  if (!is_in_doubt(directory, key.dataset)) return true;
+  const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
+  if (!is_in_doubt(directory, key.dataset) && std::ranges::all_of(unheard_holders(directory, key.dataset), is_down))
+    return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
-  const auto is_down = [this](HolderId holder) { return context_.roster.find(holder)->has_failed(); };
-  return searched_.contains(key) && std::ranges::all_of(searched_.at(key), is_down);
+  return searched_.contains(key) && std::ranges::all_of(searched_.at(key).down, is_down);
 }
 
-Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep) {
+void ForgottenBlocks::require_all_heard(const TimestepKey& key) {
+  const auto search = searched_.find(key);
+  std::set<std::string> names;
+  bool is_any_up = false;
+  for (const HolderId holder : unheard_holders(context_.catalog.directory(), key.dataset)) {
+    const Roster::Member& member = *context_.roster.find(holder);
+    if (member.draining || (search != searched_.end() && !search->second.missed.contains(holder))) continue;
+    names.insert(member.link->name);
+    if (!member.has_failed()) is_any_up = true;
+  }
+  if (names.empty()) return;
+  if (is_any_up) searched_.erase(key);
+  throw Fault(FaultKind::unavailable, "too_few_holders",
+              fmt::format("the catalog may have forgotten this block, and holders that may have it do not answer ({}). "
+                          "Start them, or `dlvr drain --no-wait` those that are gone for good",
+                          fmt::join(names, ", ")));
+}
+
+Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks) {
   co_await compare_with_receipts(dataset->id);
   const std::function search = [this, dataset, timestep](size_t) { return recover_once(dataset, timestep); };
   const Hedging once{1, {}, Clock::now() + kUploadPatience};
@@ -71,6 +92,11 @@ Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep) {
     throw Fault(FaultKind::unavailable, "catalog_busy",
                 "the catalog may have forgotten blocks of this timestep, and the holders are still being searched");
   }
+  const TimestepKey key{dataset->id, timestep};
+  if (unheard_holders(context_.catalog.directory(), key.dataset).empty()) co_return;
+  const BlockTable block_table = co_await context_.block_table(dataset, timestep);
+  const auto is_known = [&](BlockId block) { return is_saved(block_table.replicas()[block]); };
+  if (!std::ranges::all_of(blocks, is_known)) require_all_heard(key);
 }
 
 Async<bool> ForgottenBlocks::recover_once(DatasetPtr dataset, uint32_t timestep) {
@@ -82,13 +108,13 @@ Async<bool> ForgottenBlocks::recover_once(DatasetPtr dataset, uint32_t timestep)
 
 Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
   const TimestepKey key{dataset->id, timestep};
-  const std::pair doubt = doubt_;
+  const Doubt doubt = doubt_;
   const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
   const Permit permit = Permit::of_cluster();
   co_await record_forgotten_holders(context_, permit);
-  std::vector<HolderId> down;
+  Search search;
   for (const auto& [id, member] : context_.roster.members()) {
-    if (member.has_failed()) down.push_back(id);
+    if (member.has_failed()) search.down.push_back(id);
   }
 
   RecoveryReport report;
@@ -111,9 +137,10 @@ Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
 
   for (const std::string& name : report.absent_holders) {
     const HolderId holder = context_.catalog.directory().holders.at(name).id();
-    if (context_.roster.find(holder)->has_failed()) down.push_back(holder);
+    search.missed.insert(holder);
+    if (context_.roster.find(holder)->has_failed()) search.down.push_back(holder);
   }
-  if (doubt == doubt_) searched_[key] = std::move(down);
+  if (doubt == doubt_) searched_[key] = std::move(search);
 }
 
 }  // namespace dlvr

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -18,11 +19,20 @@ class ForgottenBlocks {
  public:
   explicit ForgottenBlocks(Context& context) : context_(context) {}
 
-  // Returns once the timestep has all its saved blocks on record. Throws an unavailable Fault if the holders that may
-  // have them are down, or if it takes long, and then goes on with it. Catch up with the catalog first.
-  Async<> recover(DatasetPtr dataset, uint32_t timestep);
+  // Returns once each of these blocks is on record, or was never saved. Throws an unavailable Fault if a holder that
+  // may have one is down and not draining, or if it takes long, and then goes on with it. Catch up with the catalog
+  // first.
+  Async<> recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks);
 
  private:
+  using Doubt = std::array<Revision, 3>;  // Of keys::kUnsure, keys::kForgetful and keys::kUnheard.
+
+  struct Search {
+    std::vector<HolderId> down;  // It is repeated once one of these is up.
+    std::set<HolderId> missed;   // They did not answer, be they down or slow.
+  };
+
+  void require_all_heard(const TimestepKey& key);
   Async<> compare_with_receipts(DatasetId dataset);
   Async<bool> is_on_record(BlockKey key);
   bool is_recovered(const TimestepKey& key);
@@ -30,8 +40,8 @@ class ForgottenBlocks {
   Async<> search_holders(DatasetPtr dataset, uint32_t timestep);
 
   Context& context_;
-  std::pair<Revision, Revision> doubt_;  // Of keys::kUnsure and keys::kForgetful, when `searched_` was begun.
-  std::map<TimestepKey, std::vector<HolderId>> searched_;  // With the holders that were down then.
+  Doubt doubt_{};  // When `searched_` was begun.
+  std::map<TimestepKey, Search> searched_;
   std::map<DatasetId, std::set<BlockKey>> compared_;
   SingleFlight<TimestepKey> searching_;
 };

@@ -92,4 +92,32 @@ void require_few_absent(const Context& context, const RecoveryReport& report) {
                   groups.size(), fmt::join(names, ", ")));
 }
 
+std::vector<HolderId> unheard_holders(const Directory& directory, DatasetId dataset) {
+  const DatasetPtr entry = directory.find(dataset);
+  if (entry && entry->created <= directory.forgetful_revision) return holders_to_ask(directory);
+  if (!entry || entry->created > directory.unheard.since()) return {};
+  return {directory.unheard.holders().begin(), directory.unheard.holders().end()};
+}
+
+void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& txn) {
+  const bool is_forgetful = directory.forgetful_revision != 0;
+  record::Unheard unheard;
+  unheard.set_since(is_forgetful ? directory.forgetful_revision : directory.unheard.since());
+  for (const std::string& name : report.absent_holders) {
+    const uint32_t holder = directory.holders.at(name).id();
+    if (is_forgetful || std::ranges::count(directory.unheard.holders(), holder) > 0) unheard.add_holders(holder);
+  }
+  if (!is_forgetful && unheard.holders_size() == directory.unheard.holders_size()) return;
+  txn.puts.push_back({keys::kUnheard, unheard.SerializeAsString()});
+  txn.deletes.push_back({keys::kForgetful});
+}
+
+std::vector<std::string> awaited_holders(const Directory& directory) {
+  std::vector<std::string> names;
+  for (const auto& [name, holder] : directory.holders) {
+    if (!holder.draining() && std::ranges::count(directory.unheard.holders(), holder.id()) > 0) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace dlvr

@@ -17,4 +17,15 @@ bool are_too_many_down(const Roster& roster);
 // them, and what the others have may be an upload that was refused.
 void require_few_absent(const Context& context, const RecoveryReport& report);
 
+// The holders that may have the only copies of blocks that the catalog is known to have forgotten of this dataset: all
+// of them until a recovery has ended, and then those that it has not heard.
+std::vector<HolderId> unheard_holders(const Directory& directory, DatasetId dataset);
+
+// Ends keys::kForgetful, or shortens keys::kUnheard, after a recovery that has taken all that the holders had which
+// answered it.
+void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& txn);
+
+// The names of those in keys::kUnheard that are not draining.
+std::vector<std::string> awaited_holders(const Directory& directory);
+
 }  // namespace dlvr

@@ -39,8 +39,9 @@ class TimestepRecovery {
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
     disputed_ = found.disputed.size();
-    std::erase_if(found.clear,
-                  [&](const FoundBlock& block) { return !block.has_receipt && groups_with(block) < fewest_groups; });
+    std::erase_if(found.clear, [&](const FoundBlock& block) {
+      return !block.has_receipt && groups_with(block) < fewest_groups && !is_with_unheard(block);
+    });
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
@@ -52,6 +53,7 @@ class TimestepRecovery {
     const auto place = [&] { return changes_for(found.clear, candidates); };
     std::vector<BlockChange> changes = co_await run_on(context_.workers, place);
     permit.require();
+    co_await mark_if_forgotten(found.clear);
     const std::vector<ChangeOutcome> outcomes =
         co_await context_.writer.write(dataset_, key_.timestep, std::move(changes));
     report_.blocks += std::ranges::count(outcomes, ChangeOutcome::done);
@@ -75,6 +77,28 @@ class TimestepRecovery {
     std::set<int> groups;
     for (const HolderId holder : block.holders) groups.insert(context_.roster.find(holder)->group);
     return groups.size();
+  }
+
+  bool is_with_unheard(const FoundBlock& block) const {
+    const Directory& directory = context_.catalog.directory();
+    const auto& unheard = directory.unheard.holders();
+    return dataset_->created <= directory.unheard.since() &&
+           std::ranges::find_first_of(block.holders, unheard) != block.holders.end();
+  }
+
+  // A receipt for a block that is on no record proves a loss. Recording the block would take that sign away.
+  Async<> mark_if_forgotten(std::span<const FoundBlock> blocks) {
+    const std::function mark = [&](const Directory& directory, Txn& txn) {
+      if (!directory.find(key_.dataset) || dataset_->created <= directory.forgetful_revision) return;
+      const BlockTable now = context_.catalog.replica().block_table(*dataset_, key_.timestep);
+      const auto shows_loss = [&](const FoundBlock& block) {
+        return block.has_receipt && summaries_.contains(block.block) && !is_saved(now.replicas()[block.block]) &&
+               !is_with_unheard(block);
+      };
+      if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss))
+        txn.puts = {{keys::kForgetful}, {keys::kUnsure}};
+    };
+    if (std::ranges::any_of(blocks, &FoundBlock::has_receipt)) co_await context_.catalog.edit(mark);
   }
 
   std::string title() const { return fmt::format("{}, timestep {}", dataset_->description.name, key_.timestep); }

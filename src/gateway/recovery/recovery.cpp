@@ -17,12 +17,6 @@ namespace {
 constexpr Duration kJoinsEndAfter = std::chrono::seconds(4);
 constexpr Duration kUnsureTurn = std::chrono::seconds(1), kPauseAfterFailure = std::chrono::seconds(5);
 
-// Whether it has left something unfinished, while a holder that may have the other copies was absent.
-bool may_have_missed_copies(const Directory& directory, const RecoveryReport& report) {
-  const auto is_awaited = [&](const std::string& name) { return !directory.holders.at(name).draining(); };
-  return !report.warnings.empty() && std::ranges::any_of(report.absent_holders, is_awaited);
-}
-
 }  // namespace
 
 Recovery::Recovery(Context& context, Revocations& revocations) : context_(context), revocations_(revocations) {
@@ -42,10 +36,11 @@ void Recovery::start(Permit permit) {
 Async<> Recovery::run_when_unsure() {
   for (Revision looked_at = 0;;) {
     co_await sleep_for(kUnsureTurn);
-    const Revision now = context_.catalog.replica().revision();
-    if (!context_.directs() || now == looked_at) continue;
+    if (!context_.directs()) continue;
     try {
-      co_await run_if_unsure();
+      co_await doubt_if_unheard_is_up();
+      const Revision now = context_.catalog.replica().revision();
+      if (now != looked_at) co_await run_if_unsure();
       looked_at = now;
       continue;
     } catch (const Fault& fault) {
@@ -53,6 +48,18 @@ Async<> Recovery::run_when_unsure() {
     }
     co_await sleep_for(kPauseAfterFailure);
   }
+}
+
+Async<> Recovery::doubt_if_unheard_is_up() {
+  const Directory& directory = context_.catalog.directory();
+  std::set<HolderId> up;
+  for (const HolderId holder : directory.unheard.holders()) {
+    const Roster::Member& member = *context_.roster.find(holder);
+    if (member.link->connection && !member.has_failed()) up.insert(holder);
+  }
+  const std::function doubt = [](const Directory& /*directory*/, Txn& txn) { txn.puts.push_back({keys::kUnsure}); };
+  if (directory.forgetful_revision == 0 && !std::ranges::includes(returned_, up)) co_await context_.catalog.edit(doubt);
+  returned_ = std::move(up);
 }
 
 Async<> Recovery::run_if_unsure() {
@@ -75,7 +82,7 @@ Async<> Recovery::run_if_unsure() {
     throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   if (!lacks_holders) require_few_absent(context_, report);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  if (lacks_holders || may_have_missed_copies(context_.catalog.directory(), report)) {
+  if (lacks_holders) {
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }
@@ -85,9 +92,11 @@ Async<> Recovery::run_if_unsure() {
 }
 
 Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
-  const std::function end_doubt = [&report](const Directory& directory, Txn& txn) {
-    if (may_have_missed_copies(directory, report)) txn.puts.push_back({keys::kUnsure});
-    if (directory.forgetful_revision != 0) txn.deletes.push_back({keys::kForgetful});
+  const Revision unheard_before = context_.catalog.directory().unheard_revision;
+  // Otherwise it has left out single copies that should come back.
+  const std::function note_heard = [&](const Directory& directory, Txn& txn) {
+    if (fewest_groups == 1 || (directory.forgetful_revision == 0 && directory.unheard_revision == unheard_before))
+      plan_heard(directory, report, txn);
   };
   try {
     co_await recover(permit, occasion, fewest_groups, report);
@@ -96,10 +105,11 @@ Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, Re
   }
   try {
     if (report.timesteps > 0 || report.failure.empty()) co_await ask_for_audits(context_.catalog);
-    if (report.failure.empty() && fewest_groups == 1) co_await context_.catalog.edit(end_doubt);
+    if (report.failure.empty()) co_await context_.catalog.edit(note_heard);
   } catch (const Fault& fault) {
     report.failure = fault.what();
   }
+  if (report.failure.empty()) report.awaited_holders = awaited_holders(context_.catalog.directory());
   report.state = report.failure.empty() ? "done" : "failed";
   spdlog::info("recovery has recorded {} datasets and {} blocks. {}", report.datasets.size(), report.blocks,
                report.failure);

@@ -43,6 +43,7 @@ void recover(const AccessOptions& access) {
   print_names("datasets", report.datasets);
   print_names("deleted again", report.deleted);
   print_names("no answer from", report.absent_holders);
+  print_names("older datasets take no new blocks until these are started or drained", report.awaited_holders);
   for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);
   if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
   if (!report.warnings.empty()) throw CLI::RuntimeError(kExitWithWarnings);
