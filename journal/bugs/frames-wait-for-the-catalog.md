@@ -20,6 +20,6 @@ summaries, and to refuse every such request at once would be needless. The refus
 To refuse whenever the summaries are not there at the verdict would keep every refusal in time. But it would refuse the first frame of each large timestep that is not in memory, with no fault at all, which is the commoner harm.
 `test_a_frame_is_refused_at_once_if_the_catalog_stalls_amid_its_summaries` is an expected failure: until its refusal is due, the gateway sees the same bytes as if no stall were to come.
 
-**Tests.** `test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog`, `test_a_new_gateways_frame_waits_for_no_other_dataset`
+**Tests.** `test_a_frame_is_refused_rather_than_wait_for_a_stalled_catalog`, `test_a_new_gateways_frame_waits_for_no_other_dataset`; `test_bulk_work.py::test_a_frame_does_not_queue_behind_plans_for_loading`.
 
 A later find is in [its own file](minority-counts-as-the-catalog.md).

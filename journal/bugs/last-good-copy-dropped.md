@@ -10,4 +10,4 @@
 
 **Cost.** Three reads for each copy that is dropped, below frames. Space comes back more slowly: an audit reads for 20 s, and the next follows 15 s later. Holders of 0.2.0 do not know the call, so spare copies stay until they are upgraded.
 
-**Tests.** `test_failing_disks.py`: `test_a_spare_copy_stays_until_the_homes_have_read_theirs_back`.
+**Tests.** `test_failing_disks.py`: `test_a_spare_copy_stays_until_the_homes_have_read_theirs_back`; `test_hidden_damage.py::test_a_returning_copy_is_not_dropped_for_damaged_ones`.

@@ -13,6 +13,6 @@ Gateways call a member up only if it answers a read that needs a quorum.
 
 **Cost.** We now write a little of etcd's private format, which we already read. Each gateway makes one more read of each member a second.
 
-**Test.** `test_catalog.py`: `test_a_member_joins_afresh_whatever_a_stale_member_says`, `test_a_restart_costs_no_redundancy`, `test_no_acknowledged_write_is_lost_while_pairs_of_members_keep_failing`.
+**Test.** `test_catalog.py`: `test_a_member_joins_afresh_whatever_a_stale_member_says`, `test_a_restart_costs_no_redundancy`, `test_no_acknowledged_write_is_lost_while_pairs_of_members_keep_failing`; `test_rejoining.py`.
 
 **What does not work.** Leaving the stale or nameless member out of `--initial-cluster`: etcd requires the very list that the others have.

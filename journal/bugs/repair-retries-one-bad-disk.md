@@ -11,4 +11,4 @@ Audits that fail back off likewise, since each raises a fence that holds up comm
 
 **Cost.** A passing failure delays a cube by 4 s instead of 2.
 
-**Tests.** `test_failing_disks.py`: `test_repair_passes_over_a_disk_that_takes_no_writes`; `RepairPlanTest.TriesAnotherTargetAfterAFailureIfThereIsOne`.
+**Tests.** `test_failing_disks.py`: `test_repair_passes_over_a_disk_that_takes_no_writes`; `RepairPlanTest.TriesAnotherTargetAfterAFailureIfThereIsOne`; `test_hidden_damage.py::test_copies_damaged_on_a_read_only_disk_are_made_elsewhere`.

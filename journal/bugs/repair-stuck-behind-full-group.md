@@ -10,4 +10,4 @@
 
 **Cost.** A cube may be split over two holders when room is short.
 
-**Tests.** `RepairPlanTest`: `AGroupWithAFewBytesLeftHoldsUpNoOther`, `MovesAsMuchOfACubeAsFits`, `CubesThatAreStuckOrRestingHideNoOthers`.
+**Tests.** `RepairPlanTest`: `AGroupWithAFewBytesLeftHoldsUpNoOther`, `MovesAsMuchOfACubeAsFits`, `CubesThatAreStuckOrRestingHideNoOthers`; `test_stuck_repairs.py`.

@@ -11,4 +11,4 @@ Keeping damaged copies until they are replaced had already ended those exact ste
 
 **Cost.** A start reads the items that it finds twice.
 
-**Tests.** `StoreTest.OfTwinsAStartKeepsOneThatIsWhole`.
+**Tests.** `StoreTest.OfTwinsAStartKeepsOneThatIsWhole`; `test_hidden_damage.py::test_a_restart_keeps_the_repaired_copies`.

@@ -10,4 +10,4 @@
 
 **Cost.** A holder that was off for long reads as much as it missed, below frames. One small write for each slice.
 
-**Tests.** `StorageServiceTest.TheScrubMakesUpForTheTurnsThatItMissed`.
+**Tests.** `StorageServiceTest.TheScrubMakesUpForTheTurnsThatItMissed`; `test_hidden_damage.py::test_the_scrub_finds_all_damage_within_one_period`.

@@ -12,7 +12,7 @@ Loans keep a fixed time, since their frame has one.
 
 **Cost.** A call that hangs is found out later while other bulk keeps coming from the same holder.
 
-**Tests.** `ATransferOutlastsItsPatienceWhileItsBytesMove`, `ATransferThatGetsNoAnswerTimesOutThoughOtherLanesAreBusy`
+**Tests.** `ATransferOutlastsItsPatienceWhileItsBytesMove`, `ATransferThatGetsNoAnswerTimesOutThoughOtherLanesAreBusy`; `test_bulk_work.py::test_an_upload_through_a_narrow_gateway_makes_three_copies`.
 
 **What failed.** At first any bulk from a holder counted as progress of a put, and of a hedged read. The frames' tester, a model, froze one disk beside a reader, and uploads then took 30 s in place of 3.
 Now only a stored put counts. `test_a_put_passes_over_a_holder_that_only_reads` holds that. Reads have [a rule of their own](reads-sent-three-times.md).

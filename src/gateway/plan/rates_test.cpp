@@ -22,6 +22,18 @@ TEST(RateBook, KeepsStylesApartAndStartsANewOneBetweenThem) {
   EXPECT_NEAR(bytes_per_pixel(book, 3), 1.8, 0.3);
 }
 
+TEST(RateBook, AStyleThatFollowsACostlyOneLearnsItsFinestLevelFromTheOthers) {
+  RateBook book;
+  book.meet(1);
+  for (int task = 0; task < 2000; ++task) book.observe(1, task % kLevels, {30e6, 1e6, 1e5, 1e5});
+  book.meet(2);
+  ASSERT_GT((*book.of(2))[0].effort.factor(), 20);
+  for (Level level = kLevels - 1; level > 0; --level) {
+    for (int task = 0; task < 100; ++task) book.observe(2, level, {1e6, 1e6, 1e5, 1e5});
+  }
+  EXPECT_LT((*book.of(2))[0].effort.factor(), 10);
+}
+
 TEST(RateBook, ForgetsTheStylesThatHaveLongestGoneUnused) {
   RateBook book;
   teach(book, 1, 0.5);
