@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 
 from catalog_records import HOMES, SUMMARIES, database_of, flip_in, has_started, put, records
-from harness import Cluster, Node, StartCluster, etcdctl, manifest_of, wait_for
+from harness import Cluster, Json, Node, StartCluster, etcdctl, manifest_of, wait_for
 from uploads import Noise, block_bytes_on, in_parallel, is_saved, status_of
 
 BLOCK = 21
@@ -42,6 +42,24 @@ def state_of(cluster: Cluster, member: Node) -> str:
     return state
 
 
+def ranking_of(noise: Noise, gateway: int = 0) -> Json:
+    """Of a frame at level 0. A coarser one before it must have the same ranking, no hole and no failure."""
+    rankings: list[Json] = []
+
+    def is_fine() -> bool:
+        answer = noise.frame(gateway)
+        assert answer.status == 200, answer
+        manifest = manifest_of(answer.body)
+        levels = set(manifest["blocks"].pop("level"))
+        rankings.append(manifest["blocks"])
+        assert -1 not in levels and rankings[-1] == rankings[0]
+        assert levels == {0} or all(event["kind"] != "failure" for event in manifest["events"])
+        return levels == {0}
+
+    wait_for(is_fine, "a frame at level 0")
+    return rankings[0]
+
+
 def damage(cluster: Cluster, member: Node, part: str) -> None:
     """Flips one bit in the member's copy of the only page, and restarts it and the gateways."""
     ((key, page),) = records(member, SUMMARIES if part.startswith("summary") else HOMES).items()
@@ -67,13 +85,13 @@ def damage(cluster: Cluster, member: Node, part: str) -> None:
 def test_a_flipped_bit_costs_nothing_and_its_member_is_replaced(start_cluster: StartCluster, part: str) -> None:
     cluster = start_cluster("--set", "orphan_age_s=1", holders=3, gateways=3)
     noise, member = Noise(cluster).put_all(), cluster.catalog[4]
-    ranking, stored = manifest_of(noise.frame().body)["blocks"], saved_bytes(cluster)
+    ranking, stored = ranking_of(noise), saved_bytes(cluster)
     damage(cluster, member, part)
 
     def expect_whole() -> None:
         for gateway in range(3):
             noise.assert_reads_back(gateway=gateway)
-            assert manifest_of(noise.frame(gateway).body)["blocks"] == ranking
+            assert ranking_of(noise, gateway) == ranking
         assert [(block_bytes_on(holder), set_aside_on(holder)) for holder in cluster.holders] == [(stored, 0)] * 3
 
     expect_whole()
@@ -90,7 +108,7 @@ def test_a_record_without_a_checksum_needs_a_majority_and_then_gets_one(start_cl
     """As 0.2.0 wrote it. A member that joins afresh can inherit another's flipped bit, so two have it here."""
     cluster = start_cluster(holders=3)
     noise, gateway = Noise(cluster).put_all(), cluster.gateways[0]
-    ranking = manifest_of(noise.frame().body)["blocks"]
+    ranking = ranking_of(noise)
     ((key, page),) = records(cluster.catalog[0], SUMMARIES).items()
     gateway.kill()
     # Its last byte is spare. Setting it tells this value from the earlier one on disk.
@@ -101,7 +119,7 @@ def test_a_record_without_a_checksum_needs_a_majority_and_then_gets_one(start_cl
     gateway.restart()
     cluster.wait_until_serving()
     wait_for(lambda: gateway.metrics()["dlvr_timesteps_in_memory"], "the summaries")
-    assert manifest_of(noise.frame().body)["blocks"] == ranking
+    assert ranking_of(noise) == ranking
     wait_for(lambda: records(cluster.catalog[4], SUMMARIES)[key][:-CHECKSUM_BYTES] == unchecked, "the checksum")
 
 

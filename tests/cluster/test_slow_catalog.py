@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import contextlib
 import json
+import statistics
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -13,9 +14,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness import StartCluster, wait_for
+from harness import Answer, StartCluster, pause_together, wait_for
 from member_proxy import Relay, proxies_for
 from uploads import Noise
+
+WAKES = 5  # A busy machine can spoil one, by keeping a node from its processor.
 
 
 def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -144,6 +147,15 @@ def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
         assert 409 in statuses, "the dataset is there, though its block is not"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits to learn whether the token is new")
+def test_a_frame_with_an_unknown_token_is_refused_at_once_while_the_catalog_stalls(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    pause_together(cluster.catalog)
+    began = time.monotonic()
+    assert cluster.call("POST", "/v1/frames", {"dataset": "any"}, token="unknown").status in (401, 503)
+    assert time.monotonic() - began < 0.2
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="it waits to learn whether the dataset is new, rather than guess")
 def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
@@ -170,48 +182,62 @@ def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(star
         assert any(seconds_to_refuse() < 0.2 for _ in range(10))  # A busy machine can delay some.
 
 
+def refuses_every_hopeless_frame_at_once(noise: Noise) -> bool:
+    hopeless = noise.request() | {"limit_ms": 2000, "width": 4096, "height": 4096}
+
+    def ask() -> tuple[Answer, float]:
+        began = time.monotonic()
+        return noise.cluster.call("POST", "/v1/frames", hopeless), time.monotonic() - began
+
+    answers = [wait_for(ask, "an answer") for _ in range(5)]
+    assert all(answer.status == 200 or answer.json()["reason"] == "no_time" for answer, _ in answers)
+    are_refused = all(answer.status == 503 for answer, _ in answers)
+    return are_refused and statistics.median(seconds for _, seconds in answers) < 0.2
+
+
 def test_a_gateway_that_wakes_beside_a_slow_catalog_still_refuses_in_time(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
-    noise = Noise(cluster, side=1).put_all()
-    answering = threading.Event()
+    def wakes_and_refuses() -> bool:
+        cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
+        noise = Noise(cluster, side=1).put_all()
+        answering = threading.Event()
 
-    def answer_slowly(self: Relay, status: int, body: bytes) -> None:
-        blanks, count = b" " * 1024, 600
-        self.send_response_only(status)
-        self.send_header("Content-Length", str(count * len(blanks) + len(body)))
-        self.end_headers()
-        for _ in range(count):
-            self.wfile.write(blanks)
-            answering.set()
-            time.sleep(0.01)
-        self.wfile.write(body)
+        def answer_slowly(self: Relay, status: int, body: bytes) -> None:
+            blanks, count = b" " * 1024, 600
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(count * len(blanks) + len(body)))
+            self.end_headers()
+            for _ in range(count):
+                self.wfile.write(blanks)
+                answering.set()
+                time.sleep(0.01)
+            self.wfile.write(body)
 
-    with proxies_for(cluster, cluster.gateways[0], cluster.catalog):
-        wait_for(noise.draws_whole, "a first frame")
-        cluster.gateways[0].pause()
-        time.sleep(4)  # Its lease lapses.
-        monkeypatch.setattr(Relay, "answer", answer_slowly)
-        cluster.gateways[0].resume()
-        assert answering.wait(30)
-        hopeless = noise.request() | {"limit_ms": 2000, "width": 4096, "height": 4096}
-        answers = (wait_for(lambda: cluster.call("POST", "/v1/frames", hopeless), "an answer") for _ in range(2))
-        assert 503 in (answer.status for answer in answers)  # On a busy machine one may be too late to refuse.
+        with proxies_for(cluster, cluster.gateways[0], cluster.catalog), monkeypatch.context() as patch:
+            wait_for(noise.draws_whole, "a first frame")
+            cluster.gateways[0].pause()
+            time.sleep(4)  # Its lease lapses.
+            patch.setattr(Relay, "answer", answer_slowly)
+            cluster.gateways[0].resume()
+            assert answering.wait(30)
+            return refuses_every_hopeless_frame_at_once(noise)
+
+    assert any(wakes_and_refuses() for _ in range(WAKES))
 
 
 def test_a_gateway_that_wakes_without_the_catalog_still_refuses_in_time(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
-    noise = Noise(cluster, side=1).put_all()
-    wait_for(noise.draws_whole, "a first frame")
-    cluster.gateways[0].pause()
-    time.sleep(4)  # Its lease lapses.
-    for member in cluster.catalog:
-        member.pause()
-    cluster.gateways[0].resume()
-    hopeless = noise.request() | {"limit_ms": 2000, "width": 4096, "height": 4096}
-    statuses = (wait_for(lambda: cluster.call("POST", "/v1/frames", hopeless), "an answer").status for _ in range(2))
-    assert 503 in statuses  # On a busy machine one may be too late to refuse.
+    def wakes_and_refuses() -> bool:
+        cluster = start_cluster("--set", "gateway.link_mbit=8", holders=3)
+        noise = Noise(cluster, side=1).put_all()
+        wait_for(noise.draws_whole, "a first frame")
+        cluster.gateways[0].pause()
+        time.sleep(4)  # Its lease lapses.
+        pause_together(cluster.catalog)
+        cluster.gateways[0].resume()
+        return refuses_every_hopeless_frame_at_once(noise)
+
+    assert any(wakes_and_refuses() for _ in range(WAKES))
 
 
 def test_a_new_gateways_frame_waits_for_no_other_dataset(
