@@ -26,6 +26,5 @@ A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holde
 | Ask every holder before each timestep's first upload | Every load would wait for the slowest holder. The newest receipts travel with the notes, which are sent anyway. |
 | Receipts for repair's copies | Audits mark the losers within ten minutes, so a receipt matters mostly while the first three holders have the block. |
 
-**What is left.** A recovery that [misses a holder](bugs/recovery-misses-the-last-copy.md) may put back its newest block and not its older ones, which then show no loss.
-If the catalog forgets a block without a sign while all three of its holders are down, other bytes are accepted, and both contents have receipts. Both are kept.
+**What is left.** If the catalog forgets a block [without any sign](bugs/recovery-misses-the-last-copy.md) while all three of its holders are down, other bytes are accepted, and both contents have receipts. Both are kept.
 A recovery that meets two such contents records neither. Receipts of two commits can also pass each other, so a loss of only the last few milliseconds can hide behind the other's.

@@ -11,7 +11,7 @@ A dataset that was made since the back-up could be made again, with other voxels
 
 | key | set when | a block needs copies in | with holders down in three groups |
 |---|---|---|---|
-| `forgetful` | etcd's id is not the one on record, a gateway has seen a later revision, or a recovery has put a dataset back | one group | uploads get a 503 |
+| `forgetful` | etcd's id is not the one on record, a gateway has seen a later revision, or a recovery has put back a dataset, or a block with a receipt | one group | uploads get a 503, as new blocks do with [any holder down](recovery-misses-the-last-copy.md) |
 | `unsure` | members started on a timer or from copied disks, or the catalog is 0.2.0's and may be a back-up | three groups | uploads go on |
 
 A recovery that succeeds removes them. A name needs no key, since holders' notes tell of a dataset that the catalog lacks: creating it, or uploading under it, is a 409, `not_recovered`.
@@ -25,7 +25,7 @@ A gateway syncs a small file twice a second while the catalog changes.
 
 | it showed | now |
 |---|---|
-| New datasets were searched too. So three long-dead holders stopped all uploads, and a refused upload's one copy became saved. | A dataset that is newer than the keys is left alone, until its record is written again. At first only growth counted as that, and a third tester, a model, got past it with a new fill value. |
+| New datasets were searched too. So three long-dead holders stopped all uploads, and a refused upload's one copy became saved. | A dataset that was created after the keys is left alone. At first its record's last change stood in for its creation, and a third tester, a model, got past that with a new fill value. |
 | One slow holder made each search wait behind its blocks. `unsure` stayed for a holder that had been drained. | Only holders with blocks of that timestep are asked for more than their totals, and not on the bulk lane. Drained ones are not awaited. |
 | With a refused upload's copies beside the saved ones, the search recorded neither, and the upload went on. | It is a 409, `not_recovered`, until `dlvr recover` has reported the two contents. |
 | A back-up of 0.2.0 was only `unsure`, so a block with a holder down was replaced. | A gateway that has run on another catalog sets `forgetful`. |

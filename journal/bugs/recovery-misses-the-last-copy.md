@@ -1,24 +1,35 @@
 # A recovery ends while a block's last copy is away, and other bytes take its place
 
-**Found by** the operator tester, a model, before the release of 0.3.0. **Partly open.**
+**Found by** the operator tester, a model, before the release of 0.3.0. Fixed, but for a loss that leaves no trace.
 
 **How it showed.** After a restore, two of a block's holders had empty disks and the third was down. Or all three were down, and one had been drained with `--no-wait`. `dlvr recover` named the absent ones and exited with 0, and an upload of other bytes got a 200.
 
-**Cause.** A recovery goes on unless holders that are not drained are down in three groups, and then ends the catalog's doubt.
+**Cause.** A recovery goes on unless holders that are not drained are down in three groups, and then ended the catalog's doubt. But an emptied or rolled-back disk answers too, so any one absent holder may have a last copy.
 
-**Fix.** Once such a holder is back, its [receipts](../receipts.md) show the loss, and other bytes get a 409. A second tester, a model, showed that a recovery which puts the holder's newest block back hides its others.
-So one that has warnings while a holder is absent leaves the catalog `unsure`. Uploads then search again once that holder is up, and so does the director.
+**Fix.** Once the catalog is known to have forgotten something, a block of an older dataset counts as unsaved only when every holder has been heard or drained.
 
-**Cost.** Until that holder is back or drained, the first upload to an older dataset's unfinished timestep asks every holder.
+| step | what happens |
+|---|---|
+| The loss becomes known. | `forgetful` is set. A recovery now also sets it before it records a block that has a [receipt](../receipts.md), since that record takes away the only sign. |
+| A recovery ends. | The holders that it missed go on record, in `unheard`. Each is struck off by the first recovery that hears it, so they need never all be up at once. |
+| One of them is down, and not drained. | A block that is on no record gets a 503, which names the holder. Saved blocks and newer datasets are not affected. |
+| One of them is up, drained or not. | Uploads search it first, and the director runs a recovery. Its copies need no receipt. |
 
-**Still open.** While it is down, nothing that runs knows of the block. That takes the loss of the catalog and of all three holders at once. Both contents are kept.
-A timestep of which the recovery found no block gives no warning, so there only the newest receipt shows the loss.
+**Cost.** After a restore, one dead holder stops loads into older datasets until an operator starts or drains it. A catalog that has only restarted, or was upgraded, refuses nothing.
+A gateway now reads etcd's `create_revision`, or a new series would count as old from its first append.
+
+**What went wrong.** The first fix relied on the returning holder's newest receipt. A second tester, a model, showed that a recovery which puts that block back hides the others.
+The second left the catalog `unsure` if the recovery had warnings, but a timestep of which it found nothing gives none. Neither helped while the holder was down. That second rule is gone.
 
 | not built | why |
 |---|---|
-| Keep the doubt while any holder is absent, even with no warning | It would never end in a large fleet. While the holder is down, the upload's own search finds nothing either. |
-| Refuse uploads while any holder is absent | Among 600, one always is. An upload must succeed with three healthy holders. |
-| Wait for drained holders too | A drain is how an operator says that a holder is gone for good. |
+| Keep `forgetful` until one recovery hears every holder | Among 600, one is always absent, and each in turn would stop uploads. |
+| Count emptied holders as absent, and refuse only at three groups | A disk that was rolled back cannot be told from one that never had the block. |
+| Refuse uploads for drained holders too | A drain is how an operator says that a holder is gone for good. |
 
-**Test.** `test_forgetful_catalog.py::test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy`, whose second case is expected to fail,
-and `test_blocks_that_a_recovery_missed_come_back_with_their_holder`.
+**What cannot be fixed.** The catalog goes back to whole images, every gateway loses its disk, and each holder that has saved anything since is down. Take a second history, in which all nodes
+stopped at the time of the images, and the same holders then died. Every running node has the same disk in both, and gets the same messages. In the second the upload must succeed, since the catalog works and
+three healthy holders exist. So it succeeds in the first. Both contents are kept.
+
+**Tests.** `test_unheard_holders.py`, whose last test is that case, and is expected to fail.
+In `test_forgetful_catalog.py`: `test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy` and `test_blocks_that_a_recovery_missed_come_back_with_their_holder`.
