@@ -153,12 +153,12 @@ void Caller::end_send() {
   note_drained();
 }
 
-bool Caller::note_transfer(size_t bytes, Duration took, const TcpPath& path) {
+bool Caller::note_transfer(size_t bytes, Duration took, const TcpPath& path, bool kernel_agrees) {
   const Time now = Clock::now();
   const Duration slow_start = slow_start_time(bytes, path);
   if (std::exchange(sending_bytes_, 0) > 0 && (stated_bytes_per_s_ || meter_.bytes_per_s(now))) {
     const Duration expected = std::max(from_seconds(bytes / bytes_per_s()), slow_start);
-    api_.sends.record(address_, bytes, written_before_, took, expected, now);
+    if (kernel_agrees || took <= expected) api_.sends.record(address_, bytes, written_before_, took, expected, now);
   }
   const bool told = took > slow_start;
   is_warm_ = true;

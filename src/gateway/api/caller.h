@@ -42,8 +42,9 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   // Before each frame is written. end_send() times the write, for a connection that has no better measure.
   void begin_send(size_t bytes);
   void end_send();
-  // Gives false if it took no longer than TCP's slow start, from `path` on, and so tells little.
-  bool note_transfer(size_t bytes, Duration took, const TcpPath& path);
+  // Gives false if it took no longer than TCP's slow start, from `path` on, and so tells little. A delay
+  // can be the gateway's own link's only if the kernel saw it too.
+  bool note_transfer(size_t bytes, Duration took, const TcpPath& path, bool kernel_agrees = true);
   // A probe times the way up as well, and the client's work on each ping, so it only ever shows a link to be wider.
   void note_probe(size_t bytes, Duration took);
   // A probe has got past slow start.

@@ -63,6 +63,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
       const Time began = caller_->last_received();
       if (!socket_.is_message_done()) co_await socket_.async_read(buffer, asio::use_awaitable);
       const Time now = Clock::now();
+      writer_.note_request();
       // Its time on the client's link is counted apart. On the gateway's link it may have taken far longer.
       const Time received = std::min(caller_->last_received(), began + caller_->time_on_link(buffer.size()));
       Quotas::Charge charge = api_.quotas.count_call(permit_.token_hash(), buffer.size(), now);

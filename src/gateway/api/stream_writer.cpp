@@ -64,8 +64,15 @@ Async<> StreamWriter::send(std::string_view bytes, bool binary) {
   has_frame_after_pings_ |= binary && !is_timed;
   caller_.begin_send(bytes.size());
   socket_.binary(binary);
+  const Time began = Clock::now();
   co_await socket_.async_write(asio::buffer(bytes), asio::use_awaitable);
-  if (is_timed) co_await ping(pings_ + 1);
+  if (!is_timed) co_return;
+  if (!transfers_.empty()) transfers_.back().writing = Clock::now() - began;
+  co_await ping(pings_ + 1);
+}
+
+void StreamWriter::note_request() {
+  for (Transfer& transfer : transfers_) transfer.is_behind_request = true;
 }
 
 Async<> StreamWriter::probe() {
@@ -130,17 +137,20 @@ void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
   if (round_trip > caller_.round_trip() + kNotReading) return;
   if (round_trip > 0s) caller_.note_round_trip(round_trip);
   const size_t bytes = transfer.bytes - kBurstBytes;
-  const bool told = caller_.note_transfer(bytes, took, transfer.path);
+  // The kernel sees a narrow link unless a tunnel comes first. Only the pong sees a client that has stopped reading.
+  const bool kernel_agrees = transfer.writing > took / 2;
+  if (transfer.is_behind_request && !kernel_agrees) return caller_.note_probe(bytes, took);
+  const bool told = caller_.note_transfer(bytes, took, transfer.path, kernel_agrees);
   spdlog::debug("a stream took {} bytes in {:.0f} ms, after a round trip of {:.0f}{}", bytes, 1000 * to_seconds(took),
                 1000 * to_seconds(round_trip), told ? "" : ", in slow start");
   if (told) probe_.reset();
 }
 
 void StreamWriter::finish_round(const Transfer& transfer, Time now) {
-  // A client may read nothing until it has sent its first request.
   const Time first_pong = transfer.first_pong.value_or(now);
   const Duration round_trip = first_pong - transfer.sent;
-  if (!probe_ || (transfer.number == kFirstPing && round_trip > caller_.round_trip() + kNotReading)) return;
+  const bool may_have_waited = transfer.number == kFirstPing || transfer.is_behind_request;
+  if (!probe_ || (may_have_waited && round_trip > caller_.round_trip() + kNotReading)) return;
   if (round_trip > 0s) caller_.note_round_trip(round_trip);
   const auto sample = probe_->record({transfer.bytes, transfer.path, transfer.sent, first_pong, now});
   if (sample) caller_.note_probe(sample->bytes, sample->took);

@@ -22,6 +22,8 @@ class StreamWriter {
   StreamWriter(Caller& caller, WebSocket& socket, std::function<void()> on_probe_wanted);
 
   Async<> send(std::string_view bytes, bool binary);
+  // A simple client reads only while it waits for an answer. So a pong that follows a request may have waited for it.
+  void note_request();
 
   // Until frames do it, the link is timed with rounds of pings. Unasked pongs would be cheaper, but simple clients take
   // them for messages.
@@ -41,6 +43,8 @@ class StreamWriter {
     Time sent;
     TcpPath path;
     std::optional<Time> first_pong;
+    Duration writing{};  // Until the kernel had all of it.
+    bool is_behind_request = false;
   };
 
   Async<> begin(size_t bytes, bool is_probe);

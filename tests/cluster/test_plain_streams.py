@@ -1,0 +1,74 @@
+"""A script may read its stream only while it waits for an answer, and so answer pings only after its next request."""
+
+from __future__ import annotations
+
+import json
+import socket
+import time
+from collections.abc import Callable, Iterator
+
+import pytest
+import websocket
+
+from harness import Cluster, Json, StartCluster, manifest_of
+
+# On the slowest link, its picture would need a fifth of its limit.
+FRAME: Json = {"dataset": "nova", "width": 720, "height": 720, "limit_ms": 4000}
+PAUSE_S = 5
+
+
+class Script:
+    def __init__(self, cluster: Cluster, address: str) -> None:
+        url = cluster.gateways[0].url
+        sock = socket.create_connection(("127.0.0.1", int(url.rpartition(":")[2])), 60, (address, 0))
+        url = url.replace("http", "ws") + "/v1/stream"
+        self.stream = websocket.create_connection(url, 60, subprotocols=["dlvr", cluster.token], socket=sock)
+        self.seq = 0
+
+    def ask(self, request: Json) -> str:
+        """Gives "final", or the reason of the refusal."""
+        self.seq += 1
+        self.stream.send(json.dumps(request | {"seq": self.seq}))
+        while isinstance(message := self.stream.recv(), bytes):
+            if manifest_of(message)["final"]:
+                return "final"
+        return str(json.loads(message)["reason"])
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster: StartCluster) -> Cluster:
+    cluster = start_module_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    return cluster
+
+
+@pytest.fixture
+def connect(cluster: Cluster) -> Iterator[Callable[[str], Script]]:
+    scripts: list[Script] = []
+
+    def add(address: str) -> Script:
+        scripts.append(Script(cluster, address))
+        return scripts[-1]
+
+    yield add
+    for script in scripts:
+        script.stream.shutdown()
+
+
+def test_a_pause_after_a_frame_is_not_taken_for_a_narrow_link(
+    cluster: Cluster, connect: Callable[[str], Script]
+) -> None:
+    scripts = [connect("127.0.0.2"), connect("127.0.0.3")]
+    for pause_s in 0, PAUSE_S, PAUSE_S:
+        time.sleep(pause_s)
+        assert [script.ask(FRAME) for script in scripts] == ["final"] * 2
+        assert cluster.gateways[0].metrics()["dlvr_client_link_narrowed"] == 0
+
+
+def test_a_pause_after_a_refusal_is_not_taken_for_the_round_trip(connect: Callable[[str], Script]) -> None:
+    script = connect("127.0.0.1")
+    time.sleep(1)
+    assert script.ask(FRAME | {"timestep": 9}) != "final"
+    for _ in range(2):
+        time.sleep(PAUSE_S)
+        assert script.ask(FRAME | {"width": 64, "height": 64}) == "final"
