@@ -19,6 +19,11 @@ It also wanted room for a second copy of all that repair had put in the bare fol
 **Still open.** A holder that dies between the mount and the end of its copying starts on the new disk alone. It counts as lost, and its files stay under the mount. If all three of a block do that, the block cannot be read until an operator unmounts the disk, starts the holder, and mounts it again. No byte is destroyed.
 `install` now makes each unit wait for its `data_dir`'s mounts, so this takes a disk that is mounted by hand. `test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_it` is expected to fail.
 
+**Why no holder can mend it.** A holder that starts after the mount sees an empty folder, as it does when its disk has been replaced. It must then start empty, unless it can reach the old files.
+Linux gives its user no way to them. Tried on a real mount, as an ordinary user: `open_by_handle_at` with a handle from before the mount, and `open_tree` without submounts, give `EPERM`, and `openat2` with `RESOLVE_NO_XDEV` gives `EXDEV`.
+Nor can the earlier holder have acted in time, since it may die in the instant of the mount. Nor can it have refused to save: a folder that will be mounted over looks like any other.
+One or two such holders are made up for by repair. It takes all three, which is more than the promise covers.
+
 | not built | why |
 |---|---|
 | Look under the mount | That takes a bind mount, which only root may make. A user namespace locks the mounts that it inherits: tried on a real mount, both the bind and the unmount are refused. |

@@ -92,7 +92,7 @@ def test_blocks_saved_before_the_disks_were_mounted_move_onto_them(start_cluster
     noise.wait_until_whole()
 
 
-@pytest.mark.xfail(strict=True, reason="only root can look under a mount, and an empty disk may be a new one")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only root can look under a mount")
 def test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REGIONS, holders=3)
     noise = Noise(cluster, side=1).put_all()
@@ -102,6 +102,8 @@ def test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_i
         holder.dir.mkdir()
         holder.restart()
     cluster.wait_until_serving()
+    if noise.get(0).status == 503:
+        pytest.fail("the block has no live copy")
     noise.assert_reads_back()
 
 
