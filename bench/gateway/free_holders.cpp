@@ -98,7 +98,7 @@ class FreeHolder {
 
   Async<> beat() {
     for (Duration pause = kHeartbeat * (random_id() % 100) / 100; gateway_->is_open(); pause = kHeartbeat) {
-      if (Clock::now() > last_told_ + kHeartbeat / 2) gateway_->send(load());
+      if (Clock::now() > last_told_ + kHeartbeat / 2) gateway_->send(to_heartbeat(load(), Clock::now()));
       co_await sleep_for(pause);
     }
   }

@@ -12,7 +12,7 @@ import xxhash
 from harness import Node
 
 CALL, REPLY, FAULT = 1, 2, 3
-BULK_LANE = 2
+BULK_LANE = 3
 
 
 class CallFault(Exception):

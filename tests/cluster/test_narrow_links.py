@@ -16,7 +16,7 @@ import pytest
 import websocket
 
 import dlvr
-from harness import Cluster, Json, StartCluster, manifest_of
+from harness import Cluster, Json, StartCluster, manifest_of, wait_for
 from harness import dlvr as run_dlvr
 from recording import Exchange, User
 from uploads import Noise
@@ -216,6 +216,27 @@ def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: 
     assert all(-1 not in levels_in_time(exchange) for exchange in exchanges)
 
 
+def frame_beside_an_export(start_cluster: StartCluster, limit_ms: int) -> Exchange:
+    cluster = with_noise(start_cluster(holders=3))
+    cluster.down()
+    cluster.up("--gateway-mbit", 10)
+    exporter, other = (User(cluster.gateways[0], cluster.token) for _ in range(2))
+    exporter.send(NOISE | {"limit_ms": 600_000, "full_detail": True, "width": 4096, "height": 4096})
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_result_bytes_total"] > 8e6, "the export's detail")
+    frame = other.send(NOISE | {"limit_ms": limit_ms, "width": 64, "height": 64})
+    other.close()
+    return frame
+
+
+def test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass(start_cluster: StartCluster) -> None:
+    assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 5000))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a floor cannot pass what the kernels have taken")
+def test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link(start_cluster: StartCluster) -> None:
+    assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 200))
+
+
 def test_a_block_that_is_slow_in_coming_is_read_from_one_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     noise = Noise(cluster, side=1, block=128).put_all()
@@ -267,7 +288,7 @@ def test_the_time_that_a_request_takes_to_come_counts_against_its_limit(start_cl
     assert 1500 < min(event["sent_ms"] for event in manifest["events"] if event["sent_ms"] is not None) < 6000
 
 
-@pytest.mark.xfail(strict=True, reason="the last requests reach the gateway only after their limits")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last requests come only after their limits")
 def test_a_drag_of_requests_that_overfill_the_gateways_link_is_answered_in_time(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--gateway-mbit", 10, holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32)

@@ -17,8 +17,9 @@ namespace dlvr {
 using Protobuf = google::protobuf::Message;
 
 // Messages keep their order within a lane. An earlier lane overtakes a later one, even in the middle of a message.
-enum class Lane : uint8_t { control, frame, bulk };
-constexpr int kLanes = 3;
+// The results of urgent tasks have their own, and all else of frames shares the next.
+enum class Lane : uint8_t { control, urgent, frame, bulk };
+constexpr int kLanes = 4;
 
 // Chosen by the sender, to take messages back by. 0 is no tag.
 using SendTag = uint64_t;
@@ -76,6 +77,7 @@ class Connection {
   // Takes back the messages with this tag that have not begun to leave.
   virtual void drop_unsent(SendTag tag) = 0;
   virtual size_t unsent_bytes(Lane lane) const = 0;
+  size_t unsent_frame_bytes() const { return unsent_bytes(Lane::urgent) + unsent_bytes(Lane::frame); }
 
   // Lets `reader` see each one-way message first, on the thread that has read it. It gives nothing to leave the message
   // to the Router, and otherwise what to do on the loop in its place, which may be empty.

@@ -240,6 +240,7 @@ Router& Endpoint::router() { return state_->shared.router; }
 Link& Endpoint::link() { return state_->shared.link; }
 BulkGate& Endpoint::bulk_gate() { return state_->shared.bulk_gate; }
 double Endpoint::uplink_bytes_per_s() const { return state_->shared.uplink ? state_->shared.uplink->bytes_per_s() : 0; }
+uint64_t Endpoint::take_frame_bytes_heard() { return state_->shared.frame_bytes_heard.exchange(0); }
 Time Endpoint::last_listened() const { return state_->io_threads ? state_->io_threads->last_ran() : Clock::now(); }
 size_t Endpoint::connection_count() const { return state_->connections.size(); }
 

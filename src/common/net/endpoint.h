@@ -34,6 +34,8 @@ class Endpoint {
   BulkGate& bulk_gate();
   // How fast a holder can send, as measured on the frame lane. 0 while that is unknown.
   double uplink_bytes_per_s() const;
+  // What has come on frames' lanes since the last call, whether or not its messages are whole.
+  uint64_t take_frame_bytes_heard();
   // A gateway reads the connections that it has dialled on several threads. This is when the last of them to do so got
   // round to its sockets.
   Time last_listened() const;

@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kQuietAfter = 700ms;
-constexpr Duration kFailedAfter = 2s;
+constexpr Duration kFailedAfter = 2s, kFailedInCongestionAfter = 10s;
 // TCP backs off for minutes in a long outage, so a fresh connection finds a healed path sooner.
 constexpr Duration kRedialAfter = 20s;
 constexpr Duration kDialTimeout = 5s, kPingTimeout = 5s;
@@ -35,9 +35,10 @@ Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
 
 struct Member : FleetMember {
   bool was_dialled = false;
-  bool is_known = false;  // The taker of news has seen its load and its round trip.
-  Time heard;             // The connection's last_heard(), at the last tick.
-  Duration silence{};     // By the ListeningClock.
+  bool is_known = false;             // The taker of news has seen its load and its round trip.
+  Time heard;                        // The connection's last_heard(), at the last tick.
+  Duration silence{};                // By the ListeningClock.
+  Duration patience = kFailedAfter;  // With this silence.
 };
 using MemberPtr = std::shared_ptr<Member>;
 
@@ -149,6 +150,7 @@ struct Fleet::State {
         if (member->connection) judge(*member, listened);
         if (member->is_being_dialled() && member->was_dialled) judge_dial(*member);
       }
+      was_congested = false;
     }
   }
 
@@ -162,7 +164,9 @@ struct Fleet::State {
     member.silence = std::exchange(member.heard, heard) == heard ? member.silence + listened : Duration();
     if (member.silence >= kRedialAfter) return member.connection->close();
     using enum Liveness;
-    set_liveness(member, member.silence >= kFailedAfter ? failed : member.silence >= kQuietAfter ? quiet : live);
+    if (member.silence == Duration()) member.patience = kFailedAfter;
+    if (was_congested && member.liveness != failed) member.patience = kFailedInCongestionAfter;
+    set_liveness(member, member.silence >= member.patience ? failed : member.silence >= kQuietAfter ? quiet : live);
   }
 
   // There are tens of thousands of these messages a second, so the threads that read them take them apart too.
@@ -172,7 +176,7 @@ struct Fleet::State {
         [this, &member, bricks = BrickLists(), reads = ReadCosts()](Protobuf& message) mutable -> std::optional<Step> {
           HolderNews news;
           if (auto* load = dynamic_cast<wire::Load*>(&message)) {
-            news.load = from_wire(*load);
+            news = from_heartbeat(*load);
             if (load->reads_size() > 0) reads = news.load.reads;
           } else if (auto* report = dynamic_cast<wire::Report*>(&message)) {
             news = from_wire(std::move(*report));
@@ -209,6 +213,7 @@ struct Fleet::State {
   std::set<std::pair<Time, HolderId>> young_dials;
   Duration dials_settled{};  // For how long the gateway has run since a first dial succeeded.
   bool has_met_all = false;
+  bool was_congested = false;  // Since the members were last judged.
 };
 
 Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
@@ -265,6 +270,8 @@ std::vector<const FleetMember*> Fleet::members() const {
   for (const auto& [id, member] : state_->members) members.push_back(member.get());
   return members;
 }
+
+void Fleet::note_congestion() { state_->was_congested = true; }
 
 bool Fleet::is_live(HolderId id) const {
   const FleetMember* member = find(id);

@@ -56,6 +56,10 @@ class Fleet {
   // In order of id.
   std::vector<const FleetMember*> members() const;
 
+  // The gateway's own link is overfull. A sound holder's packets may then be lost again and again, so one that is
+  // silent meanwhile has longer before it counts as failed.
+  void note_congestion();
+
   bool is_live(HolderId id) const;
   // Throws an unavailable Fault, "holder_down", for a stranger or a failed or unconnected member.
   ConnectionPtr connection(HolderId id) const;

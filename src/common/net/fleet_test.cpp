@@ -70,6 +70,21 @@ TEST_F(FleetTest, ASilentHolderIsAvoidedAndThenBlamed) {
   EXPECT_THAT(changes_[2], ElementsAre());
 }
 
+TEST_F(FleetTest, AHolderThatFallsSilentWhileTheGatewaysLinkIsCongestedIsOnlyAvoided) {
+  Endpoint& cut = join(1);
+  join(2);
+  record_changes();
+  cut.link().set_cut(true);
+  run_until([&] {
+    fleet_.note_congestion();
+    return fleet_.find(1)->liveness == quiet;
+  });
+  run(sleep_for(2500ms));
+  cut.link().set_cut(false);
+  run_until([&] { return fleet_.is_live(1); });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, live));
+}
+
 TEST_F(FleetTest, AGatewayThatIsCutOffBlamesNobody) {
   join(1);
   join(2);

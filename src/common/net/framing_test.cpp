@@ -71,7 +71,7 @@ TEST(Framing, APacketThatHasBegunIsNotDropped) {
 
 TEST(Framing, NonsenseIsAFault) {
   using Words = std::vector<uint32_t>;
-  const Words no_lane = {3U << 24};
+  const Words no_lane = {uint32_t{kLanes} << 24};
   const Words no_kind = {20, 4, 0, 0, 0, 0};
   const Words too_large = {20, 0, 0, 0, 0xFFFFFFFF, 1};
   for (const Words& words : {no_lane, no_kind, too_large})

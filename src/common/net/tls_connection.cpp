@@ -51,6 +51,10 @@ std::unique_ptr<Protobuf> parse_for(const Router::Route& route, bool has_handler
   return message;
 }
 
+uint64_t frame_bytes_fed(const Deframer& deframer) {
+  return deframer.bytes_fed(Lane::urgent) + deframer.bytes_fed(Lane::frame);
+}
+
 Packet to_packet(const Fault& fault, uint32_t call) {
   wire::CallFault message;
   message.set_kind(static_cast<int>(fault.kind));
@@ -178,8 +182,8 @@ void TlsConnection::transmit(Lane lane, Packet packet) {
 }
 
 void TlsConnection::write_next() {
-  if (shared_.uplink && open_) meter_uplink(unsent_bytes(Lane::frame) > 0);
-  const size_t unsent = unsent_bytes(Lane::control) + unsent_bytes(Lane::frame) + unsent_bytes(Lane::bulk);
+  if (shared_.uplink && open_) meter_uplink(unsent_frame_bytes() > 0);
+  const size_t unsent = unsent_bytes(Lane::control) + unsent_frame_bytes() + unsent_bytes(Lane::bulk);
   writing_ = unsent > 0;
   if (!writing_) return;
   std::vector<std::byte> bytes(std::min(unsent + kMostChunkHeaderBytes, records_per_write_ * kRecordBytes));
@@ -193,12 +197,12 @@ void TlsConnection::write_next() {
 }
 
 size_t TlsConnection::fill_record(std::span<std::byte> record) {
-  const bool has_frames = unsent_bytes(Lane::frame) > 0;
+  const bool has_frames = unsent_frame_bytes() > 0;
   const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bytes(Lane::bulk) > 0;
   if (only_bulk && !shared_.bulk_gate.lets_pass(Clock::now())) return 0;
   const size_t unsent_bulk = unsent_bytes(Lane::bulk), bytes = framer_.fill(record);
   if (unsent_bytes(Lane::bulk) < unsent_bulk) bulk_sent_ = Clock::now();
-  if (has_frames) shared_.bulk_gate.note_frame_record(unsent_bytes(Lane::frame) > 0, Clock::now());
+  if (has_frames) shared_.bulk_gate.note_frame_record(unsent_frame_bytes() > 0, Clock::now());
   return bytes;
 }
 
@@ -247,7 +251,9 @@ void TlsConnection::read_next() {
                              last_heard_ = Clock::now();
                              try {
                                const uint64_t bulk_bytes = deframer_.bytes_fed(Lane::bulk);
+                               const uint64_t frame_bytes = frame_bytes_fed(deframer_);
                                deframer_.feed(std::span(read_buffer_).first(bytes));
+                               shared_.frame_bytes_heard += frame_bytes_fed(deframer_) - frame_bytes;
                                if (deframer_.bytes_fed(Lane::bulk) > bulk_bytes) note_bulk();
                              } catch (const Fault& fault) {
                                return on_loop([this, fault] { abandon(fault); }, true);

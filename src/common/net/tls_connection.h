@@ -27,6 +27,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     Allowance anonymous_bytes{size_t{1} << 30};
     BulkGate bulk_gate;
     std::optional<UplinkMeter> uplink;  // Only a holder has one.
+    std::atomic<uint64_t> frame_bytes_heard = 0;
   };
 
   // `delayed`: this end injects the round trip, both ways. `io_thread` is the stream's, or null if that is on the loop.

@@ -34,6 +34,8 @@ const LargeBricks& or_none(const std::shared_ptr<const LargeBricks>& bricks) {
   return bricks ? *bricks : none;
 }
 
+uint64_t stamp_of(Time time) { return time.time_since_epoch() / std::chrono::microseconds(1); }
+
 }  // namespace
 
 std::optional<wire::Bricks> BrickLists::change_to(const std::shared_ptr<const LargeBricks>& bricks) {
@@ -61,7 +63,7 @@ std::vector<wire::Report> to_reports(std::vector<TaskResult> results, const wire
     const size_t more = kBytesPerResult + result.packed.size();
     if (reports.empty() || bytes + more > kSharedReportBytes) {
       *reports.emplace_back().mutable_load() = load;
-      reports.back().set_sent_us(now.time_since_epoch() / std::chrono::microseconds(1));
+      reports.back().set_sent_us(stamp_of(now));
       bytes = 0;
     }
     bytes += more;
@@ -71,10 +73,21 @@ std::vector<wire::Report> to_reports(std::vector<TaskResult> results, const wire
 }
 
 HolderNews from_wire(wire::Report report) {
-  HolderNews news{.load = from_wire(report.load()), .sent = std::chrono::microseconds(report.sent_us())};
+  HolderNews news{.load = from_wire(report.load()),
+                  .sent = std::chrono::microseconds(report.sent_us()),
+                  .went_first = report.urgent()};
   news.results.reserve(report.results_size());
   for (wire::TaskResult& result : *report.mutable_results()) news.results.push_back(from_wire(std::move(result)));
   return news;
+}
+
+wire::Load to_heartbeat(wire::Load load, Time now) {
+  load.set_sent_us(stamp_of(now));
+  return load;
+}
+
+HolderNews from_heartbeat(const wire::Load& load) {
+  return {.load = from_wire(load), .sent = std::chrono::microseconds(load.sent_us()), .went_first = true};
 }
 
 }  // namespace dlvr

@@ -27,12 +27,15 @@ struct HolderNews {
   HolderLoad load;  // Without its bricks.
   std::shared_ptr<const LargeBricks> bricks;
   std::vector<TaskResult> results;
-  std::chrono::microseconds sent{};  // If there are results. By the holder's clock.
+  std::chrono::microseconds sent{};  // By the holder's clock.
+  bool went_first = false;           // It waited behind no detail on its holder.
   Time read;  // When it came off the socket. The wait for a busy loop comes later, and says nothing of the link.
 };
 
 // Small results share a report. A large one has its own, so that it can be taken back while it waits for the link.
 std::vector<wire::Report> to_reports(std::vector<TaskResult> results, const wire::Load& load, Time now);
 HolderNews from_wire(wire::Report report);
+wire::Load to_heartbeat(wire::Load load, Time now);
+HolderNews from_heartbeat(const wire::Load& load);
 
 }  // namespace dlvr

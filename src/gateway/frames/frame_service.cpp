@@ -114,8 +114,8 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
   FleetModel& model = scheduler_.fleet();
   model.note_load(from.id, news.load, std::move(news.bricks), now);
   model.holders()[from.id].round_trip = from.round_trip;
-  if (news.results.empty()) return;
   const Duration delay = lines_[from.id].transit.delay_of(news.sent, news.read);
+  if (news.went_first) model.link.note_queue(from.id, delay, now);
   for (TaskResult& result : news.results) {
     model.link.note_answer(from.id, result.packed.size(), delay, now);
     take_result(from, std::move(result));
@@ -202,6 +202,9 @@ Async<> FrameService::keep_ticking() {
     }
     tick_timer_.expires_after(scheduler_.frame_count() ? Scheduler::kTick : kIdleTick);
     co_await tick_timer_.async_wait(asio::as_tuple(asio::use_awaitable));
+    LinkModel& link = scheduler_.fleet().link;
+    link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
+    if (link.is_congested(Clock::now())) fleet_.note_congestion();
     scheduler_.tick(Clock::now());
     blending_.tick();
     composer_.drop_ended([this](FrameId frame) { return !scheduler_.view_of(frame); });

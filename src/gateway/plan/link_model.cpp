@@ -17,6 +17,12 @@ constexpr Duration kSpell = 500ms;
 constexpr size_t kManyHolders = 12;
 // A spell of lost packets looks like a narrow link, so the figure falls only so far, and grows back.
 constexpr double kLeastKeptShare = 0.08, kRecoverySeconds = 30;
+// If the choke lasts, it falls further, and grows back from there sooner.
+constexpr int kLastingSpells = 3;
+constexpr double kLeastBytesPerS = 5e6 / 8, kDeepRecoverySeconds = 5;
+
+constexpr size_t kMostWaits = 8;
+constexpr Duration kWaitLasts = 1s;
 
 // The clocks may run apart by one part in this many, and a route may change.
 constexpr int kDriftDivisor = 200;
@@ -24,7 +30,7 @@ constexpr int kDriftDivisor = 200;
 }  // namespace
 
 double LinkModel::recent_bytes_per_s(Time now) const {
-  return recent_bytes_per_s_ * std::exp(-to_seconds(now - answered_) / to_seconds(kLongDelay));
+  return recent_bytes_per_s_ * std::exp(-to_seconds(now - heard_) / to_seconds(kLongDelay));
 }
 
 bool LinkModel::is_full(Time now) const { return recent_bytes_per_s(now) > kTrustedShare * bytes_per_s(); }
@@ -35,12 +41,38 @@ double LinkModel::backlog_s(Priority priority, Time now) const {
            bytes_per_s();
   };
   if (!is_full(now) || priority == Priority::patient) return up_to(priority);
-  return std::min(up_to(Priority::background) + queue_s_, up_to(Priority::patient));
+  const double queue = queue_s(now);
+  return std::max(queue, std::min(up_to(Priority::background) + queue, up_to(Priority::patient)));
+}
+
+// The second longest wait, since one holder's may be its own.
+double LinkModel::queue_s(Time now) const {
+  if (!is_full(now)) return 0;
+  Duration longest{}, second{};
+  for (const Wait& wait : waits_) {
+    if (now > wait.at + kWaitLasts) continue;
+    second = std::max(second, std::min(longest, wait.delay));
+    longest = std::max(longest, wait.delay);
+  }
+  return to_seconds(second);
+}
+
+void LinkModel::note_queue(HolderId holder, Duration delay, Time now) {
+  std::erase_if(waits_, [holder](const Wait& wait) { return wait.holder == holder; });
+  if (waits_.size() == kMostWaits) waits_.erase(waits_.begin());
+  waits_.push_back({holder, delay, now});
+}
+
+bool LinkModel::is_congested(Time now) const {
+  return now < choked_ + 2 * kSpell || queue_s(now) > to_seconds(kLongDelay);
+}
+
+void LinkModel::note_bytes(size_t bytes, Time now) {
+  recent_bytes_per_s_ = recent_bytes_per_s(now) + bytes / to_seconds(kLongDelay);
+  heard_ = now;
 }
 
 void LinkModel::note_answer(HolderId holder, size_t bytes, Duration delay, Time now) {
-  recent_bytes_per_s_ = recent_bytes_per_s(now) + bytes / to_seconds(kLongDelay);
-  queue_s_ = std::max(to_seconds(delay), queue_s_ - to_seconds(now - answered_));
   if (now - std::exchange(answered_, now) > kLongDelay) spell_ = {now};
   if (now - spell_.start >= kSpell) learn_from(std::exchange(spell_, {now}), now);
   spell_.bytes += bytes;
@@ -55,12 +87,17 @@ void LinkModel::learn_from(const Spell& spell, Time end) {
   const double carried = kTrustedShare * spell.bytes / to_seconds(end - spell.start);
   const bool was_choked = spell.delayed > kTrustedShare * spell.answers && spell.delayed_holders.size() >= kManyHolders;
   peak_ = std::max(peak_, carried);
-  kept_share_ = was_choked ? std::clamp(carried / peak(), std::max(kept_share_ / 3, kLeastKeptShare), 1.0)
+  choked_spells_ = was_choked ? choked_spells_ + 1 : 0;
+  if (was_choked) choked_ = end;
+  const bool is_lasting = choked_spells_ >= kLastingSpells || kept_share_ < kLeastKeptShare;
+  const double least = is_lasting ? std::min(kLeastBytesPerS / peak(), kLeastKeptShare) : kLeastKeptShare;
+  kept_share_ = was_choked ? std::clamp(carried / peak(), std::max(kept_share_ / 3, least), 1.0)
                            : std::clamp(carried / kTrustedShare / peak(), kept_share_, 1.0);
 }
 
 void LinkModel::recover(Duration elapsed) {
-  kept_share_ = std::min(kept_share_ * std::exp(to_seconds(elapsed) / kRecoverySeconds), 1.0);
+  const double recovery_s = kept_share_ < kLeastKeptShare ? kDeepRecoverySeconds : kRecoverySeconds;
+  kept_share_ = std::min(kept_share_ * std::exp(to_seconds(elapsed) / recovery_s), 1.0);
 }
 
 Duration TransitMeter::delay_of(Duration stamp, Time now) {

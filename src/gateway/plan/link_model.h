@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <set>
+#include <vector>
 
 #include "common/protocol/work.h"
 
@@ -19,16 +20,24 @@ class LinkModel {
   void set_peak(double bytes_per_s) { peak_ = bytes_per_s; }
   void limit_to(double bytes_per_s) { most_ = bytes_per_s; }
 
+  // These have come since the last call. A large answer's do long before it ends.
+  void note_bytes(size_t bytes, Time now);
   // `delay` is how much longer the answer took to come than that holder's quickest.
   void note_answer(HolderId holder, size_t bytes, Duration delay, Time now);
+  // The same delay, of a message that waited on its way only as a floor's answer would.
+  void note_queue(HolderId holder, Duration delay, Time now);
   // Whether it has lately been taking in nearly all that it can.
   bool is_full(Time now) const;
+  // How long a floor's answers wait behind what is already on the way, while it is full.
+  double queue_s(Time now) const;
+  // Whether more is being sent than it carries.
+  bool is_congested(Time now) const;
   void recover(Duration elapsed);
 
   // Adds to the bytes that its frames expect, or takes from them.
   void expect(Priority priority, double bytes) { expected_[static_cast<int>(priority)] += bytes; }
   // The link knows no priorities, so less urgent bytes count too, once they fill it. Patient ones may take minutes to
-  // be drawn and sent, so they count only for the queue that they have made.
+  // be drawn and sent, so they count only for the queue that they have made. So do bytes that nobody expects.
   double backlog_s(Priority priority, Time now) const;
 
  private:
@@ -40,13 +49,20 @@ class LinkModel {
     std::set<HolderId> delayed_holders;
   };
 
+  struct Wait {
+    HolderId holder = 0;
+    Duration delay{};
+    Time at;
+  };
+
   double recent_bytes_per_s(Time now) const;
   void learn_from(const Spell& spell, Time end);
 
   double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, recent_bytes_per_s_ = 0;
   std::array<double, kPriorities> expected_{};
-  Time answered_;
-  double queue_s_ = 0;  // The longest delay of recent answers.
+  Time heard_, answered_, choked_;
+  int choked_spells_ = 0;    // In a row.
+  std::vector<Wait> waits_;  // The latest of a few holders, the oldest first.
   Spell spell_;
 };
 

@@ -16,7 +16,11 @@ class Link : public testing::Test {
   Link() { link.set_peak(kPeak); }
 
   void receive(double bytes_per_s, Duration time, int holders, Duration delay) {
-    for (int ms = 0; ms < time / 1ms; ++ms) link.note_answer(ms % holders, bytes_per_s / 1000, delay, now += 1ms);
+    for (int ms = 0; ms < time / 1ms; ++ms) {
+      link.note_answer(ms % holders, bytes_per_s / 1000, delay, now += 1ms);
+      link.note_bytes(bytes_per_s / 1000, now);
+      link.note_queue(ms % holders, delay, now);
+    }
   }
 
   LinkModel link;
@@ -38,6 +42,33 @@ TEST_F(Link, AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade) {
   EXPECT_NEAR(link.backlog_s(Priority::patient, now), 60, 0.01);
   link.expect(Priority::background, kPeak);
   EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 1.3, 0.01);
+}
+
+TEST_F(Link, BytesThatNobodyExpectsHoldUpAFloorToo) {
+  receive(0.9 * kPeak, 400ms, 5, 700ms);
+  EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 0.7, 0.01);
+}
+
+TEST_F(Link, OneHoldersOwnDelayIsNoQueue) {
+  link.expect(Priority::patient, 60 * kPeak);
+  receive(0.9 * kPeak, 400ms, 5, 0ms);
+  link.note_queue(0, 3s, now);
+  link.note_queue(0, 3s, now);
+  EXPECT_EQ(link.backlog_s(Priority::urgent, now), 0);
+}
+
+TEST_F(Link, IsFullThoughNoLargeAnswerHasEndedYet) {
+  for (int tick = 0; tick < 100; ++tick) link.note_bytes(0.005 * kPeak, now += 5ms);
+  EXPECT_TRUE(link.is_full(now));
+}
+
+TEST_F(Link, FollowsALastingCollapseAllTheWayDownAndSoonBackUp) {
+  receive(0.02 * kPeak, 3s, 50, 300ms);
+  EXPECT_TRUE(link.is_congested(now));
+  EXPECT_LT(link.bytes_per_s(), 0.02 * kPeak);
+  for (int second = 0; second < 10; ++second) link.recover(1s);
+  EXPECT_GT(link.bytes_per_s(), 0.08 * kPeak);
+  EXPECT_FALSE(link.is_congested(now + 2s));
 }
 
 TEST_F(Link, GrowsWithItsTrafficUpToItsStatedLimit) {

@@ -16,6 +16,7 @@ Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority prio
   return from_seconds(
       std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
                 own_s + fleet_.tuning.delay_margin * fleet_.floor_delay_s, backlog[kGatewayLink] + more[kGatewayLink],
+                own_s + fleet_.tuning.hope * fleet_.link.queue_s(now) + more[kGatewayLink],
                 backlog[kGatewayLoop] + more[kGatewayLoop]}));
 }
 

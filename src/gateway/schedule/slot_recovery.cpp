@@ -34,8 +34,13 @@ SlotRecovery::Outlook SlotRecovery::outlook_of(const Drawing& drawing, Time now)
     if (!attempt.owed) continue;
     outlook.running |= attempt.owed;
     // Behind a full link every answer is overdue and holders seem silent, and more work would only lengthen the wait.
-    // Only a piece that is about to cost its whole pass is worth that.
-    const bool is_critical = now >= times_.last_chance() && drawing.estimate.finest < kCoarsest;
+    // Only a piece that is about to cost its whole pass is worth that, or a floor's whose holder the queue cannot
+    // excuse.
+    const HolderModel& holder = fleet_.holders()[attempt.holder];
+    const bool is_critical =
+        drawing.estimate.finest < kCoarsest
+            ? now >= times_.last_chance()
+            : holder.standing != Standing::well && to_seconds(now - holder.last_heard) > 2 * fleet_.link.queue_s(now);
     if (!is_at_risk(attempt, now) || (!is_critical && fleet_.link.is_full(now))) {
       outlook.safe |= attempt.owed;
     } else if (!dispatcher_.assigner().is_well(attempt.holder)) {

@@ -88,7 +88,7 @@ void DrawService::tell_load(Gateway& gateway, const Told& told) {
   tell_bricks(gateway, told);
   const bool is_due = gateway.last_told >= gateway.read_costs_due;
   if (is_due) gateway.read_costs_due = gateway.last_told + kReadCostsLast;
-  gateway.connection->send(is_due ? told.whole : told.load);
+  gateway.connection->send(to_heartbeat(is_due ? told.whole : told.load, gateway.last_told));
 }
 
 HolderLoad DrawService::load() {
@@ -194,7 +194,7 @@ void DrawService::decline_late() {
 void DrawService::cancel(const ConnectionPtr& from, const wire::Cancel& message) {
   const std::span<const TaskId> tasks(message.tasks().data(), message.tasks_size());
   draw_threads_.with_queue([&](DrawQueue& queue) { queue.cancel(requester_of(from), message.frame(), tasks); });
-  if (from->unsent_bytes(Lane::frame) == 0) return;
+  if (from->unsent_frame_bytes() == 0) return;
   for (const TaskId task : tasks) from->drop_unsent(tag_of(message.frame(), task));
 }
 
@@ -227,7 +227,7 @@ void DrawService::send_answers() {
   HolderLoad load_after = load();
   for (const QueueAnswer& answer : answers) load_after.unsent_bytes += answer.result.packed.size();
   const Told told(std::move(load_after));
-  std::map<Requester, std::vector<TaskResult>> results;
+  std::map<std::pair<Requester, Lane>, std::vector<TaskResult>> results;
   for (QueueAnswer& answer : answers) {
     const auto gateway = gateways_.find(answer.requester);
     if (gateway == gateways_.end()) continue;
@@ -239,14 +239,16 @@ void DrawService::send_answers() {
       if (!store_.has(block)) answer.result.lacking.push_back(block.block);
     }
     part_router_.divert(gateway->second.connection, answer.result);
-    results[answer.requester].push_back(std::move(answer.result));
+    results[{answer.requester, answer.is_urgent ? Lane::urgent : Lane::frame}].push_back(std::move(answer.result));
   }
-  for (auto& [requester, own] : results) {
+  for (auto& [way, own] : results) {
+    const auto [requester, lane] = way;
     Gateway& gateway = gateways_.at(requester);
     tell_bricks(gateway, told);
-    for (const wire::Report& report : to_reports(std::move(own), told.load, Clock::now())) {
+    for (wire::Report& report : to_reports(std::move(own), told.load, Clock::now())) {
+      report.set_urgent(lane == Lane::urgent);
       const SendTag tag = report.results_size() == 1 ? tag_of(report.results(0).frame(), report.results(0).task()) : 0;
-      gateway.connection->send(report, Lane::frame, {}, tag);
+      gateway.connection->send(report, lane, {}, tag);
     }
   }
   uplink_.update();

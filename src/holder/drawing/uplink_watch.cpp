@@ -31,7 +31,7 @@ void UplinkWatch::add(Requester requester, const ConnectionPtr& connection) {
 
 size_t UplinkWatch::unsent_bytes() const {
   size_t bytes = 0;
-  for (const auto& [requester, outlet] : outlets_) bytes += outlet.connection->unsent_bytes(Lane::frame);
+  for (const auto& [requester, outlet] : outlets_) bytes += outlet.connection->unsent_frame_bytes();
   return bytes;
 }
 
@@ -39,7 +39,7 @@ void UplinkWatch::update() {
   const Time now = Clock::now();
   Uplink uplink{endpoint_.uplink_bytes_per_s()};
   for (auto& [requester, outlet] : outlets_) {
-    const size_t unsent = outlet.connection->unsent_bytes(Lane::frame);
+    const size_t unsent = outlet.connection->unsent_frame_bytes();
     const size_t before = std::exchange(outlet.unsent_bytes, unsent);
     if (unsent < before || before == 0) outlet.last_moved = now;
     if (now < outlet.last_moved + kStalledAfter) {

@@ -395,7 +395,7 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
   result.kind = kind;
   totals_.answered += result.effort;
   if (uplink_.bytes_per_s > 0) uplink_.unsent_for[entry.job->requester] += result.packed.size();
-  answers_.push_back({entry.job->requester, std::move(result)});
+  answers_.push_back({entry.job->requester, std::move(result), entry.job->task.priority == Priority::urgent});
   if (kind != ResultKind::absent || entry.job->task.region) return;
   for (const Fetch& fetch : entry.job->fetches)
     answers_.back().suspects.push_back({fetch.key.of, fetch.key.corner, fetch.key.fingerprint});

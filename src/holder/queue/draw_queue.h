@@ -37,6 +37,7 @@ struct Turn {
 struct QueueAnswer {
   Requester requester = 0;
   TaskResult result;
+  bool is_urgent = false;
   std::vector<BlockKey> suspects;  // If a copy is absent: the whole blocks that the task reads.
 };
 

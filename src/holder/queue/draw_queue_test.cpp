@@ -172,7 +172,8 @@ TEST_F(DrawQueueTest, ACancelStopsOnlyTheNamedTaskOfThatFrameAndRequester) {
   finish(std::move(turn));
   work_until_idle();
   std::vector<std::tuple<Requester, FrameId, TaskId>> answered;
-  for (const auto& [to, result, suspects] : queue.take_answers()) answered.emplace_back(to, result.frame, result.task);
+  for (const QueueAnswer& answer : queue.take_answers())
+    answered.emplace_back(answer.requester, answer.result.frame, answer.result.task);
   EXPECT_THAT(answered, ElementsAre(std::tuple(1, 1, 2), std::tuple(2, 1, 1), std::tuple(1, 2, 1)));
   EXPECT_GT(queue.totals().cancelled, 0);
   EXPECT_NEAR(queue.totals().answered, 3 * kSpeed, 100);

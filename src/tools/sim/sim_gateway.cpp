@@ -62,6 +62,8 @@ void SimGateway::take(HolderId holder, const HolderLoad& load, TaskResult result
             [this, holder, load, due = world_.timeline.now() - delay, result = std::move(result)]() mutable {
               note_load(holder, load);
               const Time now = world_.timeline.now();
+              scheduler_.fleet().link.note_bytes(result.packed.size(), now);
+              scheduler_.fleet().link.note_queue(holder, now - due, now);
               scheduler_.fleet().link.note_answer(holder, result.packed.size(), now - due, now);
               scheduler_.take(holder, std::move(result), now);
             });
