@@ -158,6 +158,25 @@ def test_up_goes_on_after_nodes_have_been_retired(start_cluster: StartCluster) -
     assert [node.id for node in cluster.holders if node.running] == ["h0", "h2", "h3", "h4", "h5"]
 
 
+def test_up_goes_on_with_the_nodes_of_a_first_up_that_was_interrupted(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    url, token = cluster.gateways[0].url, cluster.token
+    cluster.holders[2].kill()
+    for unwritten in "cluster.json", "config/founded":
+        (cluster.dir / unwritten).unlink()
+    cluster.up("--holders", 3)
+    assert (cluster.gateways[0].url, cluster.token) == (url, token)
+
+
+def test_the_description_has_the_admin_token_without_its_files_newline(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.down()
+    (cluster.dir / "keys/admin-token").write_text("a-new-secret\n")
+    cluster.up()
+    assert cluster.token == "a-new-secret"
+    assert cluster.call("GET", "/v1/tokens").status == 200
+
+
 def test_two_ups_at_once_leave_one_cluster_running(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.down()

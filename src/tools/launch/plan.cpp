@@ -198,7 +198,9 @@ void inject(const UpOptions& options, std::mt19937_64& speeds, std::mt19937_64& 
 }  // namespace
 
 std::vector<NodeConfig> prepare_nodes(const ClusterFolder& folder, const UpOptions& options, PortPicker& ports) {
-  const bool is_new = !fs::exists(folder.description()) && !fs::exists(folder.founded_mark());
+  // No node starts before the count of groups is written. Folders of 0.2.0 have only the other two.
+  const bool is_new =
+      !fs::exists(folder.group_count()) && !fs::exists(folder.description()) && !fs::exists(folder.founded_mark());
   std::vector<NodeConfig> nodes = is_new ? plan_nodes(options, ports) : load_nodes(folder, options, ports);
   std::mt19937_64 speeds(options.seed), links(~options.seed);
   for (NodeConfig& node : nodes) {

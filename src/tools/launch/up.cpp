@@ -7,6 +7,7 @@
 #include <csignal>
 #include <map>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "catalog/member/etcd.h"
@@ -139,8 +140,15 @@ class Launch {
     return urls;
   }
 
+  // The file's first word, as gateways read it.
+  std::string admin_token() const {
+    std::string token;
+    std::istringstream(read_text(folder_.admin_token())) >> token;
+    return token;
+  }
+
   void start_nodes() {
-    nlohmann::ordered_json description = {{"gateways", urls()}, {"token", read_text(folder_.admin_token())}};
+    nlohmann::ordered_json description = {{"gateways", urls()}, {"token", admin_token()}};
     for (const NodeConfig& node : nodes_) {
       const CommandLine command = {fs::read_symlink("/proc/self/exe"), std::string(to_string(node.role)), "--config",
                                    folder_.config(node.name)};
@@ -201,7 +209,7 @@ class Launch {
   // It was running already, and a gateway that serves does not name it.
   bool is_retired(const NodeConfig& gateway) const {
     if (std::ranges::any_of(started_, [&](const auto& node) { return node.second == gateway.name; })) return false;
-    const StatusRequest request{"/v1/gateways", read_text(folder_.admin_token())};
+    const StatusRequest request{"/v1/gateways", admin_token()};
     return std::ranges::any_of(nodes_, [&](const NodeConfig& other) {
       if (other.role != Role::gateway || &other == &gateway || !ask_progress(other).problem.empty()) return false;
       try {
