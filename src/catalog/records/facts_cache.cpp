@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kPagesPerRead = 32;
 constexpr size_t kReadsAtOnce = 4;
 constexpr Duration kRetryPause = std::chrono::seconds(1);
+// A shorter read shows only the catalog's round trip.
+constexpr size_t kLeastTimedBytes = 64 << 10, kTimingsKept = 4;
 
 Fault deleted() { return {FaultKind::not_found, "no_such_dataset", "dataset: it has just been deleted"}; }
 
@@ -33,7 +35,11 @@ FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catal
 Async<FactsCache::Facts> FactsCache::get(BlockTable block_table) {
   const TimestepKey key = block_table.key();
   const std::function fetch = [&]() -> Async<> {
+    const Time began = Clock::now();
     Facts facts = co_await read(block_table);
+    if (bytes_of(facts->geometry) >= kLeastTimedBytes)
+      timings_.push_back({bytes_of(facts->geometry), Clock::now() - began});
+    if (timings_.size() > kTimingsKept) timings_.pop_front();
     if (!catalog_.directory().find(key.dataset)) throw deleted();
     make_room(bytes_of(facts->geometry));
     entries_[key].facts = std::move(facts);
@@ -58,6 +64,16 @@ bool FactsCache::has_room_for(const BlockTable& block_table) const {
 
 size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
   return entries_.contains(block_table.key()) ? 0 : bytes_of(block_table.geometry());
+}
+
+Duration FactsCache::time_to_read(size_t bytes) const {
+  std::optional<double> quickest_s;
+  for (const Timing& timing : timings_) {
+    if (2 * timing.bytes < bytes) continue;
+    const double seconds = to_seconds(timing.took) * bytes / timing.bytes;
+    quickest_s = std::min(seconds, quickest_s.value_or(seconds));
+  }
+  return from_seconds(quickest_s.value_or(0));
 }
 
 Async<FactsCache::Facts> FactsCache::read(BlockTable block_table) {

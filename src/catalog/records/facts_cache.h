@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -24,6 +25,8 @@ class FactsCache {
   bool has_room_for(const BlockTable& block_table) const;
   // The bytes that `get` would have to read.
   size_t missing_bytes(const BlockTable& block_table) const;
+  // How long that should take, by the quickest of the latest reads of about as many bytes or more. Zero without one.
+  Duration time_to_read(size_t bytes) const;
 
   size_t size() const { return entries_.size(); }
 
@@ -31,6 +34,11 @@ class FactsCache {
   struct Entry {
     Facts facts;
     Time used;
+  };
+
+  struct Timing {
+    size_t bytes = 0;
+    Duration took;
   };
 
   Async<Facts> read(BlockTable block_table);
@@ -43,6 +51,7 @@ class FactsCache {
   size_t limit_bytes_;
   std::map<TimestepKey, Entry> entries_;
   SingleFlight<TimestepKey> reading_;
+  std::deque<Timing> timings_;
 };
 
 }  // namespace dlvr

@@ -249,16 +249,16 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
   co_return co_await parts_->known_timestep(name, timestep, frame);
 }
 
-size_t Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
+AwaitedSummaries Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
   const Catalog& catalog = parts_->context.catalog;
   const auto dataset = catalog.directory().datasets.find(name);
-  if (dataset == catalog.directory().datasets.end()) return 0;
+  if (dataset == catalog.directory().datasets.end()) return {};
   const DatasetId id = dataset->second->id;
   const BlockTable* block_table = catalog.replica().find({id, parts_->or_first_ready(timestep, id)});
-  if (block_table == nullptr || !block_table->is_complete()) return 0;
+  if (block_table == nullptr || !block_table->is_complete()) return {};
   const size_t bytes = parts_->facts.missing_bytes(*block_table);
   if (bytes > 0) spawn(parts_->context.node.loop(), parts_->facts.prefetch(*block_table));
-  return bytes;
+  return {bytes, parts_->facts.time_to_read(bytes)};
 }
 
 Async<DatasetState> Keeper::create_dataset(Dataset description, Permit permit) {

@@ -44,6 +44,11 @@ struct FrameLimit {
   int limit_ms = 0;
 };
 
+struct AwaitedSummaries {
+  size_t bytes = 0;
+  Duration time{};  // Going by earlier reads. Zero if none was like it.
+};
+
 class Keeper {
  public:
   // Starts following the catalog, feeds the node's Fleet with its holders, and answers holders' joins. The loop
@@ -56,8 +61,8 @@ class Keeper {
   // Without a timestep, the first that is ready. For a frame, it throws NoTime rather than wait for a silent catalog.
   Async<ReadyTimestep> ready_timestep(std::string dataset, std::optional<uint32_t> timestep,
                                       std::optional<FrameLimit> frame = std::nullopt);
-  // How many bytes of that timestep's summaries are still to come from the catalog. It sends for them.
-  size_t fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
+  // What is still to come from the catalog of that timestep's summaries. It sends for them.
+  AwaitedSummaries fetch_summaries(const std::string& dataset, std::optional<uint32_t> timestep);
 
   Async<DatasetState> create_dataset(Dataset description, Permit permit);
   // Also gives the number of the first of the timesteps.

@@ -10,7 +10,7 @@ namespace dlvr {
 
 constexpr size_t kMaxKeptHistograms = 512;
 // Summaries travel as text and share the link, and half of the limit should be left for drawing.
-constexpr double kLimitPerTransfer = 6;
+constexpr double kLimitPerTransfer = 6, kLimitPerTimedRead = 2;
 // A histogram of noise, which is the costliest, takes a third of this.
 constexpr double kLimitMsPerCountedBlock = 0.035;
 // It leaves time to rank the view, and then to refuse it.
@@ -24,9 +24,11 @@ int64_t limit_ms_of(const ParsedRequest& request) {
   return limit ? limit->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs;
 }
 
-void require_time_for(size_t summary_bytes, double link_bytes_per_s, const ParsedRequest& request) {
-  if (summary_bytes == 0) return;
-  const double needed_ms = 1000 * kLimitPerTransfer * summary_bytes / link_bytes_per_s;
+// The way to the catalog may be narrower than the link that the holders show.
+void require_time_for(AwaitedSummaries summaries, double link_bytes_per_s, const ParsedRequest& request) {
+  if (summaries.bytes == 0) return;
+  const double needed_ms = 1000 * std::max(kLimitPerTransfer * summaries.bytes / link_bytes_per_s,
+                                           kLimitPerTimedRead * to_seconds(summaries.time));
   if (needed_ms > limit_ms_of(request)) throw NoTime(std::min<double>(needed_ms + 1, kMaxLimitMs));
 }
 
