@@ -121,6 +121,16 @@ def test_installing_replaces_no_admin_token_that_was_changed_by_hand(site: Site)
     assert installed.stat().st_mtime_ns == written
 
 
+def test_a_new_machines_admin_token_is_as_old_as_the_sites(site: Site) -> None:
+    """Or it would replace a later one, which the other gateways were given by hand."""
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    os.utime(site.secrets / "admin-token", (10**9, 10**9))
+    site.keys("renew", "--hosts", site.hosts)
+    site.install(site.host(0))
+    assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime == 10**9
+
+
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
     def names_after(verb: str, hosts: str) -> dict[str, str]:
         site.hosts.write_text("".join(f"{host}.org {host} catalog,gateway\n" for host in hosts))

@@ -177,8 +177,8 @@ def test_frames_outlast_the_lease_while_the_catalog_stalls_and_holders_restart(s
             assert noise.draws_whole(gateway=1)
 
 
-@pytest.mark.xfail(strict=True, reason="holders keep revocations in memory, so after a restart they cannot vouch")
-def test_frames_go_on_after_all_holders_have_restarted_without_the_catalog(start_cluster: StartCluster) -> None:
+def test_a_gateway_whose_holders_have_all_restarted_waits_for_the_catalog(start_cluster: StartCluster) -> None:
+    """It cannot tell this from the case of test_holders_that_restarted_cannot_vouch_for_a_gateway."""
     cluster = start_cluster(holders=3)
     noise = Noise(cluster, side=2).put_all()
     wait_for(noise.draws_whole, "a frame")
@@ -187,7 +187,12 @@ def test_frames_go_on_after_all_holders_have_restarted_without_the_catalog(start
     wait_for(lambda: http_call(cluster.gateways[0].status_url, "GET", "/healthz").status == 503, "the lease to end")
     for holder in cluster.holders:
         holder.restart()
-    wait_for(noise.draws_whole, "a frame", timeout_s=15)
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == 3, "the holders")
+    with pytest.raises(ConnectionError):
+        noise.frame()
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(noise.draws_whole, "a frame")
 
 
 def test_recalls_do_not_wait_for_a_retired_gateway(start_cluster: StartCluster) -> None:

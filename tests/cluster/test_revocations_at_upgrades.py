@@ -6,7 +6,10 @@ import contextlib
 import hashlib
 import os
 import re
+import shutil
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -54,6 +57,24 @@ def start(cluster: Cluster, gateway: Node) -> None:
 def stand_in_for(cluster: Cluster, gateway: Node) -> list[str]:
     lines = ask_etcd(cluster, "get", "--write-out=fields", f"{DIRECTORY}session/{gateway.id}").splitlines()
     return [line for line in lines if line.startswith('"Value"')]
+
+
+def token_is_noted(token: str, gateway: Node) -> bool:
+    return hashlib.sha256(token.encode()).hexdigest() in (gateway.dir / "seen-1/admin-token/admin-token").read_text()
+
+
+def wait_until_holders_know_each_other(cluster: Cluster) -> None:
+    wait_for(lambda: all(any(holder.dir.rglob("holders")) for holder in cluster.holders), "the lists of holders")
+
+
+def assert_admin_token_waits_for_holders(cluster: Cluster) -> None:
+    for method, path, body in [
+        ("POST", "/v1/tokens", {"name": "thief", "rights": "admin"}),
+        ("PUT", "/v1/datasets/new", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}),
+        ("PUT", f"/v1/holders/{cluster.holders[-1].id}/revoked", None),
+    ]:
+        answer = wait_for(lambda call=(method, path, body): cluster.call(*call), "an answer")
+        assert (answer.status, answer.json().get("reason")) == (503, "too_few_holders")
 
 
 def test_revocations_wait_for_a_gateway_of_0_2_0_after_a_drain_too(start_cluster: StartCluster) -> None:
@@ -172,21 +193,46 @@ def test_a_second_replacement_of_the_admin_token_does_not_hang_on_clocks(start_c
     wait_for(lambda: status_for("second-secret", first) == 401, "the other gateway to hear of it")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a token that was replaced under 0.2.0 is on no record, so it looks like a new one"
-)
-def test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token(start_cluster: StartCluster) -> None:
+LOOKS_NEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="that is how a token is replaced")
+
+
+@pytest.mark.parametrize("was", ["upgraded", "never upgraded", pytest.param("left its data_dir", marks=LOOKS_NEW)])
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["old times", "new times"])
+def test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token(
+    start_cluster: StartCluster, copy: Callable[..., object], was: str
+) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, rebuilt = cluster.gateways
     make_catalog_as_of_0_2_0(cluster)
-    its_folder = rebuilt.config_file.read_text()
-    for gateway in cluster.gateways:
+    its_config, keys = rebuilt.config_file.read_text(), Path(rebuilt.config["keys_dir"])
+    token_file = rebuilt.config["gateway"]["admin_token_file"]
+    its_folder = shutil.copytree(keys, cluster.dir / "kept")
+    shutil.copy2(token_file, its_folder)
+    for gateway in [first] if was == "never upgraded" else cluster.gateways:
         restart_with_new_admin_token(cluster, gateway)
-    rebuilt.wipe()
-    rebuilt.config_file.write_text(its_folder)
+    if was == "left its data_dir":
+        wait_for(lambda: token_is_noted("a-new-secret", rebuilt), "its note of the new token")
+    else:
+        rebuilt.wipe()
+    shutil.copytree(its_folder, keys, copy_function=copy, dirs_exist_ok=True)
+    rebuilt.config_file.write_text(its_config.replace(token_file, str(keys / "admin-token")))
     rebuilt.restart()
     assert wait_for(lambda: status_for(cluster.token, rebuilt), "the rebuilt gateway") == 401
     assert status_for("a-new-secret", first) == 200
+
+
+def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, second = cluster.gateways
+    keys, config = Path(second.config["keys_dir"]), second.config_file.read_text()
+    (keys / "admin-token").write_text("a-new-secret")
+    for file in keys.iterdir():
+        file.touch()
+    second.config_file.write_text(config.replace(second.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
+    wait_for(lambda: token_is_noted(cluster.token, second), "its note of the old token")
+    second.restart()
+    assert wait_for(lambda: status_for("a-new-secret", second), "an answer") == 200
+    wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
 
 
 @pytest.mark.parametrize("has_dataset", [True, False])
@@ -274,29 +320,84 @@ def test_a_gateway_that_starts_twice_on_a_catalog_founded_again_still_waits_for_
     assert wait_for(lambda: status_for(cluster.token, gateway), "an answer") == 401
 
 
-@pytest.mark.xfail(strict=True, reason="to it, a catalog that was founded again looks like a new cluster's")
 def test_a_gateway_with_an_empty_data_dir_takes_no_replaced_admin_token(start_cluster: StartCluster) -> None:
     cluster = restore_and_start_a_gateway_with_a_replaced_admin_token(
         start_cluster, has_back_up=False, has_data_dir=False
     )
-    assert wait_for(lambda: status_for(cluster.token, cluster.gateways[0]), "an answer") == 401
+    assert_admin_token_waits_for_holders(cluster)
+    for holder in cluster.holders:
+        holder.restart()
+    assert wait_for(lambda: {status_for(cluster.token, cluster.gateways[0])} - {None, 503}, "an answer") == {401}
 
 
-@pytest.mark.xfail(strict=True, reason="a catalog that was founded again knows only the holders that have joined it")
-def test_one_holder_of_five_cannot_vouch_for_a_replaced_admin_token(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("late_holders", ["one", "two", "one, emptied"])
+def test_a_few_holders_of_five_cannot_vouch_for_a_replaced_admin_token(
+    start_cluster: StartCluster, late_holders: str
+) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
-    (absent, witness), late = cluster.gateways, cluster.holders[4]
+    (absent, witness), count = cluster.gateways, 2 if late_holders == "two" else 1
+    late, others = cluster.holders[:count], cluster.holders[count:]
     Noise(cluster, side=1).put_all()
-    for node in absent, late:
+    wait_until_holders_know_each_other(cluster)
+    for node in absent, *late:
         node.kill()
     restart_with_new_admin_token(cluster, witness)
-    for node in witness, *cluster.holders:
+    wait_until_noted_as_lost(others, hashlib.sha256(cluster.token.encode()).hexdigest())
+    for node in witness, *others:
+        node.kill()
+    for node in *cluster.catalog, *(late if "emptied" in late_holders else []):
+        node.wipe()
+    for node in *cluster.catalog, absent, *late:
+        node.restart()
+    cluster.wait_until_serving()
+    assert_admin_token_waits_for_holders(cluster)
+    others[0].restart()
+    assert wait_for(lambda: {status_for(cluster.token, absent)} - {None, 503}, "an answer") == {401}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that runs knows of the replacement")
+def test_holders_that_all_missed_a_replacement_do_not_bring_the_admin_token_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    absent, witness = cluster.gateways
+    for node in absent, *cluster.holders:
+        node.kill()
+    restart_with_new_admin_token(cluster, witness)
+    witness.kill()
+    for member in cluster.catalog:
+        member.wipe()
+    for node in *cluster.catalog, absent, *cluster.holders:
+        node.restart()
+    assert wait_for(lambda: {status_for(cluster.token, absent)} - {None, 503}, "an answer") == {401}
+
+
+def test_a_new_admin_token_recovers_a_lost_catalog_from_the_last_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    gateway, noise = cluster.gateways[0], Noise(cluster, side=1).put_all()
+    voxels = noise.get(0).body
+    wait_until_holders_know_each_other(cluster)
+    for node in gateway, *cluster.holders:
         node.kill()
     for member in cluster.catalog:
         member.wipe()
-    for node in *cluster.catalog, absent, late:
+    for node in *cluster.catalog, gateway, cluster.holders[0]:
         node.restart()
-    assert wait_for(lambda: status_for(cluster.token, absent), "an answer") == 401
+    cluster.wait_until_serving()
+    assert "write a new token" in wait_for(lambda: cluster.call("GET", "/v1/user"), "an answer").json()["message"]
+    origin = re.findall(r'"Value" : "(\d{12})', ask_etcd(cluster, "get", "--write-out=fields", DIRECTORY + "origin"))[0]
+    wait_for(lambda: origin.encode() in (gateway.dir / "seen-1/records/records").read_bytes(), "it to note the catalog")
+    restart_with_new_admin_token(cluster, gateway)
+    cluster.token = "a-new-secret"
+    assert cluster.call("POST", "/v1/recovery").status < 300
+    wait_for(lambda: noise.get(0).body == voxels, "the block")
+
+
+def test_a_new_cluster_of_one_holder_takes_its_admin_token(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=1)
+    assert Noise(cluster, side=1).put(0) == 503
+    cluster.holders[0].kill()
+    cluster.gateways[0].wipe()
+    cluster.gateways[0].restart()
+    assert wait_for(lambda: status_for(cluster.token, cluster.gateways[0]), "an answer") == 200
 
 
 def test_a_replaced_admin_token_that_the_back_up_lacks_is_refused(start_cluster: StartCluster) -> None:
@@ -332,14 +433,8 @@ def test_the_operator_can_repair_a_restored_cluster_that_has_lost_most_holders(s
     cluster.run("recover")
 
 
-HANGS_UP = pytest.mark.xfail(strict=True, reason="it cannot learn whether blocks move to that holder, or which")
-
-
-@pytest.mark.parametrize("grace_s", [600, pytest.param(20, marks=HANGS_UP)])
-def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(
-    start_cluster: StartCluster, grace_s: int
-) -> None:
-    cluster = start_cluster("--set", f"repair_grace_s={grace_s}", holders=4, gateways=2)
+def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=4, gateways=2)
     cut_off, drain = cluster.gateways[1], f"/v1/holders/{cluster.holders[3].id}/drain"
     assert cluster.call("PUT", drain).status == 200
     cut_off.keep_first("endpoints")
@@ -371,6 +466,9 @@ def test_a_gateway_without_the_catalog_hangs_up_when_holders_that_it_lacks_are_f
         wait_for(lambda drain=drain: cluster.call("DELETE", drain).status == 200, "the holder's return")
     wait_for(lambda: len(sessions_in(cluster)) == 1, "the end of its session")
     wait_for(lambda: status_for(token, cut_off) is None, "it to hang up")
+    assert status_for(token, cluster.gateways[0]) == 200
+    cluster.catalog[0].restart()
+    wait_for(lambda: status_for(token, cut_off) == 200, "it to serve again")
 
 
 def test_a_cancelled_drain_stays_out_of_a_catalog_that_was_founded_again(start_cluster: StartCluster) -> None:

@@ -37,6 +37,7 @@ inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
 inline const std::string kAdminWritten = kDirectory + "admin-written";  // See gateway/access/admin_token.h.
+inline const std::string kAdminCleared = kDirectory + "admin-cleared";  // See gateway/access/admin_probation.h.
 inline const std::string kFence = kDirectory + "fence";                 // record::Fence
 inline const std::string kDirector = kDirectory + "director";           // A gateway's name, under a lease.
 inline const std::string kRepair = kDirectory + "repair";               // record::Repair

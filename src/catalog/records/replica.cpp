@@ -122,6 +122,8 @@ void Directory::apply(const KeyValue& change) {
     origin = change.value;
   } else if (change.key == keys::kAdminWritten) {
     admin_written = std::strtoll(change.value.c_str(), nullptr, 10);
+  } else if (change.key == keys::kAdminCleared) {
+    cleared_admin_token = change.value;
   } else if (change.key == keys::kFence) {
     fence = parsed<record::Fence>(change);
     fence_revision = revision;

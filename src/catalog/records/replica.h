@@ -62,6 +62,7 @@ struct Directory {
   Revision unheard_revision = 0;
   std::string identity, origin;
   int64_t admin_written = 0;
+  std::string cleared_admin_token;  // Its hash.
 };
 
 class Replica {

@@ -86,4 +86,8 @@ Credentials Authority::issue(const Identity& identity, const std::vector<std::st
   return {certificate, sign(*issued, *issuer, *parse_key(key)), to_pem(*new_key)};
 }
 
+std::chrono::seconds issue_time(const std::string& pem) {
+  return std::chrono::seconds(start_of(*parse_certificate(pem)) + kDayS);
+}
+
 }  // namespace dlvr

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -18,5 +19,8 @@ struct Authority {
   std::string certificate;
   std::string key;
 };
+
+// When the first certificate in this PEM text was issued, since 1970, by the clock of the machine that issued it.
+std::chrono::seconds issue_time(const std::string& pem);
 
 }  // namespace dlvr

@@ -21,6 +21,8 @@ class CatalogMemory {
 
   // Whether the run before this one followed another catalog.
   bool has_run_on_another(ClusterId catalog) const;
+  // Whether it saw this one further on.
+  bool has_gone_back(ClusterId catalog) const;
 
   // Records as lost any token of this user's that is yet to be recorded again.
   Async<> revoke_forgotten(std::string user);
@@ -29,7 +31,6 @@ class CatalogMemory {
   Async<> saved() { return records_file_.saved(); }
 
  private:
-  bool has_gone_back(ClusterId catalog) const;
   void plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const;
   std::vector<record::SeenRecords::Token> forgotten_tokens() const;
   Async<> record_tokens_again();

@@ -20,6 +20,8 @@ class LostTokenCopies {
 
   // Whether a holder has said so, of a token that the catalog had, or of this gateway's admin token.
   bool is_lost(const std::string& hash) const { return reported_.contains(hash); }
+  // The holders that have said what they know to be lost.
+  const std::set<HolderId>& heard() const { return heard_; }
 
   // Waits only just after a restore, until half of the holders have answered. Throws an unavailable Fault, kCutOff, if
   // they do not.

@@ -40,7 +40,7 @@ Session::Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory)
       lost_keys_(lost_keys),
       memory_(memory),
       place_(context.node),
-      admin_token_(context.node.config()),
+      admin_token_(context.node),
       id_(new_id()) {
   context.catalog.on_edition([this] { follow_directory(); });
   spawn(context.node.loop(), keep());
@@ -192,7 +192,7 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
     if (is_stand_in(id, session) && !directory.gateway_urls.contains(id)) return true;  // Retired through 0.2.0.
     return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
-  admin_token_.plan(directory, txn);
+  admin_token_.plan(directory, !has_changed_catalog() && !memory_.has_gone_back(catalog_id_), txn);
   plan_stand_ins(directory, txn);
 }
 

@@ -68,7 +68,7 @@ class Session {
   LostKeys& lost_keys_;
   CatalogMemory& memory_;
   const Place place_;
-  const AdminToken admin_token_;
+  AdminToken admin_token_;
   std::string id_;
   ClusterId catalog_id_ = 0;
   bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;

@@ -27,7 +27,8 @@ Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
       lease_(lease),
       revocations_(revocations),
       admin_hash_(hash_of_admin_token(context.node.config())),
-      copies_(context, lease.session(), admin_hash_) {}
+      copies_(context, lease.session(), admin_hash_),
+      probation_(context, lease.session(), copies_, admin_hash_) {}
 
 Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   const std::string hash = hash_of_token(token);
@@ -37,6 +38,7 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
     const Permit permit = Permit::of_admin(hash, &catalog_);
     const auto is_valid = [&] { return !permit.is_revoked() && !copies_.is_lost(hash); };
     if (is_valid()) co_await copies_.require_heard_for_admin(kind);
+    if (is_valid() && kind != CallKind::diagnosis) co_await probation_.require_ended();
     if (is_valid()) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token",
                 "this admin token has been replaced on another gateway: write the new one to this gateway's file");

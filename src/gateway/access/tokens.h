@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/access/admin_probation.h"
 #include "gateway/access/lease.h"
 #include "gateway/access/lost_token_copies.h"
 #include "gateway/access/permit.h"
@@ -29,6 +30,7 @@ class Tokens {
   Revocations& revocations_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
   LostTokenCopies copies_;
+  AdminProbation probation_;
 };
 
 }  // namespace dlvr

@@ -43,8 +43,8 @@ if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/
   echo "to the site's admin-token, and renew. To replace it for good, delete it. Then install again." >&2
   exit 1
 fi
-# Of two admin tokens, gateways keep the one whose file is newer. So one that stays the same keeps its time.
-written=now
+# Of two admin tokens, gateways keep the one whose file is newer. So each keeps its time.
+if has gateway; then written=$(stat -L -c %y gateway/keys/admin-token); fi
 if has gateway && [ -f "$token" ] && [ "$(cat "$token")" = "$(cat gateway/keys/admin-token)" ]; then
   written=$(stat -L -c %y "$token")
 fi

@@ -11,6 +11,7 @@
 #include "common/base/machine.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
+#include "common/node/last_admin_token.h"
 #include "tools/launch/keyring.h"
 
 namespace dlvr {
@@ -81,7 +82,11 @@ void issue_keys(const ClusterFolder& folder, const std::vector<NodeConfig>& node
     if (has_keys && !is_due_for_renewal(Keyring::expiry_of(folder.keys(node.name)))) continue;
     keyring.issue({node.name, node.role, node.group}, {"127.0.0.1"}, folder.keys(node.name));
   }
-  if (is_new) write_private_text(folder.admin_token(), random_secret());
+  if (!is_new) return;
+  write_private_text(folder.admin_token(), random_secret());
+  for (const NodeConfig& node : nodes) {  // So they know that nobody can have replaced it yet.
+    if (node.role == Role::gateway) write_private_text(last_admin_token_file(node), note_of_admin_token(""));
+  }
 }
 
 void require_same(const char* option, std::optional<int> asked, int64_t actual) {

@@ -157,7 +157,11 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
                 const fs::path& out) {
   // etcd calls itself over loopback, and checks a peer's source address against its certificate.
   keyring.issue({node.name, node.role, node.group}, {host, "127.0.0.1"}, out / "keys");
-  if (node.role == Role::gateway) write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
+  if (node.role == Role::gateway) {
+    write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
+    // Of two admin tokens, gateways keep the newer.
+    fs::last_write_time(out / "keys" / kAdminToken, fs::last_write_time(site / kAdminToken));
+  }
   node.save(out / "node.toml");
 }
 
