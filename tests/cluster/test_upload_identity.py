@@ -201,3 +201,9 @@ def test_holders_refuse_the_grant_of_a_revoked_token_even_after_a_restart(start_
     assert (reason(leaving), reason(staying)) == ("bad_grant", malformed)
     cluster.holders[0].restart()
     assert (wait_for(lambda: reason(leaving), "the holder"), reason(staying)) == ("bad_grant", malformed)
+
+
+def test_the_loader_of_release_0_2_0_is_told_to_upgrade(cluster: Cluster) -> None:
+    Noise(cluster, name="older")
+    answer = cluster.call("POST", "/v1/ingest/plan", b"\x0a\x05older")
+    assert (answer.status, "Upgrade" in answer.json()["message"]) == (400, True)

@@ -100,6 +100,9 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
 
 Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten, Layouts& layouts, WriteGrants& grants,
                                     wire::IngestPlanRequest request, Permit permit) {
+  if (request.dataset_id() == 0) {
+    throw Fault(FaultKind::bad_input, "bad_input", "this `dlvr` is older than the cluster. Upgrade the command.");
+  }
   co_await context.catalog.catch_up();
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
