@@ -250,3 +250,17 @@ def test_a_mistake_of_set_up_is_not_called_late(cluster, client, monkeypatch):
     monkeypatch.setattr(socket, "getaddrinfo", no_such_host)
     with pytest.raises(dlvr.BadSetup, match="no such host"):
         dlvr.Client("https://localhost:1").render("run")
+
+
+def test_hot_voxels_do_not_decide_the_automatic_range(client):
+    values = 1 + np.indices((64, 64, 64), "f4")[0] / 63
+    values[5::16, 9::32, 2::32] = 1e9
+    client.upload("hot", values, progress=False)
+    assert client.resolve("hot")["transfer"]["range"] == pytest.approx([1, 2], abs=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="summaries sample the values between the voxels")
+def test_the_automatic_range_of_noise_leaves_off_only_its_outermost_voxels(client):
+    values = np.random.default_rng(1).normal(10, 1, (64, 64, 64))
+    client.upload("noise", values, progress=False)
+    assert np.mean(values > client.resolve("noise")["transfer"]["range"][1]) < 0.001

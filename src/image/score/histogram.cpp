@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/base/check.h"
+#include "image/score/outliers.h"
 
 namespace dlvr {
 namespace {
@@ -20,18 +21,27 @@ double lesser_positive(double a, double b) { return a > 0 && b > 0 ? std::min(a,
 
 // The bands of some blocks give edges that are close together where values are common, at any magnitude.
 std::vector<double> choose_edges(std::span<const Summary> summaries) {
-  std::vector<const Summary*> filled;
+  struct Filled {
+    UsualRange usual;
+    const Summary* summary;
+  };
+  std::vector<Filled> filled;
+  std::vector<double> edges{INFINITY, INFINITY, -INFINITY};  // The least value, the least usual one, and the greatest.
   for (const Summary& summary : summaries) {
-    if (summary.has_data()) filled.push_back(&summary);
+    if (!summary.has_data()) continue;
+    const UsualRange usual = filled.emplace_back(Filled{usual_range_of(summary), &summary}).usual;
+    edges = {std::min<double>(edges[0], summary.min), std::min(edges[1], usual.low),
+             std::max<double>(edges[2], summary.max)};
   }
   if (filled.empty()) return {0};
-  std::ranges::sort(filled, {}, [](const Summary* summary) { return std::pair(summary->max, summary->min); });
-  std::vector<double> edges{std::ranges::min(filled, {}, &Summary::min)->min};
+  if (edges[0] < 0 && edges[2] > 0) edges.push_back(0);
+  std::ranges::sort(filled, {}, [](const Filled& block) { return std::pair(block.usual.high, block.usual.low); });
   const size_t samples = std::min(filled.size(), kSampledBlocks);
   for (size_t n = 1; n <= samples; ++n) {
-    std::ranges::copy(band_edges(*filled[n * filled.size() / samples - 1]), std::back_inserter(edges));
+    const auto& [usual, summary] = filled[n * filled.size() / samples - 1];
+    std::ranges::copy(band_edges(*summary), std::back_inserter(edges));
+    edges.insert(edges.end(), {usual.low, usual.high});
   }
-  if (edges.front() < 0 && filled.back()->max > 0) edges.push_back(0);
   sort_apart(edges);
   return edges;
 }
@@ -39,6 +49,33 @@ std::vector<double> choose_edges(std::span<const Summary> summaries) {
 struct Band {
   double voxels, low, high;
 };
+
+// A block's bands, cut at the ends of its usual range. Those beyond it get no more voxels than are there.
+void cut_into_bands(const Summary& summary, double voxels, std::vector<Band>& bands) {
+  const auto [low, high, share_outside] = usual_range_of(summary);
+  const auto edges = band_edges(summary);
+  const auto is_outside = [&](int band) { return edges[band] > high || edges[band + 1] < low; };
+  // Where the probes met no data at all, the bands count alike.
+  const auto weight = [&](int band) { return from_log_byte(summary.share[band]) + 1e-12; };
+  double inside = 0, outside = 0;
+  for (int band = 0; band < kBands; ++band) (is_outside(band) ? outside : inside) += weight(band);
+  const double share_far = std::min(outside / (inside + outside), share_outside);
+  bands.clear();
+  for (int band = 0; band < kBands; ++band) {
+    if (is_outside(band)) {
+      bands.push_back({voxels * share_far * weight(band) / outside, edges[band], edges[band + 1]});
+    } else {
+      bands.push_back({voxels * (1 - share_outside) * weight(band) / inside, std::max(edges[band], low),
+                       std::min(edges[band + 1], high)});
+    }
+  }
+  // The other outliers lie in the bands that were cut, or else the probes have missed them.
+  const double near = voxels * (share_outside - share_far),
+               next = high == summary.max ? high : *std::ranges::upper_bound(edges, high);
+  const double previous = low == summary.min ? low : std::ranges::lower_bound(edges, low)[-1];
+  const double above = low == summary.min ? 1 : high == summary.max ? 0 : 0.5;
+  if (near > 0) bands.insert(bands.end(), {{near * (1 - above), previous, low}, {near * above, high, next}});
+}
 
 // Spreads a band's voxels evenly. counts[n] is for the values above edges[n - 1], up to edges[n].
 void spread(const Band& band, const std::vector<double>& edges, std::vector<double>& counts) {
@@ -85,7 +122,7 @@ double interpolate(const std::vector<double>& xs, const std::vector<double>& ys,
 ValueHistogram::ValueHistogram(const Geometry& geometry, std::span<const Summary> summaries)
     : edges_(choose_edges(summaries)), shares_(edges_.size()) {
   DLVR_CHECK(summaries.size() == geometry.block_count());
-  std::vector<Band> vague;
+  std::vector<Band> bands, vague;
   for (BlockId block = 0; block < summaries.size(); ++block) {
     const Summary& summary = summaries[block];
     const int64_t voxels = geometry.voxels_of(IndexBox::of(geometry.block_at(block))).count();
@@ -94,15 +131,11 @@ ValueHistogram::ValueHistogram(const Geometry& geometry, std::span<const Summary
     no_data_voxels_ += voxels - finite;
     if (finite == 0) continue;
     least_positive_ = lesser_positive(least_positive_, summary.least_positive);
-    // Where the probes met no data at all, the bands count alike.
-    std::array<double, kBands> weights;
-    std::ranges::transform(summary.share, weights.begin(), [](LogByte share) { return from_log_byte(share) + 1e-12; });
-    const double per_weight = finite / std::reduce(weights.begin(), weights.end());
-    const auto bands = band_edges(summary);
-    for (int band = 0; band < kBands; ++band) {
-      const Band voxels_in_band{weights[band] * per_weight, bands[band], bands[band + 1]};
-      const bool is_vague = is_knee_raised(summary) && bands[band] < summary.knee && bands[band + 1] > -summary.knee;
-      is_vague ? vague.push_back(voxels_in_band) : spread(voxels_in_band, edges_, shares_);
+    cut_into_bands(summary, static_cast<double>(finite), bands);
+    const double knee = knee_of(summary);
+    for (const Band& band : bands) {
+      const bool is_vague = is_knee_raised(summary) && band.low < knee && band.high > -knee;
+      is_vague ? vague.push_back(band) : spread(band, edges_, shares_);
     }
   }
   spread_like_the_rest(vague, edges_, shares_);

@@ -43,6 +43,38 @@ TEST(ValueHistogram, OneWildVoxelMovesTheRangeButNotThePercentiles) {
   EXPECT_LT(histogram.quantile(0.9995), 3);
 }
 
+TEST(ValueHistogram, WildVoxelsInEveryBlockLeaveTheOuterPercentilesAmongTheRest) {
+  for (const int block : {16, 64}) {
+    const Geometry geometry{{64, 64, 64}, block};
+    for (const float background : {0.0f, 4.0f, -3000.0f}) {
+      for (const float wild : {65535.0f, -1e9f, 1e20f}) {
+        const auto field = [&](int x, int y, int z) {
+          return x % 16 == 5 && y % 16 == 9 && z % 16 == 2 ? wild : background + wave(x, y, z);
+        };
+        const ValueHistogram histogram(geometry, summarize_field(geometry, field));
+        SCOPED_TRACE(testing::Message() << block << " " << background << " " << wild);
+        EXPECT_NEAR(histogram.quantile(0.0005), background - 3, 1);
+        EXPECT_NEAR(histogram.quantile(0.9995), background + 3, 1);
+      }
+    }
+  }
+}
+
+TEST(ValueHistogram, WildVoxelsOnEmptySpaceDoNotHideAnObject) {
+  const auto field = [](int x, int y, int z) {
+    return x % 32 == 5 && y % 32 == 9 && z % 16 == 2 ? 1e9f : x < 40 ? 4 + wave(x, y, z) : 0;
+  };
+  const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
+  EXPECT_EQ(histogram.quantile(0.5), 0);
+  EXPECT_NEAR(histogram.quantile(0.9995), 7, 1);
+}
+
+TEST(ValueHistogram, CountsScatteredPeaksOnce) {
+  const auto field = [](int x, int y, int z) { return x % 8 == 5 && y % 8 == 1 && z % 5 == 2 ? 1e4f : wave(x, y, z); };
+  const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
+  EXPECT_NEAR(1 - histogram.share_below(4), 0.003, 0.001);
+}
+
 TEST(ValueHistogram, TwoTogetherCountTheVoxelsOfBoth) {
   const auto of = [](auto field) { return ValueHistogram(kGeometry, summarize_field(kGeometry, field)); };
   const ValueHistogram waves = of(wave), empty = of([](int, int, int) { return NAN; });

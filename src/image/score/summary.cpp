@@ -5,6 +5,7 @@
 #include <cfloat>
 
 #include "image/score/cells.h"
+#include "image/score/outliers.h"
 #include "image/score/patches.h"
 #include "image/score/probes.h"
 
@@ -25,7 +26,7 @@ double unwarp(double warped, double knee) {
   return std::copysign(std::bit_cast<double>(bits) - knee, warped);
 }
 
-double knee_of(const Summary& summary) { return summary.knee > 0 && summary.knee <= FLT_MAX ? summary.knee : 1; }
+float least_knee(const Summary& summary) { return std::max(-summary.min, summary.max) * kLeastKneeShare; }
 
 void find_range(const Voxels& voxels, Summary& summary) {
   constexpr size_t kLanes = 16;  // Separate running extremes, which the compiler keeps in vectors.
@@ -72,7 +73,7 @@ float choose_knee(const Voxels& voxels, const Summary& summary) {
   const bool both_signs = summary.min < 0 && summary.max > 0;
   const auto chosen = sizes.begin() + std::ssize(sizes) / (both_signs ? 2 : 16);
   std::ranges::nth_element(sizes, chosen);
-  return std::max(*chosen, largest * kLeastKneeShare);
+  return *chosen;
 }
 
 }  // namespace
@@ -101,6 +102,11 @@ std::array<int, kPatchKinds> PatchMap::counts() const {
   return counts;
 }
 
+double knee_of(const Summary& summary) {
+  const float knee = std::max(summary.knee, least_knee(summary));
+  return knee > 0 && knee <= FLT_MAX ? knee : 1;
+}
+
 std::array<double, kBands + 1> band_edges(const Summary& summary) {
   const double knee = knee_of(summary);
   const double low = warp(summary.min, knee), width = (warp(summary.max, knee) - low) / kBands;
@@ -112,9 +118,7 @@ std::array<double, kBands + 1> band_edges(const Summary& summary) {
   return edges;
 }
 
-bool is_knee_raised(const Summary& summary) {
-  return summary.knee <= std::max(-summary.min, summary.max) * kLeastKneeShare;
-}
+bool is_knee_raised(const Summary& summary) { return summary.knee <= least_knee(summary); }
 
 float band_position(const Summary& summary, double value) {
   const double knee = knee_of(summary), low = warp(summary.min, knee);
@@ -128,6 +132,7 @@ Summary summarize(const Geometry& geometry, BlockId block, const BlockLevels& le
   summary.no_data = count_no_data(levels[0], own);
   if (!summary.has_data()) return summary;
   summary.knee = choose_knee(levels[0], summary);
+  summary.outliers = find_outliers(levels[0], summary);
   cast_probes(levels, own, geometry.block, summary);
   const auto edges = band_edges(summary);
   summary.straddling = {straddling_cells(levels[0], edges), straddling_cells(levels[3], edges)};

@@ -49,28 +49,39 @@ struct PatchMap {
   bool operator==(const PatchMap&) const = default;
 };
 
+// A few voxels far from the rest. Probes count each of them many times, and bands that reach them are too wide for the
+// rest. All zero if there are none, as in every summary of release 0.2.0.
+struct Outliers {
+  uint8_t below = 0, above = 0;  // How far the rest reach from a centre, in knees, on a log scale.
+  uint8_t share_and_centre = 0;  // The first on a log scale. In the low two bits, the second: -1, 0 or 1 knee, plus 1.
+  bool operator==(const Outliers&) const = default;
+};
+
 // Stored as its bytes, so it has no padding, and a change of layout is a change of the catalog's format. Any bytes are
 // safe to rank.
 struct Summary {
   // Of the finite level-0 voxels, the border included. min > max if there are none.
   float min = 0, max = 0;
-  float least_positive = 0;  // 0 if there is none.
-  float knee = 0;            // Bands are even in the value below this magnitude, and in its logarithm above it.
-  uint32_t no_data = 0;      // How many of the block's own level-0 voxels are not finite.
+  float least_positive = 0;             // 0 if there is none.
+  float knee = 0;                       // A usual magnitude. See knee_of().
+  uint32_t no_data = 0;                 // How many of the block's own level-0 voxels are not finite.
   std::array<LogByte, kBands> share{};  // Of the block's volume.
   Deviation unevenness;                 // Level 0 against the block's mean.
   std::array<Deviation, 2> coarsening;  // Levels 1 and 2 against level 0.
   // At levels 0 and 3: the share of the cells that hold values on both sides of each band's lower edge.
   std::array<std::array<LogByte, kBands>, 2> straddling{};
   PatchMap patches;
-  LogByte growth_to_level_3{};     // Its squared deviations over those of level 2.
-  std::array<uint8_t, 3> spare{};  // Zero.
+  LogByte growth_to_level_3{};  // Its squared deviations over those of level 2.
+  Outliers outliers;
 
   bool has_data() const { return min <= max && std::isfinite(min) && std::isfinite(max); }
   bool operator==(const Summary&) const = default;
 };
 
 static_assert(sizeof(Summary) == 192);
+
+// Bands are even in the value below this magnitude, and in its logarithm above it.
+double knee_of(const Summary& summary);
 
 // From min to max, never falling. The summary must have data.
 std::array<double, kBands + 1> band_edges(const Summary& summary);
