@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import http.client
 import json
 import re
 import socket
@@ -220,11 +221,14 @@ def frame_beside_an_export(start_cluster: StartCluster, limit_ms: int) -> Exchan
     cluster = with_noise(start_cluster(holders=3))
     cluster.down()
     cluster.up("--gateway-mbit", 10)
-    exporter, other = (User(cluster.gateways[0], cluster.token) for _ in range(2))
-    exporter.send(NOISE | {"limit_ms": 600_000, "full_detail": True, "width": 4096, "height": 4096})
-    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_result_bytes_total"] > 8e6, "the export's detail")
-    frame = other.send(NOISE | {"limit_ms": limit_ms, "width": 64, "height": 64})
-    other.close()
+    gateway = cluster.gateways[0]
+    user = User(gateway, cluster.token)
+    export = NOISE | {"limit_ms": 600_000, "full_detail": True, "width": 4096, "height": 4096}
+    with contextlib.closing(http.client.HTTPConnection(gateway.url.removeprefix("http://"))) as exporter:
+        exporter.request("POST", "/v1/frames", json.dumps(export), {"Authorization": f"Bearer {cluster.token}"})
+        wait_for(lambda: gateway.metrics()["dlvr_result_bytes_total"] > 8e6, "the export's detail")
+        frame = user.send(NOISE | {"limit_ms": limit_ms, "width": 64, "height": 64})
+        user.close()
     return frame
 
 
