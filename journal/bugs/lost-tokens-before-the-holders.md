@@ -16,8 +16,7 @@ needs half of them.
 **What went wrong.** The first fix let only the making of tokens wait, and then checked the wrong hash, which is empty for the admin token. Hanging up on
 loaders took away their 503 `too_few_holders`, so they get that.
 
-**Limits.** A gateway that has never run this version on the earlier catalog cannot tell a catalog that was founded
-again from a new cluster. It takes lost tokens until a holder answers. While no holder is on record, the old admin token can create empty datasets.
+A catalog that was founded again needed [a further fix](refounded-catalog-knows-too-few-holders.md).
 
 **Cost.** From a restore until `dlvr recover`, a gateway that starts serves nobody before those holders have answered.
 

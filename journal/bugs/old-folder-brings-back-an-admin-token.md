@@ -1,12 +1,19 @@
-# A machine that is rebuilt from an old folder brings back an admin token that was replaced under 0.2.0 (open)
+# A machine that was rebuilt from an old folder brought back an admin token that was replaced under 0.2.0
 
 **Found by** the operating tester, a model.
 
-**How it shows.** The gateway starts with the stolen token, which then replaces the good one on all gateways.
+**How it showed.** The gateway started with the stolen token, which then replaced the good one on all gateways.
 
-**Cause.** 0.2.0 left no record of the stolen token. So this is a known gateway with a token that nobody has seen, just as when the operator replaces it.
+**Cause.** 0.2.0 left no record of the stolen token. So this was a known gateway with a token that nobody had seen, just as when the operator replaces it. And the copy's files were the newer ones.
 
-**Not fixed.** Going by the files' times here too would not help, since the copy to the new machine is the newer file. Distrusting a gateway with an empty
-`data_dir` would keep the stolen token valid where a stolen gateway is replaced. The manual now says to renew the folder first.
+**Fix.** A token counts as a replacement only if the gateway's own disk has noted another. Otherwise the later one wins, and a token that was copied with the keys dates from their certificate at the latest.
+`dlvr keys renew` and `install` keep the time of the site's token, which may be out of date too.
 
-**Test.** `test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token`, an expected failure
+To go by the certificate alone was my first plan. But then a new token that is copied together with the old keys, as tools that ship whole folders do, would be revoked and the stolen one kept.
+
+**What no design can do.** To copy the old folder over a gateway that keeps its `data_dir` is the very way in which a token is replaced, with one that no node has ever seen.
+
+**Cost.** A new token that is copied with old keys to a gateway with an empty `data_dir` is the one that is revoked. That shows at once, as a 401, and writing another cures it.
+
+**Tests.** `test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token`, whose case with the `data_dir` kept is an expected failure,
+`test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old`, `test_a_new_machines_admin_token_is_as_old_as_the_sites`

@@ -16,8 +16,8 @@ sign of life puts its roll call off by 10 s. So the session is ended once its ga
 | End only lists that lack many holders | Going from four holders to five would still stop the gateway. |
 | Spare a living gateway when a holder is dropped too | Its blocks have moved, and it cannot learn where to. |
 
-**Still open.** The session is spared only [until blocks may move to that holder](cut-off-gateway-serves-while-holders-are-filled.md). The test's case with a
-grace period of 20 s is an expected failure.
+**Limits.** The session is spared only [until blocks may move to that holder](cut-off-gateway-serves-while-holders-are-filled.md). To serve on would give 503s for healthy blocks,
+which the contract forbids, while it has clients leave a gateway that is cut off. So that is a [cost](../../docs/revocations.md#what-this-costs).
 
 **Cost.** Two new fields, and a question to the witnesses every 2 s while such a list lasts. A revocation needs a majority of that shorter list.
 
