@@ -30,6 +30,38 @@ def test_summaries_that_take_seconds_to_cross_the_link_arrive(start_cluster: Sta
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_timesteps_in_memory"], "a megabyte of summaries", 120)
 
 
+def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit(
+    start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
+    np.save(tmp_path / "a.npy", np.random.default_rng(1).random((1, 320, 320), np.float32))
+    cluster.run("ingest", "--dataset", "d", "--block", 16, "--wait", 0, tmp_path / "a.npy", tmp_path / "a.npy")
+    answer = Relay.answer
+
+    def answer_narrowly(self: Relay, status: int, body: bytes) -> None:
+        if len(body) < 50_000:
+            return answer(self, status, body)
+        self.send_response_only(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        for n in range(30):
+            self.wfile.write(body[n * len(body) // 30 : (n + 1) * len(body) // 30])
+            time.sleep(0.1)
+
+    def frame(timestep: int, limit_ms: int) -> Answer:
+        request = {"dataset": "d", "timestep": timestep, "width": 32, "limit_ms": limit_ms}
+        return cluster.call("POST", "/v1/frames", request)
+
+    monkeypatch.setattr(Relay, "answer", answer_narrowly)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog):
+        wait_for(lambda: frame(0, 60_000).status == 200, "a first frame")
+        began = time.monotonic()
+        refusal = frame(1, 2500).json()
+        assert time.monotonic() - began < 2 and refusal["reason"] == "no_time"
+        assert refusal["retry_limit_ms"] > 6000
+        wait_for(lambda: frame(1, refusal["retry_limit_ms"]).status == 200, "the frame")
+
+
 def test_a_change_that_takes_seconds_to_arrive_is_not_begun_again(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -145,6 +177,22 @@ def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
         # On a busy machine the proxies can miss a roll call, and then the catalog counts as down.
         statuses = (Noise(cluster, side=1, name=f"new{n}").frame(gateway=1).status for n in range(8))
         assert 409 in statuses, "the dataset is there, though its block is not"
+
+
+def test_a_revoked_token_is_refused_without_asking_a_slow_catalog(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    token = cluster.run("token create", "ada").stdout.strip()
+    cluster.run("token revoke", "ada")
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        for proxy in proxies:
+            proxy.delay_s = 1
+
+        def is_refused_sooner() -> bool:
+            began = time.monotonic()
+            status = cluster.call("POST", "/v1/frames", {"dataset": "any"}, token=token).status
+            return status == 401 and time.monotonic() - began < 0.5
+
+        wait_for(is_refused_sooner, "a refusal that is quicker than the catalog", timeout_s=30)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits to learn whether the token is new")

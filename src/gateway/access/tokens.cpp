@@ -44,7 +44,8 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
                 "this admin token has been replaced on another gateway: write the new one to this gateway's file");
   }
   co_await lease_.require();
-  if (!catalog_.directory().users.contains(hash) && !token.empty()) {
+  const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
+  if (!is_known && !token.empty()) {
     co_await catalog_.catch_up_unless_down();
     co_await lease_.require();
   }
