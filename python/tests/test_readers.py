@@ -754,3 +754,14 @@ def test_a_lost_zarr_chunk_is_refused_through_dask(tmp_path: Path) -> None:
     np.testing.assert_array_equal(whole(Volume(doubled, at=0)), 2 * RAMP)
     with pytest.raises(BadVolume, match="incomplete"):
         whole(Volume(doubled, at=1))
+
+
+@pytest.mark.parametrize("interface", ["core.File", "legacyapi.Dataset"])
+def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, interface: str) -> None:
+    module, _, opener = interface.partition(".")
+    open_file = getattr(pytest.importorskip(f"h5netcdf.{module}"), opener)
+    lines = {"z": [8.0, 6, 4, 2, 0], "y": np.arange(4), "x": np.arange(3)}
+    xarray.DataArray(RAMP[::-1], lines, name="rho").to_netcdf(tmp_path / "a.nc")
+    with open_file(tmp_path / "a.nc", "r") as file:
+        np.testing.assert_array_equal(whole(volume := Volume(file["rho"])), RAMP)
+    assert volume.spacing == [1, 1, 2]

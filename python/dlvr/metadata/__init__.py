@@ -11,7 +11,7 @@ from ..errors import BadVolume
 from ..grid import Axis, role_of, with_joint_roles
 from .conventions import interpret
 from .described import INCOMPLETE, Described, Sliceable
-from .hdf5 import hdf5_variable
+from .hdf5 import h5netcdf_variable, hdf5_variable
 from .netcdf import netcdf_variable, xarray_variable
 from .zarr_store import zarr_variable
 
@@ -20,6 +20,7 @@ __all__ = ["INCOMPLETE", "Described", "Sliceable", "described"]
 # By the array's class and its package, so that none of them has to be imported to ask.
 _VARIABLES = {
     ("h5py", "Dataset"): hdf5_variable,
+    ("h5netcdf", "BaseVariable"): h5netcdf_variable,
     ("netCDF4", "Variable"): netcdf_variable,
     ("xarray", "DataArray"): xarray_variable,
     ("xarray", "Variable"): xarray_variable,

@@ -41,6 +41,14 @@ def hdf5_variable(array: Any) -> Variable:
     return replace(_variable(array), is_unwritten=_finder_of_unwritten(array), filling=_filling(array))
 
 
+def h5netcdf_variable(array: Any) -> Variable:
+    """It wraps one of h5py's, and pads it if other variables have more records."""
+    stored = array._h5ds
+    if not type(stored).__module__.startswith("h5py.") or stored.shape != array.shape:
+        raise BadVolume("h5netcdf hides what its file says of this array. Pass dlvr.open_volume(FILE) instead.")
+    return hdf5_variable(stored)
+
+
 def _filling(array: Any) -> Any:
     import h5py
 
