@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import io
 import math
-from functools import cache
+from collections.abc import Callable
+from functools import cache, partial
 from typing import TYPE_CHECKING, Any
 
 from .frame import Json
@@ -13,7 +14,7 @@ if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
 _SUPERSCRIPTS = str.maketrans("-0123456789", "⁻⁰¹²³⁴⁵⁶⁷⁸⁹")
-_LONGEST_BAR = 0.3  # Of the panel's width.
+_LONGEST_BAR, _BAR_RIGHT = 0.3, 0.96  # Of the panel's width.
 _USUAL_DIGITS, _MOST_DIGITS = 6, 17
 
 
@@ -82,16 +83,30 @@ def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -
 
 
 def add_scale_bar(ax: Any, dataset: Json, width: float, *, on_dark: bool = True) -> None:
-    """`width` is the length that the panel's width stands for."""
+    """`width` is the length that the panel's width stands for now. The bar follows later changes of its limits."""
     from matplotlib.lines import Line2D
     from matplotlib.patheffects import withStroke
 
-    decade = 10.0 ** math.floor(math.log10(_LONGEST_BAR * width))
-    length = max((n * decade for n in (2, 5) if n * decade <= _LONGEST_BAR * width), default=decade)
-    right, left, ink = 0.96, 0.96 - length / width, _ink(on_dark)
-    outline = withStroke(linewidth=3.5, foreground="black" if on_dark else "white")
-    bar = Line2D([left, right], [0.04, 0.04], color=ink["color"], linewidth=2, solid_capstyle="butt")
+    ink, outline = _ink(on_dark), withStroke(linewidth=3.5, foreground="black" if on_dark else "white")
+    bar = Line2D([], [0.04, 0.04], color=ink["color"], linewidth=2, solid_capstyle="butt")
     bar.set(transform=ax.transAxes, path_effects=[outline])
     ax.add_artist(bar)
-    label = quantity(length, dataset.get("length_units"))
-    ax.text(right, 0.06, label, ha="right", va="bottom", transform=ax.transAxes, parse_math=False, **ink)
+    label = ax.text(_BAR_RIGHT, 0.06, "", ha="right", va="bottom", transform=ax.transAxes, parse_math=False, **ink)
+    fit = partial(_fit_scale_bar, bar, label, dataset.get("length_units"), width / abs(ax.viewLim.width))
+    fit()
+    bar.draw = partial(_draw_fitted, bar, fit)
+
+
+def _fit_scale_bar(bar: Any, label: Any, units: str | None, length_per_x: float) -> None:
+    width = length_per_x * abs(bar.axes.viewLim.width)
+    decade = 10.0 ** math.floor(math.log10(_LONGEST_BAR * width))
+    length = max((n * decade for n in (2, 5) if n * decade <= _LONGEST_BAR * width), default=decade)
+    bar.set_xdata([_BAR_RIGHT - length / width, _BAR_RIGHT])
+    if length != getattr(bar, "dlvr_length", None):  # Otherwise a label that the user has reworded stays.
+        label.set_text(quantity(length, units))
+    bar.dlvr_length = length
+
+
+def _draw_fitted(bar: Any, fit: Callable[[], None], renderer: Any) -> None:
+    fit()
+    type(bar).draw(bar, renderer)

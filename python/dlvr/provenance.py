@@ -40,7 +40,9 @@ def _save_with_manifests(figure: Any, fname: Any, **options: Any) -> None:
     suffix = Path(fname).suffix[1:] if isinstance(fname, str | os.PathLike) else ""
     kind = (options.get("format") or suffix or rcParams["savefig.format"]).lower()
     manifests = [image.dlvr_manifest for image in figure.findobj(lambda artist: hasattr(artist, "dlvr_manifest"))]
-    if manifests and (key := _METADATA_KEYS.get(kind)):
+    if manifests and hasattr(fname, "infodict"):  # PdfPages has one set of metadata for all its pages.
+        fname.infodict()["Keywords"] = f"{fname.infodict().get('Keywords', '')} {packed(manifests)}".lstrip()
+    elif manifests and (key := _METADATA_KEYS.get(kind)):
         metadata = options.get("metadata") or {}
         options["metadata"] = metadata | {key: f"{metadata.get(key) or ''} {packed(manifests)}".lstrip()}
     elif manifests:
@@ -57,10 +59,10 @@ def load_manifests(path: str | os.PathLike[str]) -> list[Json]:
     """Those of a saved figure's panels, or of a saved frame. Client.render draws a frame's manifest again."""
     saved = Path(path).read_bytes()
     # A PDF's entry is in UTF-16 if the user's own part of it is not ASCII, and may be broken into lines.
-    found = re.search(_MARK.encode() + rb"([\w+/=]+)", saved.replace(b"\\\n", b"").replace(b"\0", b""))
+    found = re.findall(_MARK.encode() + rb"([\w+/=]+)", saved.replace(b"\\\n", b"").replace(b"\0", b""))
     if not found:
         return [Frame(saved).manifest]
     try:
-        return list(json.loads(zlib.decompress(base64.b64decode(found[1]))))
+        return [manifest for page in found for manifest in json.loads(zlib.decompress(base64.b64decode(page)))]
     except (zlib.error, ValueError) as error:
         raise DlvrError("the figure's manifests are damaged") from error

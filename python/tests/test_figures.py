@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import matplotlib
 import numpy as np
 import pytest
+from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.figure import Figure
 from PIL import Image
 
@@ -56,3 +57,19 @@ def test_a_colour_bars_exponent_keeps_out_of_the_picture():
 def test_a_figure_of_a_timestep_that_numpy_counted_can_be_saved(tmp_path):
     plane([1, 2], np.int64(1), times=[0, 1]).figure().savefig(tmp_path / "a.png")
     assert len(dlvr.load_manifests(tmp_path / "a.png")) == 1
+
+
+@pytest.mark.parametrize("limits", [(10, 20), (30, 26), (0, 4)])
+def test_a_scale_bar_follows_its_panels_limits(limits):
+    ax, other = Figure().subplots(2, sharex=True)
+    plane(range(40)).figure(ax=ax, scale_bar=True)
+    other.set_xlim(limits)
+    ax.figure.draw_without_rendering()
+    assert np.ptp(ax.lines[0].get_xdata()) * np.ptp(limits) == pytest.approx(float(ax.texts[-1].get_text()))
+
+
+def test_a_pdf_of_several_pages_keeps_the_manifests_of_all(tmp_path):
+    with PdfPages(tmp_path / "a.pdf", metadata={"Keywords": "étoile"}) as pages:
+        for step in 0, 1:
+            pages.savefig(plane([1, 2], step).figure())
+    assert [manifest["slice"]["timestep"] for manifest in dlvr.load_manifests(tmp_path / "a.pdf")] == [0, 1]
