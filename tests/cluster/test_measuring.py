@@ -28,6 +28,14 @@ def test_each_holder_measures_the_link_that_it_was_given_before_any_frame(start_
     wait_for(all_agree, "the links to be measured")
 
 
+def test_a_gateway_that_is_far_from_all_holders_measures_its_link(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--rtt-ms", 400, holders=3, gateways=4, groups=4)
+    groups = {holder.config["group"] for holder in cluster.holders}
+    [far] = [gateway for gateway in cluster.gateways if gateway.config["group"] not in groups]
+    # Until its first probe it assumes 400 Mbit/s. No probe of three holders so far away can show over 100.
+    wait_for(lambda: 20 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "a wide link to be measured")
+
+
 def test_a_holder_on_a_narrow_link_keeps_little_unsent(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--link-mbit", 5, holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)

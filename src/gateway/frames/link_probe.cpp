@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 
 constexpr size_t kSenders = 32;
 
-// Enough filler to keep the link busy this long, by the last measurement.
-constexpr double kProbeSeconds = 0.2;
+// Enough filler to keep the link busy this long, by the last measurement. A probe takes a round trip or two however
+// little it asks for, so a shorter one could never beat the one before.
+constexpr double kProbeSeconds = 0.2, kProbeRoundTrips = 2;
 constexpr uint32_t kLeastBytesEach = 16 << 10, kMostBytesEach = 1 << 20;
 
 // The first probes may meet a fleet that is still starting, so the gap between them grows.
@@ -75,15 +76,16 @@ Async<> LinkProbe::measure() {
 // The best rate up to any of the later half of the answers, so that one sender's lost packet does not decide.
 Async<double> LinkProbe::probe(double expected_bytes_per_s) {
   const std::vector<const FleetMember*> senders = widest_holders();
-  wire::Filler request;
-  request.set_bytes(
-      std::clamp<double>(expected_bytes_per_s * kProbeSeconds / senders.size(), kLeastBytesEach, kMostBytesEach));
   std::vector<ConnectionPtr> connections;
   double round_trip_s = 0;
   for (const FleetMember* sender : senders) {
     connections.push_back(sender->connection);
     round_trip_s += to_seconds(sender->round_trip) / senders.size();
   }
+  const double seconds = std::max(kProbeSeconds, kProbeRoundTrips * round_trip_s);
+  wire::Filler request;
+  request.set_bytes(
+      std::clamp<double>(expected_bytes_per_s * seconds / senders.size(), kLeastBytesEach, kMostBytesEach));
   const Time start = Clock::now();
   size_t answers = 0;
   double bytes = 0, best = 0;
