@@ -146,7 +146,6 @@ Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders) {
 }
 
 Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<HolderId> holders) {
-  co_await raise_fence(context.catalog, holders);
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
   const auto add_up = [&] {
     Digests digests;

@@ -13,6 +13,10 @@ constexpr Duration kKeepMovedCopies = 15s;
 constexpr Duration kRecheckLosses = 5s;  // An upload that puts a lost copy back changes no record.
 constexpr double kLongestIntervalSeconds = 600;
 
+// A commit begins again after each fence, and from far away it takes as long as a few of them.
+constexpr int kQuietPerFence = 10;
+constexpr Duration kLongestQuiet = 15s;
+
 }  // namespace
 
 Auditor::Auditor(Context& context, std::function<void()> on_findings)
@@ -81,6 +85,7 @@ Async<> Auditor::run() {
       continue;
     }
     const Time now = Clock::now();
+    if (now < quiet_until_) continue;
     const double interval_s = std::min(kLongestIntervalSeconds, context_.node.config().policy.orphan_age_s / 2);
     std::vector<HolderId> holders;
     for (const auto& [id, member] : context_.roster.members()) {
@@ -95,10 +100,18 @@ Async<> Auditor::run() {
   }
 }
 
+Async<> Auditor::fence(const std::vector<HolderId>& holders) {
+  const Time start = Clock::now();
+  quiet_until_ = start + kLongestQuiet;
+  co_await raise_fence(context_.catalog, holders);
+  quiet_until_ = start + std::min(kQuietPerFence * (Clock::now() - start), kLongestQuiet);
+}
+
 Async<> Auditor::check(std::vector<HolderId> holders) {
   std::map<HolderId, Audit> audits;
   std::set<HolderId> kept;
   try {
+    co_await fence(holders);
     audits = co_await audit_holders(context_, holders);
     replace_findings(audits);
     for (const auto& [holder, audit] : audits) {

@@ -27,6 +27,7 @@ class Auditor {
  private:
   Async<> run();
   Async<> check(std::vector<HolderId> holders);
+  Async<> fence(const std::vector<HolderId>& holders);
   void replace_findings(const std::map<HolderId, Audit>& audits);
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
@@ -39,6 +40,7 @@ class Auditor {
   std::map<HolderId, uint64_t> unrecorded_;
   std::set<HolderId> checking_, checked_;
   Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
+  Time quiet_until_;           // No audit begins before then.
   size_t deleted_datasets_ = 0;
   Revision recovered_ = 0;
   Signal wake_;
