@@ -84,5 +84,17 @@ TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 
+TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted) {
+  int64_t holes = 0;
+  for (int frame = 0; frame < 5; ++frame) {
+    add_test_holders(scheduler.fleet(), 2e5);
+    request(std::nullopt);
+    run_for(2200ms, none_answers);
+    for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, {}, now);
+    holes = std::ranges::count(delivered.back().manifest.levels, kMissing);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
+}
+
 }  // namespace
 }  // namespace dlvr
