@@ -125,7 +125,9 @@ def test_a_slow_streams_first_frame_is_on_time_and_as_fine_as_its_link_allows(sl
     def smooth_levels() -> set[int]:
         smooth = slow_user.send(SMOOTH)
         slow_user.wait_for_endings()
-        return levels_in_time(smooth)
+        levels = levels_in_time(smooth)
+        assert -1 not in levels
+        return levels
 
     # On a busy machine the holders can be the limit, and not the link.
     assert any(smooth_levels() == {0} for _ in range(8))
@@ -147,6 +149,10 @@ def test_two_tabs_on_one_narrow_link_get_no_other_user_refused(
     for tab in tabs:
         assert [exchange.ending and exchange.ending.status for exchange in tab.exchanges] == ["final"] * 2
         tab.close()
+    # It is quick to draw, but is taken to need 27 s on the tabs' link.
+    distant = {"camera": NOISE["camera"] | {"ortho_height": 20 * SIDE}, "background": [0, 1, 0]}
+    other = cluster.call("POST", "/v1/frames", NOISE | distant | {"limit_ms": 15_000, "width": 4096, "height": 4096})
+    assert other.status == 200, other.body
     assert cluster.gateways[0].metrics()["dlvr_client_link_narrowed"] == 0
 
 
