@@ -12,11 +12,11 @@
 |---|---|
 | A member that joins a full catalog first removes a seat that its config lacks, and at which nothing listens. If there is none, it waits and says why. | It replaces one silent seat with its own. A wrong guess costs the other member a fresh join, and no write. |
 | Any start removes such seats while there are too many, as 0.2.0 may have left them. | A config that is merely out of date removes nothing, since the number is right. |
-| Whoever removes or moves a seat records its address, with the date of its own certificate. A machine at that address with an older certificate takes nobody's seat. | One machine dates all of a site's configs. |
+| A member that joins, moves or is restored records the date of its certificate. A machine with an older certificate does not take that seat. | One machine dates all of a site's configs. |
 
 The last rule mends a lead of the same tester: an emptied former machine waited for its successor to restart, and then took the seat. A later tester, a model, did the same with one that had been given a renewal before the move. The status now counts etcd's own voters.
 
-**Cost.** One more call at a member's start, and one a second from each gateway. A start waits up to 10 s for each extra seat whose machine is off. New are the keys under `stored/vacated/`, and `catalog_seats` in the status.
+**Cost.** One more call at a member's start, and one a second from each gateway. A start waits up to 10 s for each extra seat whose machine is off. New are the keys under `stored/seated/`, and `catalog_seats` in the status.
 
 **Tests.** `test_seats.py`.
 
@@ -25,4 +25,6 @@ The last rule mends a lead of the same tester: an emptied former machine waited 
 | Remove every silent seat that a config lacks | During a move most configs lack the new machine, which may be restarting. |
 | A gateway removes the other seats once all its members vote | A gateway's config may list only some members. |
 
-**What is left.** A restore forgets the moves since its back-up, so the last rule does not cover those.
+**What went wrong.** At first the record was of the address that a member had left. A restore forgot it, and the restored members cannot know their former addresses. Each knows its own.
+
+**What is left.** After a restore, a member's seat has no date until that member has run. A former machine that takes it meanwhile must be switched off, as the member's log says.

@@ -153,3 +153,28 @@ def test_a_former_machine_does_not_take_the_seat_of_its_restarting_successor(
     wait_until_they_vote(site, [3, 1, 2])
     expect_seats(site, [3, 1, 2])
     assert not (site.folder / "data/catalog3/set-aside").exists()
+
+
+@pytest.mark.parametrize("restored", [[3, 1, 2], [1, 2]], ids=["restored too", "joins afresh"])
+def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
+    site: Site, capfd: pytest.CaptureFixture[str], restored: list[int]
+) -> None:
+    install(site, "init", [0, 1, 2])
+    dlvr("backup", "--config", config_on(site, 0), site.folder / "old.db")
+    switch_off(site, 0)
+    time.sleep(1)  # Certificates are dated in seconds.
+    install(site, "renew", [3, 1, 2])
+    for number in range(4):
+        switch_off(site, number)
+        shutil.rmtree(site.folder / f"data/catalog{number}")
+    for number in restored:
+        dlvr("restore", "--config", config_on(site, number), site.folder / "old.db")
+    for number in 3, 1, 2:
+        site.start(config_on(site, number))
+    wait_until_they_vote(site, [3, 1, 2])
+    wait_for(lambda: "kvs" in ask(site, 3, "get", f"dlvr/1/stored/seated/{site.host(3)}:7421").stdout, "its date")
+    switch_off(site, 3)
+    capfd.readouterr()
+    site.start(config_on(site, 0))
+    wait_for(lambda: "has been moved" in capfd.readouterr().err, "the old machine to give way", pause_s=0.5)
+    expect_seats(site, [1, 2, 3])

@@ -27,6 +27,7 @@ class Rejoin {
       : config_(config), seats_(config, std::move(address)), own_url_(own_member(config).peer_url()) {}
 
   void run() {
+    seats_.note_date();
     leave();
     set_disk_aside(config_);
     std::filesystem::remove_all(learner_dir(config_));
@@ -49,7 +50,7 @@ class Rejoin {
     if (own == all.end()) return;
     require_stopped(*own);
     spdlog::info("this member has moved from {}", own->peer_address());
-    seats_.note_vacated(*own);
+    seats_.note_date();
     seats_.call("update", {{"ID", own->id}, {"peerURLs", json::array({own_url_})}});
   }
 
@@ -85,7 +86,11 @@ class Rejoin {
   // The machine that a member has moved from may be switched on again, and the two would evict each other for ever.
   void require_no_namesake(const Seat& seat) const {
     if (seat.peer_url == own_url_) return;
-    seats_.require_not_vacated();
+    if (seats_.is_newer(seat)) {
+      throw Fault(FaultKind::conflict, "moved_away",
+                  "this machine's member has been moved to another since this config was made. Switch it off, or to "
+                  "move the member back, renew and install");
+    }
     require_stopped(seat);
     if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact && !is_issued_anew(config_)) {
       throw name_in_use(seat, "renew and install, or empty this data_dir");
@@ -102,19 +107,15 @@ class Rejoin {
     if (!old->learner && voters <= majority_of(config_.catalog.peers.size())) {
       throw Fault(FaultKind::unavailable, "too_few_voters", "another member must rejoin before this one leaves");
     }
-    seats_.note_vacated(*old);
     seats_.call("remove", {{"ID", old->id}});
   }
 
   // The seat that this member has moved from may have another name, or none.
   void make_room() const {
-    const size_t others = config_.catalog.peers.size() - 1;
-    if (seats_.list().size() <= others) return;
-    seats_.require_not_vacated();
-    if (seats_.reduce_to(others)) return;
+    if (seats_.reduce_to(config_.catalog.peers.size() - 1)) return;
     throw Fault(FaultKind::conflict, "no_seat",
-                "every seat is taken, one by a machine that runs and is not in this config. Switch that one off, or "
-                "install the newest folder here");
+                "every seat is taken, one by a machine that is not in this config. If the member has been moved "
+                "there, switch this machine off. Otherwise switch that one off, renew, and install here");
   }
 
   // etcd allows one learner at a time. One that runs is waited for, however slow. One that has died is removed.
@@ -168,6 +169,7 @@ void rejoin_afresh(const NodeConfig& config, const std::string& client_address) 
 
 void update_seats(const NodeConfig& config, const std::string& client_address) {
   Rejoin(config, client_address).update_address();
+  if (is_from_snapshot(etcd_dir(config))) Seats(config, client_address).note_date();  // It may have moved since.
   Seats(config, client_address).reduce_to(config.catalog.peers.size());
 }
 

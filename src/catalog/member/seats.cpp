@@ -46,7 +46,7 @@ bool Seats::is_unlisted(const Seat& seat) const {
 
 bool Seats::reduce_to(size_t most) const {
   const auto is_spare = [this](const Seat& seat) {
-    return is_unlisted(seat) && !wait_for(is_listening(seat.peer_address()));
+    return is_unlisted(seat) && !is_newer(seat) && !wait_for(is_listening(seat.peer_address()));
   };
   for (std::vector<Seat> all = list(); all.size() > most; all = list()) {
     // First those that have no data to lose.
@@ -55,23 +55,22 @@ bool Seats::reduce_to(size_t most) const {
     if (spare == all.end()) return false;
     if (list().size() <= most) break;  // Waiting for silence takes long, and another member may have made room.
     spdlog::warn("the catalog has a seat at {}, where no member is any more, so it is removed", spare->peer_address());
-    note_vacated(*spare);
     call("remove", {{"ID", spare->id}});
   }
   return true;
 }
 
-void Seats::note_vacated(const Seat& seat) const {
-  const Txn note{.puts = {{keys::kVacated + seat.peer_address(), std::to_string(date_of(config_))}}};
-  if (is_unlisted(seat)) commit_through_member(config_, address_, note);
+void Seats::note_date() const {
+  const std::string own = own_member(config_).peer_address;
+  const int64_t date = date_of(config_);
+  if (date_at(own) >= date) return;
+  commit_through_member(config_, address_, {.puts = {{keys::kSeated + own, std::to_string(date)}}});
 }
 
-void Seats::require_not_vacated() const {
-  const auto date = read_through_member(config_, address_, keys::kVacated + own_member(config_).peer_address);
-  if (!date || std::stoll(*date) <= date_of(config_)) return;
-  throw Fault(FaultKind::conflict, "moved_away",
-              "this machine's member has been moved to another since this config was made. Switch it off, or to move "
-              "the member back, renew and install");
+bool Seats::is_newer(const Seat& seat) const { return date_at(seat.peer_address()) > date_of(config_); }
+
+int64_t Seats::date_at(const std::string& peer_address) const {
+  return std::stoll(read_through_member(config_, address_, keys::kSeated + peer_address).value_or("0"));
 }
 
 }  // namespace dlvr

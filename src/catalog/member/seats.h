@@ -32,15 +32,18 @@ class Seats {
   // Whether this member's config has nobody at its address.
   bool is_unlisted(const Seat& seat) const;
 
-  // Removes unlisted seats at which nothing listens, until at most so many are left. Gives whether that was enough.
+  // Removes unlisted seats that are silent and not newer, until at most so many are left. Gives whether that was
+  // enough.
   bool reduce_to(size_t most) const;
 
-  // Before an unlisted seat is removed or moved: records that a config as new as this member's lacks its address.
-  void note_vacated(const Seat& seat) const;
-  // Before this member takes a seat from elsewhere. Throws a conflict if a newer config lacks its own address.
-  void require_not_vacated() const;
+  // Records the date of this member's config, so that no machine with an older one takes its seat.
+  void note_date() const;
+  // Whether that seat's member has recorded a later date than this member's.
+  bool is_newer(const Seat& seat) const;
 
  private:
+  int64_t date_at(const std::string& peer_address) const;  // 0 if there is none.
+
   const NodeConfig& config_;
   std::string address_;
   size_t failures_ = 0;

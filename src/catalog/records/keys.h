@@ -50,8 +50,8 @@ inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::La
 // Empty. A user's change puts it under a short lease: see gateway/access/timely_edit.h.
 inline const std::string kInTime = "dlvr/1/stored/in-time";
 
-// Only members use these. + a peer address: the date of a config that lacks it. See catalog/member/seats.h.
-inline const std::string kVacated = "dlvr/1/stored/vacated/";
+// Only members use these. + a peer address: the date of its member's config. See catalog/member/seats.h.
+inline const std::string kSeated = "dlvr/1/stored/seated/";
 // + etcd's id of a catalog: empty. Its members have made it from a back-up, and have set kForgetful.
 inline const std::string kRestored = "dlvr/1/stored/restored/";
 
