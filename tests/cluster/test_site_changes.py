@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import tomllib
 
 from harness import wait_for
 from test_deploy import Site, site
@@ -84,3 +85,49 @@ def test_installing_leaves_no_data_behind(site: Site) -> None:
         site.install(host)
     old.rename(new)
     assert "systemctl restart dlvr@holder" in site.install(host)
+
+
+@pytest.mark.parametrize(
+    ("known_as", "interface"), [("ahostsv6", "[::]"), ("ahostsv[46]", "0.0.0.0"), ("nothing", "0.0.0.0")]
+)
+def test_a_name_that_has_only_an_ipv6_address_is_listened_on(
+    site: Site, monkeypatch: pytest.MonkeyPatch, known_as: str, interface: str
+) -> None:
+    """No node starts, and a stand-in answers for the resolver."""
+    site.hosts.write_text("a.example.org g0 gateway,catalog,holder\n")
+    site.keys("init", "--hosts", site.hosts)
+    (getent := site.folder / "tools/getent").parent.mkdir()
+    getent.write_text(f'#!/bin/sh\ncase "$*" in {known_as}" a.example.org") ;; *) exit 2 ;; esac\n')
+    getent.chmod(0o700)
+    monkeypatch.setattr(site, "start", lambda _config: None)
+    site.install("a.example.org")
+    configs = [
+        tomllib.loads(file.read_text()) for file in sorted(site.folder.glob("a.example.org/etc/dlvr/*/node.toml"))
+    ]
+    addresses = [config["listen"] for config in configs] + [configs[1]["gateway"]["http_listen"]]
+    assert addresses == [f"{interface}:{port}" for port in (7420, 7410, 7400, 7443)]
+
+
+@pytest.mark.parametrize(("role", "mark"), [("holder", "identity"), ("gateway", "seen-1"), ("catalog", "etcd/member")])
+def test_a_folder_with_other_files_does_not_pass_for_a_nodes_data(site: Site, role: str, mark: str) -> None:
+    roles = ["holder", "gateway", "catalog"]
+    number, lines = roles.index(role), "".join(site.line(n, name) for n, name in enumerate(roles))
+    host, old, copy = site.host(number), site.folder / f"data/{role}{number}", site.folder / "copy"
+    site.hosts.write_text(lines)
+    site.keys("init", "--hosts", site.hosts)
+    for n in range(len(roles)):
+        site.install(site.host(n))
+    wait_for((old / mark).exists, "the node's data")
+    for process in site.running.values():
+        process.kill()
+        process.wait()
+
+    def install_with(data_dir: Path) -> None:
+        site.hosts.write_text(lines.replace(str(old), str(data_dir)))
+        site.keys("renew", "--hosts", site.hosts)
+        site.install(host)
+
+    with pytest.raises(subprocess.CalledProcessError):
+        install_with(old.parent)
+    subprocess.run(["cp", "-a", old, copy], check=False)  # A member's child may still be removing files.
+    install_with(copy)

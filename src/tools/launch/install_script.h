@@ -5,7 +5,7 @@
 namespace dlvr {
 
 // Lies in each machine's folder, beside a folder for each of its roles. Those take the place of kRolesMark.
-constexpr std::string_view kRolesMark = "@ROLES@";
+constexpr std::string_view kRolesMark = "@ROLES@", kHostMark = "@HOST@";
 constexpr std::string_view kInstallScript = R"script(#!/bin/sh
 # Installs this machine's nodes of dlvr, and starts or restarts them. Run it as root. It never touches their data.
 set -eu
@@ -14,7 +14,14 @@ export DEBIAN_FRONTEND=noninteractive
 roles="@ROLES@" # An earlier copy may have left the folders of others.
 has() { echo "$roles" | grep -qw "$1"; }
 data_dir_in() { sed -n 's/^data_dir = .\(.*\).$/\1/p' "$1/node.toml"; }
-has_data() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
+has_files() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
+has_data_of() { case $1 in holder) [ -f "$2/identity" ] ;; gateway) [ -d "$2/seen-1" ] ;; *) [ -d "$2/etcd/member" ] ;; esac }
+
+# The machine that made the site may not have known this one's name.
+host="@HOST@"
+if ! getent ahostsv4 "$host" >/dev/null && getent ahostsv6 "$host" >/dev/null; then
+  for role in $roles; do sed -i -E '/^(http_)?listen = /s/0\.0\.0\.0:/[::]:/' "$role/node.toml"; done
+fi
 
 for role in $roles; do
   target="${DESTDIR:-}/etc/dlvr/$role"
@@ -28,9 +35,10 @@ for role in $roles; do
     echo "Make the site in a folder that has the old one's shared.toml. $on_purpose" >&2
     exit 1
   fi
-  if has_data "$(data_dir_in "$target")" && ! has_data "$(data_dir_in "$role")"; then
-    echo "Nothing is installed: this $role's data is in $(data_dir_in "$target"), but its data_dir would become" >&2
-    echo "$(data_dir_in "$role"). Stop it and move the data, or set data_dir back and renew. $on_purpose" >&2
+  old=$(data_dir_in "$target") new=$(data_dir_in "$role")
+  if has_files "$old" && ! [ "$old" -ef "$new" ] && ! has_data_of "$role" "$new"; then
+    echo "Nothing is installed: this $role's data is in $old, but its data_dir would become" >&2
+    echo "$new. Stop it and move the data, or set data_dir back and renew. $on_purpose" >&2
     exit 1
   fi
 done

@@ -171,6 +171,7 @@ std::string install_script(const std::vector<ListedNode>& nodes, const std::stri
     if (node.host == host) roles.emplace_back(to_string(node.identity.role));
   }
   std::string script(kInstallScript);
+  script.replace(script.find(kHostMark), kHostMark.size(), host);
   return script.replace(script.find(kRolesMark), kRolesMark.size(), fmt::format("{}", fmt::join(roles, " ")));
 }
 
