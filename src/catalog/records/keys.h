@@ -36,6 +36,7 @@ inline const std::string kUnheard = kDirectory + "unheard";      // record::Unhe
 inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
+inline const std::string kSecret = kDirectory + "secret";  // Random. It hides records that holders keep.
 inline const std::string kAdminWritten = kDirectory + "admin-written";  // See gateway/access/admin_token.h.
 inline const std::string kAdminCleared = kDirectory + "admin-cleared";  // See gateway/access/admin_probation.h.
 inline const std::string kFence = kDirectory + "fence";                 // record::Fence

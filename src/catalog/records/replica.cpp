@@ -118,6 +118,8 @@ void Directory::apply(const KeyValue& change) {
     unheard_revision = revision;
   } else if (change.key == keys::kIdentity) {
     identity = change.value;
+  } else if (change.key == keys::kSecret) {
+    secret = change.value;
   } else if (change.key == keys::kOrigin) {
     origin = change.value;
   } else if (change.key == keys::kAdminWritten) {

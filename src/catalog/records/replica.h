@@ -60,7 +60,7 @@ struct Directory {
   Revision recovered_revision = 0, unsure_revision = 0, forgetful_revision = 0;
   record::Unheard unheard;
   Revision unheard_revision = 0;
-  std::string identity, origin;
+  std::string identity, origin, secret;
   int64_t admin_written = 0;
   std::string cleared_admin_token;  // Its hash.
 };

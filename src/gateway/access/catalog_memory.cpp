@@ -4,6 +4,7 @@
 
 #include "catalog/records/checksum.h"
 #include "catalog/records/keys.h"
+#include "common/base/secret.h"
 #include "common/base/text_file.h"
 #include "common/net/parallel.h"
 #include "common/protocol/lost_tokens.h"
@@ -62,6 +63,35 @@ Async<std::optional<std::set<std::string>>> lost_tokens_on_holders(Roster& roste
   co_return lost;
 }
 
+// Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
+void plan_drains(const record::SeenRecords& records, bool is_same_catalog, const Directory& directory, Txn& txn) {
+  if (directory.origin != records.origin()) return;  // One that was founded again has counted drains from 0.
+  for (const record::SeenRecords::Holder& seen : records.holders()) {
+    const auto known = directory.holders.find(seen.name());
+    const bool is_known = known != directory.holders.end();
+    if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
+    if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
+      continue;
+    if (is_known && !known->second.draining() && seen.record().draining() && !can_do_without(directory, seen.name()))
+      continue;
+    record::Holder holder = is_known ? known->second : seen.record();
+    if (!is_known) holder.set_id(directory.holders.size());
+    holder.set_draining(seen.record().draining());
+    holder.set_drain_changes(seen.record().drain_changes());
+    spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
+    return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
+  }
+}
+
+Async<> record_drains_again(Catalog& catalog, const record::SeenRecords& records, bool is_same_catalog) {
+  bool has_more = true;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    plan_drains(records, is_same_catalog, directory, txn);
+    has_more = !txn.puts.empty();
+  };
+  while (has_more) co_await catalog.edit(plan);
+}
+
 }  // namespace
 
 CatalogMemory::CatalogMemory(Context& context)
@@ -84,6 +114,7 @@ bool CatalogMemory::has_run_on_another(ClusterId catalog) const {
 void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Txn& txn) const {
   const std::string identity = std::to_string(catalog);
   if (directory.identity != identity) txn.puts.push_back({keys::kIdentity, identity});
+  if (directory.secret.empty()) txn.puts.push_back({keys::kSecret, random_secret()});
   const bool was_used = !directory.datasets.empty() || !directory.gateway_urls.empty();
   if (directory.identity.empty() && !was_used) txn.puts.push_back({keys::kOrigin, identity});
   // A catalog of 0.2.0 looks just like its back-up, and a new cluster's like one that was founded again, unless this
@@ -98,11 +129,14 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
 std::vector<record::SeenRecords::Token> CatalogMemory::forgotten_tokens() const {
   const Directory& directory = context_.catalog.directory();
   std::vector<record::SeenRecords::Token> tokens;
-  for (const record::SeenRecords::Token& seen : seen_.tokens()) {
-    const bool is_known = directory.users.contains(seen.hash()) || directory.lost_tokens.contains(seen.hash());
-    if (owes_tokens_ && !is_known) tokens.push_back(seen);
+  for (const auto& [hash, token] : owed_) {
+    if (!directory.users.contains(hash) && !directory.lost_tokens.contains(hash)) tokens.push_back(token);
   }
   return tokens;
+}
+
+void CatalogMemory::owe_tokens_of(const record::SeenRecords& records) {
+  for (const record::SeenRecords::Token& token : records.tokens()) owed_.try_emplace(token.hash(), token);
 }
 
 // The catalog may have forgotten a token's revocation too, and this gateway may have missed that. So half of the
@@ -110,7 +144,11 @@ std::vector<record::SeenRecords::Token> CatalogMemory::forgotten_tokens() const 
 Async<> CatalogMemory::record_tokens_again() {
   if (!forgotten_tokens().empty()) {
     const std::optional<std::set<std::string>> lost = co_await lost_tokens_on_holders(context_.roster);
-    if (!lost) co_return;
+    // One that has yet to be revoked again would shut out its user's newer token.
+    const auto is_on_record = [this](const std::string& hash) {
+      return context_.catalog.directory().users.contains(hash);
+    };
+    if (!lost || std::ranges::any_of(*lost, is_on_record)) co_return;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       const std::vector<record::SeenRecords::Token> tokens = forgotten_tokens();
       if (tokens.empty()) return;
@@ -124,7 +162,7 @@ Async<> CatalogMemory::record_tokens_again() {
     };
     while (!forgotten_tokens().empty()) co_await context_.catalog.edit(plan);
   }
-  owes_tokens_ = false;
+  owed_.clear();
 }
 
 Async<> CatalogMemory::revoke_forgotten(std::string user) {
@@ -133,37 +171,17 @@ Async<> CatalogMemory::revoke_forgotten(std::string user) {
       if (token.record().user() == user) txn.puts.push_back({keys::kLostTokens + token.hash()});
     }
   };
-  if (owes_tokens_) co_await context_.catalog.edit(plan);
+  if (!owed_.empty()) co_await context_.catalog.edit(plan);
 }
 
 Async<> CatalogMemory::keep_recording_tokens() {
-  while (owes_tokens_) {
+  while (true) {
     co_await sleep_for(kRetryPause);
     try {
       co_await record_tokens_again();
     } catch (const Fault& fault) {
       spdlog::debug("recording tokens again: {}", fault.what());
     }
-  }
-}
-
-// Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
-void CatalogMemory::plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const {
-  if (directory.origin != seen_.origin()) return;  // One that was founded again has counted drains from 0.
-  for (const record::SeenRecords::Holder& seen : seen_.holders()) {
-    const auto known = directory.holders.find(seen.name());
-    const bool is_known = known != directory.holders.end();
-    if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
-    if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
-      continue;
-    if (is_known && !known->second.draining() && seen.record().draining() && !can_do_without(directory, seen.name()))
-      continue;
-    record::Holder holder = is_known ? known->second : seen.record();
-    if (!is_known) holder.set_id(directory.holders.size());
-    holder.set_draining(seen.record().draining());
-    holder.set_drain_changes(seen.record().drain_changes());
-    spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
-    return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
   }
 }
 
@@ -177,14 +195,9 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   const Directory& marked = context_.catalog.directory();
   const bool may_have_lost = marked.unsure_revision != 0 || marked.recovered_revision != seen_.recovered_revision();
   const bool is_same_catalog = seen_.catalog() == catalog;
-  bool has_more = true;
-  const std::function record_again = [&](const Directory& directory, Txn& txn) {
-    plan_drains(is_same_catalog, directory, txn);
-    has_more = !txn.puts.empty();
-  };
-  while (has_more) co_await context_.catalog.edit(record_again);
+  co_await record_drains_again(context_.catalog, seen_, is_same_catalog);
 
-  owes_tokens_ = is_same_catalog && may_have_lost;
+  if (is_same_catalog && may_have_lost) owe_tokens_of(seen_);
   co_await record_tokens_again();
   spawn(context_.node.loop(), keep_recording_tokens());
 
@@ -193,15 +206,25 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   spawn(context_.node.loop(), follow_revision());
 }
 
+Async<> CatalogMemory::learn(record::SeenRecords other) {
+  if (other.catalog() != catalog_ || other.origin() != context_.catalog.directory().origin) co_return;
+  co_await record_drains_again(context_.catalog, other, true);  // This also catches up.
+  if (context_.catalog.directory().are_all_gateways_upgraded()) owe_tokens_of(other);
+  co_await record_tokens_again();
+}
+
 void CatalogMemory::follow_directory() {
   if (first_revision_ == 0) first_revision_ = context_.catalog.replica().revision();
-  if (!catalog_) return;
+  if (catalog_) write_record(records_file_, records());
+}
+
+record::SeenRecords CatalogMemory::records() const {
   const Directory& directory = context_.catalog.directory();
   record::SeenRecords seen;
-  seen.set_catalog(*catalog_);
+  seen.set_catalog(catalog_.value());
   seen.set_origin(directory.origin);
   seen.set_recovered_revision(directory.recovered_revision);
-  if (owes_tokens_) seen.set_recovered_revision(-1);  // So that the next run owes them too.
+  if (!owed_.empty()) seen.set_recovered_revision(-1);  // So that the next run owes them too.
   for (const record::SeenRecords::Token& token : forgotten_tokens()) *seen.add_tokens() = token;
   const bool are_all_upgraded = directory.are_all_gateways_upgraded();
   for (const auto& [hash, user] : directory.users) {
@@ -217,7 +240,7 @@ void CatalogMemory::follow_directory() {
     holder.set_name(name);
     *holder.mutable_record() = record;
   }
-  write_record(records_file_, seen);
+  return seen;
 }
 
 Async<> CatalogMemory::follow_revision() {

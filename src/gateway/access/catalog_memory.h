@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "gateway/access/kept_file.h"
@@ -24,6 +25,13 @@ class CatalogMemory {
   // Whether it saw this one further on.
   bool has_gone_back(ClusterId catalog) const;
 
+  bool has_reminded() const { return catalog_.has_value(); }
+
+  // These two only once it has. The first gives all that it remembers. The second records again what the catalog lacks
+  // of another gateway's memory of it, or else owes it, and throws if the catalog is down.
+  record::SeenRecords records() const;
+  Async<> learn(record::SeenRecords other);
+
   // Records as lost any token of this user's that is yet to be recorded again.
   Async<> revoke_forgotten(std::string user);
 
@@ -35,7 +43,7 @@ class CatalogMemory {
   std::vector<record::SeenRecords::Token> forgotten_tokens() const;
   Async<> record_tokens_again();
   Async<> keep_recording_tokens();
-  void plan_drains(bool is_same_catalog, const Directory& directory, Txn& txn) const;
+  void owe_tokens_of(const record::SeenRecords& records);
   void follow_directory();
   Async<> follow_revision();
 
@@ -43,9 +51,9 @@ class CatalogMemory {
   KeptFile records_file_, revision_file_;
   const record::SeenRecords seen_;  // By an earlier run.
   const record::SeenRevision seen_revision_;
-  Revision first_revision_ = 0;       // That this run has read.
-  bool owes_tokens_ = false;          // Those of `seen_` that the catalog lacks are yet to be recorded again.
-  std::optional<ClusterId> catalog_;  // Once it has been reminded.
+  Revision first_revision_ = 0;                             // That this run has read.
+  std::map<std::string, record::SeenRecords::Token> owed_;  // By hash. The catalog may have forgotten them.
+  std::optional<ClusterId> catalog_;                        // Once it has been reminded.
 };
 
 }  // namespace dlvr

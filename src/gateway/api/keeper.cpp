@@ -7,6 +7,7 @@
 #include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
 #include "gateway/access/datasets.h"
+#include "gateway/access/record_copies.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/tokens.h"
 #include "gateway/blocks/box_reading.h"
@@ -59,6 +60,7 @@ struct Keeper::Parts {
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
         lost_keys(context),
         memory(context),
+        record_copies(context, memory),
         session(context, lost_keys, memory),
         lease(context, session),
         revocations(context, session, lost_keys),
@@ -207,6 +209,7 @@ struct Keeper::Parts {
   FactsCache facts;
   LostKeys lost_keys;
   CatalogMemory memory;
+  RecordCopies record_copies;
   Session session;
   Lease lease;
   Revocations revocations;
@@ -372,6 +375,7 @@ Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
 Async<std::string> Keeper::create_token(User user, Permit permit) {
   std::string token = co_await parts_->tokens.create(std::move(user), std::move(permit));
   co_await parts_->memory.saved();
+  co_await parts_->record_copies.spread();
   co_return token;
 }
 
@@ -407,6 +411,7 @@ Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
   co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
   co_await parts_->memory.saved();
+  co_await parts_->record_copies.spread();
 }
 Async<DrainProgress> Keeper::check_drain(std::string holder) {
   return dlvr::check_drain(parts_->context, std::move(holder));
