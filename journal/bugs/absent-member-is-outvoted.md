@@ -22,12 +22,11 @@ tells for certain that writes are gone. [Uploads cannot replace the outvoted blo
 That first brought revoked tokens back, as a fourth tester, a model, showed: when the revocation was lost too, and when a gateway of 0.2.0 had made it. Now half of the holders must first say which tokens are lost,
 a revocation meanwhile ends the token, and no token is kept while a gateway of 0.2.0 is on record.
 
-It needs one gateway that saw the change, with its disk. Until it has started, the others do not know the token, and cannot revoke it.
+It needs one gateway that saw the change, with its disk, or [a holder's signed copy](tokens-and-drains-lost-with-the-gateways.md). Until one has started, the others do not know the token, and cannot revoke it.
 
 | not built | why |
 |---|---|
 | Wait for all five | One dead machine and a power cut would stop every gateway that restarts, which the promise of two lost nodes forbids. |
 | Start only if three logs end at the same time | Two members that were down for a day look just like the images. And an image that is taken just before the others stop passes. |
 | Refuse uploads until the recovery has ended | It cannot end while holders in three groups are away, though uploads could go on. |
-| Holders keep the tokens | A holder can be stolen, and its word would make an admin. |
 | Bring tokens back after a restore too | A back-up is a way to be rid of them, and 0.2.0's manual says to make them again, which would be refused. |
