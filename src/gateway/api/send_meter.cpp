@@ -18,6 +18,7 @@ constexpr double kRoundsToDouble = 1.25;
 constexpr Duration kLeastSurprise = 50ms;
 // A limit that is not met again doubles in this time.
 constexpr double kLimitDoublingSeconds = 10;
+constexpr Duration kSlowingLasts = 60s;
 
 }  // namespace
 
@@ -58,6 +59,8 @@ void SharedSendMeter::record(const boost::asio::ip::address& client, size_t byte
   }
   if (slow_client_ && slow_client_ != client) limit_to(rate, now);
   slow_client_ = client;
+  std::erase_if(slowed_, [now](const auto& entry) { return now > entry.second + kSlowingLasts; });
+  slowed_[client] = now;
 }
 
 void SharedSendMeter::limit_to(double rate, Time now) {
@@ -67,6 +70,14 @@ void SharedSendMeter::limit_to(double rate, Time now) {
 
 double SharedSendMeter::bytes_per_s(Time now) const {
   return limited_ ? limit_ * std::exp2(to_seconds(now - *limited_) / kLimitDoublingSeconds) : HUGE_VAL;
+}
+
+double SharedSendMeter::bytes_per_s_for(const boost::asio::ip::address& client, double own_bytes_per_s,
+                                        Time now) const {
+  const double limit = bytes_per_s(now);
+  const auto slowed = slowed_.find(client);
+  const bool has_slowed = slowed != slowed_.end() && now <= slowed->second + kSlowingLasts;
+  return has_slowed || own_bytes_per_s <= 2 * limit ? limit : HUGE_VAL;
 }
 
 }  // namespace dlvr

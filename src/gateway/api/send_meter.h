@@ -4,6 +4,7 @@
 #include <boost/asio/ip/address.hpp>
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "common/base/time.h"
@@ -43,6 +44,7 @@ class SendMeter {
 
 // The gateway's own link. It shows only as the limit, when different clients in a row are slower than they used to be.
 // A client is an address, since the tabs, threads and colleagues behind one slow each other down.
+// Several addresses can share a link too, so the limit holds only for clients that have shown no more.
 class SharedSendMeter {
  public:
   double written() const { return written_; }
@@ -52,12 +54,15 @@ class SharedSendMeter {
               Duration expected, Time now);
   // Infinite unless it has lately been a limit.
   double bytes_per_s(Time now) const;
+  // The same, but infinite for a client that may be beyond that limit's reach.
+  double bytes_per_s_for(const boost::asio::ip::address& client, double own_bytes_per_s, Time now) const;
 
  private:
   void limit_to(double rate, Time now);
 
   double written_ = 0, limit_ = 0;
   std::optional<boost::asio::ip::address> slow_client_;
+  std::map<boost::asio::ip::address, Time> slowed_;  // When each was last slower than it used to be.
   std::optional<Time> limited_;
 };
 

@@ -53,5 +53,14 @@ TEST(SharedSendMeter, BlamesTheGatewaysLinkOnlyWhenDifferentClientsInARowSlowDow
   EXPECT_EQ(meter.bytes_per_s(now), 1e8);
 }
 
+TEST(SharedSendMeter, ColleaguesWhoSlowEachOtherDownSetNoLimitForAFastClientElsewhere) {
+  SharedSendMeter meter;
+  const auto address = [](int host) { return boost::asio::ip::make_address("192.0.2." + std::to_string(host)); };
+  for (const int host : {1, 2}) meter.record(address(host), 1'000'000, meter.written(), 1s, 10ms, {});
+  EXPECT_EQ(meter.bytes_per_s_for(address(1), 1e8, {}), 1e6);
+  EXPECT_EQ(meter.bytes_per_s_for(address(3), 1e6, {}), 1e6);
+  EXPECT_EQ(meter.bytes_per_s_for(address(3), 1e8, {}), HUGE_VAL);
+}
+
 }  // namespace
 }  // namespace dlvr

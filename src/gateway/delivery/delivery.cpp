@@ -27,8 +27,13 @@ void Delivery::open(StreamId stream, const std::string& user, const ClientLink& 
   streams_.emplace(stream, Stream{user, &link});
 }
 
-// The link is taken to be as wide outwards as inwards, until sending shows that it is not.
-void Delivery::note_rate(const ClientLink& link) { outlet_.set_rate(std::min(inward_(), link.shared_bytes_per_s())); }
+// The link is taken to be as wide outwards as inwards, until sending shows that it is not. A client that has not met
+// that limit puts it to the test.
+void Delivery::note_rate(Time now) {
+  double shared = 0;
+  for (const auto& [id, frame] : frames_) shared = std::max(shared, link_of(frame).shared_bytes_per_s());
+  outlet_.set_rate(std::min(inward_(), shared), now);
+}
 
 void Delivery::add(FrameId id, StreamId stream, const FrameRequest& request, bool has_seq, Time arrived, Time now) {
   if (frames_.empty()) tick(now);
@@ -36,7 +41,7 @@ void Delivery::add(FrameId id, StreamId stream, const FrameRequest& request, boo
   Frame& frame = frames_.emplace(id, Frame{stream, {due, id}, Shot(request), arrived, has_seq}).first->second;
   frame.bytes = sizes_.floor_bytes(frame.shot);
   streams_.at(stream).newest = id;
-  note_rate(link_of(frame));
+  note_rate(now);
 }
 
 Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks, Duration floor_time, Time now) {
@@ -288,7 +293,7 @@ void Delivery::tick(Time now) {
   reserve_.fade(gap);
   if (frames_.empty()) return;
   reserve_.note_tick(gap);
-  note_rate(link_of(frames_.begin()->second));
+  note_rate(now);
 }
 
 Time Delivery::last_refusal(FrameId id) const {

@@ -86,6 +86,8 @@ class Delivery {
   bool can_refuse(FrameId frame, Time now) const;
   // How long the gateway's link needs for the PNGs that have been made.
   Duration backlog(Time now) const;
+  // When the gateway's link will have carried the PNGs that have left.
+  Time sent_by() const { return outlet_.sent_by(); }
   // Whether the gateway's loop has lately lagged so far that more work would make frames late.
   bool is_lagging(bool is_overrun = false) const { return reserve_.is_lagging(is_overrun); }
 
@@ -141,7 +143,7 @@ class Delivery {
   bool is_worth_drafting(const Frame& frame) const;
   bool fits(const Frame& frame, size_t bytes, Time now) const;
   bool blocks_next_request(const Frame& frame, size_t bytes) const;
-  void note_rate(const ClientLink& link);
+  void note_rate(Time now);
 
   // In departures.cpp.
   bool holds_back_draft(const Frame& frame, Time now) const;

@@ -128,6 +128,20 @@ TEST_F(NarrowGateway, ALargePatientPngCostsOthersNothingAndGivesWayUntilItsOwnSl
   EXPECT_NEAR(to_seconds(now - kStart), 60.2 - 1.6 - 0.1, 0.03);
 }
 
+TEST_F(NarrowGateway, WhileAnExportsPngLeavesOtherFramesHaveHalfOfTheLinkAndOtherExportsWait) {
+  const FrameId first = ask(open(kWide), 600s, 4000), second = ask(open(kWide), 601s, 4000);
+  for (const FrameId frame : {first, second}) make(frame, final, 30 * kBytes);
+  EXPECT_EQ(wait_for_png().frame, first);
+  const FrameId pressing = ask(open(kWide), 1s);
+  EXPECT_LE(lacking, 0s);
+  make(pressing, final, kBytes);
+  EXPECT_EQ(wait_for_png().frame, pressing);
+  EXPECT_EQ(now, kStart);
+  EXPECT_NEAR(to_seconds(delivery.sent_by() - now), 0.2, 0.01);
+  EXPECT_EQ(wait_for_png().frame, second);
+  EXPECT_NEAR(to_seconds(now - kStart), 3.1, 0.02);
+}
+
 TEST_F(NarrowGateway, APngOfTheSameSizeKeepsOutOfAnEarlierFramesSlotToo) {
   const FrameId pressing = ask(open(kWide)), patient = ask(open(kWide), 9s);
   const Time deadline = delivery.drawing_deadline(pressing);
@@ -217,6 +231,22 @@ TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
   links[0].shared = 2e6;
   delivery.tick(now);
   EXPECT_NEAR(to_seconds(before - delivery.drawing_deadline(frame)), 0.5, 0.01);
+}
+
+TEST_F(DeliveryTest, ALimitThatOnlyOthersHaveMetRefusesNoFastClient) {
+  const StreamId colleague = open(1e6);
+  links[0].shared = 1e6;
+  make(ask(colleague, 4s), final, 2'000'000);
+  wait_for_png();
+  ask(colleague, 4s);
+  ask(open(kWide), 500ms);
+  EXPECT_LE(lacking, 0s);
+}
+
+TEST(PngSizes, ATinyPictureHasRoomForTheTransferFunctionInItsManifest) {
+  FrameRequest request{.view = {.width = 1, .height = 1}};
+  request.view.transfer.points.resize(1024);
+  EXPECT_GT(Shot(request).most_bytes(), 1024 * 5 * sizeof(double));
 }
 
 TEST_F(DeliveryTest, AFinalPictureTakesThePlaceOfItsPreviewWhicheverIsMadeFirst) {

@@ -114,12 +114,12 @@ std::optional<Delivery::Png> Delivery::take(Time now) {
   Png png{frame->ticket.frame, kind == PngKind::preview ? kind : PngKind::final, std::move(frame->made.at(kind)),
           kind == PngKind::draft && std::exchange(frame->is_draft_unfinished, false)};
   frame->made.erase(kind);
-  outlet_.note_sent(png.bytes.size(), now);
+  const Time sent_by = outlet_.note_sent(frame->ticket, png.bytes.size(), now);
   // After PNGs in a row the link may be behind its forecast, and the next would share it with this one's end.
-  if (png.kind == PngKind::final && outlet_.sent_by() + reserve_.margin() / 2 > frame->ticket.due)
+  if (png.kind == PngKind::final && sent_by + reserve_.margin() / 2 > frame->ticket.due)
     outlet_.keep_clear_until(frame->ticket.due);
   Stream& stream = streams_.at(pressing);
-  stream.sent_by = outlet_.sent_by();
+  stream.sent_by = sent_by;
   stream.owed_by = Time::max();
   return png;
 }

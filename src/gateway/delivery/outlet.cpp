@@ -4,6 +4,37 @@
 #include <ranges>
 
 namespace dlvr {
+namespace {
+
+// A PNG leaves beside others if it needs this long, and has so many times as long.
+constexpr Duration kLongPng = std::chrono::milliseconds(500);
+constexpr int kTimeToSpare = 8;
+
+}  // namespace
+
+void Outlet::set_rate(double bytes_per_s, Time now) {
+  for (Time* end : {&sent_by_, &beside_until_}) {
+    if (*end > now && bytes_per_s > bytes_per_s_)
+      *end = now + from_seconds(to_seconds(*end - now) * bytes_per_s_ / bytes_per_s);
+  }
+  bytes_per_s_ = bytes_per_s;
+  is_halved_ = now < beside_until_;
+}
+
+bool Outlet::leaves_beside(const Ticket& ticket, size_t bytes, Time now) const {
+  const Duration alone = from_seconds(bytes / bytes_per_s_);
+  return alone > kLongPng && now + kTimeToSpare * alone < ticket.due;
+}
+
+Time Outlet::note_sent(const Ticket& ticket, size_t bytes, Time now) {
+  const Duration alone = from_seconds(bytes / bytes_per_s_);
+  if (now >= beside_until_ && leaves_beside(ticket, bytes, now)) {
+    is_halved_ = true;
+    return beside_until_ = now + alone;
+  }
+  if (now < beside_until_) beside_until_ += alone;
+  return sent_by_ = std::max(sent_by_, now) + time_for(bytes);
+}
 
 Time Outlet::latest_start(const Ticket& ticket, const Slot& slot, const std::function<bool(FrameId)>& counts) const {
   Time taken_from = Time::max();
@@ -29,7 +60,7 @@ Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
 bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const {
   if (sent_by_ > now + kOverlap) return false;
   if (final && now + kOverlap + margin >= latest_start(ticket, png)) return true;
-  if (now < clear_until_) return false;
+  if (now < clear_until_ || (now < beside_until_ && leaves_beside(ticket, png.bytes, now))) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
   // A final picture frees its own slot, which leaves room for the later ones.
   return std::ranges::none_of(slots_, [&](const auto& entry) {

@@ -1,5 +1,6 @@
 // The gateway's outgoing link. Every frame under way has a slot on it, as late as its deadline and the later frames'
-// slots allow. PNGs leave one at a time, since sharing the link would make them all late.
+// slots allow. PNGs leave one at a time, since sharing the link would make them all late. Only a long one with
+// time to spare leaves beside the others, which meanwhile have half of the link.
 #pragma once
 
 #include <functional>
@@ -26,8 +27,9 @@ class Outlet {
   // The next PNG leaves this long before a link is clear, so that it never stands idle.
   static constexpr Duration kOverlap = std::chrono::milliseconds(15);
 
-  void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
-  Duration time_for(double bytes) const { return from_seconds(bytes / bytes_per_s_); }
+  // If it is wider than it seemed, what is under way is through sooner.
+  void set_rate(double bytes_per_s, Time now);
+  Duration time_for(double bytes) const { return from_seconds((is_halved_ ? 2 : 1) * bytes / bytes_per_s_); }
 
   // Replaces the ticket's last slot.
   void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot; }
@@ -42,16 +44,20 @@ class Outlet {
 
   // A PNG waits for a gap between the other frames' slots, or else for its own. Slots begin `margin` early.
   bool may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const;
-  void note_sent(size_t bytes, Time now) { sent_by_ = std::max(sent_by_, now) + time_for(bytes); }
+  // Gives when the link will have carried it.
+  Time note_sent(const Ticket& ticket, size_t bytes, Time now);
   // Until then only a final picture whose own slot has come may leave.
   void keep_clear_until(Time until) { clear_until_ = std::max(clear_until_, until); }
-  // When the link will have carried the PNGs that have left.
+  // When the link will have carried the PNGs that have left, but for one that leaves beside them.
   Time sent_by() const { return sent_by_; }
 
  private:
+  bool leaves_beside(const Ticket& ticket, size_t bytes, Time now) const;
+
   double bytes_per_s_ = 1;
   std::map<Ticket, Slot> slots_;
-  Time sent_by_, clear_until_;
+  Time sent_by_, clear_until_, beside_until_;
+  bool is_halved_ = false;
 };
 
 }  // namespace dlvr

@@ -9,7 +9,7 @@ namespace {
 
 // Floors of thin shells, the busiest that were measured, take this much. Noise takes all three bytes.
 constexpr double kFloorBytesPerPixel = 1, kMostBytesPerPixel = 3.02;
-constexpr double kManifestBytesPerBlock = 8, kEventBytesPerBlock = 8, kOtherBytes = 4096;
+constexpr double kManifestBytesPerBlock = 8, kEventBytesPerBlock = 8, kBytesPerPoint = 45, kOtherBytes = 4096;
 
 // How much larger than the largest so far a floor of one look can be, if its blocks cover no more pixels and show no
 // more detail: from nearly the same place in the same timestep, and otherwise.
@@ -23,7 +23,7 @@ constexpr size_t kSamples = 512;
 
 double bytes_at(const Shot& shot, double bytes_per_pixel) {
   return bytes_per_pixel * shot.pixels + kManifestBytesPerBlock * shot.blocks + kEventBytesPerBlock * shot.lost_blocks +
-         kOtherBytes;
+         kBytesPerPoint * shot.points + kOtherBytes;
 }
 
 bool is_near(const Camera& a, const Camera& b) {
@@ -34,7 +34,9 @@ bool is_near(const Camera& a, const Camera& b) {
 }  // namespace
 
 Shot::Shot(const FrameRequest& request)
-    : camera(request.view.camera), pixels(1.0 * request.view.width * request.view.height) {
+    : camera(request.view.camera),
+      pixels(1.0 * request.view.width * request.view.height),
+      points(request.view.transfer.points.size()) {
   const auto mix = [this](const auto&... values) { (boost::hash_combine(look, values), ...); };
   const View& view = request.view;
   boost::hash_combine(voxels, request.timestep);

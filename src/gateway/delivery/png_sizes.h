@@ -20,6 +20,7 @@ struct Shot {
   double pixels = 0;
   double tinted = 0;       // The pixels of all its blocks together, once it has been ranked.
   double detail = 0;       // The mean squared error that is expected of its floor, once it has been ranked.
+  size_t points = 0;       // Of its transfer function, which its manifest repeats.
   size_t blocks = 0;       // In its manifest, once it has been ranked.
   size_t lost_blocks = 0;  // Of those. Each is in three events too.
 };

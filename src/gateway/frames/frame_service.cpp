@@ -72,6 +72,7 @@ void FrameService::watch_fleet() {
     model.remove_regions(member.id);
     scheduler_.lose(member.id, Clock::now());
     lines_[member.id] = {};
+    pacer_.forget(member.id);
   });
   fleet_.on_liveness([this](const FleetMember& member) {
     note_standing(member);
@@ -149,14 +150,19 @@ void FrameService::spread(FrameId frame, const View& view, const RankedView& ran
   for (auto& [holder, tasks] : spreader_.note_view(ranked_view, timestep, scheduler_.fleet(), frame, Clock::now())) {
     const Order order{0, std::make_shared<const Subject>(facts.key, facts.geometry, view, facts.content),
                       std::move(tasks)};
-    send(holder, lines_[holder].encoder.encode(loan_desk_.with_tickets(holder, order).value_or(order)));
+    send_order(holder, order);
   }
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
   blending_.route(holder, order);
+  send_order(holder, order);
+}
+
+void FrameService::send_order(HolderId holder, const Order& order) {
   const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
-  send(holder, lines_[holder].encoder.encode(with_tickets ? *with_tickets : order));
+  const wire::Order message = lines_[holder].encoder.encode(with_tickets ? *with_tickets : order);
+  send(holder, message, message.view().transfer().points_size() * sizeof(double));
 }
 
 void FrameService::cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) {
@@ -168,9 +174,13 @@ void FrameService::cancel(HolderId holder, FrameId frame, const std::vector<Task
 
 // Cancels share the lane with orders, so that none overtakes what it cancels.
 template <class Message>
-void FrameService::send(HolderId holder, const Message& message) {
+void FrameService::send(HolderId holder, const Message& message, size_t paced_bytes) {
   const FleetMember* member = fleet_.find(holder);
-  if (member && member->connection) return member->connection->send(message, Lane::frame);
+  if (member && member->connection) {
+    const Duration on_link = from_seconds(paced_bytes / scheduler_.fleet().link.bytes_per_s());
+    if (!pacer_.holds(holder, on_link)) return member->connection->send(message, Lane::frame);
+    return pacer_.add(holder, on_link, [to = member->connection, message] { to->send(message, Lane::frame); });
+  }
   if (member && member->is_being_dialled()) return lines_[holder].waiting.push_back(std::make_unique<Message>(message));
   lines_[holder] = {};
 }
@@ -206,6 +216,7 @@ Async<> FrameService::keep_ticking() {
     link.note_bytes(node_.endpoint().take_frame_bytes_heard(), Clock::now());
     if (link.is_congested(Clock::now())) fleet_.note_congestion();
     scheduler_.tick(Clock::now());
+    pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
     blending_.tick();
     composer_.drop_ended([this](FrameId frame) { return !scheduler_.view_of(frame); });
   }

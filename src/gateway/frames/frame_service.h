@@ -9,6 +9,7 @@
 #include "gateway/frames/composer.h"
 #include "gateway/frames/link_probe.h"
 #include "gateway/frames/loan_desk.h"
+#include "gateway/frames/order_pacer.h"
 #include "gateway/plan/spreader.h"
 #include "gateway/schedule/scheduler.h"
 
@@ -49,7 +50,8 @@ class FrameService : public FrameSource, private SchedulerHost {
   void take_news(const FleetMember& from, HolderNews& news);
   void take_result(const FleetMember& from, TaskResult result);
   template <class Message>
-  void send(HolderId holder, const Message& message);
+  void send(HolderId holder, const Message& message, size_t paced_bytes = 0);
+  void send_order(HolderId holder, const Order& order);
   Async<> keep_ticking();
 
   Node& node_;
@@ -59,6 +61,7 @@ class FrameService : public FrameSource, private SchedulerHost {
   Spreader spreader_;
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.
+  OrderPacer pacer_;
   Counter &results_, &result_bytes_;
   asio::steady_timer tick_timer_;
   asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.

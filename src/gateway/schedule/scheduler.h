@@ -52,6 +52,7 @@ class Scheduler {
   const FleetModel& fleet() const { return fleet_; }
   const WorkTotals& totals() const { return totals_; }
   size_t frame_count() const { return frames_.size(); }
+  Time pngs_sent_by() const { return delivery_.sent_by(); }
   // Null once the frame has ended.
   const View* view_of(FrameId frame) const;
 
