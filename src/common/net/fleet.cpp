@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kQuietAfter = 700ms;
-constexpr Duration kFailedAfter = 2s, kFailedInCongestionAfter = 10s;
+constexpr Duration kFailedAfter = 2s, kMostExcused = 8s;
 // TCP backs off for minutes in a long outage, so a fresh connection finds a healed path sooner.
 constexpr Duration kRedialAfter = 20s;
 constexpr Duration kDialTimeout = 5s, kPingTimeout = 5s;
@@ -35,10 +35,10 @@ Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
 
 struct Member : FleetMember {
   bool was_dialled = false;
-  bool is_known = false;             // The taker of news has seen its load and its round trip.
-  Time heard;                        // The connection's last_heard(), at the last tick.
-  Duration silence{};                // By the ListeningClock.
-  Duration patience = kFailedAfter;  // With this silence.
+  bool is_known = false;  // The taker of news has seen its load and its round trip.
+  Time heard;             // The connection's last_heard(), at the last tick.
+  Duration silence{};     // By the ListeningClock.
+  Duration excused{};     // Of that, while the gateway's link was congested.
 };
 using MemberPtr = std::shared_ptr<Member>;
 
@@ -164,9 +164,12 @@ struct Fleet::State {
     member.silence = std::exchange(member.heard, heard) == heard ? member.silence + listened : Duration();
     if (member.silence >= kRedialAfter) return member.connection->close();
     using enum Liveness;
-    if (member.silence == Duration()) member.patience = kFailedAfter;
-    if (was_congested && member.liveness != failed) member.patience = kFailedInCongestionAfter;
-    set_liveness(member, member.silence >= member.patience ? failed : member.silence >= kQuietAfter ? quiet : live);
+    if (member.silence == Duration()) member.excused = {};
+    if (was_congested && member.liveness != failed && member.silence > Duration())
+      member.excused = std::min(member.excused + listened, kMostExcused);
+    set_liveness(member, member.silence >= kFailedAfter + member.excused ? failed
+                         : member.silence >= kQuietAfter                 ? quiet
+                                                                         : live);
   }
 
   // There are tens of thousands of these messages a second, so the threads that read them take them apart too.

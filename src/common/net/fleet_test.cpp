@@ -70,19 +70,14 @@ TEST_F(FleetTest, ASilentHolderIsAvoidedAndThenBlamed) {
   EXPECT_THAT(changes_[2], ElementsAre());
 }
 
-TEST_F(FleetTest, AHolderThatFallsSilentWhileTheGatewaysLinkIsCongestedIsOnlyAvoided) {
+TEST_F(FleetTest, ASilentHolderIsNotBlamedWhileTheGatewaysLinkIsCongested) {
   Endpoint& cut = join(1);
   join(2);
   record_changes();
   cut.link().set_cut(true);
-  run_until([&] {
-    fleet_.note_congestion();
-    return fleet_.find(1)->liveness == quiet;
-  });
-  run(sleep_for(2500ms));
-  cut.link().set_cut(false);
-  run_until([&] { return fleet_.is_live(1); });
-  EXPECT_THAT(changes_[1], ElementsAre(quiet, live));
+  for (const Time end = Clock::now() + 3s; Clock::now() < end; run(sleep_for(5ms))) fleet_.note_congestion();
+  EXPECT_NE(fleet_.find(1)->liveness, failed);
+  run_until([&] { return fleet_.find(1)->liveness == failed; });
 }
 
 TEST_F(FleetTest, AGatewayThatIsCutOffBlamesNobody) {

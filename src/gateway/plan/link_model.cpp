@@ -63,9 +63,7 @@ void LinkModel::note_queue(HolderId holder, Duration delay, Time now) {
   waits_.push_back({holder, delay, now});
 }
 
-bool LinkModel::is_congested(Time now) const {
-  return now < choked_ + 2 * kSpell || queue_s(now) > to_seconds(kLongDelay);
-}
+bool LinkModel::is_congested(Time now) const { return now < choked_ + 2 * kSpell; }
 
 void LinkModel::note_bytes(size_t bytes, Time now) {
   recent_bytes_per_s_ = recent_bytes_per_s(now) + bytes / to_seconds(kLongDelay);

@@ -30,7 +30,7 @@ class LinkModel {
   bool is_full(Time now) const;
   // How long a floor's answers wait behind what is already on the way, while it is full.
   double queue_s(Time now) const;
-  // Whether more is being sent than it carries.
+  // Whether many holders have lately sent more than it carries.
   bool is_congested(Time now) const;
   void recover(Duration elapsed);
 
