@@ -137,12 +137,29 @@ Time Delivery::latest_start(const Frame& frame, size_t bytes) const {
 // As latest_start, if its link were as wide as it may be, and it went before all others but those whose floors may be
 // late too. Those come in crowds, and cannot all have the same last moment. They take no more of its time than
 // admission allowed them: beyond that it would end with no picture, for a measure of the link that may not last.
+// A short draft need not heed long slots, since it can go ahead of such a PNG when that is about to leave.
 Time Delivery::last_hope(const Frame& frame, size_t bytes) const {
-  const auto is_late = [this](FrameId other) { return frames_.at(other).may_be_late; };
+  const bool has_draft = frame.made.contains(PngKind::draft) || frame.composing.contains(PngKind::draft);
+  const bool slips_ahead = has_draft && outlet_.time_for(bytes) <= kShortPng;
+  const auto is_late = [&](FrameId id) {
+    const Frame& other = frames_.at(id);
+    return other.may_be_late && !(slips_ahead && has_long_slot(other));
+  };
   const Outlet::Slot slot{bytes, link_of(frame).least_time_to_send(bytes)};
   const Time alone = frame.ticket.due - std::max(outlet_.time_for(bytes), slot.client_time);
   return std::max(outlet_.latest_start(frame.ticket, slot, is_late),
                   alone - from_seconds(kShareForLaterFrames * to_seconds(frame.time_allowed())));
+}
+
+// Long slots of later frames would end it early, which a draft may prevent.
+bool Delivery::is_crowded_out(const Frame& frame) const {
+  return frame.is_floor_late &&
+         std::ranges::any_of(frames_,
+                             [&](const auto& entry) {
+                               const Frame& other = entry.second;
+                               return other.may_be_late && frame.ticket < other.ticket && has_long_slot(other);
+                             }) &&
+         outlet_.pushed(frame.ticket) >= kLongSlot;
 }
 
 Time Delivery::deadline_for(const Frame& frame, size_t bytes) const {
@@ -164,7 +181,7 @@ Duration Delivery::compose_time(const Frame& frame) const {
 // Otherwise the frame keeps the time for the largest possible PNG. A draft has to gain more than it costs.
 bool Delivery::is_worth_drafting(const Frame& frame) const {
   const Duration doubt = latest_start(frame, frame.bytes) - latest_start(frame, frame.shot.most_bytes());
-  if (frame.seal_time || is_slow_to_compose(frame)) return true;
+  if (frame.seal_time || is_slow_to_compose(frame) || is_crowded_out(frame)) return true;
   return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
 }
 

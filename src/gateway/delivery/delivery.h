@@ -95,6 +95,9 @@ class Delivery {
   // Of real views, no final picture that was measured was more than this many times its floor.
   static constexpr double kMostGrowth = 2;
 
+  // On the gateway's link. The first fits well into another frame's margin.
+  static constexpr Duration kShortPng = std::chrono::milliseconds(35), kLongSlot = std::chrono::milliseconds(100);
+
   struct Stream {
     std::string user;
     const ClientLink* link = nullptr;
@@ -135,6 +138,8 @@ class Delivery {
   Outlet::Slot slot_for(const Frame& frame, size_t bytes) const;
   Time latest_start(const Frame& frame, size_t bytes) const;
   Time last_hope(const Frame& frame, size_t bytes) const;
+  bool has_long_slot(const Frame& frame) const { return outlet_.time_for(frame.bytes) >= kLongSlot; }
+  bool is_crowded_out(const Frame& frame) const;
   Time deadline_for(const Frame& frame, size_t bytes) const;
   bool is_slow_to_compose(const Frame& frame) const;
   Duration compose_time(const Frame& frame) const;
@@ -149,6 +154,7 @@ class Delivery {
   bool holds_back_draft(const Frame& frame, Time now) const;
   std::optional<PngKind> choose(const Frame& frame, Time now) const;
   std::optional<PngKind> choose_outdated(const Frame& frame, Time now) const;
+  Frame* slips_ahead_of(const Frame& frame, size_t bytes, Time now);
   Png give_up(const Frame& frame, Time now);
   bool has_room_for(const Frame& frame, size_t preview_bytes, Time now) const;
 

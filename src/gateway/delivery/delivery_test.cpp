@@ -192,6 +192,26 @@ TEST_F(NarrowGateway, FloorsThatAreLateTogetherAllLeaveInTime) {
   EXPECT_LE(now + 100ms, kStart + 2200ms);
 }
 
+TEST_F(NarrowGateway, ASmallLateFloorWaitsUntilItsLimitOrUntilALargeOneNeedsTheLink) {
+  gateway_bytes_per_s = 3.0 * kBytes;
+  for (const bool large_one_comes : {false, true}) {
+    const Time start = now += 10s;
+    const FrameId small = ask(open(kWide), 2s, 64), large = ask(open(kWide), 2010ms);
+    for (; now < start + 1890ms; now += 5ms) {
+      for (const FrameId frame : {large, small}) {
+        if (delivery.wants_draft(frame, false, now) == Draft::floor) make(frame, draft, 4000);
+      }
+      ASSERT_GT(delivery.drawing_deadline(small), now);
+      ASSERT_FALSE(take());
+    }
+    if (large_one_comes) make(large, final, 0.9 * kBytes);
+    EXPECT_EQ(wait_for_png().frame, small);
+    EXPECT_EQ(now > start + 2s, !large_one_comes);
+    EXPECT_EQ(wait_for_png().frame, large);
+    EXPECT_LE(delivery.sent_by(), start + 2210ms);
+  }
+}
+
 TEST_F(NarrowGateway, NoPreviewSharesTheLinkWithAFinalPictureThatHasLostItsMargin) {
   const FrameId tight = ask(open(kWide)), other = ask(open(kWide), 9s);
   const Time due = delivery.due(tight);

@@ -92,6 +92,22 @@ std::optional<PngKind> Delivery::choose_outdated(const Frame& frame, Time now) c
   return otherwise;
 }
 
+// A frame that is waiting for its floor with a short draft, which would be late behind this PNG.
+Delivery::Frame* Delivery::slips_ahead_of(const Frame& frame, size_t bytes, Time now) {
+  if (!has_long_slot(frame)) return nullptr;
+  const Time free_again = std::max(outlet_.sent_by(), now) + outlet_.time_for(bytes);
+  for (auto& [id, other] : frames_) {
+    const auto draft = other.made.find(PngKind::draft);
+    if (other.stream == frame.stream || frame.ticket < other.ticket || draft == other.made.end() || !other.may_be_late)
+      continue;
+    const size_t short_bytes = draft->second.size();
+    if (outlet_.time_for(short_bytes) <= kShortPng && link_of(other).time_to_drain() <= Outlet::kOverlap &&
+        free_again + reserve_.margin() / 2 > last_hope(other, short_bytes))
+      return &other;
+  }
+  return nullptr;
+}
+
 std::optional<Delivery::Png> Delivery::take(Time now) {
   std::vector<std::pair<Frame*, PngKind>> ready;  // The oldest frame first.
   for (auto& [id, frame] : frames_) {
@@ -108,8 +124,12 @@ std::optional<Delivery::Png> Delivery::take(Time now) {
   // The most pressing stream goes, with its newest picture.
   const auto ticket_of = [](const auto& choice) { return choice.first->ticket; };
   const StreamId pressing = std::ranges::min(ready, {}, ticket_of).first->stream;
-  const auto [frame, kind] = *std::ranges::find(ready | std::views::reverse, pressing,
-                                                [](const auto& choice) { return choice.first->stream; });
+  auto [frame, kind] = *std::ranges::find(ready | std::views::reverse, pressing,
+                                          [](const auto& choice) { return choice.first->stream; });
+  if (Frame* ahead = slips_ahead_of(*frame, frame->made.at(kind).size(), now)) {
+    frame = ahead;
+    kind = PngKind::draft;
+  }
 
   Png png{frame->ticket.frame, kind == PngKind::preview ? kind : PngKind::final, std::move(frame->made.at(kind)),
           kind == PngKind::draft && std::exchange(frame->is_draft_unfinished, false)};
@@ -118,7 +138,7 @@ std::optional<Delivery::Png> Delivery::take(Time now) {
   // After PNGs in a row the link may be behind its forecast, and the next would share it with this one's end.
   if (png.kind == PngKind::final && sent_by + reserve_.margin() / 2 > frame->ticket.due)
     outlet_.keep_clear_until(frame->ticket.due);
-  Stream& stream = streams_.at(pressing);
+  Stream& stream = streams_.at(frame->stream);
   stream.sent_by = sent_by;
   stream.owed_by = Time::max();
   return png;
