@@ -89,14 +89,16 @@ Json to_json(const FrameRequest& request) {
 
 Json refusal_json(const Fault& fault) {
   Json json = {{"status", "refused"}, {"reason", fault.reason}, {"message", fault.what()}};
-  if (const auto* no_time = dynamic_cast<const NoTime*>(&fault)) json["retry_limit_ms"] = no_time->retry_limit_ms;
+  if (const auto* no_time = dynamic_cast<const NoTime*>(&fault); no_time && no_time->retry_limit_ms > 0)
+    json["retry_limit_ms"] = no_time->retry_limit_ms;
   return json;
 }
 
 NoTime::NoTime(int retry_limit_ms)
     : Fault(FaultKind::unavailable, "no_time",
-            "at this load even the coarsest picture needs more time: try a limit of " + std::to_string(retry_limit_ms) +
-                " ms"),
+            "at this load even the coarsest picture needs more time: " +
+                (retry_limit_ms > 0 ? "try a limit of " + std::to_string(retry_limit_ms) + " ms"
+                                    : "ask again later, or for a smaller picture")),
       retry_limit_ms(retry_limit_ms) {}
 
 }  // namespace dlvr

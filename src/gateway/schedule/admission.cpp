@@ -124,8 +124,9 @@ bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time n
   const Duration more = lacking + needed * 3 / 2 + delivery_.time_for_larger_floor(frame.id);
   const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
+  const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
   end(frame);
-  sink.refused(seq, std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+  sink.refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
   return false;
 }
 

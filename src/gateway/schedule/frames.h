@@ -17,7 +17,8 @@ namespace dlvr {
 class FrameSink : public ClientLink {
  public:
   virtual void frame(std::optional<int64_t> seq, bool final, std::string png) = 0;
-  virtual void refused(std::optional<int64_t> seq, int retry_limit_ms) = 0;  // A 503: no time even for level 3.
+  // A 503: no time even for level 3. It suggests 0 if no limit is longer.
+  virtual void refused(std::optional<int64_t> seq, int retry_limit_ms) = 0;
   virtual void superseded(int64_t seq) = 0;
 };
 

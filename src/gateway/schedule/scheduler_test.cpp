@@ -1,4 +1,5 @@
 // A request's way to its one ending.
+#include "common/protocol/frame_json.h"
 #include "gateway/schedule/test_stage.h"
 
 namespace dlvr {
@@ -124,6 +125,15 @@ TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
   ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal, Received::final));
   EXPECT_THAT(delivered[1].manifest.levels, Each(testing::Ne(kMissing)));
   EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
+}
+
+TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {
+  client_bytes_per_s = 1e3;
+  request_on(stream, std::nullopt, kMaxLimitMs, 1000);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  const Json refusal = refusal_json(NoTime(delivered[0].retry_limit_ms));
+  EXPECT_FALSE(refusal.contains("retry_limit_ms"));
+  EXPECT_THAT(refusal["message"].get<std::string>(), testing::HasSubstr("ask again later"));
 }
 
 TEST_F(Endings, AFloorOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
