@@ -41,8 +41,7 @@ double LinkModel::backlog_s(Priority priority, Time now) const {
            bytes_per_s();
   };
   if (!is_full(now) || priority == Priority::patient) return up_to(priority);
-  const double queue = queue_s(now);
-  return std::max(queue, std::min(up_to(Priority::background) + queue, up_to(Priority::patient)));
+  return std::min(up_to(Priority::background) + queue_s(now), up_to(Priority::patient));
 }
 
 // The second longest wait, since one holder's may be its own.

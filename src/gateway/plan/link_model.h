@@ -37,7 +37,7 @@ class LinkModel {
   // Adds to the bytes that its frames expect, or takes from them.
   void expect(Priority priority, double bytes) { expected_[static_cast<int>(priority)] += bytes; }
   // The link knows no priorities, so less urgent bytes count too, once they fill it. Patient ones may take minutes to
-  // be drawn and sent, so they count only for the queue that they have made. So do bytes that nobody expects.
+  // be drawn and sent, so they count only for the queue that they have made.
   double backlog_s(Priority priority, Time now) const;
 
  private:

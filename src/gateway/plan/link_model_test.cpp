@@ -46,7 +46,7 @@ TEST_F(Link, AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade) {
 
 TEST_F(Link, BytesThatNobodyExpectsHoldUpAFloorToo) {
   receive(0.9 * kPeak, 400ms, 5, 700ms);
-  EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 0.7, 0.01);
+  EXPECT_NEAR(link.queue_s(now), 0.7, 0.01);
 }
 
 TEST_F(Link, OneHoldersOwnDelayIsNoQueue) {
