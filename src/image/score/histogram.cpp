@@ -50,25 +50,34 @@ struct Band {
   double voxels, low, high;
 };
 
-// A block's bands, cut at the ends of its usual range. Those beyond it get no more voxels than are there.
+// A block's bands, cut at the ends of its usual range. Those beyond it get no more voxels than are there, the
+// outermost first: probes smear an outlier towards the rest.
 void cut_into_bands(const Summary& summary, double voxels, std::vector<Band>& bands) {
   const auto [low, high, share_outside] = usual_range_of(summary);
   const auto edges = band_edges(summary);
   const auto is_outside = [&](int band) { return edges[band] > high || edges[band + 1] < low; };
   // Where the probes met no data at all, the bands count alike.
   const auto weight = [&](int band) { return from_log_byte(summary.share[band]) + 1e-12; };
-  double inside = 0, outside = 0;
-  for (int band = 0; band < kBands; ++band) (is_outside(band) ? outside : inside) += weight(band);
-  const double share_far = std::min(outside / (inside + outside), share_outside);
+  double inside = 0, under = 0, over = 0;
+  for (int band = 0; band < kBands; ++band) {
+    (!is_outside(band) ? inside : edges[band] < low ? under : over) += weight(band);
+  }
+  const double total = inside + under + over, share_far = std::min((under + over) / total, share_outside);
   bands.clear();
   for (int band = 0; band < kBands; ++band) {
-    if (is_outside(band)) {
-      bands.push_back({voxels * share_far * weight(band) / outside, edges[band], edges[band + 1]});
-    } else {
-      bands.push_back({voxels * (1 - share_outside) * weight(band) / inside, std::max(edges[band], low),
-                       std::min(edges[band + 1], high)});
-    }
+    if (is_outside(band)) continue;
+    bands.push_back({voxels * (1 - share_outside) * weight(band) / inside, std::max(edges[band], low),
+                     std::min(edges[band + 1], high)});
   }
+  const auto fill_inwards = [&](int band, int step, double side) {
+    for (double left = side > 0 ? share_far * side / (under + over) : 0; left > 0 && is_outside(band); band += step) {
+      const double share = std::min(left, weight(band) / total);
+      bands.push_back({voxels * share, edges[band], edges[band + 1]});
+      left -= share;
+    }
+  };
+  fill_inwards(0, 1, under);
+  fill_inwards(kBands - 1, -1, over);
   // The other outliers lie in the bands that were cut, or else the probes have missed them.
   const double near = voxels * (share_outside - share_far),
                next = high == summary.max ? high : *std::ranges::upper_bound(edges, high);

@@ -70,9 +70,28 @@ TEST(ValueHistogram, WildVoxelsOnEmptySpaceDoNotHideAnObject) {
 }
 
 TEST(ValueHistogram, CountsScatteredPeaksOnce) {
-  const auto field = [](int x, int y, int z) { return x % 8 == 5 && y % 8 == 1 && z % 5 == 2 ? 1e4f : wave(x, y, z); };
+  const auto field = [](int x, int y, int z) {
+    return x % 16 == 5 && y % 16 == 9 && z % 8 == 2 ? 1e4f : wave(x, y, z);
+  };
   const ValueHistogram histogram(kGeometry, summarize_field(kGeometry, field));
-  EXPECT_NEAR(1 - histogram.share_below(4), 0.003, 0.001);
+  EXPECT_NEAR(1 - histogram.share_below(4), 0.00045, 0.00015);
+}
+
+TEST(ValueHistogram, AWildVoxelDoesNotHideASmallObjectInItsBlock) {
+  const Geometry geometry{{64, 64, 64}, 64};
+  const auto field = [](int x, int y, int z) {
+    return x == 50 && y == 50 && z == 50 ? 1e9f : x < 12 && y < 12 && z < 12 ? 4 + wave(x, y, z) : 0;
+  };
+  EXPECT_NEAR(ValueHistogram(geometry, summarize_field(geometry, field)).quantile(0.9995), 7, 1);
+}
+
+TEST(ValueHistogram, ThinFeaturesKeepTheTopOfTheRange) {
+  const Geometry geometry{{64, 64, 64}, 32};
+  const auto field = [](int x, int y, int z) { return y % 32 == 9 && z % 32 == 20 ? 1000 : wave(x, y, z); };
+  std::vector<Summary> summaries = summarize_field(geometry, field);
+  const double top = ValueHistogram(geometry, summaries).quantile(0.9995);
+  for (Summary& summary : summaries) summary.outliers = {};
+  EXPECT_NEAR(top / ValueHistogram(geometry, summaries).quantile(0.9995), 1, 0.1);
 }
 
 TEST(ValueHistogram, TwoTogetherCountTheVoxelsOfBoth) {

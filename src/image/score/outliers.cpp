@@ -7,8 +7,9 @@
 namespace dlvr {
 namespace {
 
-// Outliers lie beyond a sample without its ends, by so many times the width of that.
-constexpr size_t kSamples = 1024, kSamplesPerTrimmed = 64;
+// Outliers lie beyond all but the outermost thousandth of the voxels, by so many times the width of those. Anything
+// more common is a feature. A sample without its ends finds the candidates.
+constexpr size_t kVoxelsPerTrimmed = 1024, kLeastTrimmed = 4, kSamples = 1024, kSamplesPerTrimmed = 64;
 constexpr double kFenceWidths = 4;
 
 constexpr double kReachStepsPerOctave = 6, kReachCodeOfOne = 140, kLastReachCode = 255;
@@ -20,25 +21,41 @@ double reach_code(double knees) {
 
 double reach_of(uint8_t code) { return code ? std::exp2((code - kReachCodeOfOne) / kReachStepsPerOctave) : 0; }
 
-std::pair<double, double> fences_of(const Voxels& voxels) {
-  std::vector<float> sample;
+double ranked(std::vector<float>& values, size_t rank) {
+  std::ranges::nth_element(values, values.begin() + static_cast<ptrdiff_t>(rank));
+  return values[rank];
+}
+
+std::pair<double, double> fences_around(double low, double high) {
+  return {low - kFenceWidths * (high - low), high + kFenceWidths * (high - low)};
+}
+
+std::pair<double, double> fences_of(const Voxels& voxels, const Summary& summary) {
+  std::vector<float> sample, lows, highs;
   for (size_t n = 0; n < voxels.values.size(); n += voxels.values.size() / kSamples | 1) {
     if (std::isfinite(voxels.values[n])) sample.push_back(voxels.values[n]);
   }
   if (sample.empty()) return {-INFINITY, INFINITY};
-  const ptrdiff_t trimmed = std::ssize(sample) / ptrdiff_t{kSamplesPerTrimmed};
-  const auto ranked = [&](ptrdiff_t rank) -> double {
-    std::ranges::nth_element(sample, sample.begin() + rank);
-    return sample[rank];
-  };
-  const double low = ranked(trimmed), high = ranked(std::ssize(sample) - 1 - trimmed);
-  return {low - kFenceWidths * (high - low), high + kFenceWidths * (high - low)};
+  const size_t ends = sample.size() / kSamplesPerTrimmed;
+  const double low = ranked(sample, ends), high = ranked(sample, sample.size() - 1 - ends);
+  const auto narrow = fences_around(low, high);
+  if (narrow.first <= summary.min && summary.max <= narrow.second) return narrow;
+  size_t finite = 0;
+  for (const float value : voxels.values) {
+    if (!std::isfinite(value)) continue;
+    ++finite;
+    if (value < low) lows.push_back(value);
+    if (value > high) highs.push_back(value);
+  }
+  const size_t trimmed = std::max(finite / kVoxelsPerTrimmed, kLeastTrimmed);
+  return fences_around(lows.size() > trimmed ? ranked(lows, trimmed) : low,
+                       highs.size() > trimmed ? ranked(highs, highs.size() - 1 - trimmed) : high);
 }
 
 }  // namespace
 
 Outliers find_outliers(const Voxels& voxels, const Summary& summary) {
-  const auto [low_fence, high_fence] = fences_of(voxels);
+  const auto [low_fence, high_fence] = fences_of(voxels, summary);
   if (low_fence <= summary.min && summary.max <= high_fence) return {};
   double low = INFINITY, high = -INFINITY, finite = 0, outside = 0;
   for (const double value : voxels.values) {
