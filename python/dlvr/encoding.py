@@ -105,6 +105,8 @@ class Packing:
         if self.unwritten is None:
             return np.zeros(values.shape, bool)
         matches = np.asarray(np.rint((values.astype(np.float64) - self.offset) / self.scale) == self.unwritten)
+        if values.dtype.kind == "f" and values.dtype.itemsize >= 4:  # A cast may have rounded it by many steps.
+            matches |= values == values.dtype.type(self.unwritten * self.scale + self.offset)
         return matches if matches.any() and self._may_have_unwritten() else np.zeros(values.shape, bool)
 
 

@@ -23,6 +23,7 @@ from vtkmodules import vtkCommonDataModel, vtkFiltersCore, vtkFiltersExtraction,
 from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 
 from dlvr import BadVolume, Volume, open_volume
+from dlvr.series import as_volumes
 
 ROOT = Path(__file__).parents[2]
 NEWER_PYTHON = ROOT / "build-python/bin/python"
@@ -678,18 +679,19 @@ def test_the_name_of_a_vtk_array_is_no_number(tmp_path: Path) -> None:
     np.testing.assert_array_equal(whole(open_volume(path)), RAMP)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the keyword TIME is read")
 def test_a_fits_axis_of_time_gives_the_times(tmp_path: Path) -> None:
     header = fits.Header({"CTYPE4": "TIME", "CRPIX4": 1, "CRVAL4": 10.0, "CDELT4": 2.0})
     fits.writeto(tmp_path / "a.fits", np.stack([RAMP, -RAMP]), header)
     assert open_volume(tmp_path / "a.fits", at=1).time == 12
 
 
-def test_a_fits_axis_of_time_may_come_before_one_of_length_1(tmp_path: Path) -> None:
-    header = fits.Header({"CTYPE4": "UTC", "CUNIT4": "s", "CRPIX4": 2, "CDELT4": 0.5, "CTYPE5": "STOKES"})
-    fits.writeto(tmp_path / "a.fits", np.stack([RAMP, -RAMP])[None], header)
-    volume = open_volume(tmp_path / "a.fits", at=1)
-    assert (volume.time, volume.time_units) == (0, "s")
-    np.testing.assert_array_equal(whole(volume), -RAMP)
+def test_fits_files_that_count_time_from_their_own_days_keep_their_order(tmp_path: Path) -> None:
+    for day, seconds in enumerate([80000.0, 600]):
+        header = fits.Header({"CTYPE4": "UTC", "CRPIX4": 1, "CRVAL4": seconds, "MJDREF": 60000 + day})
+        fits.writeto(tmp_path / f"{day}.fits", RAMP[None] + day, header)
+    first, _ = as_volumes([open_volume(tmp_path / f"{day}.fits") for day in (0, 1)], {})
+    np.testing.assert_array_equal(whole(first), RAMP)
 
 
 @needs_newer_libraries
@@ -765,3 +767,57 @@ def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, interface:
     with open_file(tmp_path / "a.nc", "r") as file:
         np.testing.assert_array_equal(whole(volume := Volume(file["rho"])), RAMP)
     assert volume.spacing == [1, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only xarray's own arrays are followed")
+def test_a_lost_zarr_chunk_is_refused_in_a_bare_array_of_dask(tmp_path: Path) -> None:
+    pytest.importorskip("dask.array")
+    run_that_has_lost_a_chunk(tmp_path, "i4")
+    with pytest.raises(BadVolume):
+        whole(Volume(xarray.open_zarr(tmp_path)["rho"].data, at=1))
+
+
+def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_path: Path) -> None:
+    """With some releases of NetCDF, closing a second handle that has read strings makes the first one crash."""
+    rho = xarray.DataArray(RAMP, {"z": np.arange(5)}, tuple("zyx"), attrs={"valid_min": np.float32(1)})
+    xarray.Dataset({"rho": rho, "species": ["H", "He"]}, attrs={"time": 3}).to_netcdf(tmp_path / "a.nc")
+    script = """
+import netCDF4, numpy as np, xarray, dlvr
+
+class ByImageOnly(netCDF4.Dataset):
+    def __init__(self, *arguments, memory=None, **options):
+        assert memory is not None, "it was opened by its path"
+        super().__init__(*arguments, memory=memory, **options)
+
+with xarray.open_dataset("a.nc") as file:
+    netCDF4.Dataset = ByImageOnly
+    for array in file.rho + 1, (file.rho + 1).rename("other"), file.rho.load():
+        (volume := dlvr.Volume(array, spacing=(1, 1, 1))).survey([np.s_[0:5, 0:4, 0:3]])
+    assert volume.time == 3
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, env={"PYTHONPATH": str(ROOT / "python")}, check=True)
+
+
+def test_zarr_chunks_of_negative_zeros_are_no_background(tmp_path: Path) -> None:
+    values = np.where(RAMP < 100, -0.0, np.where((RAMP > 110) & (RAMP < 300), RAMP, 0))
+    zarr.array(values, chunks=(1, 4, 3), store=str(tmp_path), write_empty_chunks=True)
+    for chunk in "3.0.0", "4.0.0":
+        (tmp_path / chunk).unlink()
+    np.testing.assert_array_equal(whole(open_volume(tmp_path)), values)
+
+
+def test_a_zarr_store_loads_through_xarray_once_its_attributes_are_mended(tmp_path: Path) -> None:
+    xarray.Dataset({"rho": (tuple("zyx"), RAMP, {"valid_range": "0 1000"})}).to_zarr(tmp_path)
+    rho = xarray.open_zarr(tmp_path, chunks=None)["rho"]
+    rho.attrs.clear()
+    np.testing.assert_array_equal(whole(Volume(rho)), RAMP)
+
+
+def test_a_stores_valid_range_takes_no_values_that_dask_has_made(tmp_path: Path) -> None:
+    pytest.importorskip("dask.array")
+    xarray.Dataset({"rho": (tuple("zyx"), RAMP, {"valid_max": 400.0})}).to_zarr(tmp_path)
+    rho, box = xarray.open_zarr(tmp_path)["rho"], np.s_[0:5, 0:4, 0:3]
+    Volume(rho.T[::-1].chunk(2)).survey([box])
+    for changed in rho.copy(data=2 * rho.data), xarray.concat([rho, 2 * rho.compute()], "time")[1]:
+        with pytest.raises(BadVolume, match="valid_max"):
+            Volume(changed).survey([box])

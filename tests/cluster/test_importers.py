@@ -1085,3 +1085,25 @@ def test_a_zarr_array_whose_background_ends_at_the_faces_of_chunks_needs_no_opti
 def test_zarr_that_xarray_has_loaded_keeps_its_valid_range(routes):
     with_a_mark().to_dataset().to_zarr("store")
     routes.upload(xarray.load_dataarray("store", engine="zarr")).check(np.where(RAMP == 11, np.nan, RAMP))
+
+
+@pytest.mark.parametrize("dtype", ["i2", "i4", "u4", "i8"])
+@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5, "add_offset": 3.0}], ids=["plain", "packed"])
+def test_a_cast_that_rounds_the_default_fill_leaves_it_no_data(routes, dtype, packing):
+    with netCDF4.Dataset("a.nc", "w") as file:
+        for name, size in zip("zyx", RAMP.shape, strict=True):
+            file.createDimension(name, size)
+            file.createVariable(name, "f8", (name,))[:] = np.arange(size)
+        file.createVariable("rho", dtype, tuple("zyx"))[:3] = RAMP[:3]
+        file["rho"].setncatts(packing)
+    values = np.where(RAMP < 300, RAMP / 2 + 3 if packing else RAMP, np.nan)
+    for is_decoded in True, False:
+        routes.upload(xarray.load_dataarray("a.nc", mask_and_scale=is_decoded).astype("f4")).check(values)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be the coordinates of a curved grid")
+def test_other_fields_named_x_y_and_z_flip_nothing(routes):
+    k, j, i = np.indices(RAMP.shape, "f8")
+    hdf5("a.h5", {"rho": RAMP, "X": 0.7 - i / 100, "Y": 0.5 - j**2 / 100, "Z": 0.03 - k / 1000})
+    for result in routes.commands("--array", "rho", "--origin", "0,0,0", "--spacing", "1,1,1", "a.h5"):
+        result.check(RAMP)

@@ -114,7 +114,7 @@ def test_a_read_leaves_a_connection_that_a_relay_has_forgotten(start_cluster: St
     ("limit_ms", "round_trip_s"),
     [
         (60_000, 0),
-        (5000, 0),
+        (2000, 0),
         pytest.param(
             2000, 0.3, marks=pytest.mark.xfail(strict=True, raises=dlvr.Late, reason="it has no time to dial")
         ),

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -16,7 +16,7 @@ from ..pieces import boxes
 from .classic_netcdf import require_whole
 from .conventions import Variable, times_of
 from .described import LazyArray
-from .xarray_files import AS_NUMBERS, SourceFile
+from .xarray_files import SourceFile
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
 _LIMITS = "valid_range", "valid_min", "valid_max"
@@ -74,7 +74,7 @@ def xarray_variable(array: Any) -> Variable:
 
 def _held_to_its_file(array: Any) -> Encoding:
     """xarray keeps the first file's valid range when it joins several, and after a change in place."""
-    from .xarray_backends import has_one_source, is_unread
+    from .xarray_backends import is_cut_from_one_source, is_unread
 
     encoding = _what_is_left(array)
     if "dtype" not in array.encoding:
@@ -82,9 +82,9 @@ def _held_to_its_file(array: Any) -> Encoding:
     if is_unread(array) or not (limits := _limits_of(array)):
         return encoding
     if not (file := SourceFile.of(array)):
-        return replace(encoding, is_range_inherited=not has_one_source(array))
+        return replace(encoding, is_range_inherited=not is_cut_from_one_source(array))
     is_decoded = not any(name in array.attrs for name in (*_PACKING, "_FillValue", "missing_value"))
-    source = file, getattr(array, "name", None), limits, is_decoded, encoding
+    source = file, str(getattr(array, "name", None)), limits, is_decoded, encoding
     return replace(encoding, are_foreign=functools.partial(_are_foreign, source))
 
 
@@ -98,33 +98,43 @@ def _pieces_of(whole: Any) -> Iterator[Any]:
 
 
 def _are_foreign(source: tuple[Any, ...], values: Any) -> bool:
-    return not any(np.isin(values, own).all() for own in _outside_range(*source))
+    values = np.unique(values)
+    sets = (own for own in _outside_range(*source) if own.size)
+    return not any(np.array_equal(own.take(own.searchsorted(values), mode="clip"), values) for own in sets)
 
 
 @functools.lru_cache(4)
 def _outside_range(file: SourceFile, name: str, limits: str, is_decoded: bool, encoding: Encoding) -> list[Any]:
     """The distinct values that the range takes, of each variable that the array may have been read from."""
-    with file.variables(is_decoded) as variables:
-        named = [whole for its_name, whole in variables if its_name == name]
+
+    def distinct(variables: Iterable[Any]) -> list[Any]:
         return [
             np.unique(np.concatenate([np.unique(encoding.outside_range(piece)) for piece in _pieces_of(whole)]))
-            for whole in named or [whole for _, whole in variables if _limits_of(whole) == limits]
+            for whole in variables
             if whole.size and whole.dtype.kind in "fiu"
         ]
+
+    with file.groups(name, is_decoded) as groups:
+        if groups:
+            return distinct(group.variables[name] for group in groups)
+    with file.groups(None, is_decoded) as groups:
+        return distinct(whole for group in groups for whole in group.variables.values() if _limits_of(whole) == limits)
 
 
 def _packing_before_computing(array: Any) -> Packing | None:
     """where() and astype() keep what was never written, but only the coordinates still name the file."""
     files = filter(None, map(SourceFile.of, getattr(array, "coords", {}).values()))
-    return next(filter(None, (_packing_in(file, array.name) for file in dict.fromkeys(files))), None)
+    packing = next(filter(None, (_packing_in(file, str(array.name)) for file in dict.fromkeys(files))), None)
+    is_packed = any(name in array.attrs for name in _PACKING)
+    return replace(packing, scale=1, offset=0, epsilon=0) if packing and is_packed else packing
 
 
 @functools.lru_cache(64)
 def _packing_in(file: SourceFile, name: str) -> Packing | None:
-    with file.variables() as variables:
-        for number, (its_name, whole) in enumerate(variables):
-            if its_name == name and (packing := _packing_of(whole)):
-                has_unwritten = functools.partial(_has_unwritten, file, number, packing)
+    with file.groups(name) as groups:
+        for number, whole in enumerate(group.variables[name] for group in groups):
+            if packing := _packing_of(whole):
+                has_unwritten = functools.partial(_has_unwritten, file, name, number, packing)
                 return replace(packing, epsilon=epsilon_of(whole.dtype), has_unwritten=has_unwritten)
     return None
 
@@ -139,28 +149,25 @@ def _packing_of(whole: Any) -> Packing | None:
 
 
 @functools.lru_cache(64)
-def _has_unwritten(file: SourceFile, number: int, packing: Packing) -> bool:
-    with file.variables() as variables:
-        return any(
-            packing.is_unwritten(piece).any() for _, whole in variables[number:][:1] for piece in _pieces_of(whole)
-        )
+def _has_unwritten(file: SourceFile, name: str, number: int, packing: Packing) -> bool:
+    with file.groups(name) as groups:
+        pieces = (piece for group in groups[number : number + 1] for piece in _pieces_of(group.variables[name]))
+        return any(packing.is_unwritten(piece).any() for piece in pieces)
 
 
 def _time_in_its_file(array: Any) -> tuple[float | None, str]:
     """xarray keeps the first file's name when it joins several, so only the same values show that it is its own."""
-    import xarray
-
-    path, name = Path(array.encoding.get("source", "")), getattr(array, "name", None)
-    if not path.is_file() or sum(n > 1 for n in array.shape) > 3:
+    file, name = SourceFile.of(array), str(getattr(array, "name", None))
+    if not file or sum(n > 1 for n in array.shape) > 3:
         return None, ""
-    with contextlib.suppress(OSError, ValueError), xarray.open_dataset(path, cache=False, **AS_NUMBERS) as file:
+    with contextlib.suppress(OSError, ValueError), file.groups(name, is_root_only=True) as groups:
 
         def find(name: str) -> Variable | None:
-            return _xarray_variable(file.variables[name], name) if name in file.variables else None
+            return _xarray_variable(groups[0].variables[name], name) if name in groups[0].variables else None
 
-        if variable := find(str(name)):
-            time = next(times_of(replace(variable, find=find, group_attributes=[file.attrs])), None)
-            if time and _is_cut_from(array, file[name]):
+        if groups and (variable := find(name)):
+            time = next(times_of(replace(variable, find=find, group_attributes=[groups[0].attrs])), None)
+            if time and _is_cut_from(array, groups[0][name]):
                 return time
     return None, ""
 

@@ -15,6 +15,8 @@ from xarray.backends import BackendArray
 
 from .zarr_store import checker_of_boxes
 
+_PLAIN_STEPS = "open_dataset-", "getitem-", "transpose-", "rechunk-"
+
 
 def _backend_of(layer: Any) -> Any:
     while not isinstance(layer, BackendArray) and type(layer).__module__.startswith("xarray."):
@@ -38,8 +40,12 @@ def is_unread(array: Any) -> bool:
     return _backend_of(_data_of(array)) is not None
 
 
-def has_one_source(array: Any) -> bool:
-    return is_unread(array) or len(_opened_in_graph(_data_of(array))) == 1
+def is_cut_from_one_source(array: Any) -> bool:
+    """By Dask, with no step that could change a value."""
+    data = _data_of(array)
+    return len(opened := _opened_in_graph(data)) == 1 and all(
+        key in opened or key.startswith(_PLAIN_STEPS) for key in data.dask.layers
+    )
 
 
 class _CheckedZarr(BackendArray):  # type: ignore[misc]

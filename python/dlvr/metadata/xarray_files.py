@@ -3,18 +3,22 @@
 from __future__ import annotations
 
 import contextlib
+import importlib.util
+import mmap
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-AS_NUMBERS = {"decode_times": False, "decode_timedelta": False}
+from . import classic_netcdf
+
+_HDF5_MAGIC = b"\x89HDF"
 
 
-def _paths_below(group: Any) -> Iterator[str]:
+def _groups_from(group: Any) -> Iterator[Any]:
+    yield group
     for child in group.groups.values():
-        yield child.path
-        yield from _paths_below(child)
+        yield from _groups_from(child)
 
 
 @dataclass(frozen=True)
@@ -28,22 +32,33 @@ class SourceFile:
         return cls(path.absolute(), path.stat().st_mtime_ns) if path.is_file() else None
 
     @contextlib.contextmanager
-    def variables(self, is_decoded: bool = True) -> Iterator[list[tuple[str, Any]]]:
-        """With their names, from all the groups that can be opened."""
+    def groups(
+        self, having: str | None = None, is_decoded: bool = True, *, is_root_only: bool = False
+    ) -> Iterator[list[Any]]:
+        """As xarray's datasets, with times as numbers: all that can be opened, or those with one variable."""
         import xarray
 
-        groups: list[str | None] = [None]
-        with contextlib.suppress(ImportError, OSError):
-            import netCDF4
-
-            with netCDF4.Dataset(self.path) as file:
-                groups += _paths_below(file)
+        options = {"cache": False, "mask_and_scale": is_decoded, "decode_times": False, "decode_timedelta": False}
         with contextlib.ExitStack() as opened:
             found = []
-            for group in groups:
-                options = {"cache": False, "mask_and_scale": is_decoded, **AS_NUMBERS} | (
-                    {"group": group} if group else {}
-                )
-                with contextlib.suppress(OSError, ValueError):
-                    found += opened.enter_context(xarray.open_dataset(self.path, **options)).variables.items()
-            yield found
+            with contextlib.suppress(OSError, ValueError, RuntimeError):
+                for store in self._stores(opened, having, is_root_only):
+                    found.append(xarray.open_dataset(store, **options))
+            yield [group for group in found if having is None or having in group.variables]
+
+    def _stores(self, opened: contextlib.ExitStack, having: str | None, is_root_only: bool) -> list[Any]:
+        """Two handles that HDF5 opens by one path share their state, and closing one can make the other crash."""
+        import xarray
+
+        file = opened.enter_context(self.path.open("rb"))
+        magic = file.peek()[:4]
+        if magic != _HDF5_MAGIC and magic not in classic_netcdf.MAGIC:
+            return []
+        if not importlib.util.find_spec("netCDF4"):
+            return [file]
+        import netCDF4
+
+        image = opened.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        root = opened.enter_context(netCDF4.Dataset(self.path, memory=image if magic == _HDF5_MAGIC else None))
+        groups = [root] if is_root_only else _groups_from(root)
+        return [xarray.backends.NetCDF4DataStore(group) for group in groups if not having or having in group.variables]

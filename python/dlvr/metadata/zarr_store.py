@@ -22,6 +22,9 @@ from ..pieces import Box
 from .conventions import Variable
 from .described import INCOMPLETE, LazyArray, as_slices
 
+# How much further a chunk of nothing but the fill value is looked for.
+_CHUNKS_AFTER_BACKGROUND = 512
+
 _NO_FILL_VALUE = (
     "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 wrote it, "
     "load it with zarr 3 and --sparse."
@@ -153,24 +156,34 @@ def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
 
     def is_only_fill(index: tuple[int, ...]) -> bool:
         chunk = tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))
-        return bool(np.all(values[chunk] == array.fill_value))
+        stored = values[chunk]
+        return bool(stored.tobytes() == np.full_like(stored, array.fill_value).tobytes())  # -0.0 is not 0.
 
-    @functools.cache
-    def needs_every_chunk(timestep: tuple[int | None, ...]) -> bool:
-        if array.fill_value is None:
-            return True
-        box = as_slices([slice(0, n) if at is None else at for at, n in zip(timestep, array.shape, strict=True)])
-        shares_of_fill = []
-        for index, part in _chunks_meeting(array, box):
+    def needs_every_chunk(box: list[slice], timestep: list[slice]) -> bool:
+        chunks = itertools.chain(_chunks_meeting(array, box), _chunks_meeting(array, timestep))
+        is_any_stored, last = False, math.inf
+        for number, (index, _) in enumerate(chunks):
+            if number > last:
+                break
             if is_stored(index):
-                shares_of_fill.append(np.mean(values[part] == array.fill_value))
-                if shares_of_fill[-1] == 1 and is_only_fill(index):
+                cuts = zip(index, array.chunks, timestep, strict=True)
+                part = tuple(slice(max(n * side, cut.start), min(n * side + side, cut.stop)) for n, side, cut in cuts)
+                is_any_stored, share_of_fill = True, np.mean(values[part] == array.fill_value)
+                if share_of_fill == 1 and is_only_fill(index):
                     return True
-        return bool(shares_of_fill) and not any(0 < share < 1 for share in shares_of_fill)
+                if 0 < share_of_fill < 1:
+                    last = min(last, number + _CHUNKS_AFTER_BACKGROUND)
+        return is_any_stored and last == math.inf
+
+    verdicts: dict[tuple[int | None, ...], bool] = {}
 
     def is_lost(key: Any) -> bool:
-        is_whole = all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key)))
-        return not is_whole and needs_every_chunk(tuple(None if isinstance(cut, slice) else cut for cut in key))
+        if all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key))):
+            return False
+        if (at := tuple(None if isinstance(cut, slice) else cut for cut in key)) not in verdicts:
+            timestep = as_slices([slice(0, size) if n is None else n for n, size in zip(at, array.shape, strict=True)])
+            verdicts[at] = array.fill_value is None or needs_every_chunk(as_slices(key), timestep)
+        return verdicts[at]
 
     return is_lost
 
@@ -183,14 +196,16 @@ def _reads_unset_memory(array: Any) -> bool:
 def checker_of_boxes(array: Any, is_sparse: bool) -> Callable[[Any], None]:
     """For an array that another library reads. It raises what reading array[key] as a Volume would."""
     require_whole, is_lost = _checker_of_chunks(array), _finder_of_lost_chunks(array)
-    filling = _encoding(array).decode(np.full(1, array.fill_value or 0, array.dtype))
+    filling = np.full(1, array.fill_value or 0, array.dtype)
+    with contextlib.suppress(BadVolume):  # The user may have mended its attributes since.
+        filling = _encoding(array).decode(filling)
     must_be_written = not is_sparse and np.isfinite(filling[0])
 
     def check(key: Any) -> None:
         if _reads_unset_memory(array) and is_lost(key):
             raise BadVolume(_NO_FILL_VALUE)
         if must_be_written and is_lost(key):
-            raise BadVolume(INCOMPLETE)
+            raise BadVolume(f"of the Zarr array {array.name}, {INCOMPLETE}")
         require_whole(key)
 
     return check

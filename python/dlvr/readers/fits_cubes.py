@@ -21,7 +21,6 @@ from .raw_array import RawArray
 _SIGN_BIT = 1 << 63
 
 _SPECTRAL_KINDS = "FREQ", "ENER", "WAVN", "VRAD", "WAVE", "VOPT", "ZOPT", "AWAV", "VELO", "BETA", "FELO"
-_KINDS_OF_TIME = "TIME", "UTC", "TAI", "TT", "TDB", "TCG", "TCB", "UT1", "GPS"
 
 UNPACKERS: dict[bytes, Any] = {b"\x1f\x8b": gzip.open, b"BZh": bz2.open, b"\xfd7zXZ": lzma.open}
 
@@ -95,16 +94,6 @@ def _place(found: Described, header: Any) -> None:
         found.axes[count - 1 - number] = axis
 
 
-def _add_times(found: Described, header: Any) -> None:
-    """Those along a linear axis of time after the first three."""
-    for n in range(4, len(found.shape) + 1):
-        if str(header.get(f"CTYPE{n}", "")).strip().upper() in _KINDS_OF_TIME:
-            step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
-            pixels = np.arange(1.0, found.shape[-n] + 1) - header.get(f"CRPIX{n}", 0)
-            units = str(header.get(f"CUNIT{n}", "")).strip()
-            found.axes[-n] = Axis("t", times=header.get(f"CRVAL{n}", 0) + step * pixels, time_units=units)
-
-
 def read_fits(path: Path) -> dict[str, Described]:
     from astropy.io import fits
 
@@ -130,7 +119,6 @@ def read_fits(path: Path) -> dict[str, Described]:
                     stored = RawArray(path, hdu.fileinfo()["datLoc"], stored.shape, stored.dtype)
                 found = _values(stored, header)
                 _place(found, header)
-                _add_times(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
                 found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
                 cubes[number] = str(header.get("EXTNAME", number)), found
