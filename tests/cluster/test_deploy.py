@@ -125,10 +125,11 @@ def test_a_new_machines_admin_token_is_as_old_as_the_sites(site: Site) -> None:
     """Or it would replace a later one, which the other gateways were given by hand."""
     site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
     site.keys("init", "--hosts", site.hosts)
-    os.utime(site.secrets / "admin-token", (10**9, 10**9))
+    os.utime(site.secrets / "admin-token", (10**9, 10**9))  # As when a spare one is moved there.
     site.keys("renew", "--hosts", site.hosts)
     site.install(site.host(0))
-    assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime == 10**9
+    installed = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token"
+    assert installed.stat().st_mtime_ns == (site.secrets / "admin-token").stat().st_ctime_ns
 
 
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, Node, StartCluster, etcdctl, http_call, wait_for
+from harness import Cluster, Node, StartCluster, etcdctl, http_call, pause_together, wait_for
 from test_sessions import (
     restart_after_restore,
     restart_with_new_admin_token,
@@ -221,7 +221,10 @@ def test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token(
     assert status_for("a-new-secret", first) == 200
 
 
-def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("starts_twice", [False, True])
+def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(
+    start_cluster: StartCluster, starts_twice: bool
+) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     first, second = cluster.gateways
     keys, config = Path(second.config["keys_dir"]), second.config_file.read_text()
@@ -230,6 +233,13 @@ def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(sta
         file.touch()
     second.config_file.write_text(config.replace(second.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
     wait_for(lambda: token_is_noted(cluster.token, second), "its note of the old token")
+    if starts_twice:
+        pause_together(cluster.catalog)
+        second.restart()
+        wait_for(lambda: second.metrics().get("dlvr_catalog_up") == 0, "it to find the catalog down")
+        second.kill()
+        for member in cluster.catalog:
+            member.resume()
     second.restart()
     assert wait_for(lambda: status_for("a-new-secret", second), "an answer") == 200
     wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")

@@ -40,9 +40,9 @@ AdminToken::AdminToken(Node& node)
       hash_(hash_of_admin_token(node.config())),
       written_(hash_.empty() ? 0 : when_written(node.config())),
       note_(node.loop(), last_admin_token_file(node.config())),
-      is_changed_(notes_another(note_.path(), hash_)) {
-  note_.write(note_of_admin_token(hash_));
-}
+      is_changed_(notes_another(note_.path(), hash_)) {}
+
+void AdminToken::note_recorded() { note_.write(note_of_admin_token(hash_)); }
 
 void AdminToken::plan(const Directory& directory, bool remembers_last_run, Txn& txn) const {
   const auto is_valid = [&](const std::string& hash) { return !hash.empty() && !directory.lost_tokens.contains(hash); };

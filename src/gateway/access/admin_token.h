@@ -17,12 +17,14 @@ class AdminToken {
   // At the gateway's start. Records it, and revokes whichever is replaced. If the catalog remembers the gateway's last
   // run, a token that has been written since needs no holder's word (gateway/access/admin_probation.h).
   void plan(const Directory& directory, bool remembers_last_run, Txn& txn) const;
+  // Once the catalog has that plan. Until then the next start must still see the change.
+  void note_recorded();
 
  private:
   const std::string gateway_, hash_;
   const int64_t written_;  // In nanoseconds since 1970, as in keys::kAdminWritten.
   KeptFile note_;
-  const bool is_changed_;  // Since the last start with this data_dir.
+  const bool is_changed_;  // Since the last run with this data_dir that the catalog recorded.
 };
 
 }  // namespace dlvr

@@ -70,6 +70,7 @@ void Session::follow_directory() {
   for (const auto& [key, revocation] : directory.revocations) heed(revocation);
   if (directory.sessions.contains(id_)) {
     has_begun_ = is_on_record_ = true;
+    admin_token_.note_recorded();
   } else if (is_on_record_) {
     begin_anew();
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <regex>
@@ -153,6 +154,14 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   return node;
 }
 
+// A file that is moved or copied there can keep an older time of writing.
+fs::file_time_type when_put_there(const fs::path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
+  const auto changed = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+  return std::chrono::file_clock::from_sys(std::chrono::system_clock::time_point(changed));
+}
+
 void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& node, const std::string& host,
                 const fs::path& out) {
   // etcd calls itself over loopback, and checks a peer's source address against its certificate.
@@ -160,7 +169,7 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
   if (node.role == Role::gateway) {
     write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
     // Of two admin tokens, gateways keep the newer.
-    fs::last_write_time(out / "keys" / kAdminToken, fs::last_write_time(site / kAdminToken));
+    fs::last_write_time(out / "keys" / kAdminToken, when_put_there(site / kAdminToken));
   }
   node.save(out / "node.toml");
 }
