@@ -8,7 +8,9 @@
 
 **Fix.** It is also forecast from the quickest of the last four fetches, of those at least half as large. So one stalled fetch among others refuses nobody, and a small fetch, which shows only the round trip, says nothing of a large one.
 
-**Limits.** The first such fetch after a gateway's start has nothing to go by.
+**What went wrong.** Small fetches were forecast too, but never timed, so one stall refused them for good. The tester of this fix, a model, found that. They now get no forecast.
+
+**Limits.** The first such fetch after a gateway's start has nothing to go by. If that one stalls, the next is refused once.
 
 **Cost.** A frame is refused if the fetch would take over half of its limit. The fetch goes on, so its repeat is not.
 

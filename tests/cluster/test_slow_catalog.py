@@ -34,8 +34,9 @@ def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     cluster = start_cluster("--set", "gateway.summaries_mb=0", holders=3)
-    np.save(tmp_path / "a.npy", np.random.default_rng(1).random((1, 320, 320), np.float32))
-    cluster.run("ingest", "--dataset", "d", "--block", 16, "--wait", 0, tmp_path / "a.npy", tmp_path / "a.npy")
+    for name, side, timesteps in ("large", 320, 2), ("small", 176, 6):
+        np.save(file := tmp_path / f"{name}.npy", np.random.default_rng(1).random((1, side, side), np.float32))
+        cluster.run("ingest", "--dataset", name, "--block", 16, "--wait", 0, *[file] * timesteps)
     answer = Relay.answer
 
     def answer_narrowly(self: Relay, status: int, body: bytes) -> None:
@@ -48,8 +49,8 @@ def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit
             self.wfile.write(body[n * len(body) // 30 : (n + 1) * len(body) // 30])
             time.sleep(0.1)
 
-    def frame(timestep: int, limit_ms: int) -> Answer:
-        request = {"dataset": "d", "timestep": timestep, "width": 32, "limit_ms": limit_ms}
+    def frame(timestep: int, limit_ms: int, dataset: str = "large") -> Answer:
+        request = {"dataset": dataset, "timestep": timestep, "width": 32, "limit_ms": limit_ms}
         return cluster.call("POST", "/v1/frames", request)
 
     monkeypatch.setattr(Relay, "answer", answer_narrowly)
@@ -60,6 +61,9 @@ def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit
         assert time.monotonic() - began < 2 and refusal["reason"] == "no_time"
         assert refusal["retry_limit_ms"] > 6000
         wait_for(lambda: frame(1, refusal["retry_limit_ms"]).status == 200, "the frame")
+        # A busy machine can make the catalog seem silent, and that refusal suggests 10 s.
+        firsts = (frame(timestep, 1500, "small") for timestep in range(6))
+        assert any(first.status == 200 or first.json()["retry_limit_ms"] > 10_000 for first in firsts)
 
 
 def test_a_change_that_takes_seconds_to_arrive_is_not_begun_again(

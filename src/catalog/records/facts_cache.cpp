@@ -67,6 +67,7 @@ size_t FactsCache::missing_bytes(const BlockTable& block_table) const {
 }
 
 Duration FactsCache::time_to_read(size_t bytes) const {
+  if (bytes < kLeastTimedBytes) return {};  // No such read would ever correct the figure.
   std::optional<double> quickest_s;
   for (const Timing& timing : timings_) {
     if (2 * timing.bytes < bytes) continue;
