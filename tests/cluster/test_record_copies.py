@@ -12,6 +12,7 @@ from test_forgetful_catalog import only_these_run, restore
 from uploads import status_of
 
 SECRET = "dlvr/1/live/directory/secret"
+LOST = "dlvr/1/live/directory/lost-token/"
 
 
 def go_back(cluster: Cluster, holders: list[Node]) -> None:
@@ -86,6 +87,34 @@ def test_a_stale_copy_brings_back_nothing_that_was_undone(start_cluster: StartCl
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: takes(cluster, kept) and takes(cluster, newest), "the tokens")
     assert draining(cluster) == [] and not takes(cluster, revoked)
+
+
+def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=6)
+    create_token(cluster, "robert")
+    cluster.run("token revoke", "robert")
+    for member in cluster.catalog:
+        member.snapshot()
+    cluster.run("drain", "h5")
+    revoked = [create_token(cluster, user) for user in ("eve", "bob", "robert")]
+    cluster.run("token revoke", "robert")
+    kept = create_token(cluster, "robert")
+    create_token(cluster, "newest")
+    wait_until_noted(cluster, cluster.holders, b"newest")
+    for node in cluster.nodes:
+        node.kill()
+    for holder in cluster.holders[3:]:  # One may have stood in for a keeper.
+        (holder.dir / "records").unlink(missing_ok=True)
+    go_back(cluster, cluster.holders[3:])
+    assert wait_for(lambda: {cluster.call("DELETE", "/v1/tokens/eve").status} - {503}, "an answer") == {404}
+    create_token(cluster, "bob")
+    cluster.run("token revoke", "bob")
+    cluster.run("drain", "--cancel", "h5")
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: takes(cluster, kept), "the copy to be read")
+    hashes = [hashlib.sha256(token.encode()).hexdigest() for token in revoked[:2]]  # The copy lacks the third.
+    wait_for(lambda: all(records(cluster.catalog[0], LOST + digest) for digest in hashes), "them to be lost", 30)
+    assert draining(cluster) == [] and not any(takes(cluster, token) for token in revoked)
 
 
 def test_a_copy_shows_its_holder_no_hash_and_does_not_outlast_a_restore(start_cluster: StartCluster) -> None:

@@ -18,7 +18,7 @@ inline const std::string kBeacon = kLive + "beacon";
 
 // The small records, which a gateway reads in one go at its start.
 inline const std::string kDirectory = kLive + "directory/";
-inline const std::string kEdition = kDirectory + "edition";  // Every change to the next eleven compares and touches it.
+inline const std::string kEdition = kDirectory + "edition";  // Every change to the next twelve compares and touches it.
 inline const std::string kDatasets = kDirectory + "dataset/";  // + name: record::Dataset
 inline const std::string kDeleted = kDirectory + "deleted/";   // + "DATASET/": empty. Only these are dropped whole.
 inline const std::string kHolders = kDirectory + "holder/";    // + name: record::Holder
@@ -27,10 +27,12 @@ inline const std::string kGateways = kDirectory + "gateway/";  // + name: its UR
 inline const std::string kSessions = kDirectory + "session/";  // + its id: record::Session
 inline const std::string kAdmins = kDirectory + "admin/";      // + a gateway's name: its last admin token's SHA-256
 inline const std::string kLostTokens = kDirectory + "lost-token/";  // + a revoked or replaced token's SHA-256: empty
-inline const std::string kRevocations = kDirectory + "recall/";     // + "SUBJECT/ID": record::Revocation
-inline const std::string kDamaged = kDirectory + "damaged/";        // + a member's address: its id in etcd, in decimal
-inline const std::string kRecovered = kDirectory + "recovered";     // Empty. Touching it has every holder audited.
-inline const std::string kUnsure = kDirectory + "unsure";           // Empty. A write may have been outvoted: recover.
+// + the SHA-256 of a user's name: a random word for each revocation of that user, whether a token was on record or not.
+inline const std::string kRevokedUsers = kDirectory + "revoked-user/";
+inline const std::string kRevocations = kDirectory + "recall/";  // + "SUBJECT/ID": record::Revocation
+inline const std::string kDamaged = kDirectory + "damaged/";     // + a member's address: its id in etcd, in decimal
+inline const std::string kRecovered = kDirectory + "recovered";  // Empty. Touching it has every holder audited.
+inline const std::string kUnsure = kDirectory + "unsure";        // Empty. A write may have been outvoted: recover.
 inline const std::string kForgetful = kDirectory + "forgetful";  // Empty. It may lack saved blocks, until a recovery.
 inline const std::string kUnheard = kDirectory + "unheard";      // record::Unheard
 inline const std::string kIdentity =

@@ -150,6 +150,7 @@ void Directory::apply(const KeyValue& change) {
   update(sessions, keys::kSessions, change,
          [](auto&, const KeyValue& entry) { return parsed<record::Session>(entry); });
   update(admin_tokens, keys::kAdmins, change, as_text);
+  update(revoked_users, keys::kRevokedUsers, change, as_text);
   update(gateway_urls, keys::kGateways, change, as_text);
   update(damaged_members, keys::kDamaged, change, as_text);
 }

@@ -45,6 +45,7 @@ struct Directory {
   std::map<std::string, record::Session> sessions;
   std::map<std::string, std::string> admin_tokens;        // Their hashes, by gateway. Never removed.
   std::set<std::string> lost_tokens;                      // The hashes of those revoked or replaced. Never removed.
+  std::map<std::string, std::string> revoked_users;       // See keys::kRevokedUsers. Never removed.
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;

@@ -10,6 +10,7 @@
 #include "common/protocol/lost_tokens.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/retiring.h"
+#include "gateway/access/token_hash.h"
 
 namespace dlvr {
 namespace {
@@ -61,6 +62,11 @@ Async<std::optional<std::set<std::string>>> lost_tokens_on_holders(Roster& roste
   if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
   if (!is_half_of({holders.begin(), holders.end()}, heard)) co_return std::nullopt;
   co_return lost;
+}
+
+std::string revocations_of(const Directory& directory, const std::string& user) {
+  const auto found = directory.revoked_users.find(hash_of_token(user));
+  return found == directory.revoked_users.end() ? "" : found->second;
 }
 
 // Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
@@ -154,7 +160,8 @@ Async<> CatalogMemory::record_tokens_again() {
       if (tokens.empty()) return;
       const record::SeenRecords::Token& token = tokens.front();
       const auto is_its_user = [&](const auto& entry) { return entry.second.name == token.record().user(); };
-      if (lost->contains(token.hash()) || std::ranges::any_of(directory.users, is_its_user)) {
+      const bool was_revoked_since = !token.revocations().starts_with(revocations_of(directory, token.record().user()));
+      if (was_revoked_since || lost->contains(token.hash()) || std::ranges::any_of(directory.users, is_its_user)) {
         return txn.puts.push_back({keys::kLostTokens + token.hash()});
       }
       spdlog::warn("the catalog has forgotten {}'s token, so it is recorded again", token.record().user());
@@ -166,12 +173,16 @@ Async<> CatalogMemory::record_tokens_again() {
 }
 
 Async<> CatalogMemory::revoke_forgotten(std::string user) {
-  const std::function plan = [&](const Directory& /*directory*/, Txn& txn) {
+  const std::string word = fmt::format("{:08x} ", static_cast<uint32_t>(random_id()));
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const std::string earlier = revocations_of(directory, user);
+    if (earlier.find(word) == std::string::npos)
+      txn.puts.push_back({keys::kRevokedUsers + hash_of_token(user), earlier + word});
     for (const record::SeenRecords::Token& token : forgotten_tokens()) {
       if (token.record().user() == user) txn.puts.push_back({keys::kLostTokens + token.hash()});
     }
   };
-  if (!owed_.empty()) co_await context_.catalog.edit(plan);
+  co_await context_.catalog.edit(plan);
 }
 
 Async<> CatalogMemory::keep_recording_tokens() {
@@ -231,6 +242,7 @@ record::SeenRecords CatalogMemory::records() const {
     if (!are_all_upgraded) break;
     record::SeenRecords::Token& token = *seen.add_tokens();
     token.set_hash(hash);
+    token.set_revocations(revocations_of(directory, user.name));
     token.mutable_record()->set_user(user.name);
     token.mutable_record()->set_rights(to_string(user.rights));
   }

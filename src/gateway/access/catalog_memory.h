@@ -32,7 +32,7 @@ class CatalogMemory {
   record::SeenRecords records() const;
   Async<> learn(record::SeenRecords other);
 
-  // Records as lost any token of this user's that is yet to be recorded again.
+  // Makes sure that no forgotten token of this user's is recorded again, whoever remembers it.
   Async<> revoke_forgotten(std::string user);
 
   // See KeptFile::saved.

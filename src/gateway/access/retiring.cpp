@@ -25,8 +25,15 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
 }
 
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
+  uint32_t counted = 0;
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
+    // A cancel outranks a drain that the catalog has forgotten, and may yet be told of.
+    if (!draining && !record.draining() && (counted == 0 || record.drain_changes() < counted)) {
+      permit.require();
+      record.set_drain_changes(counted = record.drain_changes() + 2);
+      txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+    }
     if (record.draining() == draining) return;
     permit.require_for(keys::kHolders + holder, directory);
     if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
@@ -35,7 +42,7 @@ Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit
                   "that would leave fewer than three groups: add a holder first");
     }
     record.set_draining(draining);
-    record.set_drain_changes(record.drain_changes() + 1);
+    record.set_drain_changes(counted = record.drain_changes() + 1);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await edit_in_time(catalog, plan);
