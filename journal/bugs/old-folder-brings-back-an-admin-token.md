@@ -14,7 +14,8 @@ To go by the certificate alone was my first plan. But then a new token that is c
 **What went wrong.** The tester of this fix, a model, started a gateway twice while the catalog was down. The first start had overwritten the note, so the new token was the one revoked. The note is now written once the catalog
 has the change. A spare token that is moved into the site keeps an old time of writing, so the site's token dates from its file's last change of any kind.
 
-**What no design can do.** To copy the old folder over a gateway that keeps its `data_dir` is the very way in which a token is replaced, with one that no node has ever seen.
+**What no design can do.** To copy the old folder over a gateway that keeps its `data_dir` is the very way in which a token is replaced, with one that no node has ever seen. So is a token's file outside `keys_dir` that gets a new time:
+`test_an_old_admin_token_that_is_copied_apart_from_the_keys_stays_out` is an expected failure too.
 
 **Cost.** A new token that is copied with old keys to a gateway with an empty `data_dir` is the one that is revoked. That shows at once, as a 401, and writing another cures it.
 

@@ -5,6 +5,8 @@ from __future__ import annotations
 import hashlib
 import subprocess
 
+import pytest
+
 from catalog_records import records
 from harness import Cluster, Node, StartCluster, dlvr, wait_for
 from node_protocol import field
@@ -89,12 +91,19 @@ def test_a_stale_copy_brings_back_nothing_that_was_undone(start_cluster: StartCl
     assert draining(cluster) == [] and not takes(cluster, revoked)
 
 
-def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster) -> None:
+OUTNUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the higher count of drains wins")
+
+
+@pytest.mark.parametrize("drains", [1, pytest.param(2, marks=OUTNUMBERED)])
+def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster, drains: int) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=6)
     create_token(cluster, "robert")
     cluster.run("token revoke", "robert")
     for member in cluster.catalog:
         member.snapshot()
+    for _ in range(drains - 1):
+        cluster.run("drain", "h5")
+        cluster.run("drain", "--cancel", "h5")
     cluster.run("drain", "h5")
     revoked = [create_token(cluster, user) for user in ("eve", "bob", "robert")]
     cluster.run("token revoke", "robert")

@@ -221,6 +221,18 @@ def test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token(
     assert status_for("a-new-secret", first) == 200
 
 
+@LOOKS_NEW
+def test_an_old_admin_token_that_is_copied_apart_from_the_keys_stays_out(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    first, rebuilt = cluster.gateways
+    make_catalog_as_of_0_2_0(cluster)
+    restart_with_new_admin_token(cluster, first)
+    rebuilt.wipe()
+    Path(rebuilt.config["gateway"]["admin_token_file"]).touch()
+    rebuilt.restart()
+    assert wait_for(lambda: status_for(cluster.token, rebuilt), "the rebuilt gateway") == 401
+
+
 @pytest.mark.parametrize("starts_twice", [False, True])
 def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(
     start_cluster: StartCluster, starts_twice: bool
