@@ -821,3 +821,19 @@ def test_a_stores_valid_range_takes_no_values_that_dask_has_made(tmp_path: Path)
     for changed in rho.copy(data=2 * rho.data), xarray.concat([rho, 2 * rho.compute()], "time")[1]:
         with pytest.raises(BadVolume, match="valid_max"):
             Volume(changed).survey([box])
+
+
+@pytest.mark.parametrize("kind", ["link", "user block", "classic"])
+def test_the_file_behind_an_array_of_xarray_may_be_of_any_kind(tmp_path: Path, kind: str) -> None:
+    write_hdf5(tmp_path / "other.h5", RAMP)
+    if kind == "classic":
+        rho = xarray.Variable(tuple("zyx"), RAMP, {"valid_min": np.float32(1)})
+        xarray.Dataset({"field": rho}, attrs={"time": 3}).to_netcdf(tmp_path / "a.nc", format="NETCDF3_CLASSIC")
+    else:
+        with h5py.File(tmp_path / "a.nc", "w", userblock_size=512 * (kind == "user block")) as file:
+            file.update({"field": RAMP} | ({"rho": h5py.ExternalLink("other.h5", "rho")} if kind == "link" else {}))
+            file["field"].attrs["valid_min"], file.attrs["time"] = np.float32(1), 3
+    volume = Volume(xarray.load_dataset(tmp_path / "a.nc", engine="netcdf4")["field"])
+    volume.survey([np.s_[0:5, 0:4, 0:3]])
+    np.testing.assert_array_equal(whole(volume), np.where(RAMP < 1, np.nan, RAMP))
+    assert volume.time == 3

@@ -8,11 +8,19 @@ import mmap
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
-from . import classic_netcdf
+_HDF5_MAGIC, _LONGEST_USER_BLOCK = b"\x89HDF\r\n", 1 << 16
 
-_HDF5_MAGIC = b"\x89HDF"
+
+def _opened_apart(path: Path, file: BinaryIO) -> Any:
+    """Two handles that HDF5 opens by one path share their state, and closing one can make the other crash."""
+    import netCDF4
+
+    if _HDF5_MAGIC in file.read(_LONGEST_USER_BLOCK):
+        with contextlib.suppress(OSError):  # An image cannot follow links to other files.
+            return netCDF4.Dataset(path, memory=mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    return netCDF4.Dataset(path)
 
 
 def _groups_from(group: Any) -> Iterator[Any]:
@@ -47,18 +55,11 @@ class SourceFile:
             yield [group for group in found if having is None or having in group.variables]
 
     def _stores(self, opened: contextlib.ExitStack, having: str | None, is_root_only: bool) -> list[Any]:
-        """Two handles that HDF5 opens by one path share their state, and closing one can make the other crash."""
         import xarray
 
         file = opened.enter_context(self.path.open("rb"))
-        magic = file.peek()[:4]
-        if magic != _HDF5_MAGIC and magic not in classic_netcdf.MAGIC:
-            return []
         if not importlib.util.find_spec("netCDF4"):
             return [file]
-        import netCDF4
-
-        image = opened.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        root = opened.enter_context(netCDF4.Dataset(self.path, memory=image if magic == _HDF5_MAGIC else None))
+        root = opened.enter_context(_opened_apart(self.path, file))
         groups = [root] if is_root_only else _groups_from(root)
         return [xarray.backends.NetCDF4DataStore(group) for group in groups if not having or having in group.variables]
