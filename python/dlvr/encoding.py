@@ -70,7 +70,7 @@ class Packing:
     least: int
     greatest: int
     unwritten: float | None  # The one that means no data.
-    epsilon: float = 0  # Of the type that they were unpacked to, if they may have been cast since.
+    epsilon: float = 0  # Of a narrower type that they may have been cast through.
     has_unwritten: Callable[[], bool] | None = None  # Whether its file has any, if that must be asked.
 
     def _epsilon_of(self, values: npt.NDArray[Any]) -> float:

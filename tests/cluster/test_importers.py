@@ -1025,6 +1025,7 @@ def test_coordinates_lead_to_the_default_fill_of_integers_after_where_or_astype(
     read, expected = file.rho, np.where(RAMP < 300, file.rho, np.nan)
     for computed in read.astype("f4"), read.astype("f8"), read.where(read < 1e4), read.astype("f4").T:
         routes.upload(computed).check(expected)
+    routes.upload(read.astype("f4").astype("f8")).check(expected)
     edited = read.astype("f8").where(read != read[0, 0, 1], 0.125)
     routes.upload(edited).check_refused("nothing was written", "another name")
     routes.upload(edited.rename("density")).check(edited)

@@ -135,7 +135,7 @@ def _packing_in(file: SourceFile, name: str) -> Packing | None:
         for number, whole in enumerate(group.variables[name] for group in groups):
             if packing := _packing_of(whole):
                 has_unwritten = functools.partial(_has_unwritten, file, name, number, packing)
-                return replace(packing, epsilon=epsilon_of(whole.dtype), has_unwritten=has_unwritten)
+                return replace(packing, epsilon=epsilon_of(np.dtype("f4")), has_unwritten=has_unwritten)
     return None
 
 
