@@ -45,9 +45,9 @@ def test_a_frame_is_refused_at_once_if_summaries_have_been_slower_than_its_limit
         self.send_response_only(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        for n in range(30):
-            self.wfile.write(body[n * len(body) // 30 : (n + 1) * len(body) // 30])
-            time.sleep(0.1)
+        for n in range(31):  # The last piece comes 3 s after the first, at the earliest.
+            time.sleep(0.1 * (n > 0))
+            self.wfile.write(body[n * len(body) // 31 : (n + 1) * len(body) // 31])
 
     def frame(timestep: int, limit_ms: int, dataset: str = "large") -> Answer:
         request = {"dataset": dataset, "timestep": timestep, "width": 32, "limit_ms": limit_ms}
