@@ -257,6 +257,32 @@ def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(
     wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares the tokens' dates before any holder answers")
+def test_a_restore_onto_an_emptied_gateway_keeps_an_admin_token_that_came_with_old_keys(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    cluster.back_up(cluster.dir / "old.db")
+    keys, config = Path(gateway.config["keys_dir"]), gateway.config_file.read_text()
+    (keys / "admin-token").write_text("a-new-secret")
+    for file in keys.iterdir():
+        file.touch()
+    gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
+    gateway.restart()
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
+    for holder in cluster.holders:
+        holder.kill()
+    gateway.wipe()
+    cluster.restore(cluster.dir / "old.db")
+    for node in *cluster.catalog, gateway:
+        node.restart()
+    wait_for(lambda: http_call(gateway.url, "GET", "/v1/status", token="a-new-secret"), "its start")
+    for holder in cluster.holders:
+        holder.restart()
+    assert wait_for(lambda: status_for("a-new-secret", gateway), "an answer") == 200
+
+
 @pytest.mark.parametrize("has_dataset", [True, False])
 def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
     start_cluster: StartCluster, has_dataset: bool
