@@ -178,3 +178,25 @@ def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
     site.start(config_on(site, 0))
     wait_for(lambda: "has been moved" in capfd.readouterr().err, "the old machine to give way", pause_s=0.5)
     expect_seats(site, [1, 2, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a catalog's founders record no dates")
+def test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again(
+    site: Site, capfd: pytest.CaptureFixture[str]
+) -> None:
+    install(site, "init", [0, 1, 2])
+    time.sleep(1)  # Certificates are dated in seconds.
+    for number in range(3):
+        switch_off(site, number)
+        shutil.rmtree(site.folder / f"data/catalog{number}")
+    install(site, "renew", [3, 1, 2])
+    switch_off(site, 3)
+    capfd.readouterr()
+    site.start(config_on(site, 0))
+
+    def has_a_seat() -> bool:
+        return f"https://{site.host(0)}:7421" in urls_in(ask(site, 1, "member", "list"))
+
+    wait_for(lambda: has_a_seat() or "has been moved" in capfd.readouterr().err, "the old machine to act", pause_s=0.5)
+    if has_a_seat():
+        pytest.fail("the former machine has taken the seat")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -88,16 +89,25 @@ def test_installing_leaves_no_data_behind(site: Site) -> None:
 
 
 @pytest.mark.parametrize(
-    ("known_as", "interface"), [("ahostsv6", "[::]"), ("ahostsv[46]", "0.0.0.0"), ("nothing", "0.0.0.0")]
+    ("v4", "v6", "interface"),
+    [
+        ("", "2001:db8::1", "[::]"),
+        ("127.0.1.1", "2001:db8::1", "[::]"),
+        ("127.0.1.1", "::ffff:127.0.1.1", "0.0.0.0"),
+        ("192.0.2.1", "2001:db8::1", "0.0.0.0"),
+        ("", "", "0.0.0.0"),
+    ],
 )
 def test_a_name_that_has_only_an_ipv6_address_is_listened_on(
-    site: Site, monkeypatch: pytest.MonkeyPatch, known_as: str, interface: str
+    site: Site, monkeypatch: pytest.MonkeyPatch, v4: str, v6: str, interface: str
 ) -> None:
     """No node starts, and a stand-in answers for the resolver."""
     site.hosts.write_text("a.example.org g0 gateway,catalog,holder\n")
     site.keys("init", "--hosts", site.hosts)
     (getent := site.folder / "tools/getent").parent.mkdir()
-    getent.write_text(f'#!/bin/sh\ncase "$*" in {known_as}" a.example.org") ;; *) exit 2 ;; esac\n')
+    getent.write_text(
+        f'#!/bin/sh\nahostsv4={v4} ahostsv6={v6}\n[ "$2" = a.example.org ] && eval "echo \\$$1" | grep .\n'
+    )
     getent.chmod(0o700)
     monkeypatch.setattr(site, "start", lambda _config: None)
     site.install("a.example.org")
@@ -129,5 +139,11 @@ def test_a_folder_with_other_files_does_not_pass_for_a_nodes_data(site: Site, ro
 
     with pytest.raises(subprocess.CalledProcessError):
         install_with(old.parent)
-    subprocess.run(["cp", "-a", old, copy], check=False)  # A member's child may still be removing files.
+    shutil.copytree(old, copy)
+    for file in copy.rglob("*"):
+        os.utime(file, (0, 0))
+    with pytest.raises(subprocess.CalledProcessError):
+        install_with(copy)
+    for file in old.rglob("*"):
+        os.utime(file, (0, 0))
     install_with(copy)

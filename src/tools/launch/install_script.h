@@ -15,11 +15,13 @@ roles="@ROLES@" # An earlier copy may have left the folders of others.
 has() { echo "$roles" | grep -qw "$1"; }
 data_dir_in() { sed -n 's/^data_dir = .\(.*\).$/\1/p' "$1/node.toml"; }
 has_files() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
+last_write_in() { find "$1/" -name lost+found -prune -o -type f -printf '%Ts\n' | sort -n | tail -n 1; }
+is_as_new_as() { written=$(last_write_in "$1") other=$(last_write_in "$2"); [ "${written:-0}" -ge "${other:-0}" ]; }
 has_data_of() { case $1 in holder) [ -f "$2/identity" ] ;; gateway) [ -d "$2/seen-1" ] ;; *) [ -d "$2/etcd/member" ] ;; esac }
 
-# The machine that made the site may not have known this one's name.
+# The machine that made the site may not have known this one's name. Its own /etc/hosts often gives it 127.0.1.1.
 host="@HOST@"
-if ! getent ahostsv4 "$host" >/dev/null && getent ahostsv6 "$host" >/dev/null; then
+if ! getent ahostsv4 "$host" | grep -qv '^127\.' && getent ahostsv6 "$host" | grep -qv '^::'; then
   for role in $roles; do sed -i -E '/^(http_)?listen = /s/0\.0\.0\.0:/[::]:/' "$role/node.toml"; done
 fi
 
@@ -36,7 +38,7 @@ for role in $roles; do
     exit 1
   fi
   old=$(data_dir_in "$target") new=$(data_dir_in "$role")
-  if has_files "$old" && ! [ "$old" -ef "$new" ] && ! has_data_of "$role" "$new"; then
+  if has_files "$old" && ! [ "$old" -ef "$new" ] && ! { has_data_of "$role" "$new" && is_as_new_as "$new" "$old"; }; then
     echo "Nothing is installed: this $role's data is in $old, but its data_dir would become" >&2
     echo "$new. Stop it and move the data, or set data_dir back and renew. $on_purpose" >&2
     exit 1
