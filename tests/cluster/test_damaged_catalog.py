@@ -165,6 +165,11 @@ def test_copies_whose_record_is_missing_are_set_aside_and_taken_back(start_clust
     cluster = start_cluster("--set", "orphan_age_s=1", "--set", "set_aside_s=0", holders=3)
     noise = Noise(cluster, side=2).put_all()
     stored = saved_bytes(cluster)
+    for holder in cluster.holders:  # Or the blocks would be recovered.
+        holder.kill()
+        for receipts in holder.dir.glob("*.receipts"):
+            receipts.unlink()
+        holder.restart()
     assert etcdctl(cluster.catalog[0], "del", "--prefix", HOMES).returncode == 0
     cluster.gateways[0].restart()
     cluster.wait_until_serving()

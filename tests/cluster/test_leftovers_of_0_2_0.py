@@ -52,6 +52,8 @@ def test_other_bytes_are_refused_after_a_restore_that_no_gateway_can_notice(star
     restore_members(cluster)
     gateway.restart()
     only_these_run(cluster, [holder for holder in cluster.holders if holder != late])
+    assert Noise(cluster, side=1, seed=2).put(0) == 503
+    only_these_run(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
     saved.assert_reads_back()
 

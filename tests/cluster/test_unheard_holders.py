@@ -5,8 +5,17 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
-from harness import Answer, Cluster, Node, StartCluster, wait_for
-from test_forgetful_catalog import SERIES, append_and_save, only_these_run, ready_times, restore, restore_unnoticed
+from catalog_records import lose_catalog
+from harness import Answer, Cluster, Node, StartCluster, etcdctl, wait_for
+from test_forgetful_catalog import (
+    SERIES,
+    UNSURE,
+    append_and_save,
+    only_these_run,
+    ready_times,
+    restore,
+    restore_unnoticed,
+)
 from uploads import Noise, is_saved
 
 NO_REPAIR = "--set", "repair_grace_s=600"
@@ -99,6 +108,112 @@ def test_a_catalog_that_has_lost_nothing_waits_for_no_holder(start_cluster: Star
     assert is_saved(volume.put(1))
     assert "drained" not in cluster.run("recover", check=False).stdout
     volume.put_all().assert_reads_back()
+
+
+def leave_copies_without_receipts(cluster: Cluster, volume: Noise) -> None:
+    """On the first three holders, as a refused upload would, or release 0.2.0. The next three then run."""
+    only_these_run(cluster, cluster.holders[:3])
+    cluster.back_up(cluster.dir / "old.db")
+    volume.put_all()
+    for holder in cluster.holders[:3]:
+        holder.kill()
+        for receipts in holder.dir.glob("*.receipts"):
+            receipts.unlink()
+    restore_unnoticed(cluster, cluster.holders[3:6])
+
+
+def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    leave_copies_without_receipts(cluster, refused)
+    saved.put_all()
+    cluster.holders[3].wipe()
+    restore(cluster, cluster.holders[:4])
+    done = cluster.run("recover", check=False)
+    assert (saved.get(0).status, refused.put(0)) == (404, 503)
+    assert done.returncode == 3 and "started or drained: h4, h5" in done.stdout
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: saved.get(0).status == 200, "the block")
+    saved.assert_reads_back()
+
+
+def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_drained(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    leave_copies_without_receipts(cluster, saved)
+    restore(cluster, cluster.holders[1:])
+    cluster.run("recover", check=False)
+    assert not is_saved(other.put(0))
+    cluster.run("drain", "--no-wait", "h0")
+    assert other.put(0) == 409
+    saved.assert_reads_back()
+
+
+def test_a_block_that_repair_has_moved_beats_a_refused_upload(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=9)
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    leave_copies_without_receipts(cluster, refused)
+    saved.put_all()
+    only_these_run(cluster, cluster.holders[3:])
+    for holder in cluster.holders[3:6]:
+        cluster.run("drain", holder.id)
+    restore(cluster, cluster.holders[:3] + cluster.holders[6:])
+    cluster.run("recover", check=False)
+    saved.assert_reads_back()
+
+
+@pytest.mark.parametrize("witness", ["run", "other"])
+def test_the_first_upload_heeds_the_receipt_of_another_timestep(start_cluster: StartCluster, witness: str) -> None:
+    """The members and the gateway go back to copies of their folders, and the block's holders are merely down."""
+    cluster = start_cluster(*NO_REPAIR)
+    assert cluster.call("PUT", "/v1/datasets/run", {**SERIES, "timesteps": 2, "times": [10, 20]}).status < 300
+    other = Noise(cluster, side=1, name="other")
+    for node in cluster.catalog + cluster.gateways:
+        node.snapshot()
+    only_these_run(cluster, cluster.holders[:3])
+    assert is_saved(put(cluster, 0, 10).status)
+    only_these_run(cluster, cluster.holders[3:])
+    assert is_saved(put(cluster, 1, 20).status if witness == "run" else other.put(0))
+    for node in cluster.gateways + cluster.catalog:
+        node.roll_back()
+    for member in cluster.catalog:
+        member.restart()
+    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "the members' mark")
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
+    assert put(cluster, 0, 99).status == 503
+
+
+def test_a_block_comes_back_with_a_disk_that_the_recovery_has_not_seen(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    late = leave_the_last_copy_on_one_holder(cluster)
+    late.snapshot()
+    late.wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover")
+    late.roll_back()
+    late.restart()
+    wait_for(lambda: ready_times(cluster) == [10, 20], "the block to come back")
+
+
+def test_a_stale_note_of_a_drain_hides_no_absent_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    absent, stale, aware = cluster.holders[0], cluster.holders[3], cluster.holders[4]
+
+    def notes_a_drain(holder: Node) -> bool:
+        return absent.config["listen"].encode() + b"\x20\x01" in (holder.dir / "holders").read_bytes()
+
+    Noise(cluster, side=1).put_all()
+    cluster.run("drain", "--no-wait", absent.id)
+    wait_for(lambda: notes_a_drain(stale) and notes_a_drain(aware), "the notes of the drain")
+    stale.kill()
+    cluster.run("drain", "--cancel", absent.id)
+    wait_for(lambda: not notes_a_drain(aware), "the note of its end")
+    for node in absent, *cluster.gateways:
+        node.kill()
+    stale.restart()
+    lose_catalog(cluster)
+    assert f"started or drained: {absent.id}" in cluster.run("recover", check=False).stdout
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="all that runs is as if nothing had been saved")

@@ -20,9 +20,10 @@ struct RecoveryReport {
   std::vector<std::string> deleted;          // That were on record, though they had been deleted.
   std::vector<std::string> warnings;         // For a person. Each is about something that did not come back as it was.
   uint64_t timesteps = 0, timesteps_done = 0;  // That holders have blocks of, and that were not whole on record.
-  uint64_t blocks = 0;                         // That were put back on record.
+  uint64_t blocks_put_off = 0;  // They have no receipt, and an absent holder may have other content with one.
+  uint64_t blocks = 0;          // That were put back on record.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryReport, id, state, failure, holders, absent_holders, awaited_holders,
-                                   datasets, deleted, warnings, timesteps, timesteps_done, blocks)
+                                   datasets, deleted, warnings, timesteps, timesteps_done, blocks_put_off, blocks)
 
 }  // namespace dlvr

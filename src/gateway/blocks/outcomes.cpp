@@ -29,6 +29,7 @@ Async<> give_receipts(Context& context, TimestepKey timestep, std::vector<BlockC
   std::map<HolderId, wire::KeepReceipts> by_holder;
   for (const BlockChange& upload : uploads) {
     for (const HolderId holder : upload.replicas) {
+      if (upload.replicas != upload.from && is_saved(upload.from) && is_home(upload.from, holder)) continue;  // A move.
       wire::KeepReceipts& request = by_holder[holder];
       add_key(upload.summary ? *request.mutable_first() : *request.mutable_again(),
               {timestep, upload.block, upload.fingerprint});

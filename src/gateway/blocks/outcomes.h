@@ -8,7 +8,7 @@
 
 namespace dlvr {
 
-// These uploads are on record. One without a summary repeats an earlier one.
+// These uploads or repairs are on record. One without a summary repeats an earlier upload.
 Async<> give_receipts(Context& context, TimestepKey timestep, std::vector<BlockChange> uploads);
 
 // Other content was saved first. A holder that misses this is told by its next audit.

@@ -87,7 +87,7 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
   std::vector<BlockChange> losers, saved;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].conflict && changes[i].summary) losers.push_back(changes[i]);
-    if (results[i].done() && upload) saved.push_back(changes[i]);
+    if (results[i].done()) saved.push_back(changes[i]);
   }
   co_await give_receipts(context, TimestepKey(dataset->id, timestep), std::move(saved));
   co_await mark_superseded(context, TimestepKey(dataset->id, timestep), std::move(losers));

@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -13,7 +15,7 @@ namespace dlvr {
 
 namespace {
 
-constexpr Duration kUploadPatience = std::chrono::seconds(20);
+constexpr Duration kUploadPatience = std::chrono::seconds(20), kReceiptsTimeout = std::chrono::seconds(30);
 
 bool is_in_doubt(const Directory& directory, DatasetId id) {
   const Revision doubt = std::max(directory.unsure_revision, directory.forgetful_revision);
@@ -21,34 +23,61 @@ bool is_in_doubt(const Directory& directory, DatasetId id) {
   return doubt != 0 && dataset && dataset->created <= doubt;
 }
 
+Async<bool> is_on_record(Context& context, BlockKey key) {
+  const DatasetPtr dataset = context.catalog.directory().find(key.of.dataset);
+  if (!dataset || key.of.timestep >= dataset->description.timesteps) co_return !dataset;
+  const BlockTable block_table = co_await context.block_table(dataset, key.of.timestep);
+  co_return key.block < block_table.replicas().size() && is_saved(block_table.replicas()[key.block]);
+}
+
+Async<bool> doubt_if_unrecorded(Context& context, BlockKey receipt) {
+  if (const bool is_known = co_await is_on_record(context, receipt); is_known) co_return false;
+  co_await context.catalog.catch_up();
+  if (const bool is_known = co_await is_on_record(context, receipt); is_known) co_return false;
+  const std::function doubt = [dataset = receipt.of.dataset](const Directory& directory, Txn& txn) {
+    if (!directory.find(dataset) || is_in_doubt(directory, dataset)) return;
+    spdlog::warn("a holder has the receipt of a block that the catalog has forgotten");
+    txn.puts.push_back({keys::kUnsure});
+  };
+  co_await context.catalog.edit(doubt);
+  co_return true;
+}
+
 }  // namespace
 
 size_t fewest_groups_to_recover(const Directory& directory) { return directory.forgetful_revision != 0 ? 1 : kCopies; }
 
-// A catalog that goes back loses its newest records first, so each holder's newest receipt is enough.
+Async<bool> doubt_if_forgotten(Context& context, HolderId holder, TimestepKey timestep) {
+  wire::ReadReceipts question;
+  *question.mutable_of() = to_wire(timestep);
+  const auto kept = co_await context.roster.fetch<wire::ReceiptsKept>(holder, question, kReceiptsTimeout);
+  const DatasetPtr dataset = context.catalog.directory().find(timestep.dataset);
+  if (!dataset) co_return false;
+  const BlockTable block_table = context.catalog.replica().block_table(*dataset, timestep.timestep);
+  for (const BlockKey& receipt : from_wire(kept.message.blocks())) {
+    if (receipt.block >= block_table.replicas().size() || is_saved(block_table.replicas()[receipt.block])) continue;
+    if (const bool is_forgotten = co_await doubt_if_unrecorded(context, receipt); is_forgotten) co_return true;
+  }
+  co_return false;
+}
+
+// A catalog that goes back loses its newest records first, so each holder's newest receipt is enough. Recovering that
+// block sets keys::kForgetful.
 Async<> ForgottenBlocks::compare_with_receipts(DatasetId dataset) {
-  if (is_in_doubt(context_.catalog.directory(), dataset)) co_return;
-  const std::function doubt = [dataset](const Directory& directory, Txn& txn) {
-    if (directory.find(dataset) && !is_in_doubt(directory, dataset)) txn.puts.push_back({keys::kUnsure});
+  const auto is_known_to_have_forgotten = [&] {
+    const DatasetPtr entry = context_.catalog.directory().find(dataset);
+    return !entry || entry->created <= context_.catalog.directory().forgetful_revision;
   };
+  if (is_known_to_have_forgotten()) co_return;
   std::set<BlockKey> newest = co_await context_.notes.newest_saved(dataset);
   for (const BlockKey& key : newest) {
     if (compared_[dataset].contains(key)) continue;
-    if (const bool is_known = co_await is_on_record(key); is_known) continue;
-    co_await context_.catalog.catch_up();
-    if (const bool is_known = co_await is_on_record(key); is_known) continue;
-    spdlog::warn("a holder has the receipt of a block that the catalog has forgotten");
-    co_await context_.catalog.edit(doubt);
-    break;
+    if (const bool is_forgotten = co_await doubt_if_unrecorded(context_, key); !is_forgotten) continue;
+    const DatasetPtr entry = context_.catalog.directory().find(dataset);
+    if (entry && key.of.timestep < entry->description.timesteps) co_await recover_timestep(entry, key.of.timestep);
+    if (is_known_to_have_forgotten()) break;
   }
   compared_[dataset] = std::move(newest);
-}
-
-Async<bool> ForgottenBlocks::is_on_record(BlockKey key) {
-  const DatasetPtr dataset = context_.catalog.directory().find(key.of.dataset);
-  if (!dataset || key.of.timestep >= dataset->description.timesteps) co_return !dataset;
-  const BlockTable block_table = co_await context_.block_table(dataset, key.of.timestep);
-  co_return key.block < block_table.replicas().size() && is_saved(block_table.replicas()[key.block]);
 }
 
 bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
@@ -60,7 +89,9 @@ bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
     return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
-  return searched_.contains(key) && std::ranges::all_of(searched_.at(key).down, is_down);
+  const auto is_draining = [this](HolderId holder) { return context_.roster.find(holder)->draining; };
+  return searched_.contains(key) && std::ranges::all_of(searched_.at(key).down, is_down) &&
+         std::ranges::none_of(searched_.at(key).put_off_for, is_draining);
 }
 
 void ForgottenBlocks::require_all_heard(const TimestepKey& key) {
@@ -81,8 +112,7 @@ void ForgottenBlocks::require_all_heard(const TimestepKey& key) {
                           fmt::join(names, ", ")));
 }
 
-Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks) {
-  co_await compare_with_receipts(dataset->id);
+Async<> ForgottenBlocks::recover_timestep(DatasetPtr dataset, uint32_t timestep) {
   const std::function search = [this, dataset, timestep](size_t) { return recover_once(dataset, timestep); };
   const Hedging once{1, {}, Clock::now() + kUploadPatience};
   try {
@@ -92,6 +122,18 @@ Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep, std::vec
     throw Fault(FaultKind::unavailable, "catalog_busy",
                 "the catalog may have forgotten blocks of this timestep, and the holders are still being searched");
   }
+}
+
+Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks) {
+  std::vector<DatasetId> witnesses{dataset->id};
+  if (const Directory& directory = context_.catalog.directory(); dataset->created <= directory.unsure_revision) {
+    for (const auto& [name, other] : directory.datasets) witnesses.push_back(other->id);
+  }
+  for (const DatasetId witness : witnesses) {
+    if (dataset->created <= context_.catalog.directory().forgetful_revision) break;
+    co_await compare_with_receipts(witness);
+  }
+  co_await recover_timestep(dataset, timestep);
   const TimestepKey key{dataset->id, timestep};
   if (unheard_holders(context_.catalog.directory(), key.dataset).empty()) co_return;
   const BlockTable block_table = co_await context_.block_table(dataset, timestep);
@@ -138,6 +180,7 @@ Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
   for (const std::string& name : report.absent_holders) {
     const HolderId holder = context_.catalog.directory().holders.at(name).id();
     search.missed.insert(holder);
+    if (report.blocks_put_off > 0 && !context_.roster.find(holder)->draining) search.put_off_for.push_back(holder);
     if (context_.roster.find(holder)->has_failed()) search.down.push_back(holder);
   }
   if (doubt == doubt_) searched_[key] = std::move(search);

@@ -13,6 +13,10 @@ namespace dlvr {
 // Unless the catalog is known to have forgotten something, fewer copies than three are what a refused upload has left.
 size_t fewest_groups_to_recover(const Directory& directory);
 
+// Asks the director for a recovery, if the holder has the receipt of a block of this timestep that is on no record.
+// Gives whether it has one.
+Async<bool> doubt_if_forgotten(Context& context, HolderId holder, TimestepKey timestep);
+
 // Keeps an upload from replacing a saved block that the catalog has forgotten, until a recovery has ended. See
 // journal/bugs/forgotten-block-is-replaced.md.
 class ForgottenBlocks {
@@ -28,13 +32,14 @@ class ForgottenBlocks {
   using Doubt = std::array<Revision, 3>;  // Of keys::kUnsure, keys::kForgetful and keys::kUnheard.
 
   struct Search {
-    std::vector<HolderId> down;  // It is repeated once one of these is up.
-    std::set<HolderId> missed;   // They did not answer, be they down or slow.
+    std::vector<HolderId> down;         // It is repeated once one of these is up.
+    std::vector<HolderId> put_off_for;  // Or once one of these is draining.
+    std::set<HolderId> missed;          // They did not answer, be they down or slow.
   };
 
   void require_all_heard(const TimestepKey& key);
   Async<> compare_with_receipts(DatasetId dataset);
-  Async<bool> is_on_record(BlockKey key);
+  Async<> recover_timestep(DatasetPtr dataset, uint32_t timestep);
   bool is_recovered(const TimestepKey& key);
   Async<bool> recover_once(DatasetPtr dataset, uint32_t timestep);
   Async<> search_holders(DatasetPtr dataset, uint32_t timestep);

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Draining if any note says so.
+using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Draining only if every note says so.
 
 // A holder that was revoked before it joined has none.
 bool is_address(const std::string& text) {
@@ -35,7 +35,7 @@ Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
       if (!other.draining() && !is_address(other.address())) continue;
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
-      if (other.draining()) known.set_draining(true);
+      if (known.draining()) known = other;
     }
   } catch (const Fault& fault) {
     spdlog::debug("reading a holder's list of holders: {}", fault.what());  // The survey names it.
@@ -76,14 +76,18 @@ bool are_too_many_down(const Roster& roster) {
   return groups.size() >= kCopies;
 }
 
-void require_few_absent(const Context& context, const RecoveryReport& report) {
-  std::set<std::string> names, groups;
+std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report) {
+  std::set<std::string> names;
   for (const std::string& name : report.absent_holders) {
-    const record::Holder& holder = context.catalog.directory().holders.at(name);
-    if (holder.draining()) continue;
-    names.insert(name);
-    groups.insert(holder.group());
+    if (!directory.holders.at(name).draining()) names.insert(name);
   }
+  return names;
+}
+
+void require_few_absent(const Context& context, const RecoveryReport& report) {
+  const std::set<std::string> names = absent_in_use(context.catalog.directory(), report);
+  std::set<std::string> groups;
+  for (const std::string& name : names) groups.insert(context.catalog.directory().holders.at(name).group());
   if (groups.size() < kCopies) return;
   throw Fault(
       FaultKind::unavailable, "too_few_holders",

@@ -1,6 +1,8 @@
 // The holders that a recovery cannot ask. See journal/bugs/recovery-records-a-refused-upload.md.
 #pragma once
 
+#include <set>
+
 #include "common/protocol/recovery_report.h"
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
@@ -12,6 +14,9 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit);
 
 // Whether the holders that are known to be down are enough for the next to throw.
 bool are_too_many_down(const Roster& roster);
+
+// The names of those that it has missed, and that are not draining.
+std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report);
 
 // Throws if absent holders that are not draining lie in three groups. All copies of a saved block may then be among
 // them, and what the others have may be an upload that was refused.

@@ -42,6 +42,7 @@ class TimestepRecovery {
     std::erase_if(found.clear, [&](const FoundBlock& block) {
       return !block.has_receipt && groups_with(block) < fewest_groups && !is_with_unheard(block);
     });
+    put_off_unproven(found.clear);
 
     std::vector<Wanted> wanted;
     wanted.reserve(found.clear.size());
@@ -84,6 +85,22 @@ class TimestepRecovery {
     const auto& unheard = directory.unheard.holders();
     return dataset_->created <= directory.unheard.since() &&
            std::ranges::find_first_of(block.holders, unheard) != block.holders.end();
+  }
+
+  // Without a receipt it may be what a refused upload has left, while the saved content is on an absent holder.
+  void put_off_unproven(std::vector<FoundBlock>& blocks) {
+    const Directory& directory = context_.catalog.directory();
+    const std::vector<HolderId> unheard = unheard_holders(directory, key_.dataset);
+    std::set<std::string> awaited = absent_in_use(directory, report_);
+    std::erase_if(awaited,
+                  [&](auto& name) { return std::ranges::count(unheard, directory.holders.at(name).id()) == 0; });
+    if (awaited.empty()) return;
+    const size_t count = std::erase_if(blocks, [](const FoundBlock& block) { return !block.has_receipt; });
+    if (count == 0) return;
+    report_.blocks_put_off += count;
+    report_.warnings.push_back(fmt::format(
+        "{}: nothing proves that {} blocks were saved, so they come back only when these are started or drained: {}",
+        title(), count, fmt::join(awaited, ", ")));
   }
 
   // A receipt for a block that is on no record proves a loss. Recording the block would take that sign away.

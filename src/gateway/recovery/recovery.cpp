@@ -82,7 +82,7 @@ Async<> Recovery::run_if_unsure() {
     throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
   if (!lacks_holders) require_few_absent(context_, report);
   for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  if (lacks_holders) {
+  if (lacks_holders || report.blocks_put_off > 0) {
     unfinished_ = {asked, std::min(up, count_up())};
     co_return;
   }
@@ -93,10 +93,14 @@ Async<> Recovery::run_if_unsure() {
 
 Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
   const Revision unheard_before = context_.catalog.directory().unheard_revision;
-  // Otherwise it has left out single copies that should come back.
+  // A run that has left out copies that should come back strikes off no holder.
   const std::function note_heard = [&](const Directory& directory, Txn& txn) {
-    if (fewest_groups == 1 || (directory.forgetful_revision == 0 && directory.unheard_revision == unheard_before))
+    if (report.blocks_put_off > 0) {
+      if (directory.unsure_revision == 0) txn.puts.push_back({keys::kUnsure});  // The director carries on.
+    } else if (fewest_groups == 1 ||
+               (directory.forgetful_revision == 0 && directory.unheard_revision == unheard_before)) {
       plan_heard(directory, report, txn);
+    }
   };
   try {
     co_await recover(permit, occasion, fewest_groups, report);

@@ -90,6 +90,7 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
     for (const BlockKey& key : sorted[CopyStanding::spare]) add_key(*drop.mutable_blocks(), key);
     for (const BlockKey& key : sorted[CopyStanding::other_content]) add_key(*aside.mutable_superseded(), key);
     for (const BlockKey& key : sorted[CopyStanding::unsaved]) add_key(*aside.mutable_unsaved(), key);
+    if (!sorted[CopyStanding::unsaved].empty()) audit.with_unsaved.insert(timestep);
     for (const BlockKey& key : doubtful) add_key(*aside.mutable_unsaved(), key);
   }
   if (!drop.blocks().empty() || !drop.datasets().empty()) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/recovery/forgotten_blocks.h"
+
 namespace dlvr {
 namespace {
 
@@ -125,6 +127,7 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   std::erase_if(findings_.spare, [&](const Copy& copy) { return audits.contains(copy.holder); });
   for (const auto& [holder, audit] : audits) {
     findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    if (!audit.with_unsaved.empty()) spawn(context_.node.loop(), look_for_receipts(holder, audit.with_unsaved));
     if (audit.swept) unrecorded_[holder] = audit.of_unknown_datasets + audit.overdue;
   }
   for (const HolderId holder : holders) {
@@ -138,6 +141,20 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     } else {
       check_by(holder, failed_.note_failure(holder, Clock::now()));
     }
+  }
+}
+
+// A holder may be back with another disk than a recovery has seen.
+Async<> Auditor::look_for_receipts(HolderId holder, std::set<TimestepKey> timesteps) {
+  try {
+    for (const TimestepKey& timestep : timesteps) {
+      const Directory& directory = context_.catalog.directory();
+      if (directory.forgetful_revision != 0 || doubted_.contains({holder, timestep})) continue;
+      const bool has_doubted = co_await doubt_if_forgotten(context_, holder, timestep);
+      if (has_doubted) doubted_.emplace(holder, timestep);
+    }
+  } catch (const Fault& fault) {
+    spdlog::debug("reading a holder's receipts: {}", fault.what());
   }
 }
 
