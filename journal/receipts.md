@@ -3,7 +3,7 @@
 A holder knew that it had a copy, but not whether the catalog had ever recorded it. Two [bugs](bugs/forgotten-block-is-replaced.md) came of that: a recovery could not choose between a saved block and
 what a refused upload had left, and nothing showed a loss of the catalog if the gateways had lost their disks too.
 
-**The invariant.** A receipt exists only for content that the catalog has recorded. A gateway sends it to the upload's three holders after the commit, and answers once they have synced it.
+**The invariant.** A receipt exists only for content that the catalog has recorded. A gateway sends it to the upload's three holders after the commit, and answers once they have synced it. Repair sends one to each new holder.
 
 | rule | why it is safe |
 |---|---|
@@ -11,7 +11,7 @@ what a refused upload had left, and nothing showed a loss of the catalog if the 
 | A copy with a receipt is recovered however few holders have it. | It is not the leftover of a refused upload. |
 | Before an upload, a gateway looks up each holder's newest receipt of that dataset. If the catalog lacks one, it sets `unsure`. | A catalog that goes back loses its newest records first. What follows is the search that any other sign starts. |
 
-A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holder that fails to answer all leave the old behaviour: a warning, and no guess. That is why an upload does not fail for want of one.
+A missing receipt proves nothing, so 0.2.0's blocks and a holder that fails to answer all leave the old behaviour: a warning, and no guess. That is why an upload does not fail for want of one.
 
 **Cost.** One more round trip and sync for each commit, and 32 bytes for each copy. With a round trip of 40 ms and disks in memory, a small block's `PUT` takes 150 ms in place of 108 (medians of 40, two runs each, on a busy machine). A gateway's first upload waits up to 2 s for a holder that it has not yet heard.
 
@@ -24,7 +24,6 @@ A missing receipt proves nothing, so 0.2.0's blocks, repair's copies and a holde
 | A flag in the pack | A start reads most packs' tables from their names or from the listing, and never opens them. |
 | The upload's own three holders refuse other content | A catalog that has forgotten the layout picks other holders. |
 | Ask every holder before each timestep's first upload | Every load would wait for the slowest holder. The newest receipts travel with the notes, which are sent anyway. |
-| Receipts for repair's copies | Audits mark the losers within ten minutes, so a receipt matters mostly while the first three holders have the block. |
 
 **What is left.** If the catalog forgets a block [without any sign](bugs/recovery-misses-the-last-copy.md) while all three of its holders are down, other bytes are accepted, and both contents have receipts. Both are kept.
 A recovery that meets two such contents records neither. Receipts of two commits can also pass each other, so a loss of only the last few milliseconds can hide behind the other's.

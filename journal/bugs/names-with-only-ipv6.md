@@ -6,7 +6,7 @@
 
 **Cause.** A host that is listed by name listened on `0.0.0.0`.
 
-**Fix.** `install` looks the machine's name up, and has its nodes listen on `[::]` if it has an IPv6 address and no other. Without `install`, set `listen` and `gateway.http_listen` yourself.
+**Fix.** `install` looks the machine's name up, and has its nodes listen on `[::]` if it has an IPv6 address and no other. The first version was fooled by the `127.0.1.1` that Debian's `/etc/hosts` gives a machine itself, as another tester, a model, showed. Without `install`, set `listen` and `gateway.http_listen` yourself.
 
 **Test.** `test_site_changes.py::test_a_name_that_has_only_an_ipv6_address_is_listened_on`.
 

@@ -21,6 +21,16 @@ A gateway now reads etcd's `create_revision`, or a new series would count as old
 **What went wrong.** The first fix relied on the returning holder's newest receipt. A second tester, a model, showed that a recovery which puts that block back hides the others.
 The second left the catalog `unsure` if the recovery had warnings, but a timestep of which it found nothing gives none. Neither helped while the holder was down. That second rule is gone.
 
+Another tester, a model, then got past this fix in five ways.
+
+| it showed | now | cost |
+|---|---|---|
+| The recovery itself recorded what a refused upload had left, while the saved content's holders were down. | While an unheard holder is down and not drained, a block with no receipt is put off, and the doubt stays. | 0.2.0's blocks wait for that holder too. |
+| An upload came before the director's recovery, though another timestep's receipt showed the loss. | The upload first recovers that timestep, which sets `forgetful`. Under `unsure` it compares every dataset's receipts. | A look at each dataset, for each upload under `unsure`. |
+| Repair had moved all copies, so a refused upload's disputed them. | Repair gives receipts. | A round trip and a sync for each job. |
+| A holder was heard with an empty folder, and came back on its disk. | An audit that finds an unrecorded copy with a receipt asks for a recovery. Uploads in the moment before that audit are not held back. | One more call in an audit that finds unrecorded copies. |
+| One stale note said that the absent holder was drained. | In a new catalog, a holder counts as drained only if every note says so. | A drain may have to be repeated. |
+
 | not built | why |
 |---|---|
 | Keep `forgetful` until one recovery hears every holder | Among 600, one is always absent, and each in turn would stop uploads. |
