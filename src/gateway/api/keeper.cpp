@@ -37,6 +37,7 @@ constexpr Duration kLongestElection = std::chrono::seconds(3);
 constexpr Duration kSummariesPatience = std::chrono::seconds(2);
 
 NoTime no_time_for_catalog(FrameLimit frame) {
+  if (frame.limit_ms == kMaxLimitMs) return NoTime(0);
   return NoTime(std::clamp(2 * frame.limit_ms, 2 * kPatientLimitMs, kMaxLimitMs));
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/delivery/delivery.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -140,6 +141,21 @@ TEST_F(NarrowGateway, WhileAnExportsPngLeavesOtherFramesHaveHalfOfTheLinkAndOthe
   EXPECT_NEAR(to_seconds(delivery.sent_by() - now), 0.2, 0.01);
   EXPECT_EQ(wait_for_png().frame, second);
   EXPECT_NEAR(to_seconds(now - kStart), 3.1, 0.02);
+}
+
+// A known issue, so this is expected to fail.
+TEST_F(NarrowGateway, AnExportsPngThatFindsNoGapGetsOthersRefusedAtItsOwnSlot) {
+  const FrameId patient = ask(open(kWide), 60s, 4000);
+  make(patient, final, 30 * kBytes);
+  FrameId other = ask(open(kWide));
+  while (!take()) {
+    delivery.release(other);
+    now += 100ms;
+    other = ask(open(kWide));
+  }
+  delivery.release(other);
+  ask(open(kWide));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lacking, 0s), "lacking");
 }
 
 TEST_F(NarrowGateway, APngOfTheSameSizeKeepsOutOfAnEarlierFramesSlotToo) {

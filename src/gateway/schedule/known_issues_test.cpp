@@ -84,6 +84,26 @@ TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 
+TEST_F(KnownIssues, AFloorThatIsALittleLateIsBlackThoughItsMarginsGoUnused) {
+  mend_time = 100ms;
+  request(std::nullopt, 500);
+  run_for(540ms, none_answers);
+  const auto holes = std::ranges::count(run_to_end(all_draw).levels, kMissing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
+}
+
+// The first keeps time for the other's PNG, at a size that it never reaches.
+TEST_F(KnownIssues, LateFloorsOnANarrowLinkEndEachOtherEarly) {
+  scheduler.fleet().link.set_peak(4.5e6);
+  png_bytes = 200'000;
+  request_on(stream, 1, 2000, 1000);
+  request_on(scheduler.open("", *this, now), 2, 2000, 1000);
+  run_to_end(none_answers);
+  ASSERT_EQ(delivered.at(0).kind, Received::final);
+  const int ended_ms = std::ranges::max(delivered[0].manifest.events, {}, &Event::ended_ms).ended_ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1800), "ended_ms");
+}
+
 TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted) {
   int64_t holes = 0;
   for (int frame = 0; frame < 5; ++frame) {
