@@ -11,8 +11,11 @@ Two clients in a row that had become slower were then taken to show that the gat
 **Fix.** A pong that follows a request can only show a link to be wider, unless the write itself took half as long. No late first pong behind a request counts as a round trip.
 A slow frame tells of the gateway's link only if its write was slow too.
 
+**What failed.** That alone missed a client that works on a preview, or reads again before it asks, as the tester of the fix, a model, showed.
+So a frame that only its pong shows to be slower than 4 Mbit/s sets the link to 5 Mbit/s, and starts a new probe.
+
 **Not done.** A ping before a frame's last fragment would time such clients exactly, but a client that follows the manual need not join fragments.
 
-**Cost.** Behind a tunnel that takes whole frames at once, a link that narrows during a drag is noticed only when the drag stops.
+**Cost.** Behind a tunnel that takes whole frames at once, a link that narrows during a drag is noticed only when the drag stops. One of under 4 Mbit/s is overrated there, and its frames can be late.
 
 **Tests.** `test_plain_streams.py`

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import select
 import socket
 import time
 from collections.abc import Callable, Iterator
@@ -34,6 +35,10 @@ class Script:
                 return "final"
         return str(json.loads(message)["reason"])
 
+    def answer_pings(self) -> None:
+        while select.select([self.stream.sock], [], [], 0.5)[0]:
+            assert self.stream.recv_data(control_frame=True)[0] == websocket.ABNF.OPCODE_PING
+
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster: StartCluster) -> Cluster:
@@ -63,6 +68,14 @@ def test_a_pause_after_a_frame_is_not_taken_for_a_narrow_link(
         time.sleep(pause_s)
         assert [script.ask(FRAME) for script in scripts] == ["final"] * 2
         assert cluster.gateways[0].metrics()["dlvr_client_link_narrowed"] == 0
+
+
+def test_nor_is_a_pause_that_ends_before_the_next_request(connect: Callable[[str], Script]) -> None:
+    script = connect("127.0.0.1")
+    for pause_s in PAUSE_S, PAUSE_S, 0:
+        assert script.ask(FRAME) == "final"
+        time.sleep(pause_s)
+        script.answer_pings()
 
 
 def test_a_pause_after_a_refusal_is_not_taken_for_the_round_trip(connect: Callable[[str], Script]) -> None:

@@ -173,6 +173,11 @@ void Caller::note_probe(size_t bytes, Duration took) {
   if (to_seconds(took) * bytes_per_s() <= bytes) believe(bytes, took);
 }
 
+void Caller::presume_slowest() {
+  has_timed_frame_ = false;
+  believe(kSmallestSampleBytes, from_seconds(kSmallestSampleBytes / kSlowestBytesPerS));
+}
+
 void Caller::believe(size_t bytes, Duration took) {
   if (!has_timed_frame_) meter_ = {};  // Those were only lower bounds.
   meter_.record(bytes, took, Clock::now());

@@ -47,6 +47,8 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   bool note_transfer(size_t bytes, Duration took, const TcpPath& path, bool kernel_agrees = true);
   // A probe times the way up as well, and the client's work on each ping, so it only ever shows a link to be wider.
   void note_probe(size_t bytes, Duration took);
+  // Until a probe or a frame shows otherwise, the link counts as the slowest on which frames are promised.
+  void presume_slowest();
   // A probe has got past slow start.
   void note_timed() { has_timed_link_ = true; }
   bool has_timed_frame() const { return has_timed_frame_; }

@@ -22,6 +22,8 @@ constexpr size_t kQuickRoundBytes = 32 << 10;
 
 // A first pong that is so much later than the round trip is from a client that was not reading.
 constexpr Duration kNotReading = 300ms;
+// A frame that seems slower than this more likely waited for a client that was busy, so the link is probed again.
+constexpr double kLeastLikelyBytesPerS = 0.8 * kSlowestBytesPerS;
 constexpr size_t kMostTransfers = 8;
 constexpr uint64_t kFirstPing = 2;
 
@@ -140,6 +142,11 @@ void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
   // The kernel sees a narrow link unless a tunnel comes first. Only the pong sees a client that has stopped reading.
   const bool kernel_agrees = transfer.writing > took / 2;
   if (transfer.is_behind_request && !kernel_agrees) return caller_.note_probe(bytes, took);
+  if (!kernel_agrees && bytes < kLeastLikelyBytesPerS * to_seconds(took)) {
+    caller_.presume_slowest();
+    if (!probe_) probe_.emplace();
+    return;
+  }
   const bool told = caller_.note_transfer(bytes, took, transfer.path, kernel_agrees);
   spdlog::debug("a stream took {} bytes in {:.0f} ms, after a round trip of {:.0f}{}", bytes, 1000 * to_seconds(took),
                 1000 * to_seconds(round_trip), told ? "" : ", in slow start");
