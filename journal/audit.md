@@ -369,3 +369,14 @@ Each ran once or twice, with seed 8101 or 8102, at load averages of 30 to 150. N
 | `overload` | In the first half second of 24 streams, 14 refusals took up to 384 ms and three frames had untrue `timeout`s. One later refusal was needless. |
 | `trickle` | Fails with both seeds, after [drags that outrun the link](bugs/request-time-not-counted.md). |
 | `choke` | Fails, both before and after the rule for stalled groups. While the link is a twentieth of what it was and drops packets, `timeout`s end early, and holders that cannot be heard get `failure`s. No final frame was late. |
+
+## Seven scenarios after the fixes for narrow links
+
+Each ran once with seed 8102, on four cores at load averages of 54 to 103. No picture was wrong.
+
+| scenario | result |
+|---|---|
+| `spells`, `eager`, `idle` | Passed. `spells` also passed just before these fixes, so its needless refusal was not reproduced. |
+| `narrow`, `gateways` | One hopeless `timeout` each, at limits of 150 and 100 ms. |
+| `trickle` | Fails. 10 frames have holes, where 32 had. Two answers were late, at the place where a user drags with [1,024 points](bugs/request-time-not-counted.md), one refusal was needless, and one `timeout` ended 281 ms early. |
+| `choke` | Fails. While the link is choked, no answer is late and no holder gets a false `failure`, but ten frames' `timeout`s [end early](bugs/small-late-floors-end-early.md) or name orders that had not arrived within a second. Before and after the choke, refusals are up to 0.5 s late and more `timeout`s are untrue, probably since its traffic overloads four cores. |

@@ -10,6 +10,6 @@
 
 **Cost.** None on links that carry a PNG in 0.5 s.
 
-**Still open.** It begins only in a gap between other frames. If it finds none before its own slot, it takes the whole link then.
+**Still open.** It begins only in a gap between other frames. If it finds none before its own slot, it takes the whole link then: `AnExportsPngThatFindsNoGapGetsOthersRefusedAtItsOwnSlot`, an expected failure.
 
 **Test.** `WhileAnExportsPngLeavesOtherFramesHaveHalfOfTheLinkAndOtherExportsWait`

@@ -22,11 +22,12 @@ A floor's task on a holder that has been silent for twice that wait is repeated,
 Each is one run of 10 s with 8 holders, on four busy cores.
 
 **What failed.** The lane alone left 17 frames with holes at 500 ms, and adding the wait to the forecast left 21. Both waited for the link to seem full. Averaging its load over a longer time did not help.
+As part of the link's backlog, the wait also had a tiny picture blended elsewhere, in 5 of 22 runs of `test_blending.py`. So it counts only in floors' forecasts, and 15 runs passed.
 
 **Cost.** A fourth lane, and one more field in heartbeats and in reports.
 
 **Still open.** What the kernels have taken cannot be overtaken. Under `--gateway-mbit` that is about 200 kB for each holder, or 0.4 s here. Frames with less time than that are refused, and those that
 are admitted just before the link fills have holes. A cure needs holders to send detail at a rate that the gateway grants.
 
-**Tests.** `test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass`, `Link.BytesThatNobodyExpectsHoldUpAFloorToo`, `Link.IsFullThoughNoLargeAnswerHasEndedYet`,
+**Tests.** `test_an_export_that_fills_the_gateways_link_lets_other_users_floors_pass`, `AFloorThatWouldWaitTooLongOnAFullLinkIsRefused`, `Link.IsFullThoughNoLargeAnswerHasEndedYet`,
 and for the rest `test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link`, an expected failure.

@@ -12,4 +12,6 @@
 
 **Cost.** None where no slot takes 0.1 s. Each such draft can take 35 ms of another frame's margin.
 
+**Still open.** Larger drafts still keep out of each other's guessed slots: `KnownIssues.LateFloorsOnANarrowLinkEndEachOtherEarly`, an expected failure.
+
 **Test.** `ASmallLateFloorWaitsUntilItsLimitOrUntilALargeOneNeedsTheLink`

@@ -78,6 +78,7 @@ TEST_F(FleetTest, ASilentHolderIsNotBlamedWhileTheGatewaysLinkIsCongested) {
   for (const Time end = Clock::now() + 3s; Clock::now() < end; run(sleep_for(5ms))) fleet_.note_congestion();
   EXPECT_NE(fleet_.find(1)->liveness, failed);
   run_until([&] { return fleet_.find(1)->liveness == failed; });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, failed));
 }
 
 TEST_F(FleetTest, AGatewayThatIsCutOffBlamesNobody) {

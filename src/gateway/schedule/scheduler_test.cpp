@@ -127,6 +127,14 @@ TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
   EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
 }
 
+TEST_F(Endings, AFloorThatWouldWaitTooLongOnAFullLinkIsRefused) {
+  LinkModel& link = scheduler.fleet().link;
+  link.note_bytes(link.bytes_per_s(), now);
+  for (const HolderId holder : {0, 1}) link.note_queue(holder, 3s, now);
+  request(1);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
 TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {
   client_bytes_per_s = 1e3;
   request_on(stream, std::nullopt, kMaxLimitMs, 1000);
