@@ -15,7 +15,8 @@ were then free and slow in turn, and the median was a free one. The usual speed,
 | before | 205 | 390 | 12,573 | 38,194 |
 | after | 100 | 331 | 478 | 540 |
 
-On that fleet with `--slowdown 18:180`, loading then took 92 s, and 0.2.0 took 95.
+On that fleet with `--slowdown 18:180`, loading then took 92 s, and 0.2.0 took 95. At full size on slow cores, loading fell from 202 s to 96, but the median rose only
+from 31.8 to 33.9 dB, on other seeds. So this was most of the lost loading time, and little of the lost quality.
 
 **Wrong guesses.** That a fix to the scheduler had cost the quality. The simulator gave part of that: at half speed, a floor for every frame costs 5 dB of the median. Then that coding,
 or timers in idle holders, used up the slow ones: a profile showed them idle, and the sizes of their folders showed why.
