@@ -1,6 +1,8 @@
 // Breaches that docs/promises.md lists. Each promise here is expected to fail, so a fix shows as a failed test.
 #include <gtest/gtest-spi.h>
 
+#include <map>
+
 #include "gateway/schedule/test_stage.h"
 
 namespace dlvr {
@@ -35,6 +37,17 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatProvesTooLargeAfterItsVerdictIsLate) {
   run_to_end(all_draw);
   const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 2200ms), "last_byte");
+}
+
+TEST_F(KnownIssues, ALinkThatNarrowsAfterTheVerdictMakesItsFrameLate) {
+  client_bytes_per_s = 12.5e6;
+  png_bytes = 800'000;
+  request_on(stream, std::nullopt, 1000, 1000);
+  run_for(200ms, none_answers);
+  client_bytes_per_s = 625e3;
+  run_to_end(all_draw);
+  const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 1200ms), "last_byte");
 }
 
 TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
@@ -81,6 +94,26 @@ TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
   run_for(200ms, none_answers);
   const auto holes =
       std::ranges::count(run_to_end([](const SentTask&) { return ResultKind::declined; }).levels, kMissing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
+}
+
+// Every block has two other holders, but a second try needs a round trip after the first is overdue.
+TEST_F(KnownIssues, AStalledGroupLeavesHolesInAFrameOfAFewRoundTrips) {
+  constexpr Duration kRoundTrip = 150ms;
+  FleetModel& fleet = scheduler.fleet();
+  for (HolderId id = 0; id < kTestHolders; ++id) {
+    fleet.set_group(id, std::to_string(id % 3));
+    fleet.holders()[id].round_trip = kRoundTrip;
+  }
+  request(std::nullopt, 300);
+  std::map<size_t, Time> first_seen;
+  const Manifest& manifest = run_to_end([&](const SentTask& task) -> std::optional<ResultKind> {
+    if (task.holder % 3 != 0) fleet.note_load(task.holder, {}, now);
+    const bool is_back = now >= first_seen.try_emplace(task.index, now).first->second + kRoundTrip;
+    return is_back && task.holder % 3 != 0 ? all_draw(task) : std::nullopt;
+  });
+  const auto holes = std::ranges::count(manifest.levels, kMissing);
+  ASSERT_LT(holes, std::ssize(manifest.levels));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 

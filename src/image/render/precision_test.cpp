@@ -311,6 +311,20 @@ TEST_P(PrecisionTest, KnownIssueAViewAlongCellsOfAnyLengthStaysInSinglePrecision
   EXPECT_LT(worst(slats, view), 0.3);
 }
 
+// An expected failure. The picture is right, but one steep voxel takes its whole block to doubles.
+TEST_P(PrecisionTest, KnownIssueACloseViewOfASteepPeakStaysInSinglePrecision) {
+  const auto peak_up_to = [](double top) {
+    return WholeVolume(kCube, [&](const Index3& at) { return std::min(top, 1e6 * std::pow(radius(at) + 0.1, -4)); });
+  };
+  const Camera close{kMiddle + Vec3{{7, 5, 6}}, kMiddle, {{0, 0, 1}}};
+  const View view{33, 33, close, {Scale::log, 1, {{800, kRed, 0}, {1000, kGreen, 5}, {1250, kBlue, 0}}}};
+  EXPECT_EQ(share_in_doubles(peak_up_to(2000), view, 0), 0);
+  const WholeVolume peak = peak_up_to(1e10);
+  const double share = share_in_doubles(peak, view, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, 0), "share");
+  EXPECT_LT(worst(peak, view), 0.3);
+}
+
 // Rays that lean a little from an axis fall behind their whole steps, so that rings of them sample on planes of
 // centres.
 TEST_P(PrecisionTest, SamplesNearAnAxisFallOnTheRightSideOfNoData) {
