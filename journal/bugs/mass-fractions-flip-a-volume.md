@@ -7,6 +7,5 @@
   point. Neither are coordinates, whatever their names and units, so such files need no options. Nine lines through each array are compared.
 - **What failed.** Asking that two of three run straight: a grid turned about a falling z lost its flip. Asking that only of capitals from 0 to 1: fractions in
   per cent or in lower case flipped the field, and true coordinates in the unit cube did not. Testers, both models, found each.
-- **Test.** `test_importers.py`: the tests with `mass_fractions` in their names, and `test_a_grid_that_is_turned_about_a_falling_z_is_flipped`.
-- **Open.** Three other fields of those names that do fill a volume, as with an electron fraction `Y`, are number for number the coordinates of some curved grid. With
-  both options, one that falls along its axis still flips the field: `test_other_fields_named_x_y_and_z_flip_nothing` is an expected failure.
+- **Test.** `test_importers.py`: the tests with `mass_fractions` in their names, and `test_a_grid_that_is_turned_about_a_falling_z_is_flipped_once_the_user_says_so`.
+- **What it left.** [Other fields of those names](other-fields-flip-a-volume.md), which do fill a volume.

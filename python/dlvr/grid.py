@@ -126,6 +126,16 @@ def order_by_roles(roles: Sequence[str]) -> list[int]:
     return [roles.index(role) if role in named else next(others) for role in "zyx"]
 
 
+def require_stated_directions(axes: Sequence[Axis], spacing: Sequence[float]) -> None:
+    """Any three fields are the coordinates of some uneven grid, so only the user can say that such a grid descends."""
+    if unstated := [name for name, axis, step in zip("xyz", axes, spacing, strict=True) if axis.descends and step > 0]:
+        raise BadVolume(
+            f"the arrays named x, y and z beside it may be an uneven grid that descends along {', '.join(unstated)}, "
+            "or other fields. If they are its grid, make --spacing, or spacing=, negative there. If not, rename them, "
+            "or upload the bare array from Python."
+        )
+
+
 def _unit_factors(units: Sequence[str]) -> list[float] | None:
     """What brings each unit to the first. None if they have no common measure."""
     plain = ["degrees" if unit.startswith("deg") else unit for unit in units]

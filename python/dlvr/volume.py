@@ -165,17 +165,6 @@ class Volume:
         stated = [1.0] * 3 if self.spacing is None else self.spacing
         if len(stated) != 3:
             raise BadVolume("the spacing is three numbers: x, y, z")
-        self._flips = [axis.descends or step < 0 for axis, step in zip(axes, stated, strict=True)][::-1]
-        # How the user has turned it, beyond what it says of itself.
-        self.flipped = "".join(
-            n for n, axis, step in zip("xyz", axes, stated, strict=True) if step < 0 and not axis.descends
-        )
-        roles = self._source.own_roles or [axis.role for axis in self._source.axes]
-        is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
-        self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
-        is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
-        self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor
-
         irregularity = self._source.irregularity
         if self.axes is None and any(axis.role == "angle" for axis in axes):
             irregularity = grid.CURVED
@@ -186,6 +175,21 @@ class Volume:
                 f"{irregularity}. Resample it evenly first, as ParaView's Resample To Image or xarray's interp does. "
                 "To draw its cells as equal boxes instead, give --spacing, or spacing=."
             )
+        is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
+        self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor
+        if irregularity and self._source.grid_may_be_fields:
+            grid.require_stated_directions(axes, stated)
+            axes = [grid.Axis(axis.role) for axis in axes]
+
+        self._flips = [axis.descends or step < 0 for axis, step in zip(axes, stated, strict=True)][::-1]
+        # How the user has turned it, beyond what it says of itself.
+        self.flipped = "".join(
+            n for n, axis, step in zip("xyz", axes, stated, strict=True) if step < 0 and not axis.descends
+        )
+        roles = self._source.own_roles or [axis.role for axis in self._source.axes]
+        is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
+        self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
+
         self.has_files_length_units = False
         found = None if irregularity else grid.place(axes, self.shape[::-1])
         if found:

@@ -898,13 +898,19 @@ def test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic(routes):
     routes.upload(2 * read).check(np.where(RAMP < 300, 2 * read, np.nan))
 
 
+def with_spacing(routes, spacing):
+    return routes.commands("--array", "rho", "--origin", "0,0,0", f"--spacing={spacing}", "a.h5")
+
+
 @pytest.mark.parametrize("names", ["xyz", "XYZ"])
-def test_a_grid_that_is_turned_about_a_falling_z_is_flipped(routes, names):
+def test_a_grid_that_is_turned_about_a_falling_z_is_flipped_once_the_user_says_so(routes, names):
     k, j, i = np.indices(RAMP.shape, "f8")
     mesh = dict(zip(names, (0.8 * i - 0.6 * j, 0.6 * i + 0.8 * j, -k), strict=True))
-    place = "--origin", "0,0,0", "--spacing", "1,1,1"
-    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **mesh})):
-        result.check(RAMP[::-1])
+    hdf5("a.h5", {"rho": RAMP, **mesh})
+    for result in with_spacing(routes, "1,1,1") + with_spacing(routes, "-1,1,1"):
+        result.check_refused("descends along z,", "negative")
+    for result in with_spacing(routes, "1,1,-1"):
+        result.check(RAMP[::-1], spacing=[1, 1, 1])
 
 
 def test_mass_fractions_need_no_options(routes):
@@ -1005,7 +1011,9 @@ def test_curved_coordinates_within_the_unit_cube_are_no_mass_fractions(routes, k
     hdf5("a.h5", {"rho": RAMP, "X": 0.5 + across.real / 10, "Y": 0.5 + across.imag / 10, "Z": 1 - k / 4})
     for result in routes.commands("--array", "rho", "a.h5"):
         result.check_refused("curved")
-    for result in routes.commands("--array", "rho", "--origin", "0,0,0", "--spacing", "1,1,1", "a.h5"):
+    for result in with_spacing(routes, "1,1,1"):
+        result.check_refused("descends along z,")
+    for result in with_spacing(routes, "1,1,-1"):
         result.check(RAMP[::-1])
 
 
@@ -1102,9 +1110,38 @@ def test_a_cast_that_rounds_the_default_fill_leaves_it_no_data(routes, dtype, pa
         routes.upload(xarray.load_dataarray("a.nc", mask_and_scale=is_decoded).astype("f4")).check(values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be the coordinates of a curved grid")
-def test_other_fields_named_x_y_and_z_flip_nothing(routes):
+@pytest.mark.parametrize("is_layered", [True, False])
+def test_other_fields_named_x_y_and_z_flip_nothing(routes, is_layered):
     k, j, i = np.indices(RAMP.shape, "f8")
-    hdf5("a.h5", {"rho": RAMP, "X": 0.7 - i / 100, "Y": 0.5 - j**2 / 100, "Z": 0.03 - k / 1000})
-    for result in routes.commands("--array", "rho", "--origin", "0,0,0", "--spacing", "1,1,1", "a.h5"):
+    mixing = 0 if is_layered else np.random.default_rng(1).random(RAMP.shape) / 10
+    hdf5("a.h5", {"rho": RAMP, "X": 0.7 - i / 100 - mixing, "Y": 0.5 - j**2 / 100 - mixing, "Z": 0.03 - k / 1000})
+    with h5py.File("a.h5") as file:
+        for result in *with_spacing(routes, "1,1,1"), routes.upload(file["rho"], spacing=(1, 1, 1)):
+            result.check_refused("x, y, z," if is_layered else "along z,", "other fields", "rename", "bare array")
+        routes.upload(file["rho"][...]).check(RAMP)
+    with h5py.File("a.h5", "a") as file:
+        file.move("Z", "metals")
+    for result in with_spacing(routes, "1,1,1"):
         result.check(RAMP)
+
+
+def test_a_flip_beside_fields_named_x_y_and_z_is_recorded_as_the_users(routes):
+    mixed = np.random.default_rng(1).random((2, *RAMP.shape))
+    hdf5("a.h5", {"rho": RAMP, "X": mixed[0], "Y": mixed[1], "Z": 0.03 - np.indices(RAMP.shape)[0] / 1000})
+    for result in with_spacing(routes, "1,1,-1"):
+        result.check(RAMP[::-1])
+        assert result.dataset["conversion"]["flipped"] == "z"
+        assert result.dataset["conversion"]["turned_by_file"], "so that a dataset of 0.2.0 refuses it"
+
+
+@pytest.mark.parametrize("kind", ["lines", "PLUTO", "even mesh"])
+def test_what_can_only_be_coordinates_flips_without_being_asked(routes, kind):
+    k, j, i = np.indices(RAMP.shape, "f8")
+    grids = {
+        "lines": {"X": i[0, 0], "Y": j[0, :, 0], "Z": -(k[:, 0, 0] ** 2)},
+        "PLUTO": {"cell_coords/X": i + j, "cell_coords/Y": j, "cell_coords/Z": -(k**2)},
+        "even mesh": {"X": i, "Y": j, "Z": -k},
+    }
+    hdf5("a.h5", {"rho": RAMP, **grids[kind]})
+    for result in with_spacing(routes, "1,1,1"):
+        result.check(RAMP[::-1])

@@ -219,8 +219,9 @@ def _coordinate_arrays(variable: Variable, found: Described, order: str | None) 
         around = replace(variable, find=variable.find_above) if variable.name in names.values() else variable
         by_role = {role: array for role, name in names.items() if (array := around.numbers_named(name))}
         orders = [stated] if stated else ["zyx", "xyz"]
-        is_mesh = not stated and all(len(array.array.shape) == 3 for array in by_role.values())
-        orders += ["yxz", "yzx", "xzy", "zxy"] * is_mesh  # Such arrays show by themselves which way they run.
+        is_mesh = all(len(array.array.shape) == 3 for array in by_role.values())
+        if is_mesh and not stated:  # Such arrays show by themselves which way they run.
+            orders += ["yxz", "yzx", "xzy", "zxy"]
         tries = ([by_role[role] for role in roles if role in by_role] for roles in orders)
         fits = [
             axes
@@ -231,6 +232,7 @@ def _coordinate_arrays(variable: Variable, found: Described, order: str | None) 
             straight = next((axes for axes in fits if all(axis.extent for axis in axes)), None)
             found.axes[-3:] = straight or fits[0]
             found.irregularity = found.irregularity if straight else grid.CURVED
+            found.grid_may_be_fields = is_mesh and not prefix
             return
 
 

@@ -53,6 +53,7 @@ class Described:
     encoding: Encoding = dataclasses.field(default_factory=Encoding)
     axes: list[Axis] = dataclasses.field(default_factory=list)  # In the array's order.
     irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
+    grid_may_be_fields: bool = False  # It is from arrays with three axes, which only their names make coordinates.
     field: str = ""
     group: str = ""  # The path to the field in its file.
     units: str = ""

@@ -115,6 +115,7 @@ struct Extent {
   double start = 0, step = 0;  // From the outer face of the first voxel. The step is 0 if it is unknown.
   std::string units;
   bool is_even = true, is_straight = true;
+  bool may_be_field = false;  // It is from an array with three axes, which only its name makes a coordinate.
 };
 
 // The gap between the numbers that an array can hold, at this size.
@@ -195,6 +196,9 @@ std::vector<Extent> extents_by_names(std::span<const Handle> groups, const std::
     }
     arrays.push_back(std::move(*array));
   }
+  const bool may_be_fields =
+      prefix.empty() && std::ranges::all_of(arrays, [](hid_t array) { return sizes_of(array).size() == 3; });
+  for (Extent& extent : extents) extent.may_be_field = may_be_fields;
   if (extents.size() == 3 && fill_no_volume(arrays)) extents.clear();
   return extents;
 }
@@ -225,9 +229,28 @@ std::vector<Extent> extents_from_arrays(std::span<const Handle> groups, const st
   return {};
 }
 
+// Any three fields are the coordinates of some uneven grid, so only the user can say that such a grid descends.
+void require_stated_directions(const std::vector<Extent>& extents, const Vec3& spacing) {
+  std::string unstated;
+  for (int axis = 0; axis < 3; ++axis) {
+    if (extents[axis].step < 0 && spacing[axis] > 0) unstated += "xyz"[axis];
+  }
+  if (unstated.empty()) return;
+  throw Error(
+      fmt::format("the arrays named x, y and z beside it may be an uneven grid that descends along {}, or other "
+                  "fields. If they are its grid, make --spacing negative there. If not, rename them, or upload the "
+                  "bare array from Python.",
+                  fmt::join(unstated, ", ")));
+}
+
 // `extents` and `sizes` are along x, y and z.
 void place(const std::vector<Extent>& extents, const std::vector<uint64_t>& sizes, const ReadOptions& options,
            VolumeFile& volume) {
+  const bool is_even = std::ranges::all_of(extents, &Extent::is_even);
+  if (!is_even && extents[0].may_be_field && options.origin && options.spacing) {
+    volume.turned_by_file = std::ranges::any_of(extents, [](const Extent& extent) { return extent.step < 0; });
+    return require_stated_directions(extents, *options.spacing);
+  }
   std::set<std::string> units;
   Vec3 origin{}, spacing{};
   for (int axis = 0; axis < 3; ++axis) {
@@ -238,7 +261,7 @@ void place(const std::vector<Extent>& extents, const std::vector<uint64_t>& size
     if (!extent.units.empty()) units.insert(extent.units);
   }
   if (options.origin && options.spacing) return;
-  if (!std::ranges::all_of(extents, &Extent::is_even)) {
+  if (!is_even) {
     throw Error(
         "its grid is stretched or curved. Resample it evenly first, as ParaView's Resample To Image or xarray's "
         "interp does. To draw its cells as equal boxes instead, give --origin and --spacing.");

@@ -88,7 +88,7 @@ VolumeFile open_volume_file(const std::filesystem::path& path, const ReadOptions
   file.array->watch(std::move(stamp));
   if (options.x_is_first_axis.value_or(file.x_is_first_axis)) file.array->swap_x_and_z();
   file.transposed = options.x_is_first_axis.value_or(file.x_is_first_axis) != file.x_is_first_axis;
-  file.turned_by_file = (file.x_is_first_axis && !options.x_is_first_axis) || file.descends != std::array<bool, 3>{};
+  file.turned_by_file |= (file.x_is_first_axis && !options.x_is_first_axis) || file.descends != std::array<bool, 3>{};
   if (options.origin) file.origin = options.origin;
   if (options.spacing) file.spacing = options.spacing;
   for (int axis = 0; axis < 3; ++axis) {
