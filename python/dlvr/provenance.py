@@ -19,6 +19,7 @@ from .gateways import as_plain
 
 # The entry of each format's metadata that Matplotlib writes uncompressed.
 _METADATA_KEYS = {"png": "Comment", "pdf": "Keywords", "svg": "Description"}
+_PAGES_KEY = "DlvrManifests"
 _MARK = "dlvr-manifests:"
 
 
@@ -40,8 +41,9 @@ def _save_with_manifests(figure: Any, fname: Any, **options: Any) -> None:
     suffix = Path(fname).suffix[1:] if isinstance(fname, str | os.PathLike) else ""
     kind = (options.get("format") or suffix or rcParams["savefig.format"]).lower()
     manifests = [image.dlvr_manifest for image in figure.findobj(lambda artist: hasattr(artist, "dlvr_manifest"))]
-    if manifests and hasattr(fname, "infodict"):  # PdfPages has one set of metadata for all its pages.
-        fname.infodict()["Keywords"] = f"{fname.infodict().get('Keywords', '')} {packed(manifests)}".lstrip()
+    if manifests and hasattr(fname, "infodict"):
+        # PdfPages has one set of metadata for all its pages, and its user may set the usual entries at any time.
+        fname.infodict()[_PAGES_KEY] = fname.infodict().get(_PAGES_KEY, "") + packed(manifests)
     elif manifests and (key := _METADATA_KEYS.get(kind)):
         metadata = options.get("metadata") or {}
         options["metadata"] = metadata | {key: f"{metadata.get(key) or ''} {packed(manifests)}".lstrip()}

@@ -73,3 +73,13 @@ def test_a_pdf_of_several_pages_keeps_the_manifests_of_all(tmp_path):
         for step in 0, 1:
             pages.savefig(plane([1, 2], step).figure())
     assert [manifest["slice"]["timestep"] for manifest in dlvr.load_manifests(tmp_path / "a.pdf")] == [0, 1]
+
+
+@pytest.mark.parametrize("is_set_last", [False, True])
+def test_the_keywords_of_a_pdf_of_several_pages_are_its_users(tmp_path, is_set_last):
+    with PdfPages(tmp_path / "a.pdf", metadata={"Keywords": "nova"}) as pages:
+        pages.savefig(plane([1, 2]).figure())
+        if is_set_last:
+            pages.infodict()["Keywords"] = "nova"
+    assert len(dlvr.load_manifests(tmp_path / "a.pdf")) == 1
+    assert b"/Keywords (nova)" in (tmp_path / "a.pdf").read_bytes()
