@@ -10,6 +10,7 @@
 - **Not done.** Counting voxels for all the shares. Scores need the values between voxels, as a thin shell at a sharp edge has no others.
 - **Cost.** A sample of each block is ranked, and a block with outliers is read once more. A gateway of 0.2.0 scores new blocks that span over nine decades less well.
 - **Test.** `histogram_test.cpp`: the tests with `WildVoxel` in their names, `ThinFeaturesKeepTheTopOfTheRange` and `CountsScatteredPeaksOnce`; `test_numbers.py`: `test_hot_voxels_do_not_decide_the_automatic_range`.
-- **Open.** Summaries of 0.2.0 lack those bytes. Beside voxels over 10⁹ times the rest, only the ends of the rest are known, so a skewed field can be dim
+- **Open.** Summaries of 0.2.0 lack those bytes, and only reading all their blocks again could add them (`WildVoxelsDoNotDecideThePercentilesOfOldSummaries`, an expected failure).
+  Beside voxels over 10⁹ times the rest, only the ends of the rest are known, so a skewed field can be dim
   (`test_a_skewed_field_with_enormous_voxels_in_every_block_keeps_its_log_scale`, an expected failure). In white noise the probes see a narrower spread than the voxels have, so the range leaves off 2 to 8% at each end:
   `test_the_automatic_range_of_noise_leaves_off_only_its_outermost_voxels` is an expected failure.

@@ -1,5 +1,6 @@
 #include "image/score/histogram.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -58,6 +59,18 @@ TEST(ValueHistogram, WildVoxelsInEveryBlockLeaveTheOuterPercentilesAmongTheRest)
       }
     }
   }
+}
+
+// An expected failure: only the voxels could tell where the rest lie, and release 0.2.0 did not record it.
+TEST(ValueHistogram, WildVoxelsDoNotDecideThePercentilesOfOldSummaries) {
+  const auto field = [](int x, int y, int z) {
+    return x % 32 == 2 && y % 32 == 9 && z % 16 == 5 ? 1e9f : 4 + wave(x, y, z);
+  };
+  auto summaries = summarize_field(kGeometry, field);
+  EXPECT_LT(ValueHistogram(kGeometry, summaries).quantile(0.9995), 8);
+  for (Summary& summary : summaries) summary.outliers = {};
+  const double top = ValueHistogram(kGeometry, summaries).quantile(0.9995);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(top, 8), "top");
 }
 
 TEST(ValueHistogram, WildVoxelsOnEmptySpaceDoNotHideAnObject) {
