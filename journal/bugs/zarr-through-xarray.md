@@ -7,7 +7,6 @@
   layers that checks the chunks of each read. Checking the whole store instead would refuse the finished timesteps of a run that is still being written.
 - **Cost.** It follows private attributes of xarray, and was tried with its releases of 2023.1 and 2026.9. Stores that leave out chunks of zeros may need `sparse=True` by this route too.
 - **Test.** `test_readers.py`: `test_a_blosc_chunk_that_is_cut_short_is_refused_through_xarray`, `test_a_lost_zarr_chunk_is_refused_through_xarray_if_it_is_read`,
-  and, where Dask is installed, `test_a_lost_zarr_chunk_is_refused_through_dask`.
+  and `test_a_lost_zarr_chunk_is_refused_through_dask`.
 - **Open.** For an array in memory no fix is possible: the chunks were read before the loader was called, and it is identical to that of a whole store with those values.
-  `test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it` is an expected failure. A bare array of Dask, or one that was opened with `inline_array`, is not followed either:
-  `test_a_lost_zarr_chunk_is_refused_in_a_bare_array_of_dask`.
+  `test_a_lost_zarr_chunk_is_refused_after_xarray_has_loaded_it` is an expected failure.

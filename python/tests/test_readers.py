@@ -11,6 +11,8 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import dask.array
+import h5netcdf.legacyapi
 import h5py
 import netCDF4
 import numpy as np
@@ -750,7 +752,6 @@ def test_nrrd_as_text_needs_no_last_newline(tmp_path: Path) -> None:
 
 
 def test_a_lost_zarr_chunk_is_refused_through_dask(tmp_path: Path) -> None:
-    pytest.importorskip("dask.array")
     run_that_has_lost_a_chunk(tmp_path, "i4")
     doubled = 2 * xarray.open_zarr(tmp_path)["rho"]
     np.testing.assert_array_equal(whole(Volume(doubled, at=0)), 2 * RAMP)
@@ -758,10 +759,8 @@ def test_a_lost_zarr_chunk_is_refused_through_dask(tmp_path: Path) -> None:
         whole(Volume(doubled, at=1))
 
 
-@pytest.mark.parametrize("interface", ["core.File", "legacyapi.Dataset"])
-def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, interface: str) -> None:
-    module, _, opener = interface.partition(".")
-    open_file = getattr(pytest.importorskip(f"h5netcdf.{module}"), opener)
+@pytest.mark.parametrize("open_file", [h5netcdf.File, h5netcdf.legacyapi.Dataset])
+def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, open_file: Any) -> None:
     lines = {"z": [8.0, 6, 4, 2, 0], "y": np.arange(4), "x": np.arange(3)}
     xarray.DataArray(RAMP[::-1], lines, name="rho").to_netcdf(tmp_path / "a.nc")
     with open_file(tmp_path / "a.nc", "r") as file:
@@ -769,12 +768,45 @@ def test_a_variable_of_h5netcdf_keeps_its_coordinates(tmp_path: Path, interface:
     assert volume.spacing == [1, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only xarray's own arrays are followed")
-def test_a_lost_zarr_chunk_is_refused_in_a_bare_array_of_dask(tmp_path: Path) -> None:
-    pytest.importorskip("dask.array")
+DASK_ROUTES = {
+    "xarray": lambda store, inline: xarray.open_dataset(store, engine="zarr", chunks={}, inline_array=inline)["rho"],
+    "xarray's data": lambda store, inline: DASK_ROUTES["xarray"](store, inline).data,
+    "from_zarr": lambda store, inline: dask.array.from_zarr(str(store), "rho", inline_array=inline),
+    "from_zarr in xarray": lambda store, inline: xarray.DataArray(DASK_ROUTES["from_zarr"](store, inline)),
+}
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+@pytest.mark.parametrize("route", DASK_ROUTES)
+def test_a_lost_zarr_chunk_is_refused_however_dask_reads_it(tmp_path: Path, route: str, is_inline: bool) -> None:
     run_that_has_lost_a_chunk(tmp_path, "i4")
+    run = DASK_ROUTES[route](tmp_path, is_inline)
+    dict(run.__dask_graph__())  # Dask remembers the tasks that it has listed.
+    for lacking in Volume(run, at=1), Volume(2 * run[1]), Volume(run[1, [0, 4]].T):
+        for volume in lacking, pickle.loads(pickle.dumps(lacking)):
+            with pytest.raises(BadVolume, match="incomplete"):
+                whole(volume)
+    np.testing.assert_array_equal(whole(Volume(2 * run, at=0)), 2 * RAMP)
+    np.testing.assert_array_equal(whole(Volume(run[1, 3::-1])), RAMP[3::-1] + 1)
+    assert np.asarray(run).shape == run.shape, "the user's own array is as it was"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the store is hidden within its tasks")
+def test_a_lost_zarr_chunk_is_refused_after_dask_has_optimized_its_graph(tmp_path: Path) -> None:
+    run_that_has_lost_a_chunk(tmp_path, "i4")
+    (run,) = dask.optimize(2 * dask.array.from_zarr(str(tmp_path), "rho"))
     with pytest.raises(BadVolume):
-        whole(Volume(xarray.open_zarr(tmp_path)["rho"].data, at=1))
+        whole(Volume(run, at=1))
+
+
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_dask_does_not_decode_the_fill_value_of_a_lost_zarr_chunk(tmp_path: Path, is_inline: bool) -> None:
+    zarr.array(RAMP, chunks=(2, 4, 3), fill_value=-9, store=str(tmp_path)).attrs["_FillValue"] = -9
+    (tmp_path / "2.0.0").unlink()
+    array = dask.array.from_zarr(str(tmp_path), inline_array=is_inline)
+    with pytest.raises(BadVolume, match="sparse"):
+        whole(Volume(array))
+    np.testing.assert_array_equal(whole(Volume(array, sparse=True)), np.where(RAMP < 400, RAMP, -9))
 
 
 def test_the_file_behind_an_array_of_xarray_is_not_opened_by_its_path_again(tmp_path: Path) -> None:
@@ -814,7 +846,6 @@ def test_a_zarr_store_loads_through_xarray_once_its_attributes_are_mended(tmp_pa
 
 
 def test_a_stores_valid_range_takes_no_values_that_dask_has_made(tmp_path: Path) -> None:
-    pytest.importorskip("dask.array")
     xarray.Dataset({"rho": (tuple("zyx"), RAMP, {"valid_max": 400.0})}).to_zarr(tmp_path)
     rho, box = xarray.open_zarr(tmp_path)["rho"], np.s_[0:5, 0:4, 0:3]
     Volume(rho.T[::-1].chunk(2)).survey([box])
@@ -837,3 +868,34 @@ def test_the_file_behind_an_array_of_xarray_may_be_of_any_kind(tmp_path: Path, k
     volume.survey([np.s_[0:5, 0:4, 0:3]])
     np.testing.assert_array_equal(whole(volume), np.where(RAMP < 1, np.nan, RAMP))
     assert volume.time == 3
+
+
+def file_with_a_link(folder: Path, strings_in: str | None = None) -> Path:
+    for name in "a.nc", "other.nc":
+        strings = {"species": ("n", ["H", "He"])} if name == strings_in else {}
+        xarray.Dataset({"rho": (tuple("zyx"), RAMP), **strings}, attrs={"time": 3}).to_netcdf(folder / name)
+    with h5py.File(folder / "other.nc", "a") as file:
+        file["group/v"] = RAMP
+        if "species" in file:
+            file.create_dataset("group/species", data=["H", "He"], dtype=h5py.string_dtype())
+    with h5py.File(folder / "a.nc", "a") as file:
+        file["linked"] = h5py.ExternalLink("other.nc", "group")
+    return folder / "a.nc"
+
+
+@pytest.mark.parametrize("strings_in", ["a.nc", "other.nc"])
+def test_a_file_with_links_and_strings_is_not_opened_beside_xarray(tmp_path: Path, strings_in: str) -> None:
+    """It could be opened only by its path, which makes some releases of NetCDF crash."""
+    path = file_with_a_link(tmp_path, strings_in)
+    with xarray.open_dataset(path, engine="netcdf4") as file, pytest.raises(BadVolume, match="open_volume"):
+        Volume(file["rho"])
+    np.testing.assert_array_equal(whole(volume := open_volume(path, "rho")), RAMP)
+    assert volume.time == 3
+
+
+def test_a_file_with_links_is_not_opened_as_an_image(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """All of each file that it links to would be read into memory."""
+    monkeypatch.chdir(tmp_path)
+    rho = xarray.load_dataset(file_with_a_link(tmp_path), engine="netcdf4")["rho"]
+    monkeypatch.setattr("mmap.mmap", lambda *arguments, **options: pytest.fail("it was opened as an image"))
+    assert Volume(rho).time == 3

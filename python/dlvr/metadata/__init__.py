@@ -2,18 +2,22 @@
 
 from __future__ import annotations
 
+import functools
 import re
+from collections.abc import Callable
+from typing import Any
 
 import numpy as np
 
 from ..encoding import Encoding, text_of
 from ..errors import BadVolume
 from ..grid import Axis, role_of, with_joint_roles
-from .conventions import interpret
+from .conventions import Variable, interpret
+from .dask_graphs import with_stand_ins
 from .described import INCOMPLETE, Described, Sliceable
 from .hdf5 import h5netcdf_variable, hdf5_variable
 from .netcdf import netcdf_variable, xarray_variable
-from .zarr_store import zarr_variable
+from .zarr_store import CheckedArray, zarr_variable
 
 __all__ = ["INCOMPLETE", "Described", "Sliceable", "described"]
 
@@ -40,15 +44,33 @@ def described(array: Sliceable | Described, order: str | None = None, *, is_spar
     return found
 
 
-def _by_its_library(array: Sliceable, order: str | None, is_sparse: bool) -> Described:
-    for kind in type(array).__mro__:
-        if variable_of := _VARIABLES.get((kind.__module__.partition(".")[0], kind.__name__)):
-            found = interpret(variable_of(array), order)
-            if variable_of is xarray_variable:
-                from .xarray_backends import with_zarr_checked
+def _reader_of(array: Any) -> Callable[[Any], Variable] | None:
+    kinds = ((kind.__module__.partition(".")[0], kind.__name__) for kind in type(array).__mro__)
+    return next(filter(None, map(_VARIABLES.get, kinds)), None)
 
-                found.array = with_zarr_checked(array, is_sparse)
-            return found
+
+def _with_zarr_checked(array: Any, is_sparse: bool) -> Any:
+    """The same values. Reading them raises BadVolume at a chunk of Zarr that is lost or cut short."""
+    checked = functools.partial(_with_zarr_checked, is_sparse=is_sparse)
+    if _reader_of(array) is zarr_variable:
+        return CheckedArray(array, is_sparse)
+    if _reader_of(array) is xarray_variable:
+        from .xarray_backends import with_data
+
+        return with_data(array, checked)
+    if type(array).__module__.startswith("xarray."):
+        from .xarray_backends import checked_if_zarr
+
+        return checked_if_zarr(array, is_sparse)
+    return with_stand_ins(array, checked)
+
+
+def _by_its_library(array: Sliceable, order: str | None, is_sparse: bool) -> Described:
+    if variable_of := _reader_of(array):
+        found = interpret(variable_of(array), order)
+        if variable_of is xarray_variable:
+            found.array = _with_zarr_checked(array, is_sparse)
+        return found
     if not hasattr(array, "shape") or not hasattr(array, "dtype"):
         raise BadVolume(f"a {type(array).__name__} is no array: it has no shape or dtype")
     if type(array).__module__.partition(".")[0] in ("h5py", "netCDF4"):
@@ -60,7 +82,7 @@ def _by_its_library(array: Sliceable, order: str | None, is_sparse: bool) -> Des
     names = getattr(array, "dims", None) or getattr(array, "dimensions", None)
     names = [str(name) for name in names] if isinstance(names, tuple) else []
     return Described(
-        array,
+        _with_zarr_checked(array, is_sparse),
         Encoding.of(attributes, np.dtype(array.dtype)),
         with_joint_roles([Axis(role_of(name)) for name in names], names),
         field=text_of(getattr(array, "name", None) or "").rpartition("/")[2],

@@ -160,7 +160,7 @@ def _time_in_its_file(array: Any) -> tuple[float | None, str]:
     file, name = SourceFile.of(array), str(getattr(array, "name", None))
     if not file or sum(n > 1 for n in array.shape) > 3:
         return None, ""
-    with contextlib.suppress(OSError, ValueError), file.groups(name, is_root_only=True) as groups:
+    with file.groups(name, is_root_only=True) as groups, contextlib.suppress(OSError, ValueError):
 
         def find(name: str) -> Variable | None:
             return _xarray_variable(groups[0].variables[name], name) if name in groups[0].variables else None

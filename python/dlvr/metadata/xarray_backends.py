@@ -10,10 +10,10 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-import numpy as np
 from xarray.backends import BackendArray
 
-from .zarr_store import checker_of_boxes
+from .dask_graphs import opened_in_graph
+from .zarr_store import checker_of_reads
 
 _PLAIN_STEPS = "open_dataset-", "getitem-", "transpose-", "rechunk-"
 
@@ -28,13 +28,6 @@ def _data_of(array: Any) -> Any:
     return getattr(array, "variable", array)._data
 
 
-def _opened_in_graph(data: Any) -> dict[str, Any]:
-    """By their keys. Each is a layer of the graph by itself."""
-    layers = getattr(getattr(data, "dask", None), "layers", {})
-    opened = {key: layers[key].get(key) for key in layers if key.startswith("original-")}
-    return {key: layer for key, layer in opened.items() if _backend_of(layer) is not None}
-
-
 def is_unread(array: Any) -> bool:
     """Then nothing but a choice of indices lies between it and one stored array."""
     return _backend_of(_data_of(array)) is not None
@@ -43,9 +36,8 @@ def is_unread(array: Any) -> bool:
 def is_cut_from_one_source(array: Any) -> bool:
     """By Dask, with no step that could change a value."""
     data = _data_of(array)
-    return len(opened := _opened_in_graph(data)) == 1 and all(
-        key in opened or key.startswith(_PLAIN_STEPS) for key in data.dask.layers
-    )
+    opened = [key for key, stored in opened_in_graph(data).items() if _backend_of(stored) is not None]
+    return len(opened) == 1 and all(key in opened or key.startswith(_PLAIN_STEPS) for key in data.dask.layers)
 
 
 class _CheckedZarr(BackendArray):  # type: ignore[misc]
@@ -59,21 +51,12 @@ class _CheckedZarr(BackendArray):  # type: ignore[misc]
         return _CheckedZarr, (self._backend, self._is_sparse)
 
     def __getitem__(self, key: Any) -> Any:
-        box: list[int | slice] = []
-        for axis, (cut, size) in enumerate(zip(key.tuple, self.shape, strict=True)):
-            indices = np.arange(size)[cut]
-            if not indices.size:
-                return self._backend[key]
-            first, last = int(indices.min()), int(indices.max())
-            is_timestep = first == last and axis < len(self.shape) - 3
-            box.append(first if is_timestep else slice(first, last + 1))
-        self._check(tuple(box))
+        self._check(key.tuple)
         return self._backend[key]
 
     @functools.cached_property
     def _check(self) -> Callable[[Any], None]:
-        stored = self._backend.get_array()
-        return checker_of_boxes(stored, self._is_sparse) if stored.dtype.kind in "fiub" else lambda key: None
+        return checker_of_reads(self._backend.get_array(), self._is_sparse, is_decoded=True)
 
 
 def _checked(layer: Any, is_sparse: bool) -> Any:
@@ -84,21 +67,14 @@ def _checked(layer: Any, is_sparse: bool) -> Any:
     return layer
 
 
-def _is_zarr(layer: Any) -> bool:
-    return type(_backend_of(layer)).__name__ == "ZarrArrayWrapper"
+def checked_if_zarr(layer: Any, is_sparse: bool) -> Any:
+    return _checked(layer, is_sparse) if type(_backend_of(layer)).__name__ == "ZarrArrayWrapper" else layer
 
 
-def with_zarr_checked(array: Any, is_sparse: bool) -> Any:
-    """The same values. Reading them raises BadVolume at a chunk of Zarr that is lost or cut short."""
-    data = _data_of(array)
-    stores = {key: opened for key, opened in _opened_in_graph(data).items() if _is_zarr(opened)}
-    if stores:
-        layers = data.dask.layers | {key: {key: _checked(opened, is_sparse)} for key, opened in stores.items()}
-        data = type(data)(type(data.dask)(layers, data.dask.dependencies), data.name, data.chunks, meta=data)
-    elif _is_zarr(data):
-        data = _checked(data, is_sparse)
-    else:
+def with_data(array: Any, change: Callable[[Any], Any]) -> Any:
+    """The array, or a copy of its variable if `change` replaces what holds its values."""
+    if (data := change(_data_of(array))) is _data_of(array):
         return array
-    checked = copy.copy(getattr(array, "variable", array))
-    checked._data = data
-    return checked
+    changed = copy.copy(getattr(array, "variable", array))
+    changed._data = data
+    return changed

@@ -193,15 +193,25 @@ def _reads_unset_memory(array: Any) -> bool:
     return _has_library_2(array) and array.fill_value is None
 
 
-def checker_of_boxes(array: Any, is_sparse: bool) -> Callable[[Any], None]:
-    """For an array that another library reads. It raises what reading array[key] as a Volume would."""
+def checker_of_reads(array: Any, is_sparse: bool, *, is_decoded: bool) -> Callable[[Sequence[Any]], None]:
+    """For an array that another library reads, and may decode. It raises what reading that box as a Volume would."""
+    if array.dtype.kind not in "fiub":
+        return lambda cuts: None
     require_whole, is_lost = _checker_of_chunks(array), _finder_of_lost_chunks(array)
     filling = np.full(1, array.fill_value or 0, array.dtype)
     with contextlib.suppress(BadVolume):  # The user may have mended its attributes since.
-        filling = _encoding(array).decode(filling)
+        filling = _encoding(array).decode(filling) if is_decoded else filling
     must_be_written = not is_sparse and np.isfinite(filling[0])
 
-    def check(key: Any) -> None:
+    def check(cuts: Sequence[Any]) -> None:
+        key: list[int | slice] = []
+        for axis, size in enumerate(array.shape):
+            indices = np.arange(size)[cuts[axis] if axis < len(cuts) else ...]
+            if not indices.size:
+                return
+            first, last = int(indices.min()), int(indices.max())
+            is_timestep = first == last and axis < len(array.shape) - 3
+            key.append(first if is_timestep else slice(first, last + 1))
         if _reads_unset_memory(array) and is_lost(key):
             raise BadVolume(_NO_FILL_VALUE)
         if must_be_written and is_lost(key):
@@ -209,6 +219,22 @@ def checker_of_boxes(array: Any, is_sparse: bool) -> Callable[[Any], None]:
         require_whole(key)
 
     return check
+
+
+class CheckedArray:
+    """Stands in for a Zarr array in Dask's graph."""
+
+    def __init__(self, array: Any, is_sparse: bool) -> None:
+        self._array, self._is_sparse = array, is_sparse
+        self.shape, self.dtype = array.shape, array.dtype
+        self._check = checker_of_reads(array, is_sparse, is_decoded=False)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return CheckedArray, (self._array, self._is_sparse)
+
+    def __getitem__(self, key: Any) -> Any:
+        self._check(key if isinstance(key, tuple) else [key])
+        return self._array[key]
 
 
 def zarr_variable(array: Any) -> Variable:
