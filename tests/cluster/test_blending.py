@@ -24,7 +24,7 @@ VIEW: Json = {
 HOLDERS = 6
 
 
-def start_blending(start_cluster: StartCluster, *options: str) -> Record:
+def start_blending(start_cluster: StartCluster, *options: str, mbit: int = 20) -> Record:
     cluster = start_cluster(
         *options,
         "--set",
@@ -32,7 +32,7 @@ def start_blending(start_cluster: StartCluster, *options: str) -> Record:
         "--set",
         "policy.schedule=blenders:8",
         "--gateway-mbit",
-        20,
+        mbit,
         "--slowdown",
         "4:4",
         holders=HOLDERS,
@@ -59,16 +59,21 @@ def levels_of(exchange: Exchange) -> list[int]:
 
 def test_a_blended_picture_equals_the_reference_and_spares_the_gateways_link(record: Record) -> None:
     frame = record.post(VIEW)
-    if (counted(record, "pictures_sealed"), counted(record, "pictures_blended")) == (1, 0):
-        assert -1 not in levels_of(frame)
-        assert broken_promises(record, *TRUTH, pixels=2000) == []
-        pytest.xfail("a first seal takes over ten times its guess, and can miss the deadline")
     assert counted(record, "pictures_blended") == 1
     assert 0 in levels_of(frame)
     assert sum(holder.metrics()["dlvr_holder_bands_blended_total"] for holder in record.cluster.holders) > 1
     record.post(VIEW | {"width": 32, "height": 32})
     assert counted(record, "pictures_sealed") == 1, "a small picture does not pay for it"
     assert broken_promises(record, *TRUTH, pixels=2000) == []
+
+
+def test_bands_that_wait_for_the_gateways_own_link_are_left_to_their_blenders(start_cluster: StartCluster) -> None:
+    """The finished bands need about half a second of this link, and their parts would need ten times that."""
+    record = start_blending(start_cluster, mbit=8)
+    wait_for(lambda: record.post(VIEW) and counted(record, "pictures_sealed"), "a frame with a finer pass")
+    assert counted(record, "pictures_blended") == 1
+    assert counted(record, "bands_taken_over") <= HOLDERS / 2
+    assert broken_promises(record, *TRUTH, pixels=500) == []
 
 
 def frame_during_which_a_blender_fails(record: Record, kind: str, among: list[Node]) -> Exchange:

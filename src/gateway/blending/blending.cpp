@@ -177,12 +177,13 @@ Async<> Blending::seal_at_owner(std::shared_ptr<Sealing> sealing, size_t band, H
   }
 }
 
-// A band is overdue once it has taken twice as long as half of the others did. Its owner may still be first.
+// A band is overdue once it has taken twice as long as half of them did. Its owner may still be first. If most are
+// slow, so is the gateway's link, which their parts would only fill.
 Async<> Blending::watch_band(std::shared_ptr<Sealing> sealing, size_t band) {
   while (find(sealing->frame) && sealing->bands[band].empty()) {
     BlendedFrame& frame = *find(sealing->frame);
-    const Duration usual = sealing->half_done.value_or(seal_times_.usual(sealing->begun));
-    if (Clock::now() > sealing->begun + usual + std::max(usual, kLeastPatience)) take_over(frame, band);
+    const std::optional<Duration> usual = sealing->half_done;
+    if (usual && Clock::now() > sealing->begun + *usual + std::max(*usual, kLeastPatience)) take_over(frame, band);
     const std::optional<SealedBand> sealed =
         frame.owner(band) ? std::nullopt : frame.seal_here(band, sealing->lists[band]);
     if (sealed) {
@@ -201,7 +202,7 @@ void Blending::note_band(Sealing& sealing, size_t band, std::vector<PngBand> chu
   if (!sealing.bands[band].empty()) return;
   sealing.bands[band] = std::move(chunks);
   const size_t lacking = std::ranges::count_if(sealing.bands, &std::vector<PngBand>::empty);
-  if (!sealing.half_done && 2 * lacking < sealing.bands.size()) sealing.half_done = Clock::now() - sealing.begun;
+  if (!sealing.half_done && 2 * lacking <= sealing.bands.size()) sealing.half_done = Clock::now() - sealing.begun;
   finish(sealing);
 }
 

@@ -25,9 +25,7 @@ struct PieceEstimate {
 };
 
 // Floors and backups always come to the gateway.
-constexpr bool is_blendable(Priority priority) {
-  return priority == Priority::pressing || priority == Priority::normal;
-}
+constexpr bool is_blendable(Priority priority) { return priority != Priority::urgent; }
 
 struct Drawer {
   HolderId holder = 0;

@@ -24,8 +24,8 @@ class SchedulerHost {
   virtual ~SchedulerHost() = default;
   // Answer with Scheduler::ranked.
   virtual void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) = 0;
-  // Whether other nodes will blend this frame's results of normal priority. Nothing else changes for the scheduler,
-  // but that a picture with such results may never be composed.
+  // Whether other nodes will blend this frame's results, but for urgent ones. Nothing else changes for the
+  // scheduler, but that a picture with such results may never be composed.
   virtual std::optional<BlendingOffer> offer_blending(FrameId, std::shared_ptr<const RankedView>,
                                                       Duration /*time_left*/) {
     return std::nullopt;
