@@ -19,9 +19,7 @@ has the change. A spare token that is moved into the site keeps an old time of w
 
 **Cost.** A new token that is copied with old keys to a gateway with an empty `data_dir` is the one that is revoked. That shows at once, as a 401, and writing another cures it.
 
-**Open, and caused by this fix.** The same tester found that this also hits such a token that is in service, if a back-up from before it is restored, and gateways with an empty `data_dir` start before the holders. Then no admin token is left.
-To skip the certificate's date after a restore would let the stolen token in just when machines are rebuilt. To put the choice off until the holders have answered should cure it, and has not been tried.
-`test_a_restore_onto_an_emptied_gateway_keeps_an_admin_token_that_came_with_old_keys` is an expected failure.
+This fix also [left no admin token after some restores](no-admin-token-after-a-restore.md), and [let `chmod` change a token's date](chmod-renews-an-admin-token.md).
 
 **Tests.** `test_a_machine_that_is_rebuilt_from_an_old_folder_keeps_the_admin_token`, whose case with the `data_dir` kept is an expected failure,
 `test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old`, `test_a_new_machines_admin_token_is_as_old_as_the_sites`

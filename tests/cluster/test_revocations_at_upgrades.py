@@ -19,6 +19,7 @@ from test_sessions import (
     restart_with_new_admin_token,
     revoke,
     sessions_on_record,
+    settle,
     status_for,
     token_known_everywhere,
     wait_until_noted_as_lost,
@@ -155,8 +156,7 @@ def test_a_stale_gateways_admin_token_does_not_revoke_the_newest_after_a_restore
     current, stale = cluster.gateways
     Noise(cluster, side=1).put_all()
     cluster.back_up(cluster.dir / "old.db")
-    for node in *cluster.gateways, *cluster.holders:
-        node.kill()
+    stale.kill()
     current.wipe()
     cluster.restore(cluster.dir / "old.db")
     for member in cluster.catalog:
@@ -172,8 +172,6 @@ def test_a_stale_gateways_admin_token_does_not_revoke_the_newest_after_a_restore
         wait_for(lambda: ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "forgetful"), "the mark of the restore")
         digest, key = hashlib.sha256(token.encode()).hexdigest(), f"{DIRECTORY}admin/{gateway.id}"
         wait_for(lambda d=digest, k=key: d in ask_etcd(cluster, "get", "--write-out=fields", k), "its record")
-    for holder in cluster.holders:
-        holder.restart()
     assert wait_for(lambda: status_for("third-secret", current), "an answer") == 200
     assert wait_for(lambda: status_for("second-secret", stale), "an answer") == 401
 
@@ -257,30 +255,76 @@ def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(
     wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares the tokens' dates before any holder answers")
+def restart_with_a_token_that_came_with_old_keys(cluster: Cluster, gateway: Node, replaced: str) -> None:
+    keys, config = Path(gateway.config["keys_dir"]), gateway.config_file.read_text()
+    (keys / "admin-token").write_text("came-with-keys")
+    for file in keys.iterdir():
+        file.touch()
+    gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
+    gateway.restart()
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(replaced.encode()).hexdigest())
+
+
+def start_until_it_has_seen_the_catalogs_token(gateway: Node) -> None:
+    logged = gateway.log.stat().st_size
+    gateway.restart()
+
+    def has_seen() -> bool:
+        return b"admin token, so" in gateway.log.read_bytes()[logged:] or gateway_is_healthy(gateway)
+
+    wait_for(has_seen, "its start, or its word on the token")
+
+
+def gateway_is_healthy(gateway: Node) -> bool:
+    return http_call(gateway.status_url, "GET", "/healthz").status == 200
+
+
+def verdict_on(token: str, gateway: Node) -> set[int | None]:
+    return wait_for(lambda: {status_for(token, gateway)} - {None, 503}, "a verdict")
+
+
 def test_a_restore_onto_an_emptied_gateway_keeps_an_admin_token_that_came_with_old_keys(
     start_cluster: StartCluster,
 ) -> None:
     cluster = start_cluster(holders=3)
     gateway = cluster.gateways[0]
     cluster.back_up(cluster.dir / "old.db")
-    keys, config = Path(gateway.config["keys_dir"]), gateway.config_file.read_text()
-    (keys / "admin-token").write_text("a-new-secret")
-    for file in keys.iterdir():
-        file.touch()
-    gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
-    gateway.restart()
-    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
+    restart_with_a_token_that_came_with_old_keys(cluster, gateway, cluster.token)
     for holder in cluster.holders:
         holder.kill()
     gateway.wipe()
     cluster.restore(cluster.dir / "old.db")
-    for node in *cluster.catalog, gateway:
-        node.restart()
-    wait_for(lambda: http_call(gateway.url, "GET", "/v1/status", token="a-new-secret"), "its start")
+    for member in cluster.catalog:
+        member.restart()
+    start_until_it_has_seen_the_catalogs_token(gateway)
     for holder in cluster.holders:
         holder.restart()
-    assert wait_for(lambda: status_for("a-new-secret", gateway), "an answer") == 200
+    assert verdict_on("came-with-keys", gateway) == {200}
+    assert status_for(cluster.token, gateway) == 401
+
+
+@pytest.mark.parametrize("stale_starts", ["first", "second", "after the holders"])
+def test_a_replaced_admin_token_with_the_later_date_revokes_no_other_on_a_catalog_founded_again(
+    start_cluster: StartCluster, stale_starts: str
+) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    current, stale = cluster.gateways
+    restart_with_a_token_that_came_with_old_keys(cluster, current, cluster.token)
+    for holder in cluster.holders:
+        holder.kill()
+    for node in *cluster.gateways, *cluster.catalog:
+        node.wipe()
+    for member in cluster.catalog:
+        member.restart()
+    for gateway in {"first": [stale, current], "second": [current, stale]}.get(stale_starts, [current]):
+        start_until_it_has_seen_the_catalogs_token(gateway)
+    for holder in cluster.holders:
+        holder.restart()
+    if not stale.running:
+        assert verdict_on("came-with-keys", current) == {200}
+        stale.restart()
+    assert verdict_on(cluster.token, stale) == {401}
+    assert verdict_on("came-with-keys", current) == {200}
 
 
 @pytest.mark.parametrize("has_dataset", [True, False])
@@ -295,7 +339,7 @@ def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
     make_catalog_as_of_0_2_0(cluster)
     cluster.back_up(cluster.dir / "old.db")
     start(cluster, witness)
-    assert cluster.call("DELETE", "/v1/tokens/ada", gateway=1).status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
     for node in witness, *cluster.holders:
         node.kill()
     restart_after_restore(cluster, cluster.catalog)
@@ -318,7 +362,7 @@ def restore_and_start_a_gateway_with_a_replaced_admin_token(
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
     restart_with_new_admin_token(cluster, witness)
-    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1).status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1)
     wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
     for node in witness, *cluster.holders:
         node.kill()
@@ -457,7 +501,7 @@ def test_a_replaced_admin_token_that_the_back_up_lacks_is_refused(start_cluster:
     cluster.back_up(cluster.dir / "old.db")
     start(cluster, witness)
     restart_with_new_admin_token(cluster, witness)
-    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1).status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret", gateway=1)
     witness.kill()
     cluster.restore(cluster.dir / "old.db")
     for node in *cluster.catalog, absent:

@@ -38,6 +38,16 @@ def revoke(cluster: Cluster, user: str) -> int:
     return cluster.call("DELETE", f"/v1/tokens/{user}").status
 
 
+def settle(cluster: Cluster, method: str, path: str, gateway: int = 0, token: str | None = None) -> None:
+    """Makes a revocation that must outwait a silent gateway. A machine that stalls for 5 s leaves it `unsettled`."""
+    answer = cluster.call(method, path, gateway=gateway, token=token)
+    if answer.status == 200:
+        return
+    assert answer.json()["reason"] == "unsettled"
+    statuses = wait_for(lambda: {cluster.call(method, path, gateway=gateway, token=token).status} - {503}, path)
+    assert statuses == {404 if method == "DELETE" else 200}
+
+
 def wait_until_started(cluster: Cluster, gateway: Node) -> None:
     """On a new catalog, most other calls also need the holders."""
     wait_for(lambda: http_call(gateway.url, "GET", "/v1/gateways", token=cluster.token).status == 200, "the gateway")
@@ -248,7 +258,7 @@ def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_res
     lost = token_known_everywhere(cluster, "ada")
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
-    assert cluster.call("DELETE", "/v1/tokens/ada", gateway=1).status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
     absent.restart()
     wait_for(lambda: status_for(lost, absent) == 401, "the gateway to be back")
     witness.kill()
@@ -265,7 +275,7 @@ def test_a_gateway_that_has_been_down_since_a_revocation_learns_of_it_after_a_re
     lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
-    assert cluster.call("DELETE", "/v1/tokens/ada", gateway=1).status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
     for node in cluster.gateways[1], *cluster.holders:
         node.kill()
     restart_after_restore(cluster, cluster.catalog if holders_are_late else [*cluster.catalog, *cluster.holders])
@@ -285,7 +295,7 @@ def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_af
     absent, stolen = cluster.gateways[0], cluster.holders[3]
     cluster.back_up(cluster.dir / "old.db")
     absent.kill()
-    assert cluster.call("PUT", f"/v1/holders/{stolen.id}/revoked", gateway=1).status == 200
+    settle(cluster, "PUT", f"/v1/holders/{stolen.id}/revoked", gateway=1)
     wait_until_noted_as_lost(cluster.holders[:3], stolen.id)
     cluster.gateways[1].kill()
     for holder in cluster.holders:
@@ -319,7 +329,7 @@ def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_clu
     token_known_everywhere(cluster, "ada")
     cluster.catalog[0].kill()
     restart_with_new_admin_token(cluster, first)
-    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret").status == 200  # A later revocation holds.
+    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret")  # A later revocation holds.
     assert status_for(cluster.token, cut_off) == 401
 
 
@@ -371,7 +381,7 @@ def test_a_stalled_gateway_shows_nothing_to_an_admin_token_that_was_replaced(sta
     stalled.pause()
     cluster.catalog[0].kill()
     restart_with_new_admin_token(cluster, first)
-    assert cluster.call("DELETE", "/v1/tokens/ada", token="a-new-secret").status == 200
+    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret")
     with contextlib.closing(http.client.HTTPConnection(stalled.url.removeprefix("http://"), timeout=60)) as connection:
         connection.request("GET", "/v1/datasets", headers={"Authorization": f"Bearer {cluster.token}"})
         stalled.resume()

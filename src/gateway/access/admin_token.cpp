@@ -6,6 +6,8 @@
 #include "common/base/text_file.h"
 #include "common/net/authority.h"
 #include "common/node/last_admin_token.h"
+#include "gateway/access/holder_quorum.h"
+#include "gateway/access/holders_word.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/token_hash.h"
 
@@ -33,6 +35,11 @@ bool notes_another(const fs::path& file, const std::string& hash) {
   return note == note_of_admin_token(last) && last != hash;
 }
 
+Fault undecided() {
+  return {FaultKind::unavailable, "too_few_holders",
+          "the catalog has another admin token, so this gateway starts once the holders have said which was replaced"};
+}
+
 }  // namespace
 
 AdminToken::AdminToken(Node& node)
@@ -44,26 +51,66 @@ AdminToken::AdminToken(Node& node)
 
 void AdminToken::note_recorded() { note_.write(note_of_admin_token(hash_)); }
 
-void AdminToken::plan(const Directory& directory, bool remembers_last_run, Txn& txn) const {
-  const auto is_valid = [&](const std::string& hash) { return !hash.empty() && !directory.lost_tokens.contains(hash); };
-  const auto last = directory.admin_tokens.find(gateway_);
-  const bool has_run = last != directory.admin_tokens.end();
-  if (has_run && (last->second == hash_ || !is_valid(hash_))) return;
-  txn.puts.push_back({keys::kAdmins + gateway_, hash_});
-  if (!is_valid(hash_)) return;
+bool AdminToken::is_valid(const Directory& directory, const std::string& hash) const {
+  return !hash.empty() && !directory.lost_tokens.contains(hash) &&
+         !(lost_on_holders_ && lost_on_holders_->contains(hash));
+}
 
+std::set<std::string> AdminToken::rivals(const Directory& directory) const {
   std::set<std::string> others;
   for (const auto& [gateway, hash] : directory.admin_tokens) {
-    if (hash != hash_ && is_valid(hash)) others.insert(hash);
+    if (hash != hash_ && is_valid(directory, hash)) others.insert(hash);
   }
-  // A catalog that has gone back may have forgotten that this gateway has run with its token already.
-  const bool has_changed = is_changed_ && has_run && (is_valid(last->second) || directory.forgetful_revision == 0);
-  const bool is_newest = others.empty() || has_changed || written_ > directory.admin_written;
+  return others;
+}
+
+// A catalog that has gone back may have forgotten that this gateway has run with its token already.
+bool AdminToken::replaces_last(const Directory& directory) const {
+  const auto last = directory.admin_tokens.find(gateway_);
+  return is_changed_ && last != directory.admin_tokens.end() &&
+         (is_valid(directory, last->second) || directory.forgetful_revision == 0);
+}
+
+bool AdminToken::do_dates_decide(const Directory& directory) const {
+  const auto last = directory.admin_tokens.find(gateway_);
+  const bool is_on_record = last != directory.admin_tokens.end() && last->second == hash_;
+  return !is_on_record && is_valid(directory, hash_) && !rivals(directory).empty() && !replaces_last(directory);
+}
+
+Async<> AdminToken::consult_holders(Context& context, Witnesses present) {
+  if (!do_dates_decide(context.catalog.directory())) co_return;
+  HoldersWord word = co_await ask_for_lost_tokens(context.roster);
+  const Directory& directory = context.catalog.directory();
+  // One that was founded again may bear no mark, but has cleared no token until holders have answered.
+  const bool may_have_forgotten =
+      directory.forgetful_revision != 0 || (!directory.origin.empty() && directory.cleared_admin_token.empty());
+  // As many as let the admin token in: see LostTokenCopies::require_heard_for_admin.
+  if (may_have_forgotten && !is_half_of(present, word.heard) && word.heard.size() < kCopies) {
+    if (!std::exchange(has_told_of_wait_, true)) spdlog::warn("{}", undecided().what());
+    throw undecided();
+  }
+  lost_on_holders_ = std::move(word.lost_tokens);
+}
+
+void AdminToken::plan(const Directory& directory, bool remembers_last_run, Txn& txn) const {
+  const bool dates_decide = do_dates_decide(directory);
+  if (dates_decide && !lost_on_holders_) throw undecided();  // The rival has only just come.
+  for (const std::string& hash : lost_on_holders_.value_or(std::set<std::string>())) {
+    if (hash == hash_ || directory.has_admin_token(hash)) revoke_token_again(directory, hash, txn);
+  }
+
+  const auto last = directory.admin_tokens.find(gateway_);
+  const bool has_run = last != directory.admin_tokens.end();
+  if (has_run && (last->second == hash_ || !is_valid(directory, hash_))) return;
+  txn.puts.push_back({keys::kAdmins + gateway_, hash_});
+  if (!is_valid(directory, hash_)) return;
+
+  const bool is_newest = !dates_decide || written_ > directory.admin_written;
   if (!is_newest) {
     spdlog::warn("another gateway has a newer admin token, so this one's is revoked");
     return replace_admin_token(hash_, txn);
   }
-  for (const std::string& hash : others) {
+  for (const std::string& hash : rivals(directory)) {
     spdlog::warn("this gateway has a new admin token, so the old one is revoked on all");
     replace_admin_token(hash, txn);
   }

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 
-#include "catalog/records/replica.h"
-#include "common/node/node.h"
 #include "gateway/access/kept_file.h"
+#include "gateway/access/roll_call.h"
+#include "gateway/cluster/context.h"
 
 namespace dlvr {
 
@@ -14,6 +16,9 @@ class AdminToken {
  public:
   explicit AdminToken(Node& node);
 
+  // Before plan(). If the tokens' dates are to decide, asks the holders which are lost, since a lost one can have the
+  // later date and would leave none. Throws if the catalog may have forgotten that, and too few of `present` answer.
+  Async<> consult_holders(Context& context, Witnesses present);
   // At the gateway's start. Records it, and revokes whichever is replaced. If the catalog remembers the gateway's last
   // run, a token that has been written since needs no holder's word (gateway/access/admin_probation.h).
   void plan(const Directory& directory, bool remembers_last_run, Txn& txn) const;
@@ -21,10 +26,17 @@ class AdminToken {
   void note_recorded();
 
  private:
+  bool is_valid(const Directory& directory, const std::string& hash) const;
+  std::set<std::string> rivals(const Directory& directory) const;
+  bool replaces_last(const Directory& directory) const;
+  bool do_dates_decide(const Directory& directory) const;
+
   const std::string gateway_, hash_;
   const int64_t written_;  // In nanoseconds since 1970, as in keys::kAdminWritten.
   KeptFile note_;
   const bool is_changed_;  // Since the last run with this data_dir that the catalog recorded.
+  std::optional<std::set<std::string>> lost_on_holders_;  // Once they have been consulted.
+  bool has_told_of_wait_ = false;
 };
 
 }  // namespace dlvr

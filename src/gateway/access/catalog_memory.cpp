@@ -6,9 +6,8 @@
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
-#include "common/net/parallel.h"
-#include "common/protocol/lost_tokens.h"
 #include "gateway/access/holder_quorum.h"
+#include "gateway/access/holders_word.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/token_hash.h"
 
@@ -16,7 +15,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kRevisionTurn = std::chrono::milliseconds(500);
-constexpr Duration kCallTimeout = std::chrono::seconds(5), kRetryPause = std::chrono::seconds(1);
+constexpr Duration kRetryPause = std::chrono::seconds(1);
 
 std::filesystem::path file_of(const Node& node, const char* name) {
   return node.config().data_dir / "seen-1" / name / name;
@@ -39,29 +38,6 @@ Record read_record(const KeptFile& file) {
   }
   spdlog::error("{} is damaged, and is left out", file.path().string());
   return {};
-}
-
-// Nothing unless half of those in use answer.
-Async<std::optional<std::set<std::string>>> lost_tokens_on_holders(Roster& roster) {
-  std::vector<HolderId> holders;
-  for (const auto& [id, member] : roster.members()) {
-    if (!member.draining) holders.push_back(id);
-  }
-  std::set<std::string> lost;
-  std::set<HolderId> heard;
-  const wire::AskLostTokens question;
-  const std::function ask = [&](size_t n) -> Async<> {
-    try {
-      const auto reply = co_await roster.call<wire::LostTokens>(holders[n], question, Lane::control, kCallTimeout);
-      lost.insert(reply.message.hashes().begin(), reply.message.hashes().end());
-      heard.insert(holders[n]);
-    } catch (const Fault& fault) {
-      spdlog::debug("asking a holder for lost tokens: {}", fault.what());
-    }
-  };
-  if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
-  if (!is_half_of({holders.begin(), holders.end()}, heard)) co_return std::nullopt;
-  co_return lost;
 }
 
 std::string revocations_of(const Directory& directory, const std::string& user) {
@@ -149,19 +125,20 @@ void CatalogMemory::owe_tokens_of(const record::SeenRecords& records) {
 // holders must say what they know to be lost. Until then the tokens stay owed.
 Async<> CatalogMemory::record_tokens_again() {
   if (!forgotten_tokens().empty()) {
-    const std::optional<std::set<std::string>> lost = co_await lost_tokens_on_holders(context_.roster);
+    const HoldersWord word = co_await ask_for_lost_tokens(context_.roster);
+    const std::set<std::string>& lost = word.lost_tokens;
     // One that has yet to be revoked again would shut out its user's newer token.
     const auto is_on_record = [this](const std::string& hash) {
       return context_.catalog.directory().users.contains(hash);
     };
-    if (!lost || std::ranges::any_of(*lost, is_on_record)) co_return;
+    if (!is_half_of(word.asked, word.heard) || std::ranges::any_of(lost, is_on_record)) co_return;
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       const std::vector<record::SeenRecords::Token> tokens = forgotten_tokens();
       if (tokens.empty()) return;
       const record::SeenRecords::Token& token = tokens.front();
       const auto is_its_user = [&](const auto& entry) { return entry.second.name == token.record().user(); };
       const bool was_revoked_since = !token.revocations().starts_with(revocations_of(directory, token.record().user()));
-      if (was_revoked_since || lost->contains(token.hash()) || std::ranges::any_of(directory.users, is_its_user)) {
+      if (was_revoked_since || lost.contains(token.hash()) || std::ranges::any_of(directory.users, is_its_user)) {
         return txn.puts.push_back({keys::kLostTokens + token.hash()});
       }
       spdlog::warn("the catalog has forgotten {}'s token, so it is recorded again", token.record().user());
