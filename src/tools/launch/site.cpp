@@ -33,6 +33,7 @@ constexpr uint16_t kCatalogPeerPort = 7421;
 constexpr const char* kSharedConfig = "shared.toml";
 constexpr const char* kPackage = "dlvr.deb";
 constexpr const char* kAdminToken = "admin-token";
+constexpr std::chrono::seconds kCreationTime{5};  // From a site's last key to its admin token.
 
 // Each node is given its own.
 constexpr std::string_view kOwnKeys[] = {"name",
@@ -154,8 +155,12 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   return node;
 }
 
-// A file that is moved or copied there can keep an older time of writing.
-fs::file_time_type when_put_there(const fs::path& file) {
+// A token that is moved or copied there can keep an older time of writing, so it dates from its file's last change.
+// But chmod is such a change too, and must not make the token that came with the site seem new.
+fs::file_time_type date_of_admin_token(const fs::path& site) {
+  const fs::path file = site / kAdminToken;
+  const fs::file_time_type written = fs::last_write_time(file);
+  if (std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) return written;
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
   const auto changed = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
@@ -169,7 +174,7 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
   if (node.role == Role::gateway) {
     write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
     // Of two admin tokens, gateways keep the newer.
-    fs::last_write_time(out / "keys" / kAdminToken, when_put_there(site / kAdminToken));
+    fs::last_write_time(out / "keys" / kAdminToken, date_of_admin_token(site));
   }
   node.save(out / "node.toml");
 }

@@ -1,0 +1,13 @@
+# A `chmod` of the site made a stolen admin token the newest
+
+**Found by** the operating tester, a model.
+
+**How it showed.** The token had been replaced on the gateways under 0.2.0, but not in `site/`. After the upgrade and a `chmod -R` of that folder, an added gateway took the stolen token, and revoked the good one on all.
+
+**Cause.** [An earlier fix](old-folder-brings-back-an-admin-token.md) dates the site's token from its file's last change of any kind, for the sake of a spare that is moved there.
+
+**Fix.** A token that was written within 5 s of the site's last key came with the site, and keeps its time of writing. To undo the earlier fix would have had a new gateway revoke such a spare.
+
+**Left.** A copy of the site that keeps no times still makes it seem new. That is the earlier bug's open part.
+
+**Test.** `test_deploy.py::test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new`
