@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -71,6 +72,53 @@ def test_new_keys_drop_no_setting(site: Site) -> None:
     holder.write_text('revoked = [\n  "stolen"\n]\n' + holder.read_text())
     site.install(host)
     assert files("*.toml") == configs and not set(files("*.key").values()) & set(keys.values())
+
+
+@pytest.mark.parametrize(
+    ("line", "is_understood"),
+    [
+        ('data_dir = "{}"  # The big disk.', True),
+        ("  data_dir='{}'", True),
+        ("data_dir = '../../../../data/holder0'", False),
+        ("\"data_dir\" = '''{}'''", False),
+    ],
+)
+def test_installing_leaves_no_data_behind_a_line_that_was_edited_by_hand(
+    site: Site, monkeypatch: pytest.MonkeyPatch, line: str, is_understood: bool
+) -> None:
+    host, old = site.host(0), site.folder / "data/holder0"
+    lines = site.line(0, "holder") + site.line(1, "catalog") + site.line(2, "gateway")
+    monkeypatch.setattr(site, "start", lambda _config: None)
+    site.hosts.write_text(lines)
+    site.keys("init", "--hosts", site.hosts)
+    site.install(host)
+    (old / "identity").touch()
+    config = site.folder / host / "etc/dlvr/holder/node.toml"
+    config.write_text(edited := re.sub(r"(?m)^data_dir = .*", line.format(old), config.read_text()))
+    assert (config.parent / tomllib.loads(edited)["data_dir"]).samefile(old)
+
+    site.hosts.write_text(lines.replace(str(old), str(site.folder / "data/elsewhere")))
+    site.keys("renew", "--hosts", site.hosts)
+    with pytest.raises(subprocess.CalledProcessError):
+        site.install(host)
+    assert config.read_text() == edited
+    if is_understood:
+        site.hosts.write_text(lines)
+        site.keys("renew", "--hosts", site.hosts)
+        site.install(host)
+
+
+def test_new_keys_drop_no_setting_that_was_added_by_hand(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(site, "start", lambda _config: None)
+    site.hosts.write_text(site.line(0, "holder") + site.line(1, "catalog") + site.line(2, "gateway"))
+    site.keys("init", "--hosts", site.hosts)
+    site.install(site.host(0))
+    config = site.folder / site.host(0) / "etc/dlvr/holder/node.toml"
+    config.write_text("log_level='debug'\n" + config.read_text())
+    site.secrets = site.folder / "another"
+    site.keys("init", "--hosts", site.hosts)
+    with pytest.raises(subprocess.CalledProcessError):
+        site.install(site.host(0))
 
 
 def test_installing_leaves_no_data_behind(site: Site) -> None:

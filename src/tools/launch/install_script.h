@@ -13,7 +13,7 @@ cd "$(dirname "$0")"
 export DEBIAN_FRONTEND=noninteractive
 roles="@ROLES@" # An earlier copy may have left the folders of others.
 has() { echo "$roles" | grep -qw "$1"; }
-data_dir_in() { sed -n 's/^data_dir = .\(.*\).$/\1/p' "$1/node.toml"; }
+data_dir_in() { sed -nE "s/^\s*data_dir\s*=\s*('([^']*)'|\"([^\"\\\\]*)\")\s*(#.*)?\$/\2\3/p" "$1/node.toml"; }
 has_files() { [ -d "$1" ] && [ -n "$(ls -A -I lost+found "$1")" ]; }
 last_write_in() { find "$1/" -name lost+found -prune -o -type f -printf '%Ts\n' | sort -n | tail -n 1; }
 is_as_new_as() { written=$(last_write_in "$1") other=$(last_write_in "$2"); [ "${written:-0}" -ge "${other:-0}" ]; }
@@ -30,7 +30,7 @@ for role in $roles; do
   [ -f "$target/node.toml" ] || continue
   on_purpose="If you mean it, delete $target/node.toml. Then install again."
   # Lists, such as those of revoked names and of addresses, rightly change with the keys.
-  dropped=$(grep -E '^[a-z_]+ = [^[]' "$target/node.toml" | grep -vxFf "$role/node.toml" || true)
+  dropped=$(grep -E '^\s*[a-z_.]+\s*=\s*[^[ ]' "$target/node.toml" | grep -vxFf "$role/node.toml" || true)
   if [ -n "$dropped" ] && [ "$(cat "$target"/keys/*-ca.pem)" != "$(cat "$role"/keys/*-ca.pem)" ]; then
     printf 'Nothing is installed: these keys are of a new site, which lacks settings of this %s:\n%s\n' \
       "$role" "$dropped" >&2
@@ -38,6 +38,11 @@ for role in $roles; do
     exit 1
   fi
   old=$(data_dir_in "$target") new=$(data_dir_in "$role")
+  if [ "$old" != "$new" ] && [ "$old" = "${old#/}" ]; then
+    echo "Nothing is installed: $target/node.toml does not show where this $role's data is." >&2
+    echo "Write it there as data_dir = '/absolute/path'. $on_purpose" >&2
+    exit 1
+  fi
   if has_files "$old" && ! [ "$old" -ef "$new" ] && ! { has_data_of "$role" "$new" && is_as_new_as "$new" "$old"; }; then
     echo "Nothing is installed: this $role's data is in $old, but its data_dir would become" >&2
     echo "$new. Stop it and move the data, or set data_dir back and renew. $on_purpose" >&2
