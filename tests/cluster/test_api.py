@@ -225,8 +225,18 @@ def test_each_token_has_just_its_rights(cluster: Cluster) -> None:
         ("DELETE", "/v1/tokens/made", None, [401, 401, 403, 403, 200]),
         ("DELETE", "/v1/holders/h0/drain", None, [401, 401, 403, 403, 200]),
     ]
+
+    def status_of(method: str, path: str, body: bytes | Json | None, token: str) -> int:
+        def ask() -> int | None:
+            """A frame with an unknown token does not wait for a catalog that a busy machine keeps silent."""
+            answer = cluster.call(method, path, body, gateway=1, token=token)
+            is_unsure = (path, token, answer.status) == ("/v1/frames", "wrong", 503)
+            return None if is_unsure and answer.json()["reason"] == "catalog_down" else answer.status
+
+        return wait_for(ask, "the catalog")
+
     for method, path, body, statuses in calls:
-        assert [cluster.call(method, path, body, gateway=1, token=token).status for token in tokens] == statuses, path
+        assert [status_of(method, path, body, token) for token in tokens] == statuses, path
 
 
 def test_revoking_a_token_stops_its_open_stream(cluster: Cluster) -> None:

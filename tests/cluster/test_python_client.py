@@ -75,8 +75,11 @@ def test_refusals_name_their_cause(cluster: Cluster, client: dlvr.Client) -> Non
     with pytest.raises(dlvr.Refused, match="widht"):
         list(client.progressive("nova", widht=3))
     stranger = dlvr.Client(cluster.gateways[0].url, "wrong")
-    with pytest.raises(dlvr.Refused) as refusal:
-        stranger.render("nova")
+    for _ in range(10):  # A busy machine can make the catalog seem silent.
+        with pytest.raises(dlvr.Refused) as refusal:
+            stranger.render("nova")
+        if refusal.value.reason != "catalog_down":
+            break
     assert refusal.value.status == 401
     with pytest.raises(dlvr.Refused, match="401"):
         list(stranger.progressive("nova"))

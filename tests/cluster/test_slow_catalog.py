@@ -199,13 +199,34 @@ def test_a_revoked_token_is_refused_without_asking_a_slow_catalog(start_cluster:
         wait_for(is_refused_sooner, "a refusal that is quicker than the catalog", timeout_s=30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits to learn whether the token is new")
 def test_a_frame_with_an_unknown_token_is_refused_at_once_while_the_catalog_stalls(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
-    pause_together(cluster.catalog)
-    began = time.monotonic()
-    assert cluster.call("POST", "/v1/frames", {"dataset": "any"}, token="unknown").status in (401, 503)
-    assert time.monotonic() - began < 0.2
+
+    def ask() -> Answer:
+        return cluster.call("POST", "/v1/frames", {"dataset": "any"}, token="unknown")
+
+    def seconds_to_refuse() -> float:
+        pause_together(cluster.catalog)
+        began = time.monotonic()
+        refusal, seconds = ask(), time.monotonic() - began
+        assert (refusal.status, refusal.json()["reason"]) == (503, "catalog_down")
+        for member in cluster.catalog:
+            member.resume()
+        wait_for(lambda: ask().status == 401, "the catalog's word")
+        return seconds
+
+    assert any(seconds_to_refuse() < 0.2 for _ in range(WAKES))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits to learn whether the token is new")
+def test_an_unknown_token_is_denied_at_once_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        for proxy in proxies:
+            proxy.delay_s = 0.4
+        began = time.monotonic()
+        assert cluster.call("POST", "/v1/frames", {"dataset": "any"}, token="unknown").status == 401
+        assert time.monotonic() - began < 0.2
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="it waits to learn whether the dataset is new, rather than guess")

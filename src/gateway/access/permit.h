@@ -17,9 +17,10 @@ struct Outdated : Fault {
   Revision revision;  // The catalog's, now.
 };
 
-// What a token is shown for. It matters only to the admin token, while a gateway whose catalog has forgotten cannot yet
+// What a token is shown for. It matters to the admin token, while a gateway whose catalog has forgotten cannot yet
 // tell whether that was replaced: a diagnosis goes ahead, loading is refused, and other calls are hung up on.
-enum class CallKind { diagnosis, loading, other };
+// A frame differs from those others in that its unknown token waits for no silent catalog.
+enum class CallKind { diagnosis, loading, frame, other };
 
 // How a caller narrows a call that changes what a name stands for.
 struct Terms {

@@ -12,12 +12,30 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kAdminPatience = std::chrono::milliseconds(100);
+// A frame is refused within 200 ms. A catalog that answers sooner than the first is spared a roll call.
+constexpr Duration kRollCallAfter = std::chrono::milliseconds(20), kSilencePatience = std::chrono::milliseconds(130);
 
 std::optional<std::string> hash_for(const Directory& directory, const std::string& name) {
   for (const auto& [hash, user] : directory.users) {
     if (user.name == name) return hash;
   }
   return std::nullopt;
+}
+
+// Another gateway may just have made the token, so a 401 from memory could be false.
+Async<> catch_up_for_frame(Catalog& catalog, std::string hash) {
+  const Time began = Clock::now();
+  const auto can_tell = [&] { return catalog.current_at() >= began || catalog.directory().users.contains(hash); };
+  co_await catalog.try_catch_up(kRollCallAfter);
+  if (can_tell()) co_return;
+  const bool is_silent = co_await catalog.etcd().is_majority_silent(began + kSilencePatience);
+  if (can_tell()) co_return;
+  if (is_silent) {
+    throw Fault(FaultKind::unavailable, "catalog_down",
+                "this gateway does not know the token, and the catalog is not answering whether it is new: check the "
+                "token, and ask again");
+  }
+  co_await catalog.catch_up_unless_down();
 }
 
 }  // namespace
@@ -46,7 +64,11 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   co_await lease_.require();
   const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
   if (!is_known && !token.empty()) {
-    co_await catalog_.catch_up_unless_down();
+    if (kind == CallKind::frame) {
+      co_await catch_up_for_frame(catalog_, hash);
+    } else {
+      co_await catalog_.catch_up_unless_down();
+    }
     co_await lease_.require();
   }
   if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard();
