@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import json
 import select
 import socket
@@ -85,3 +86,23 @@ def test_a_pause_after_a_refusal_is_not_taken_for_the_round_trip(connect: Callab
     for _ in range(2):
         time.sleep(PAUSE_S)
         assert script.ask(FRAME | {"width": 64, "height": 64}) == "final"
+
+
+def test_a_round_of_pings_behind_a_picture_grows_no_faster_than_any_other(connect: Callable[[str], Script]) -> None:
+    """The picture leaves far sooner than the gateway expects of a link that it has not timed yet."""
+    stream = connect("127.0.0.4").stream
+    stream.send(json.dumps(FRAME | {"seq": 1, "width": 400, "height": 400}))
+    rounds, unanswered, has_picture = [0], [], False
+    while len(rounds) < 4:
+        frame = stream.recv_frame()
+        if frame.opcode != websocket.ABNF.OPCODE_PING:
+            has_picture = True
+        elif not frame.data.strip():
+            rounds[-1] += 1
+        else:  # Numbered pings mark a round's ends.
+            unanswered.append(frame.data)
+            if int(frame.data) % 2 and rounds[-1]:
+                rounds.append(0)
+        while has_picture and unanswered:
+            stream.pong(unanswered.pop(0))
+    assert all(later <= 4 * earlier + 4 for earlier, later in itertools.pairwise(rounds)), rounds

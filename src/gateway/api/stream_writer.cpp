@@ -56,7 +56,8 @@ Async<> StreamWriter::begin(size_t bytes, bool is_probe) {
   if (transfers_.size() == kMostTransfers) transfers_.pop_front();
   pings_ += 2;
   has_frame_after_pings_ = false;
-  transfers_.push_back({pings_, bytes, is_probe, Clock::now() + caller_.time_to_drain(), caller_.path()});
+  const Duration queue = caller_.time_to_drain();
+  transfers_.push_back({pings_, bytes, is_probe, queue > 0s, Clock::now() + queue, caller_.path()});
   co_await ping(pings_);
 }
 
@@ -133,11 +134,17 @@ void StreamWriter::take_pong(std::string_view payload) {
   on_probe_wanted_();
 }
 
+// A forecast that errs late must not pass for a shorter round trip.
+bool StreamWriter::left_early(const Transfer& transfer, Time first_pong) const {
+  return transfer.is_queued && first_pong - transfer.sent < caller_.round_trip();
+}
+
 void StreamWriter::finish_frame(const Transfer& transfer, Time now) {
+  if (transfer.is_queued && !transfer.first_pong) return;
   const Time first_pong = transfer.first_pong.value_or(transfer.sent);
   const Duration round_trip = first_pong - transfer.sent, took = now - first_pong;
   if (round_trip > caller_.round_trip() + kNotReading) return;
-  if (round_trip > 0s) caller_.note_round_trip(round_trip);
+  if (round_trip > 0s && !left_early(transfer, first_pong)) caller_.note_round_trip(round_trip);
   const size_t bytes = transfer.bytes - kBurstBytes;
   // The kernel sees a narrow link unless a tunnel comes first. Only the pong sees a client that has stopped reading.
   const bool kernel_agrees = transfer.writing > took / 2;
@@ -158,11 +165,13 @@ void StreamWriter::finish_round(const Transfer& transfer, Time now) {
   const Duration round_trip = first_pong - transfer.sent;
   const bool may_have_waited = transfer.number == kFirstPing || transfer.is_behind_request;
   if (!probe_ || (may_have_waited && round_trip > caller_.round_trip() + kNotReading)) return;
-  if (round_trip > 0s) caller_.note_round_trip(round_trip);
-  const auto sample = probe_->record({transfer.bytes, transfer.path, transfer.sent, first_pong, now});
+  const bool is_early = left_early(transfer, first_pong);
+  if (!is_early) caller_.note_round_trip(round_trip);
+  const Time sent = is_early ? first_pong - caller_.round_trip() : transfer.sent;
+  const auto sample = probe_->record({transfer.bytes, transfer.path, sent, first_pong, now});
   if (sample) caller_.note_probe(sample->bytes, sample->took);
   spdlog::debug("a stream took {} bytes of pings in {:.0f} ms{}, and would take a megabyte in {:.0f}", transfer.bytes,
-                1000 * to_seconds(now - transfer.sent), probe_->is_in_slow_start() ? " of slow start" : "",
+                1000 * to_seconds(now - sent), probe_->is_in_slow_start() ? " of slow start" : "",
                 1000 * to_seconds(caller_.time_to_send(1'000'000)));
   if (!probe_->is_over()) return;
   if (!probe_->is_in_slow_start()) caller_.note_timed();

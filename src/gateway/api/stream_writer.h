@@ -40,6 +40,7 @@ class StreamWriter {
     uint64_t number = 0;
     size_t bytes = 0;
     bool is_probe = false;
+    bool is_queued = false;  // Behind other bytes, so `sent` is only a forecast.
     Time sent;
     TcpPath path;
     std::optional<Time> first_pong;
@@ -50,6 +51,7 @@ class StreamWriter {
   Async<> begin(size_t bytes, bool is_probe);
   Async<> ping(uint64_t number);
   void take_pong(std::string_view payload);
+  bool left_early(const Transfer& transfer, Time first_pong) const;
   void finish_frame(const Transfer& transfer, Time now);
   void finish_round(const Transfer& transfer, Time now);
 
