@@ -33,6 +33,8 @@ _DOUBT_PER_SLOWEST, _FADING_OF_SLOWEST = 2.0, 0.9
 
 LONGEST_ROUND_TRIP_S = 0.8
 
+_SLICE_BYTES = 256 << 10
+
 
 @dataclass
 class Timing:
@@ -108,6 +110,20 @@ def _body_or_raise(url: str, status: int, body: bytes) -> bytes:
     raise Refused(refusal, status)
 
 
+def _send(
+    connection: http.client.HTTPConnection,
+    method: str,
+    target: str,
+    body: bytes | memoryview | None,
+    headers: dict[str, str],
+) -> None:
+    """A socket's timeout is for all that it is given at once, so a large body goes in slices."""
+    if body is None or len(body) <= _SLICE_BYTES:
+        return connection.request(method, target, body, headers)
+    slices = (body[at : at + _SLICE_BYTES] for at in range(0, len(body), _SLICE_BYTES))
+    connection.request(method, target, slices, headers | {"Content-Length": str(len(body))})
+
+
 class Hangup(ForkSafe):
     """Lets another thread end the calls that were given this. A gateway cancels a frame whose caller hangs up."""
 
@@ -150,6 +166,7 @@ class Gateways(ForkSafe):
         self.headers = {"Authorization": f"Bearer {token}"}
         self._ca_file = ca_file
         self.have_answered = False  # So they have named each other.
+        self._known = set(self._urls)  # Given, or seen to answer. Those that are only named may be out of reach.
         self._slowest_s = 0.0
         super().__init__()
 
@@ -175,6 +192,8 @@ class Gateways(ForkSafe):
         with self._lock:
             self._urls.remove(url)
             self._urls.append(url)
+            if url not in self._known:  # As behind a tunnel, where no other would do better than one that has failed.
+                self._urls.sort(key=lambda other: other not in self._known)
 
     def probe(self, url: str, timeout_s: float) -> None:
         """Raises Unreachable unless the gateway shows a sign of life, and learns of the others from it."""
@@ -300,7 +319,7 @@ class Gateways(ForkSafe):
                 with hangup.covering(connection.sock) if hangup else contextlib.nullcontext():
                     # A refusal may come before the body has been taken.
                     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                        connection.request(method, target, payload, {**self.headers, **(headers or {})})
+                        _send(connection, method, target, payload, {**self.headers, **(headers or {})})
                     response = connection.getresponse()
                     begun, timing.unheard_since = time.monotonic(), None
                     answer = response.read()
@@ -315,7 +334,9 @@ class Gateways(ForkSafe):
             timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
                 self._idle[url].append((connection, time.monotonic()))
-            return _body_or_raise(url, response.status, answer)
+            answer = _body_or_raise(url, response.status, answer)
+            self._known.add(url)
+            return answer
 
     def close(self, least_idle_s: float = 0) -> None:
         for url in self.urls:

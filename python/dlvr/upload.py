@@ -5,8 +5,10 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
+import threading
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Set
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
@@ -37,6 +39,9 @@ _SLOW_CALL_S = 8.0
 _PATIENCE_S = 15.0
 _PAUSE_S = 0.25
 _SLOWEST_BYTES_PER_S = 500e3
+
+# A gateway is asked for a sign of life after a short silence, and gets no blocks after a long one.
+_SHORT_SILENCE_S, _LONG_SILENCE_S = 3.0, 10.0
 
 
 def _patiently(call: Callable[[], _Answer], last_success: Callable[[], float] = lambda: -math.inf) -> _Answer:
@@ -88,6 +93,44 @@ def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
     return [first - last, unsaved - first - last, last]
 
 
+class _Rota:
+    """Deals blocks among the gateways that have lately answered, since a silent one keeps a block's call for long."""
+
+    def __init__(self, gateways: Gateways) -> None:
+        self._gateways = gateways
+        self.failed: set[str] = set()
+        self._turns = itertools.count()
+        self._news = threading.Condition()
+        self._asked_at: defaultdict[str, float] = defaultdict(lambda: -math.inf)
+        self._heard_at = self._asked_at.copy()
+
+    def next_url(self) -> str:
+        if len(urls := self._gateways.urls) == 1:
+            return urls[0]
+        with self._news:
+            now = time.monotonic()
+            for url in urls:
+                if now > max(self._asked_at[url], self._heard_at[url]) + _SHORT_SILENCE_S:
+                    self._asked_at[url] = now
+                    threading.Thread(target=self._ask, args=(url,), daemon=True).start()
+            since = now - _LONG_SILENCE_S
+            live = self._news.wait_for(lambda: [url for url in urls if self._heard_at[url] > since], _SHORT_SILENCE_S)
+            best = (
+                [url for url in live if url not in self.failed] or live or [max(urls, key=self._heard_at.__getitem__)]
+            )
+        return best[next(self._turns) % len(best)]
+
+    def hear(self, url: str) -> None:
+        with self._news:
+            self._heard_at[url] = time.monotonic()
+            self._news.notify_all()
+
+    def _ask(self, url: str) -> None:
+        with contextlib.suppress(Refused, Unreachable):
+            self._gateways.exchange(url, "GET", "/v1/gateways", timeout_s=_LONG_SILENCE_S)
+            self.hear(url)
+
+
 class Upload:
     """Fills a dataset that a gateway has described. It reads arrays on the caller's thread, as files require."""
 
@@ -96,8 +139,7 @@ class Upload:
         self._path = dataset_path(dataset["name"])
         self._query = f"?dataset_id={dataset['id']}"  # So that nothing lands in a later dataset of the same name.
         self._pieces = pieces_of(dataset["shape"][::-1], dataset["block"])
-        self._failed_urls: set[str] = set()
-        self._turns = itertools.count()
+        self._rota = _Rota(gateways)
         self._calls_at_once = _FIRST_CALLS
         self._last_saved = -math.inf
 
@@ -167,17 +209,17 @@ class Upload:
         """Gives the seconds that it took."""
 
         def attempt() -> None:
-            urls = [url for url in self._gateways.urls if url not in self._failed_urls] or self._gateways.urls
-            url, timeout_s = urls[next(self._turns) % len(urls)], USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
+            url, timeout_s = self._rota.next_url(), USUAL_TIMEOUT_S + len(body) / _SLOWEST_BYTES_PER_S
             try:
                 self._gateways.exchange(url, "PUT", path, body, timeout_s=timeout_s)
             except (Refused, Unreachable) as failure:
                 # Through a tunnel or a proxy, an address that a gateway has named may be something else's.
                 if isinstance(failure, Refused) and (url in self._gateways.given or failure.status not in _STRANGERS):
                     raise
-                self._failed_urls.add(url)
+                self._rota.failed.add(url)
                 raise Unreachable(str(failure)) from failure  # Another gateway may be set up rightly.
-            self._failed_urls.discard(url)
+            self._rota.failed.discard(url)
+            self._rota.hear(url)
 
         began = time.monotonic()
         _patiently(attempt, lambda: self._last_saved)

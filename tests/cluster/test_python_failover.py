@@ -15,7 +15,7 @@ import pytest
 
 import dlvr
 from distance import far_from
-from dlvr.gateways import USUAL_TIMEOUT_S
+from dlvr.gateways import USUAL_TIMEOUT_S, Gateways
 from harness import StartCluster, wait_for
 from loopback_server import serving
 from read_back import noise
@@ -173,3 +173,57 @@ def test_a_slow_read_is_repeated_once_and_keeps_its_own_answer(status: int | Non
         client._gateways.exchange(f"http://{address}", "GET", "/v1/datasets")
         assert client._gateways.call_for_bytes("GET", "/slow") == b"first"
     assert len(calls) == 2
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+def test_an_upload_goes_on_beside_two_silent_gateways(start_cluster: StartCluster, is_under_way: bool) -> None:
+    cluster = start_cluster(holders=3, gateways=3)
+    well, *others = cluster.gateways
+    puts = []
+
+    def pause_others() -> None:
+        for gateway in others:
+            gateway.pause()
+
+    def exchange(url: str, method: str, path: str, *more: object, **options: object) -> bytes:
+        if "/blocks/" in path:
+            puts.append(url)
+            if is_under_way and url != well.url:
+                pause_others()
+        return Gateways.exchange(client._gateways, url, method, path, *more, **options)
+
+    with dlvr.Client([gateway.url for gateway in cluster.gateways], cluster.token) as client:
+        client._gateways.exchange = exchange
+        if not is_under_way:
+            pause_others()
+        assert client.upload("d", *[noise(8, 8, 8)] * 12, progress=False)["ready"] == list(range(12))
+    assert sum(url != well.url for url in puts) <= is_under_way
+
+
+def test_addresses_that_never_answer_do_not_keep_the_one_that_does_behind_them(start_cluster: StartCluster) -> None:
+    """As behind a tunnel, after one stall."""
+    cluster = start_cluster(holders=3)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32)
+    url = cluster.gateways[0].url
+    with contextlib.ExitStack() as opened, dlvr.Client(url, cluster.token) as client:
+        silent = [opened.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
+        client.datasets()
+        client._gateways._urls += [f"http://127.0.0.1:{server.getsockname()[1]}" for server in silent]
+        client._gateways.demote(url)
+        assert client.render("nova", width=32, limit_ms=20_000).final
+        assert client._gateways.urls[0] == url
+
+
+def test_a_body_that_keeps_moving_does_not_time_out() -> None:
+    body, timeout_s = bytes(64 << 20), 5
+
+    def serve(connection: socket.socket) -> None:
+        stream, slow_until = connection.makefile("rb"), time.monotonic() + timeout_s + 1
+        assert f"Content-Length: {len(body)}\r\n".encode() in list(iter(stream.readline, b"\r\n"))
+        for _ in range(len(body) >> 18):
+            stream.read(1 << 18)
+            time.sleep(0.05 * (time.monotonic() < slow_until))
+        connection.sendall(b"HTTP/1.1 200 -\r\nContent-Length: 5\r\n\r\nsaved")
+
+    with serving(serve) as address, dlvr.Client(url := f"http://{address}", "token") as client:
+        assert client._gateways.exchange(url, "PUT", "/block", memoryview(body), timeout_s=timeout_s) == b"saved"
