@@ -31,6 +31,8 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_numbered_in_order([volume.path for volume in volumes])
         return volumes
+    if times == sorted(times, reverse=True) and not any(volume.has_arrays_time for volume in volumes):
+        return volumes  # The user has given times that fall, as redshifts do.
     if "times" not in stated:
         return [volumes[n] for n in sorted(range(len(times)), key=times.__getitem__)]
     if times not in (sorted(times), sorted(times, reverse=True)):
@@ -64,19 +66,24 @@ def _require_numbered_in_order(paths: Sequence[str]) -> None:
     fractions = {place for place, text in numbers if "." in text} - pairs
     versions = [[_as_version(text) for text in some[1::2]] for some in parts]
     rise_as_versions = versions == sorted(versions)
+    refusals, falling = [], 0
     for (earlier, later), (ours, theirs) in zip(itertools.pairwise(paths), itertools.pairwise(parts), strict=True):
         if ours[::2] != theirs[::2] or ours == theirs:
             continue
         place = next(place for place, text in enumerate(ours) if text != theirs[place])
         a, b = ours[place], theirs[place]
         falls = float(a) > float(b) if place in fractions else _as_version(a) > _as_version(b)
+        falling += falls
         is_misread = falls and rise_as_versions and not _count_evenly(versions, place // 2)
         if is_misread or (falls and (a < b or a.startswith(b))):
             example = "" if place in fractions else ", for example with $(ls -v PATTERN)"
-            raise BadVolume(
+            refusals.append(
                 f"{earlier} comes before {later}, as names are sorted. List the files in the order of time{example}, "
                 "or load them one at a time with --first-timestep."
             )
+    counts_down = len(refusals) < falling == len(paths) - 1  # As z10, z6 and z3 do, which no sorting gives.
+    if refusals and not counts_down:
+        raise BadVolume(refusals[0])
 
 
 def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
@@ -149,8 +156,11 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
 
 
 def _own_times(volumes: Sequence[Volume]) -> Json:
+    """One that several timesteps share is that of their file, and of none of them."""
     times, units = [volume.time for volume in volumes], volumes[0].time_units
-    return {} if None in times else {"times": times} | ({"time_units": units} if units else {})
+    if None in times or len(set(times)) == 1 < len(times):
+        return {}
+    return {"times": times} | ({"time_units": units} if units else {})
 
 
 def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: Json) -> Json:

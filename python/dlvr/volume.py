@@ -73,8 +73,10 @@ class Volume:
         self.name = source.path or source.field or "the array"
         self._kept_axes = self._find_axes()
         self._find_place()
+        own_time, own_units = source.time_at(self.at, self._kept_axes)
+        self.has_arrays_time = self.time in (None, own_time)
         if self.time is None:
-            self.time, own_units = source.time_at(self.at, self._kept_axes)
+            self.time = own_time
             self.time_units = self.time_units or own_units
         self._encoding = replace(
             source.encoding,
@@ -173,7 +175,8 @@ class Volume:
         if irregularity and self.spacing is None:
             raise BadVolume(
                 f"{irregularity}. Resample it evenly first, as ParaView's Resample To Image or xarray's interp does. "
-                "To draw its cells as equal boxes instead, give --spacing, or spacing=."
+                "To draw its cells as equal boxes instead, give --spacing, or spacing= (to open_volume or Volume, if "
+                "you call one)."
             )
         is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
         self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor

@@ -899,3 +899,10 @@ def test_a_file_with_links_is_not_opened_as_an_image(tmp_path: Path, monkeypatch
     rho = xarray.load_dataset(file_with_a_link(tmp_path), engine="netcdf4")["rho"]
     monkeypatch.setattr("mmap.mmap", lambda *arguments, **options: pytest.fail("it was opened as an image"))
     assert Volume(rho).time == 3
+
+
+@pytest.mark.parametrize("keys", [("CDELT1", "CDELT2"), ("CD1_1", "CD2_2")])
+def test_fits_that_gives_only_some_axes_a_step_has_cubic_voxels(tmp_path: Path, keys: tuple[str, str]) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header(dict.fromkeys(keys, 1e-4)))
+    with pytest.warns(UserWarning, match="cube of side 1"):
+        assert open_volume(tmp_path / "a.fits").spacing is None

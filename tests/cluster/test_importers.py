@@ -1145,3 +1145,42 @@ def test_what_can_only_be_coordinates_flips_without_being_asked(routes, kind):
     hdf5("a.h5", {"rho": RAMP, **grids[kind]})
     for result in with_spacing(routes, "1,1,1"):
         result.check(RAMP[::-1])
+
+
+def test_files_may_count_down_in_an_order_that_no_shell_gives(routes):
+    for z in 100, 20, 10, 6, 3:
+        np.save(f"z{z}.npy", RAMP + z)
+    for result in routes.commands("--times", "1,2,3", "z10.npy", "z6.npy", "z3.npy"):
+        result.check(RAMP + 10, RAMP + 6, RAMP + 3, times=[1, 2, 3])
+    for order in (100, 20, 3), (6, 3, 100, 20):
+        for result in routes.commands(*(f"z{z}.npy" for z in order)):
+            result.check_refused("order of time")
+
+
+def test_a_time_that_all_timesteps_share_is_not_theirs(routes):
+    paths = [hdf5(f"{n}.h5", {"rho": RAMP + n}, time=9.0) for n in (0, 1)]
+    with h5py.File(hdf5("run.h5", {"t0/rho": RAMP, "t1/rho": RAMP + 1}, time=9.0)) as file:
+        for result in *routes.commands(*paths), routes.upload(file["t0/rho"], file["t1/rho"]):
+            result.check(RAMP, RAMP + 1, times=[])
+
+
+def test_volumes_that_are_given_falling_times_keep_their_order(routes):
+    volumes = [dlvr.Volume(RAMP + z, time=z) for z in (6, 3, 0)]
+    routes.upload(*volumes).check(RAMP + 6, RAMP + 3, RAMP, times=[6, 3, 0])
+    own = [dlvr.open_volume(hdf5(f"{n}.h5", {"rho": RAMP + n}, time=float(n))) for n in (2, 1)]
+    routes.upload(*own, spacing=(1, 1, -1)).check(RAMP[::-1] + 1, RAMP[::-1] + 2, times=[1, 2])
+
+
+def test_the_refusal_of_a_stretched_grid_says_where_the_spacing_goes(routes):
+    field(z=[0.0, 1, 4, 9, 16], y=np.arange(4.0), x=np.arange(3.0)).to_netcdf("a.nc")
+    with pytest.raises(dlvr.BadVolume, match=r"spacing= \(to open_volume"):
+        dlvr.open_volume("a.nc")
+    routes.upload(dlvr.open_volume("a.nc", spacing=(1, 1, 1))).check(RAMP)
+
+
+def test_an_array_in_a_newer_format_of_hdf5_is_no_broken_link(routes):
+    with h5py.File(hdf5("a.h5", {"rho": RAMP})) as file:
+        layout = b"\1" + file["rho"].id.get_offset().to_bytes(8, "little")
+    Path("a.h5").write_bytes(Path("a.h5").read_bytes().replace(b"\3" + layout, b"\5" + layout))  # Its version.
+    for choice in [], ["--array", "rho"]:
+        routes.native(*choice, "a.h5").check_refused("newer HDF5", PYTHON)

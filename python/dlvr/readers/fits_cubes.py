@@ -77,6 +77,7 @@ def _place(found: Described, header: Any) -> None:
                     found.axes[-n] = Axis(extent=Extent(0, -1))
                     break
         return
+    has_step = [any(key.startswith((f"CDELT{n}", f"CD{n}_", f"PC{n}_")) for key in header) for n in (1, 2, 3)]
     for n in (1, 2, 3) if any(key.startswith("CD") and "_" in key for key in header) else ():
         if not any(f"CD{n}_{m}" in header for m in (1, 2, 3)):  # Many writers give a matrix for two axes only.
             header[f"CD{n}_{n}"] = header.get(f"CDELT{n}", 1.0)
@@ -90,6 +91,8 @@ def _place(found: Described, header: Any) -> None:
         found.irregularity = TURNED
         return
     for number, axis in enumerate(axes):
+        if any(has_step) and not has_step["xyz".index(axis.role)]:
+            axis.extent = None  # The standard's step of 1 has no common measure with the others.
         axis.role = role_of(kinds["xyz".index(axis.role)]) or axis.role
         found.axes[count - 1 - number] = axis
 

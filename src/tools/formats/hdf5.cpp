@@ -59,17 +59,15 @@ class Hdf5Array final : public StoredArray {
 
 // A full path, or the last part of one, names an array. No name is enough if only one can be a volume.
 std::string choose_array(hid_t file, const std::string& wanted) {
-  if (!wanted.empty() && H5Oexists_by_name(file, wanted.c_str(), H5P_DEFAULT) > 0 &&
-      H5Iget_type(Handle(H5Oopen(file, wanted.c_str(), H5P_DEFAULT))) == H5I_DATASET) {
-    return wanted;
-  }
+  const std::optional<Handle> named = wanted.empty() ? std::nullopt : h5::try_to_open(file, wanted);
+  if (named && H5Iget_type(*named) == H5I_DATASET) return wanted;
   // A broken link may have been meant to lead to a volume, so no other array is taken in its place.
-  const auto broken = [](const std::string& name) {
-    return h5::Error(name + " is a link to a file or an array that is not there");
+  const auto broken = [&](const std::string& name) {
+    return h5::Error(name + (H5Oexists_by_name(file, name.c_str(), H5P_DEFAULT) > 0
+                                 ? " is damaged, or was written by a newer HDF5. Try `python3 -m dlvr ingest`."
+                                 : " is a link to a file or an array that is not there"));
   };
-  if (!wanted.empty() && H5Lexists(file, wanted.c_str(), H5P_DEFAULT) > 0 && !h5::try_to_open(file, wanted)) {
-    throw broken(wanted);
-  }
+  if (!wanted.empty() && !named && H5Lexists(file, wanted.c_str(), H5P_DEFAULT) > 0) throw broken(wanted);
   std::vector<std::string> listing;
   std::map<std::string, std::string> matches;  // By identity, since an array may have several names.
   for (const std::string& name : h5::list_arrays(file)) {
@@ -77,7 +75,7 @@ std::string choose_array(hid_t file, const std::string& wanted) {
     const std::vector<uint64_t> sizes = array ? h5::sizes_of(*array) : std::vector<uint64_t>{};
     if (array && sizes.size() < 3) continue;
     listing.push_back(array ? fmt::format("  {}  ({})", name, fmt::join(sizes, ", "))
-                            : "  " + name + "  (a broken link)");
+                            : "  " + name + "  (a broken link, or unreadable)");
     if (wanted.empty() || name.ends_with("/" + wanted)) matches.emplace(array ? h5::identity_of(*array) : name, name);
   }
   if (matches.size() == 1) {

@@ -47,19 +47,25 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
   const bool rise_as_versions = std::ranges::is_sorted(numbers, [](const auto& a, const auto& b) {
     return std::ranges::lexicographical_compare(a, b, {}, as_version, as_version);
   });
+  std::vector<Fault> refusals;
+  size_t falling = 0;
   for (size_t n = 1; n < paths.size(); ++n) {
     if (patterns[n - 1] != patterns[n] || numbers[n - 1] == numbers[n]) continue;
     const size_t place = std::ranges::mismatch(numbers[n - 1], numbers[n]).in2 - numbers[n].begin();
     const std::string &a = numbers[n - 1][place], &b = numbers[n][place];
     const bool is_fraction = with_points.contains(place) && !pairs.contains(place);
     const bool falls = is_fraction ? std::stod(a) > std::stod(b) : as_version(a) > as_version(b);
+    falling += falls ? 1 : 0;
     const bool is_misread = falls && rise_as_versions && !count_evenly(numbers, place);
     if (!falls || (a > b && !a.starts_with(b) && !is_misread)) continue;
-    throw bad_file(paths[n - 1],
-                   fmt::format("it comes before {}, as names are sorted. List the files in the order of time{}, or "
-                               "load them one at a time with --first-timestep.",
-                               paths[n].string(), is_fraction ? "" : ", for example with $(ls -v PATTERN)"));
+    refusals.push_back(bad_file(
+        paths[n - 1], fmt::format("it comes before {}, as names are sorted. List the files in the order of time{}, or "
+                                  "load them one at a time with --first-timestep.",
+                                  paths[n].string(), is_fraction ? "" : ", for example with $(ls -v PATTERN)")));
   }
+  // As z10, z6 and z3 do, which no sorting gives.
+  const bool counts_down = falling + 1 == paths.size() && refusals.size() < falling;
+  if (!refusals.empty() && !counts_down) throw Fault(refusals.front());
 }
 
 Fault other_field(const std::filesystem::path& path, const std::string& field, const std::string& first) {
@@ -130,6 +136,7 @@ void FileSeries::put_in_order(const std::vector<std::filesystem::path>& paths, b
   }
   if (std::ranges::adjacent_find(timesteps_, std::not_equal_to{}, &Place::time) == timesteps_.end()) {
     require_numbered_in_order(paths);
+    if (timesteps_.size() > 1 && !times_are_stated) return;  // A time that they all share is none's own.
   }
   if (!times_are_stated) std::ranges::stable_sort(timesteps_, {}, &Place::time);
   for (const Place& place : timesteps_) times_.push_back(place.time.value_or(0));
