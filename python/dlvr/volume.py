@@ -6,7 +6,7 @@ import math
 import warnings
 import zlib
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, fields, replace
 from typing import Any, Literal
 
 import numpy as np
@@ -62,6 +62,10 @@ class Volume:
     sparse: bool = False  # What an HDF5 or Zarr array lacks is its fill value, and no sign of an unfinished file.
 
     def __post_init__(self) -> None:
+        stated = {option.name: getattr(self, option.name) for option in fields(Volume)}
+        if isinstance(self.array, Volume):
+            raise BadVolume("it is a Volume already. Set its options, as in volume.scale = 1e3 and volume.units = 'g'.")
+        self.fill_values = stated["fill_values"] = tuple(self.fill_values)  # A change in place would go unnoticed.
         if not (math.isfinite(self.scale) and self.scale and math.isfinite(self.offset or 0)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
         if self.axes not in (None, "zyx", "xyz"):
@@ -90,6 +94,14 @@ class Volume:
         self.units = self.units or (source.units if self.scale == 1 else "")
         self.group = "" if self.field else source.group
         self.field = self.field or source.field
+        self._stated = stated
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        """Setting an option later is the same as giving it at first."""
+        if name in vars(self).get("_stated", ()):
+            vars(self).update(vars(Volume(**self._stated | {name: value})))
+        else:
+            super().__setattr__(name, value)
 
     @property
     def shape(self) -> tuple[int, ...]:

@@ -141,3 +141,21 @@ def test_the_key_of_a_dask_graph_is_no_field() -> None:
 def test_an_unknown_order_of_axes_is_refused(axes: Any) -> None:
     with pytest.raises(BadVolume, match="axes must be"):
         Volume(RAMP, axes=axes)
+
+
+def test_an_option_that_is_set_later_counts_as_if_given_at_first() -> None:
+    array = xarray.DataArray(RAMP, dims=tuple("zyx"), name="rho", attrs={"units": "kg"})
+    options = {"fill_values": [11], "scale": 1e3, "offset": 2.0, "spacing": (1, 1, -2), "axes": "xyz", "time": 4.0}
+    volume, given = Volume(array), {}
+    for name, value in options.items():
+        setattr(volume, name, value)
+        given[name] = value
+        np.testing.assert_array_equal(whole(volume), whole(Volume(array, **given)))
+        assert describe("d", [volume], 0, {}) == describe("d", [Volume(array, **given)], 0, {})
+    with pytest.raises(BadVolume):
+        volume.scale = 0
+    assert volume.scale == 1e3
+    with pytest.raises(AttributeError):
+        volume.fill_values.append(12)
+    with pytest.raises(BadVolume, match=r"volume\.scale ="):
+        Volume(volume, scale=2)
