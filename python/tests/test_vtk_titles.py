@@ -1,0 +1,32 @@
+"""The title of a legacy VTK file is free text, which may state its time."""
+
+import pytest
+
+from dlvr import open_volume
+
+BODY = (
+    "ASCII\nDATASET STRUCTURED_POINTS\nDIMENSIONS 2 2 2\nORIGIN 0 0 0\nSPACING 1 1 1\nPOINT_DATA 8\n"
+    "SCALARS rho float\nLOOKUP_TABLE default\n1 2 3 4 5 6 7 8\n"
+)
+
+
+@pytest.mark.parametrize(
+    ("title", "time"),
+    [
+        ("written at time=14:05", None),
+        ("time = 2020-01-31T14:05", None),
+        ("time=31.01.2020", None),
+        ("time=1/31/2020", None),
+        ("time=14h05", None),
+        ("time=1,5", None),
+        ("time=14:05, time=2.5", 2.5),
+        ("CONSERVED vars at time= 1.500000e+01, level= 0, domain= 0", 15),
+        ("time=1.5,cycle=3", 1.5),
+        ("time=1.5 100 steps", 1.5),
+        ("time=12ms", 12),
+        ("at time=-2.5.", -2.5),
+    ],
+)
+def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):
+    (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
+    assert open_volume(tmp_path / "a.vtk").time == time
