@@ -1,10 +1,13 @@
 """Datasets that grow, a timestep at a time."""
 
+import netCDF4
 import numpy as np
 import pytest
+import xarray
 
 import dlvr
 from catalog_records import lose_catalog
+from dlvr.readers import open_timesteps
 from harness import wait_for
 from read_back import noise
 from uploads import Noise, in_parallel, is_saved, meanwhile
@@ -161,3 +164,37 @@ def test_recovery_brings_appended_timesteps_back(start_cluster):
     lose_catalog(cluster)
     cluster.run("recover")
     assert_has(client, "run", [0, 1, 2, 3])
+
+
+def write_records(path, steps, times, units):
+    with netCDF4.Dataset(path, "w") as file:
+        for name, size in zip(("time", *"zyx"), (None, *STEPS.shape[1:]), strict=True):
+            file.createDimension(name, size)
+        file.createVariable("time", "f8", ("time",))[:] = times
+        file["time"].units = units
+        file.createVariable("rho", "f4", ("time", *"zyx"))[: len(steps)] = steps
+    return path
+
+
+@pytest.mark.parametrize("records", [1, 2])
+def test_a_field_with_fewer_records_than_its_time_has_the_first_times(cluster, client, tmp_path, records):
+    path = write_records(tmp_path / "a.nc", STEPS[:records], [3, 4, 6], "ms")
+    options = ["--first-axis-is-time"] * (records > 1)
+    cluster.run("ingest", "--dataset", f"behind{records}", *options, path)
+    volumes = open_timesteps(path) if options else [dlvr.open_volume(path)]
+    client.upload(f"python-behind{records}", *volumes)
+    for dataset in map(client.dataset, (f"behind{records}", f"python-behind{records}")):
+        assert (dataset["times"], dataset["time_units"]) == ([3, 4][:records], "ms")
+
+
+def test_units_of_dates_may_be_spelled_otherwise(cluster, client, tmp_path):
+    units = "hours since 2020-01-01 00:00:00"
+    cluster.run("ingest", "--dataset", "dated", write_records(tmp_path / "0.nc", STEPS[:1], [0], units))
+    client.append("dated", xarray.load_dataarray(write_records(tmp_path / "1.nc", STEPS[1:2], [6], units))[0])
+    for same in "hours since 2020-01-01T00:00:00.000Z", "Hour since 2020-1-1 0:0 UTC":
+        client.append("dated", STEPS[2], time=12, time_units=same)
+    later = " 00:00:01", " 00:00:00.5", " 10:00", "T00:00:00+02:00", " 00:00:00 -05:00"
+    for other in "days since 2020-01-01", "hours since 2020-01-10", *(f"hours since 2020-01-01{end}" for end in later):
+        with pytest.raises(dlvr.Refused, match="time_units"):
+            client.append("dated", STEPS[3], time=18, time_units=other)
+    assert [client.dataset("dated")[key] for key in ("times", "time_units")] == [[0, 6, 12], units]

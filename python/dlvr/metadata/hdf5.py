@@ -136,7 +136,7 @@ def _variable(array: Any) -> Variable:
     groups = [array.parent] if array.name else []
     while groups and groups[-1].name != "/":
         groups.append(groups[-1].parent)
-    scales = [axis[0] if len(axis) else None for axis in array.dims]
+    scales: list[Any] = [axis[0] if len(axis) else None for axis in array.dims]
     names = [axis.label or (_last_part(scale) if scale else "") for axis, scale in zip(array.dims, scales, strict=True)]
 
     def find(name: str, skipped: int = 0) -> Variable | None:
@@ -144,6 +144,9 @@ def _variable(array: Any) -> Variable:
         for other in (*attached, *(group.get(name) for group in groups[skipped:])):
             if isinstance(other, h5py.Dataset) and other.shape is not None:
                 is_bare = text_of(other.attrs.get("NAME", "")).startswith("This is a netCDF dimension but not")
+                if not is_bare and len(scales) > 3 and other is scales[0] and other.maxshape == (None,):
+                    # NetCDF stores only the records that a variable has so far, and the times may be ahead.
+                    return replace(_variable(other), array=other[: len(array)])
                 return None if is_bare else _variable(other)
         return None
 

@@ -1,5 +1,6 @@
 #include "common/protocol/appendix.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -37,8 +38,21 @@ void require_same_fields(const Json& has, const Json& wanted) {
   if (!differences.empty()) clash(differences);
 }
 
-// Release 0.2.0 kept no unit of length, whatever a file said.
+// One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z". Other units stay as they are.
+std::string respelled(const std::string& time_units) {
+  static const std::regex since(R"(([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?))"
+                                R"((?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?)",
+                                std::regex::icase);
+  std::smatch parts;
+  if (!std::regex_match(time_units, parts, since)) return time_units;
+  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
+  return fmt::format("{}s since {}-{}-{} {}:{}:{}", boost::to_lower_copy(parts.str(1)), number(2), number(3), number(4),
+                     number(5), number(6), number(7));
+}
+
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
+  if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
+  // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
   require_same_fields(plain_fields(dataset), plain_fields(std::move(wanted)));
 }

@@ -91,6 +91,14 @@ struct Dimension {
   }
 };
 
+// NetCDF stores only the records that a variable has so far, and the times may be ahead.
+bool has_more_records(hid_t scale, uint64_t records) {
+  hsize_t size = 0, most = 0;
+  if (sizes_of(scale).size() != 1) return false;
+  check(H5Sget_simple_extent_dims(Handle(H5Dget_space(scale)), &size, &most));
+  return most == H5S_UNLIMITED && size > records;
+}
+
 Dimension dimension_of(hid_t array, unsigned axis, const std::vector<Handle>& groups) {
   hid_t first_scale = H5I_INVALID_HID;
   const auto keep = [](hid_t, unsigned, hid_t scale, void* kept) -> herr_t {
@@ -104,9 +112,11 @@ Dimension dimension_of(hid_t array, unsigned axis, const std::vector<Handle>& gr
   std::array<char, 256> label{};
   check(H5DSget_label(array, axis, label.data(), label.size()));
   const std::string name = label[0] == '\0' && scale ? path_of(*scale).filename().string() : label.data();
+  const std::vector<uint64_t> sizes = sizes_of(array);
+  const bool is_ahead = scale && axis == 0 && sizes.size() > 3 && has_more_records(*scale, sizes[0]);
   std::optional<Handle> coordinates = scale ? std::move(scale) : find_numbers(groups, name);
   const bool fits =
-      coordinates && holds_numbers(*coordinates) && sizes_of(*coordinates) == std::vector{sizes_of(array)[axis]};
+      coordinates && holds_numbers(*coordinates) && (is_ahead || sizes_of(*coordinates) == std::vector{sizes[axis]});
   return {name, fits ? std::move(coordinates) : std::nullopt};
 }
 

@@ -1,0 +1,11 @@
+# An append was refused over the spelling of equal units of time
+
+- **Found by.** The clients' tester, a model.
+- **How it showed.** An xarray array with dates could not be appended to a dataset of `dlvr ingest`: "hours since
+  2020-01-01 00:00:00" against "hours since 2020-01-01".
+- **Cause.** xarray respells the units when it encodes dates, and the gateway compared the texts.
+- **Fix.** The gateway compares the unit and the date's numbers, in an append and in a repeated `PUT`. The dataset keeps
+  its spelling. Keeping the file's spelling in Python would not do, since xarray writes files in both.
+- **Test.** `test_appending.py`: `test_units_of_dates_may_be_spelled_otherwise`.
+- **Left.** Other time zones are compared as text, as are the files of one command. Those refusals name the two
+  spellings.

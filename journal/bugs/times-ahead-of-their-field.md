@@ -1,0 +1,12 @@
+# A NetCDF-4 field with fewer records than its time lost all its times
+
+- **Found by.** The clients' tester, a model.
+- **How it showed.** With three times and two records of the field, as while a run is writing, both loaders saved two
+  timesteps with no times, and said nothing.
+- **Cause.** NetCDF-4 extends each variable only as far as it was written. Both loaders read it as HDF5, and ignored a
+  coordinate of another length.
+- **Fix.** If the scale that is attached to the first of four or more axes is unlimited and longer, its first entries
+  count.
+- **Test.** `test_appending.py`: `test_a_field_with_fewer_records_than_its_time_has_the_first_times`.
+- **Left.** A field that is ahead of its times still has none, as in any series where some timesteps do not state
+  theirs.
