@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 _PICTURE_INCHES = 5.12
 _BAR_INCHES = 1.4
+_EXPONENT_INCHES = 0.2
 _BAR_COLOURS = 512
 
 
@@ -109,7 +110,9 @@ def _new_axes(frame: Frame, has_bar: bool) -> tuple[Any, Any]:
     # Matplotlib rounds a figure's size in pixels down, and a picture's up.
     result = labels.new_figure(figsize=((width / share + 1e-6) / dpi, (height + 1e-6) / dpi), dpi=dpi)
     picture = result.add_axes((0, 0, share * (1 - 1e-7), 1 - 1e-7))
-    return picture, result.add_axes((share + 0.1 * (1 - share), 0.06, 0.14 * (1 - share), 0.88)) if has_bar else None
+    above = min(max(0.06, _EXPONENT_INCHES * dpi / height), 0.5)
+    bar = share + 0.1 * (1 - share), 0.06, 0.14 * (1 - share), 0.94 - above
+    return picture, result.add_axes(bar) if has_bar else None
 
 
 def _width_in_view(request: Json) -> float:

@@ -49,8 +49,8 @@ def _save_with_manifests(figure: Any, fname: Any, **options: Any) -> None:
         options["metadata"] = metadata | {key: f"{metadata.get(key) or ''} {packed(manifests)}".lstrip()}
     elif manifests:
         warnings.warn(f"a .{kind} file cannot keep the figure's manifests, as .png, .pdf and .svg do", stacklevel=2)
-    # An SVG may keep its pictures in files beside it, and a name with no suffix is given one.
-    if suffix and (kind != "svg" or rcParams["svg.image_inline"]):
+    has_pictures_beside = kind == "pgf" or (kind in ("svg", "svgz") and not rcParams["svg.image_inline"])
+    if suffix and not has_pictures_beside:  # A name with no suffix is given one.
         with replacing(fname) as draft:
             type(figure).savefig(figure, draft, **options)
     else:

@@ -1,5 +1,6 @@
 """What a figure shows, with no cluster behind it."""
 
+import tempfile
 from types import SimpleNamespace
 
 import matplotlib
@@ -52,6 +53,34 @@ def test_a_colour_bars_exponent_keeps_out_of_the_picture():
     exponent = bar.yaxis.get_offset_text()
     assert "24" in exponent.get_text()
     assert picture.bbox.x1 <= exponent.get_window_extent().x0 < exponent.get_window_extent().x1 <= bar.figure.bbox.x1
+
+
+@pytest.mark.parametrize("height", [1080, 800, 500, 300, 200])
+def test_a_wide_figure_shows_its_colour_bars_exponent(height):
+    transfer = {"scale": "linear", "points": [[1e-24, 0, 0, 0, 0], [5e-24, 1, 1, 1, 1]]}
+    _, bar = figures._new_axes(SimpleNamespace(image=np.zeros((height, 1600, 3))), has_bar=True)
+    figures._draw_colour_bar(bar, transfer, None)
+    bar.figure.draw_without_rendering()
+    assert bar.yaxis.get_offset_text().get_window_extent().y1 <= bar.figure.bbox.y1
+
+
+@pytest.mark.filterwarnings("ignore:.*cannot keep the figure's manifests")
+@pytest.mark.parametrize("kind", ["pgf", "svg", "svgz"])
+def test_a_figure_keeps_the_pictures_that_are_saved_beside_it(tmp_path, monkeypatch, kind):
+    monkeypatch.setattr("matplotlib.backends.backend_pgf._get_image_inclusion_command", lambda: "")  # It runs LaTeX.
+    figure = Figure()
+    plane([1, 2]).figure(ax=figure.add_subplot(), colour_bar=False, time=False)
+    figure.axes[0].set(xticks=[], yticks=[], xlabel="", ylabel="", title="")  # So would text.
+    with matplotlib.rc_context({"svg.image_inline": False}):
+        figure.savefig(tmp_path / f"a.{kind}")
+    assert sorted(file.suffix for file in tmp_path.iterdir()) == sorted([f".{kind}", ".png"])
+
+
+def test_a_frame_can_be_saved_to_a_file_that_is_open(tmp_path):
+    with tempfile.TemporaryFile(dir=tmp_path) as file:
+        (tmp_path / "stdout").symlink_to(f"/dev/fd/{file.fileno()}")
+        dlvr.Frame.save(SimpleNamespace(png=b"picture"), tmp_path / "stdout")
+        assert file.read() == b"picture"
 
 
 def test_a_figure_of_a_timestep_that_numpy_counted_can_be_saved(tmp_path):
