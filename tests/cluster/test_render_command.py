@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 import json
+import os
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from dlvr import Client
-from harness import Cluster, StartCluster, dlvr, manifest_of, wait_for
+from harness import DLVR, Cluster, StartCluster, dlvr, manifest_of, wait_for
 
 SMALL = ("--dataset", "nova", "--width", 64)
 PATIENT = (*SMALL, "--limit-ms", 30_000)
@@ -55,6 +57,36 @@ def test_options_files_and_saved_frames_all_make_requests(cluster: Cluster) -> N
         done = cluster.run("render", *arguments, check=False)
         assert done.returncode == code
         assert named in done.stderr
+
+
+def test_saving_leaves_the_whole_new_file_or_the_whole_old_one(cluster: Cluster) -> None:
+    def render(output: str, before: str = "", stdout: object = subprocess.PIPE) -> subprocess.CompletedProcess[bytes]:
+        words = [DLVR, "render", "--dir", cluster.dir, *PATIENT, "-o", output]
+        return subprocess.run(["sh", "-c", f'{before} exec "$@"', "-", *map(str, words)], stdout=stdout, check=False)
+
+    Path("out").mkdir()
+    old, link = Path("out/old.png"), Path("out/link.png")
+    old.write_bytes(b"old")
+    old.chmod(0o604)
+    link.symlink_to("old.png")
+    for output in "out/old.png", "out/link.png", "out/new.png":
+        assert render(output, "trap '' XFSZ; ulimit -f 1;").returncode == 1
+        assert (old.read_bytes(), sorted(os.listdir("out"))) == (b"old", ["link.png", "old.png"])
+
+    assert render("out/link.png").returncode == 0
+    assert manifest_of(old.read_bytes()) and link.is_symlink() and old.stat().st_mode & 0o777 == 0o604
+    old.unlink()
+    assert render("out/link.png", "umask 027;").returncode == 0
+    assert manifest_of(old.read_bytes()) and link.is_symlink() and old.stat().st_mode & 0o777 == 0o640
+
+    pictures = [render("/dev/stdout").stdout]
+    for output, before in ("/dev/stdout", ""), ("/dev/fd/3", "exec 3>&1 >/dev/null;"):
+        with tempfile.TemporaryFile(dir="out") as file:
+            assert render(output, before, stdout=file).returncode == 0
+            file.seek(0)
+            pictures.append(file.read())
+    assert [(png[:4], png[-8:-4]) for png in pictures] == [(b"\x89PNG", b"IEND")] * 3
+    assert sorted(os.listdir("out")) == ["link.png", "old.png"]
 
 
 def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:

@@ -87,7 +87,7 @@ void save_box(const NumberOptions& options) {
                        {"timestep", from.timestep},       {"level", options.level},
                        {"min", to_json(bounds.min)},      {"max", to_json(bounds.max)},
                        {"first_voxel", box.voxels.low}};
-  fmt::print(options.output == "-" ? stderr : stdout, "{}\n",
+  fmt::print(is_standard_output(options.output) ? stderr : stdout, "{}\n",
              options.json ? dump(report)
                           : fmt::format("{}: an array of shape ({}), x last, from {} to {}", options.output.string(),
                                         fmt::join(shape, ", "), dump(report["min"]), dump(report["max"])));

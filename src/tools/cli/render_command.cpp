@@ -83,7 +83,7 @@ void render(const RenderOptions& options) {
   Json json = report.json();
   json.update(
       {{"status", "ok"}, {"file", options.output.string()}, {"took_ms", took_ms}, {"other_data", has_other_data}});
-  fmt::print(options.output == "-" ? stderr : stdout, "{}",
+  fmt::print(is_standard_output(options.output) ? stderr : stdout, "{}",
              options.json ? dump(json) + "\n"
                           : fmt::format("{} in {} ms: {}", options.output.string(), took_ms, report.text()));
 }

@@ -1,19 +1,77 @@
 #include "tools/client/files.h"
 
+#include <unistd.h>
+
+#include <cstdlib>
 #include <fstream>
 #include <iostream>
+#include <optional>
 
 #include "common/base/text_file.h"
 
 namespace dlvr {
+namespace {
 
-std::string read_input(const std::filesystem::path& path) { return read_text(path == "-" ? "/dev/stdin" : path); }
+namespace fs = std::filesystem;
 
-void write_output(const std::filesystem::path& path, std::string_view bytes) {
-  std::ofstream file;
-  if (path != "-") file.open(path, std::ios::binary);
-  if (!((path == "-" ? std::cout : file) << bytes << std::flush)) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+void require(bool has_worked) {
+  if (!has_worked) throw std::system_error(errno, std::generic_category());
+}
+
+void write_in_place(const fs::path& path, std::string_view bytes) {
+  std::ofstream file(path, std::ios::binary);
+  if (file << bytes) file.close();
+  require(file.good());
+}
+
+// Where its links lead. None for a device, a pipe, a file that the user may not write, or a descriptor, whose file may
+// have another name or none.
+std::optional<fs::path> replaceable_file(fs::path path) {
+  if (fs::exists(path) && (!fs::is_regular_file(path) || access(path.c_str(), W_OK) != 0)) return std::nullopt;
+  for (path = fs::absolute(path); fs::is_symlink(path); path = path.parent_path() / fs::read_symlink(path)) {
+    if (fs::canonical(path.parent_path()).string().starts_with("/proc/")) return std::nullopt;
+  }
+  return path;
+}
+
+// False if its folder does not allow that, or it is a mount point.
+bool replace(const fs::path& file, std::string_view bytes) {
+  const auto give_up = [](std::error_code cause) {
+    if (cause.value() == EACCES || cause.value() == EPERM || cause.value() == EROFS || cause.value() == EBUSY)
+      return false;
+    throw std::system_error(cause);
+  };
+  std::string folder = file.parent_path() / ".draft-XXXXXX";
+  if (mkdtemp(folder.data()) == nullptr) return give_up({errno, std::generic_category()});
+  const fs::path draft = folder / file.filename();
+  std::error_code failure, ignored;
+  try {
+    write_in_place(draft, bytes);
+    if (fs::exists(file)) fs::permissions(draft, fs::status(file).permissions(), ignored);
+    fs::rename(draft, file);
+  } catch (const std::system_error& error) {
+    failure = error.code();
+  }
+  fs::remove(draft, ignored);
+  fs::remove(folder, ignored);
+  return !failure || give_up(failure);
+}
+
+}  // namespace
+
+std::string read_input(const fs::path& path) { return read_text(path == "-" ? "/dev/stdin" : path); }
+
+bool is_standard_output(const fs::path& path) {
+  return path == "-" || path == "/dev/stdout" || path == "/dev/fd/1" || path == "/proc/self/fd/1";
+}
+
+void write_output(const fs::path& path, std::string_view bytes) {
+  try {
+    if (is_standard_output(path)) return require(bool(std::cout << bytes << std::flush));
+    const std::optional<fs::path> file = replaceable_file(path);
+    if (!file || !replace(*file, bytes)) write_in_place(path, bytes);
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + path.string());
   }
 }
 
