@@ -116,6 +116,11 @@ def switch_off(site: Site, number: int) -> None:
     site.running[config_on(site, number)].wait()
 
 
+def wait_until_dated(site: Site, number: int) -> None:
+    key = f"dlvr/1/stored/seated/{site.host(number)}:7421"
+    wait_for(lambda: "kvs" in ask(site, number, "get", key).stdout, "the seat's date")
+
+
 def expect_seats(site: Site, members: list[int]) -> None:
     seats = wait_for(lambda: urls_in(ask(site, members[0], "member", "list")), "the seats")
     assert seats == {f"https://{site.host(number)}:7421" for number in members}
@@ -172,7 +177,7 @@ def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
     for number in 3, 1, 2:
         site.start(config_on(site, number))
     wait_until_they_vote(site, [3, 1, 2])
-    wait_for(lambda: "kvs" in ask(site, 3, "get", f"dlvr/1/stored/seated/{site.host(3)}:7421").stdout, "its date")
+    wait_until_dated(site, 3)
     switch_off(site, 3)
     capfd.readouterr()
     site.start(config_on(site, 0))
@@ -180,7 +185,6 @@ def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
     expect_seats(site, [1, 2, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a catalog's founders record no dates")
 def test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again(
     site: Site, capfd: pytest.CaptureFixture[str]
 ) -> None:
@@ -190,6 +194,7 @@ def test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again(
         switch_off(site, number)
         shutil.rmtree(site.folder / f"data/catalog{number}")
     install(site, "renew", [3, 1, 2])
+    wait_until_dated(site, 3)
     switch_off(site, 3)
     capfd.readouterr()
     site.start(config_on(site, 0))

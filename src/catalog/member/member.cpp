@@ -90,7 +90,7 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
   wait_for_own_ports(config);
   for (MemberDisk disk = inspect_disk(etcd_dir(config));;) {
     const auto [quorum, is_unsure] = wait_for_quorum_or_turn(config, disk);
-    if (disk.kind == MemberDisk::founding) return {disk.token};  // Even if it is late: it has never voted.
+    if (disk.kind == MemberDisk::founding) return {disk.token, true};  // Even if late: it has never voted.
     if (disk.kind == MemberDisk::restored && !quorum) {
       unpack_snapshot(config, disk.token);
       disk = inspect_disk(etcd_dir(config));
