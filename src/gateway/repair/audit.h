@@ -32,7 +32,7 @@ struct Audit {
 // On return the replica has every block that was recorded before the fence.
 Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders);
 
-// Must follow a fence that names them. Leaves out the holders that do not answer.
+// Finds every loss only after a fence that names them. Leaves out the holders that do not answer.
 Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<HolderId> holders);
 
 // Drops deleted datasets, and spare copies of blocks whose three homes read theirs back. Sets aside the copies of

@@ -95,11 +95,39 @@ Async<> Auditor::run() {
       due_[id] = now + from_seconds(interval_s);
       holders.push_back(id);
     }
+    if (now >= next_recheck_) start_recheck();
     if (holders.empty()) continue;
     // Side by side, so that a holder that is slow to answer does not hold up those that come later.
     spawn(context_.node.loop(), check(std::move(holders)));
     co_await sleep_for(kTurn);
   }
+}
+
+void Auditor::start_recheck() {
+  next_recheck_ = Clock::now() + kRecheckLosses;
+  std::vector<HolderId> holders;
+  for (const Copy& copy : findings_.lost) {
+    if (checking_.contains(copy.holder) || !context_.roster.find(copy.holder)->is_live()) continue;
+    checking_.insert(copy.holder);
+    holders.push_back(copy.holder);
+  }
+  if (!holders.empty()) spawn(context_.node.loop(), recheck(std::move(holders)));
+}
+
+// It only strikes off known losses that are mended. It finds none and drops nothing, so it needs no fence.
+Async<> Auditor::recheck(std::vector<HolderId> holders) {
+  try {
+    co_await context_.catalog.load_all();
+    const std::map<HolderId, Audit> audits = co_await audit_holders(context_, holders);
+    std::set<Copy> lost;
+    for (const auto& [holder, audit] : audits) lost.insert(audit.lost.begin(), audit.lost.end());
+    std::erase_if(findings_.lost,
+                  [&](const Copy& copy) { return audits.contains(copy.holder) && !lost.contains(copy); });
+    on_findings_();
+  } catch (const Fault& fault) {
+    spdlog::warn("checking holders' disks: {}", fault.what());
+  }
+  for (const HolderId holder : holders) checking_.erase(holder);
 }
 
 Async<> Auditor::fence(const std::vector<HolderId>& holders) {
@@ -168,8 +196,6 @@ void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
     findings_.lost.insert(audit.lost.begin(), audit.lost.end());
     findings_.spare.insert(audit.spare.begin(), audit.spare.end());
     if (due_.contains(holder)) checked_.insert(holder);  // Unless it has reported more meanwhile.
-    if (audit.lost.empty()) continue;
-    check_by(holder, Clock::now() + kRecheckLosses);
     if (audit.lost.size() <= known_losses[holder]) continue;
     spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
   }

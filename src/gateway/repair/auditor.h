@@ -27,6 +27,8 @@ class Auditor {
  private:
   Async<> run();
   Async<> check(std::vector<HolderId> holders);
+  void start_recheck();
+  Async<> recheck(std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
   Async<> look_for_receipts(HolderId holder, std::set<TimestepKey> timesteps);
   void replace_findings(const std::map<HolderId, Audit>& audits);
@@ -44,6 +46,7 @@ class Auditor {
   std::set<HolderId> checking_, checked_;
   Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;           // No audit begins before then.
+  Time next_recheck_;
   size_t deleted_datasets_ = 0;
   Revision recovered_ = 0;
   Signal wake_;
