@@ -184,6 +184,51 @@ def test_the_first_upload_heeds_the_receipt_of_another_timestep(start_cluster: S
     assert put(cluster, 0, 99).status == 503
 
 
+def put_off_audits(cluster: Cluster) -> None:
+    """For the 10 s that the gateway takes to depose another director."""
+    director = "put", "dlvr/1/live/directory/director", "absent"
+    wait_for(lambda: etcdctl(cluster.catalog[0], *director).returncode == 0, "another director")
+
+
+@pytest.mark.parametrize("witness", ["block", "timestep", "dataset"])
+def test_the_first_upload_heeds_the_receipt_of_another_dataset(start_cluster: StartCluster, witness: str) -> None:
+    """The catalog has forgotten a block of that dataset, a whole timestep, or the dataset itself."""
+    cluster = start_cluster(*NO_REPAIR)
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    if witness != "dataset":
+        assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    only_these_run(cluster, cluster.holders[3:])
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
+    if witness == "timestep":
+        append_and_save(cluster, 10)
+    else:
+        assert is_saved(put(cluster, 0, 10).status)
+    restore_unnoticed(cluster, [])
+    put_off_audits(cluster)
+    only_these_run(cluster, cluster.holders[3:])
+    assert other.put(0) == 503
+    only_these_run(cluster, cluster.holders)
+    assert other.put(0) == 409
+    saved.assert_reads_back()
+
+
+def test_an_upload_finds_a_block_on_a_disk_that_has_just_come_back(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    late = leave_the_last_copy_on_one_holder(cluster)
+    late.snapshot()
+    late.wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover")
+    put_off_audits(cluster)
+    late.roll_back()
+    only_these_run(cluster, cluster.holders)
+    assert put(cluster, 0, 99).status == 409
+    assert ready_times(cluster) == [10, 20]
+
+
 def test_a_block_comes_back_with_a_disk_that_the_recovery_has_not_seen(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     late = leave_the_last_copy_on_one_holder(cluster)

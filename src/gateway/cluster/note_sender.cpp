@@ -150,7 +150,15 @@ uint32_t NoteSender::most_timesteps(DatasetId dataset) const {
   return most;
 }
 
-Async<std::set<BlockKey>> NoteSender::newest_saved(DatasetId dataset) {
+void NoteSender::match_receipts(Noted& noted) const {
+  std::erase_if(noted.unmatched_receipts, [this](const BlockKey& key) {
+    const BlockTable* block_table = catalog_.replica().find(key.of);
+    if (block_table == nullptr) return catalog_.directory().deleted.contains(key.of.dataset);
+    return key.block < block_table->replicas().size() && is_saved(block_table->replicas()[key.block]);
+  });
+}
+
+Async<std::set<BlockKey>> NoteSender::unmatched_receipts() {
   for (const auto& [id, member] : roster_.members()) {
     if (member.has_failed() || noted_.contains(id)) continue;
     if (updating_.insert(id).second) spawn(node_.loop(), update(id));
@@ -161,9 +169,9 @@ Async<std::set<BlockKey>> NoteSender::newest_saved(DatasetId dataset) {
   };
   while (std::ranges::any_of(updating_, is_awaited)) co_await updated_.wait(Clock::now() + kLookAgain);
   std::set<BlockKey> blocks;
-  for (const auto& [holder, noted] : noted_) {
-    if (const auto found = noted.newest_saved.find(dataset); found != noted.newest_saved.end())
-      blocks.insert(found->second);
+  for (auto& [holder, noted] : noted_) {
+    match_receipts(noted);
+    blocks.insert(noted.unmatched_receipts.begin(), noted.unmatched_receipts.end());
   }
   co_return blocks;
 }
@@ -236,7 +244,8 @@ Async<> NoteSender::send_missing(HolderId holder) {
     const wire::NotedDatasets& has = reply.message;
     Noted& noted = noted_[holder] = {.deleted = {has.deleted().begin(), has.deleted().end()},
                                      .holders_digest = holders_sent != 0 ? holders_sent : has.holders_digest()};
-    for (const BlockKey& key : from_wire(has.newest_saved())) noted.newest_saved[key.of.dataset] = key;
+    noted.unmatched_receipts = from_wire(has.newest_saved());
+    match_receipts(noted);
     for (const auto& [dataset, version] : has.described()) {
       noted.described[dataset] = {version, value_or_zero(has.fills(), dataset),
                                   value_or_zero(has.times_digests(), dataset),

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <vector>
 
 #include "common/protocol/evidence.pb.h"
 #include "gateway/cluster/roster.h"
@@ -35,8 +36,9 @@ class NoteSender {
   // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
   uint32_t most_timesteps(DatasetId dataset) const;
 
-  // The block of the dataset that was saved last on each holder. Waits a moment for those that have yet to be asked.
-  Async<std::set<BlockKey>> newest_saved(DatasetId dataset);
+  // Of the blocks that were saved last of each dataset on each holder, those that the replica does not show. Waits a
+  // moment for holders that have yet to be asked.
+  Async<std::set<BlockKey>> unmatched_receipts();
 
   // Throws a conflict if the catalog has the dataset, though a holder has said that it was deleted. A recovery would
   // delete it again, with all that it had been given meanwhile. Its name must pass the next check too.
@@ -54,7 +56,7 @@ class NoteSender {
 
     std::map<DatasetId, Description> described;
     std::set<DatasetId> deleted;
-    std::map<DatasetId, BlockKey> newest_saved;
+    std::vector<BlockKey> unmatched_receipts;
     uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
   };
@@ -62,6 +64,7 @@ class NoteSender {
   void follow_directory();
   bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
   bool describes(const Noted& noted, const DatasetEntry& dataset);
+  void match_receipts(Noted& noted) const;
   bool is_noted_as_deleted(DatasetId dataset) const;
   bool has_forgotten_bearer(const std::string& name);
   bool needs(const Noted& noted, const DatasetEntry& dataset);

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/recovery/missing_holders.h"
@@ -16,6 +17,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kUploadPatience = std::chrono::seconds(20), kReceiptsTimeout = std::chrono::seconds(30);
+constexpr Duration kReceiptsPatience = std::chrono::seconds(2);  // Of an upload, which needs only three holders.
 
 bool is_in_doubt(const Directory& directory, DatasetId id) {
   const Revision doubt = std::max(directory.unsure_revision, directory.forgetful_revision);
@@ -43,41 +45,106 @@ Async<bool> doubt_if_unrecorded(Context& context, BlockKey receipt) {
   co_return true;
 }
 
-}  // namespace
+bool has_timestep(const Directory& directory, const TimestepKey& key) {
+  const DatasetPtr dataset = directory.find(key.dataset);
+  return dataset && key.timestep < dataset->description.timesteps;
+}
 
-size_t fewest_groups_to_recover(const Directory& directory) { return directory.forgetful_revision != 0 ? 1 : kCopies; }
-
-Async<bool> doubt_if_forgotten(Context& context, HolderId holder, TimestepKey timestep) {
+// Gives those that the replica does not show.
+Async<std::vector<BlockKey>> read_receipts(Context& context, HolderId holder, TimestepKey timestep, Duration patience) {
   wire::ReadReceipts question;
   *question.mutable_of() = to_wire(timestep);
-  const auto kept = co_await context.roster.fetch<wire::ReceiptsKept>(holder, question, kReceiptsTimeout);
+  const auto kept = co_await context.roster.fetch<wire::ReceiptsKept>(holder, question, patience);
   const DatasetPtr dataset = context.catalog.directory().find(timestep.dataset);
-  if (!dataset) co_return false;
+  std::vector<BlockKey> receipts;
+  if (!dataset) co_return receipts;
   const BlockTable block_table = context.catalog.replica().block_table(*dataset, timestep.timestep);
   for (const BlockKey& receipt : from_wire(kept.message.blocks())) {
-    if (receipt.block >= block_table.replicas().size() || is_saved(block_table.replicas()[receipt.block])) continue;
+    if (receipt.block < block_table.replicas().size() && !is_saved(block_table.replicas()[receipt.block]))
+      receipts.push_back(receipt);
+  }
+  co_return receipts;
+}
+
+Async<bool> doubt_if_any_unrecorded(Context& context, std::vector<BlockKey> receipts) {
+  for (const BlockKey& receipt : receipts) {
     if (const bool is_forgotten = co_await doubt_if_unrecorded(context, receipt); is_forgotten) co_return true;
   }
   co_return false;
 }
 
-// A catalog that goes back loses its newest records first, so each holder's newest receipt is enough. Recovering that
-// block sets keys::kForgetful.
-Async<> ForgottenBlocks::compare_with_receipts(DatasetId dataset) {
-  const auto is_known_to_have_forgotten = [&] {
-    const DatasetPtr entry = context_.catalog.directory().find(dataset);
-    return !entry || entry->created <= context_.catalog.directory().forgetful_revision;
+}  // namespace
+
+size_t fewest_groups_to_recover(const Directory& directory) { return directory.forgetful_revision != 0 ? 1 : kCopies; }
+
+Async<bool> doubt_if_forgotten(Context& context, HolderId holder, TimestepKey timestep) {
+  std::vector<BlockKey> receipts = co_await read_receipts(context, holder, timestep, kReceiptsTimeout);
+  co_return co_await doubt_if_any_unrecorded(context, std::move(receipts));
+}
+
+ForgottenBlocks::ForgottenBlocks(Context& context) : context_(context) {
+  context.node.fleet().on_connect([this](const FleetMember& member) { read_.erase(member.id); });
+}
+
+// A catalog that goes back loses its newest records first, so each holder's newest receipts show whether it has.
+// Recovering such a block sets keys::kForgetful.
+Async<> ForgottenBlocks::compare_with_newest_receipts(DatasetPtr dataset) {
+  const auto is_known_to_have_forgotten = [this](const DatasetPtr& entry) {
+    return entry && entry->created <= context_.catalog.directory().forgetful_revision;
   };
-  if (is_known_to_have_forgotten()) co_return;
-  std::set<BlockKey> newest = co_await context_.notes.newest_saved(dataset);
-  for (const BlockKey& key : newest) {
-    if (compared_[dataset].contains(key)) continue;
-    if (const bool is_forgotten = co_await doubt_if_unrecorded(context_, key); !is_forgotten) continue;
-    const DatasetPtr entry = context_.catalog.directory().find(dataset);
-    if (entry && key.of.timestep < entry->description.timesteps) co_await recover_timestep(entry, key.of.timestep);
-    if (is_known_to_have_forgotten()) break;
+  if (is_known_to_have_forgotten(dataset)) co_return;
+  const std::set<BlockKey> receipts = co_await context_.notes.unmatched_receipts();
+  for (const BlockKey& key : receipts) {
+    if (is_known_to_have_forgotten(dataset)) break;
+    if (compared_.contains(key) || is_known_to_have_forgotten(context_.catalog.directory().find(key.of.dataset)))
+      continue;
+    const bool is_forgotten = co_await doubt_if_unrecorded(context_, key);
+    const std::function mark = [&](const Directory& directory, Txn& txn) {
+      if (directory.forgetful_revision != 0 || directory.deleted.contains(key.of.dataset)) return;
+      if (!has_timestep(directory, key.of)) txn.puts.push_back({keys::kForgetful});
+    };
+    if (!has_timestep(context_.catalog.directory(), key.of)) {
+      co_await context_.catalog.edit(mark);
+    } else if (is_forgotten) {
+      co_await recover_timestep(context_.catalog.directory().find(key.of.dataset), key.of.timestep);
+    } else {
+      continue;
+    }
+    compared_.insert(key);
   }
-  compared_[dataset] = std::move(newest);
+}
+
+// Once blocks have been put back on record, the newest receipts hide the older ones. And a holder may be back with
+// another disk than a search has seen.
+std::vector<HolderId> ForgottenBlocks::unread_holders(const DatasetEntry& dataset, uint32_t timestep) {
+  const Directory& directory = context_.catalog.directory();
+  if (dataset.created > directory.recovered_revision && !is_in_doubt(directory, dataset.id)) return {};
+  const TimestepKey key{dataset.id, timestep};
+  const BlockTable* block_table = context_.catalog.replica().find(key);
+  if (block_table != nullptr && block_table->is_complete()) return {};
+  std::vector<HolderId> holders;
+  for (const auto& [id, member] : context_.roster.members()) {
+    if (!member.has_failed() && !read_[id].contains(key)) holders.push_back(id);
+  }
+  return holders;
+}
+
+Async<> ForgottenBlocks::compare_with_all_receipts(DatasetPtr dataset, uint32_t timestep) {
+  const TimestepKey key{dataset->id, timestep};
+  const std::vector<HolderId> holders = unread_holders(*dataset, timestep);
+  std::vector<BlockKey> receipts;
+  const std::function read = [&](size_t i) -> Async<> {
+    try {
+      const std::vector<BlockKey> more = co_await read_receipts(context_, holders[i], key, kReceiptsPatience);
+      receipts.insert(receipts.end(), more.begin(), more.end());
+    } catch (const Fault& fault) {
+      spdlog::debug("reading a holder's receipts: {}", fault.what());
+    }
+  };
+  co_await for_each_index(holders.size(), holders.size(), read);
+  const bool is_forgotten = co_await doubt_if_any_unrecorded(context_, std::move(receipts));
+  if (is_forgotten) searched_.erase(key);
+  for (const HolderId holder : holders) read_[holder].insert(key);
 }
 
 bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
@@ -125,16 +192,11 @@ Async<> ForgottenBlocks::recover_timestep(DatasetPtr dataset, uint32_t timestep)
 }
 
 Async<> ForgottenBlocks::recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks) {
-  std::vector<DatasetId> witnesses{dataset->id};
-  if (const Directory& directory = context_.catalog.directory(); dataset->created <= directory.unsure_revision) {
-    for (const auto& [name, other] : directory.datasets) witnesses.push_back(other->id);
-  }
-  for (const DatasetId witness : witnesses) {
-    if (dataset->created <= context_.catalog.directory().forgetful_revision) break;
-    co_await compare_with_receipts(witness);
-  }
-  co_await recover_timestep(dataset, timestep);
   const TimestepKey key{dataset->id, timestep};
+  co_await compare_with_newest_receipts(dataset);
+  const std::function compare = [&] { return compare_with_all_receipts(dataset, timestep); };
+  while (!unread_holders(*dataset, timestep).empty()) co_await reading_.run_or_join(key, compare);
+  co_await recover_timestep(dataset, timestep);
   if (unheard_holders(context_.catalog.directory(), key.dataset).empty()) co_return;
   const BlockTable block_table = co_await context_.block_table(dataset, timestep);
   const auto is_known = [&](BlockId block) { return is_saved(block_table.replicas()[block]); };

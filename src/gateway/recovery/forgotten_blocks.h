@@ -21,7 +21,7 @@ Async<bool> doubt_if_forgotten(Context& context, HolderId holder, TimestepKey ti
 // journal/bugs/forgotten-block-is-replaced.md.
 class ForgottenBlocks {
  public:
-  explicit ForgottenBlocks(Context& context) : context_(context) {}
+  explicit ForgottenBlocks(Context& context);
 
   // Returns once each of these blocks is on record, or was never saved. Throws an unavailable Fault if a holder that
   // may have one is down and not draining, or if it takes long, and then goes on with it. Catch up with the catalog
@@ -38,7 +38,9 @@ class ForgottenBlocks {
   };
 
   void require_all_heard(const TimestepKey& key);
-  Async<> compare_with_receipts(DatasetId dataset);
+  Async<> compare_with_newest_receipts(DatasetPtr dataset);
+  std::vector<HolderId> unread_holders(const DatasetEntry& dataset, uint32_t timestep);
+  Async<> compare_with_all_receipts(DatasetPtr dataset, uint32_t timestep);
   Async<> recover_timestep(DatasetPtr dataset, uint32_t timestep);
   bool is_recovered(const TimestepKey& key);
   Async<bool> recover_once(DatasetPtr dataset, uint32_t timestep);
@@ -47,8 +49,9 @@ class ForgottenBlocks {
   Context& context_;
   Doubt doubt_{};  // When `searched_` was begun.
   std::map<TimestepKey, Search> searched_;
-  std::map<DatasetId, std::set<BlockKey>> compared_;
-  SingleFlight<TimestepKey> searching_;
+  std::set<BlockKey> compared_;                     // Newest receipts that were on no record.
+  std::map<HolderId, std::set<TimestepKey>> read_;  // It has been asked for their receipts, on its present connection.
+  SingleFlight<TimestepKey> reading_, searching_;
 };
 
 }  // namespace dlvr
