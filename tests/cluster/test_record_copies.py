@@ -91,10 +91,7 @@ def test_a_stale_copy_brings_back_nothing_that_was_undone(start_cluster: StartCl
     assert draining(cluster) == [] and not takes(cluster, revoked)
 
 
-OUTNUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the higher count of drains wins")
-
-
-@pytest.mark.parametrize("drains", [1, pytest.param(2, marks=OUTNUMBERED)])
+@pytest.mark.parametrize("drains", [1, 2])
 def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster, drains: int) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=6)
     create_token(cluster, "robert")
@@ -124,6 +121,30 @@ def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartC
     hashes = [hashlib.sha256(token.encode()).hexdigest() for token in revoked[:2]]  # The copy lacks the third.
     wait_for(lambda: all(records(cluster.catalog[0], LOST + digest) for digest in hashes), "them to be lost", 30)
     assert draining(cluster) == [] and not any(takes(cluster, token) for token in revoked)
+
+
+@pytest.mark.parametrize("is_draining_in_images", [False, True])
+def test_a_forgotten_cancel_does_not_end_a_later_drain(
+    start_cluster: StartCluster, is_draining_in_images: bool
+) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=7)
+    if is_draining_in_images:
+        cluster.run("drain", "h6")
+    for member in cluster.catalog:
+        member.snapshot()
+    cluster.run("drain", "h6")
+    cluster.run("drain", "--cancel", "h6")
+    token = create_token(cluster, "newest")
+    wait_until_noted(cluster, cluster.holders[:3], b"newest")
+    for node in cluster.nodes:
+        node.kill()
+    for holder in cluster.holders[3:]:  # One may have stood in for a keeper.
+        (holder.dir / "records").unlink(missing_ok=True)
+    go_back(cluster, cluster.holders[3:])
+    cluster.run("drain", "--no-wait", "h6")
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: takes(cluster, token), "the copy to be read")
+    assert draining(cluster) == ["h6"]
 
 
 def test_a_copy_shows_its_holder_no_hash_and_does_not_outlast_a_restore(start_cluster: StartCluster) -> None:

@@ -54,12 +54,15 @@ void plan_drains(const record::SeenRecords& records, bool is_same_catalog, const
     if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
     if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
       continue;
+    // The operator has given another order since the catalog went back.
+    if (is_known && !seen.record().drain_words().starts_with(known->second.drain_words())) continue;
     if (is_known && !known->second.draining() && seen.record().draining() && !can_do_without(directory, seen.name()))
       continue;
     record::Holder holder = is_known ? known->second : seen.record();
     if (!is_known) holder.set_id(directory.holders.size());
     holder.set_draining(seen.record().draining());
     holder.set_drain_changes(seen.record().drain_changes());
+    holder.set_drain_words(seen.record().drain_words());
     spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
     return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
   }

@@ -1,6 +1,9 @@
 #include "gateway/access/retiring.h"
 
+#include <fmt/format.h>
+
 #include "catalog/records/keys.h"
+#include "common/base/secret.h"
 #include "common/protocol/dataset.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
@@ -25,24 +28,24 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
 }
 
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
-  uint32_t counted = 0;
+  const std::string word = fmt::format("{:08x} ", static_cast<uint32_t>(random_id()));
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
-    // A cancel outranks a drain that the catalog has forgotten, and may yet be told of.
-    if (!draining && !record.draining() && (counted == 0 || record.drain_changes() < counted)) {
-      permit.require();
-      record.set_drain_changes(counted = record.drain_changes() + 2);
-      txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
-    }
-    if (record.draining() == draining) return;
-    permit.require_for(keys::kHolders + holder, directory);
-    if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
-    if (draining && !can_do_without(directory, holder)) {
-      throw Fault(FaultKind::conflict, "too_few_groups",
-                  "that would leave fewer than three groups: add a holder first");
+    if (record.drain_words().find(word) != std::string::npos) return;
+    // A call that changes nothing is recorded too: the catalog may yet be told of an opposite one that it has
+    // forgotten.
+    permit.require();
+    if (record.draining() != draining) {
+      permit.require_for(keys::kHolders + holder, directory);
+      if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
+      if (draining && !can_do_without(directory, holder)) {
+        throw Fault(FaultKind::conflict, "too_few_groups",
+                    "that would leave fewer than three groups: add a holder first");
+      }
     }
     record.set_draining(draining);
-    record.set_drain_changes(counted = record.drain_changes() + 1);
+    record.set_drain_changes(record.drain_changes() + 1);
+    record.mutable_drain_words()->append(word);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await edit_in_time(catalog, plan);

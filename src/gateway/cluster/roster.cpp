@@ -274,6 +274,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
       record.set_id(known->second.id());
       record.set_draining(known->second.draining());
       record.set_drain_changes(known->second.drain_changes());
+      record.set_drain_words(known->second.drain_words());
       record.set_revoked(known->second.revoked());
     } else {
       continue;
