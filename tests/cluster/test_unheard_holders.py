@@ -241,19 +241,44 @@ def test_a_block_comes_back_with_a_disk_that_the_recovery_has_not_seen(start_clu
     wait_for(lambda: ready_times(cluster) == [10, 20], "the block to come back")
 
 
+def notes_as_drained(holder: Node, drained: Node) -> bool:
+    """With a drain that has ended."""
+    note, draining = (holder.dir / "holders").read_bytes(), drained.config["listen"].encode() + b"\x20\x01"
+    return draining in note and draining + b"\x28\x01" not in note
+
+
+@pytest.mark.parametrize("loss", ["restored", "founded again"])
+def test_a_recovery_waits_for_a_holder_whose_drain_had_not_ended(start_cluster: StartCluster, loss: str) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    emptied, leaving, others = cluster.holders[0], cluster.holders[1], cluster.holders[2:]
+    saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    only_these_run(cluster, cluster.holders[:3])
+    saved.put_all()
+    only_these_run(cluster, cluster.holders)
+    cluster.run("drain", "--no-wait", leaving.id)
+    cluster.run("drain", emptied.id)
+    wait_for(lambda: all(notes_as_drained(holder, emptied) for holder in others), "the notes")
+    if loss == "restored":
+        restore(cluster, others)
+    else:
+        only_these_run(cluster, others)
+        lose_catalog(cluster)
+    assert f"started or drained: {leaving.id}\n" in cluster.run("recover", check=False).stdout
+    assert other.put(0) == 409
+    cluster.run("drain", "--no-wait", leaving.id)
+    assert "started or drained" not in cluster.run("recover", check=False).stdout
+
+
 def test_a_stale_note_of_a_drain_hides_no_absent_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     absent, stale, aware = cluster.holders[0], cluster.holders[3], cluster.holders[4]
-
-    def notes_a_drain(holder: Node) -> bool:
-        return absent.config["listen"].encode() + b"\x20\x01" in (holder.dir / "holders").read_bytes()
-
     Noise(cluster, side=1).put_all()
-    cluster.run("drain", "--no-wait", absent.id)
-    wait_for(lambda: notes_a_drain(stale) and notes_a_drain(aware), "the notes of the drain")
+    cluster.run("drain", absent.id)
+    wait_for(lambda: notes_as_drained(stale, absent) and notes_as_drained(aware, absent), "the notes of the drain")
     stale.kill()
     cluster.run("drain", "--cancel", absent.id)
-    wait_for(lambda: not notes_a_drain(aware), "the note of its end")
+    wait_for(lambda: not notes_as_drained(aware, absent), "the note of its end")
     for node in absent, *cluster.gateways:
         node.kill()
     stale.restart()

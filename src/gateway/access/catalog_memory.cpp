@@ -63,6 +63,7 @@ void plan_drains(const record::SeenRecords& records, bool is_same_catalog, const
     holder.set_draining(seen.record().draining());
     holder.set_drain_changes(seen.record().drain_changes());
     holder.set_drain_words(seen.record().drain_words());
+    holder.set_emptying(seen.record().emptying());
     spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
     return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
   }

@@ -17,6 +17,14 @@ record::Holder record_of(const Directory& directory, const std::string& holder) 
   return found->second;
 }
 
+std::string random_word() { return fmt::format("{:08x} ", static_cast<uint32_t>(random_id())); }
+
+void put_drain(const std::string& holder, record::Holder record, const std::string& word, Txn& txn) {
+  record.set_drain_changes(record.drain_changes() + 1);
+  record.mutable_drain_words()->append(word);
+  txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+}
+
 }  // namespace
 
 bool can_do_without(const Directory& directory, const std::string& holder) {
@@ -27,28 +35,36 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
   return groups_left.size() >= kCopies;
 }
 
-Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
-  const std::string word = fmt::format("{:08x} ", static_cast<uint32_t>(random_id()));
+Async<> set_draining(Catalog& catalog, const Roster& roster, std::string holder, bool draining, Permit permit) {
+  const std::string word = random_word();
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
     if (record.drain_words().find(word) != std::string::npos) return;
-    // A call that changes nothing is recorded too: the catalog may yet be told of an opposite one that it has
-    // forgotten.
+    // A call that changes nothing is recorded too, since the catalog may yet be told of one that it has forgotten.
     permit.require();
-    if (record.draining() != draining) {
+    const bool emptying = draining && !roster.find(record.id())->has_failed();
+    if (record.draining() != draining || record.emptying() != emptying)
       permit.require_for(keys::kHolders + holder, directory);
-      if (record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
-      if (draining && !can_do_without(directory, holder)) {
-        throw Fault(FaultKind::conflict, "too_few_groups",
-                    "that would leave fewer than three groups: add a holder first");
-      }
+    if (!draining && record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
+    if (draining && !record.draining() && !can_do_without(directory, holder)) {
+      throw Fault(FaultKind::conflict, "too_few_groups",
+                  "that would leave fewer than three groups: add a holder first");
     }
     record.set_draining(draining);
-    record.set_drain_changes(record.drain_changes() + 1);
-    record.mutable_drain_words()->append(word);
-    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+    record.set_emptying(emptying);
+    put_drain(holder, std::move(record), word, txn);
   };
   co_await edit_in_time(catalog, plan);
+}
+
+Async<> note_emptied(Catalog& catalog, std::string holder, std::string drain_words) {
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    record::Holder record = record_of(directory, holder);
+    if (!record.emptying() || record.drain_words() != drain_words) return;
+    record.set_emptying(false);
+    put_drain(holder, std::move(record), random_word(), txn);
+  };
+  co_await catalog.edit(plan);
 }
 
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {

@@ -410,7 +410,8 @@ const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(
 
 Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
-  co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
+  co_await set_draining(parts_->context.catalog, parts_->context.roster, std::move(holder), draining,
+                        std::move(permit));
   co_await parts_->memory.saved();
   co_await parts_->record_copies.spread();
 }

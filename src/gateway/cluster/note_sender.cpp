@@ -71,6 +71,7 @@ void NoteSender::follow_directory() {
     holder.set_group(record.group());
     holder.set_address(record.address());
     holder.set_draining(record.draining());
+    holder.set_emptying(record.draining() && !is_released(record));
   }
   holders_.set_digest(checksum_of(holders_.SerializeAsString()));
 }

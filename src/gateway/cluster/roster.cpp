@@ -83,6 +83,7 @@ void Roster::follow_directory() {
     member.link = node_.fleet().find(id);
     member.group = group_numbers_.try_emplace(record.group(), group_numbers_.size()).first->second;
     member.draining = record.draining();
+    member.released = is_released(record);
     member.joining_speed = record.speed();
   }
 }
@@ -275,6 +276,7 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
       record.set_draining(known->second.draining());
       record.set_drain_changes(known->second.drain_changes());
       record.set_drain_words(known->second.drain_words());
+      record.set_emptying(known->second.emptying());
       record.set_revoked(known->second.revoked());
     } else {
       continue;

@@ -156,9 +156,9 @@ bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
     return true;
   const BlockTable* block_table = context_.catalog.replica().find(key);
   if (block_table != nullptr && block_table->is_complete()) return true;
-  const auto is_draining = [this](HolderId holder) { return context_.roster.find(holder)->draining; };
+  const auto is_let_go = [this](HolderId holder) { return context_.roster.find(holder)->released; };
   return searched_.contains(key) && std::ranges::all_of(searched_.at(key).down, is_down) &&
-         std::ranges::none_of(searched_.at(key).put_off_for, is_draining);
+         std::ranges::none_of(searched_.at(key).put_off_for, is_let_go);
 }
 
 void ForgottenBlocks::require_all_heard(const TimestepKey& key) {
@@ -167,7 +167,7 @@ void ForgottenBlocks::require_all_heard(const TimestepKey& key) {
   bool is_any_up = false;
   for (const HolderId holder : unheard_holders(context_.catalog.directory(), key.dataset)) {
     const Roster::Member& member = *context_.roster.find(holder);
-    if (member.draining || (search != searched_.end() && !search->second.missed.contains(holder))) continue;
+    if (member.released || (search != searched_.end() && !search->second.missed.contains(holder))) continue;
     names.insert(member.link->name);
     if (!member.has_failed()) is_any_up = true;
   }
@@ -242,7 +242,7 @@ Async<> ForgottenBlocks::search_holders(DatasetPtr dataset, uint32_t timestep) {
   for (const std::string& name : report.absent_holders) {
     const HolderId holder = context_.catalog.directory().holders.at(name).id();
     search.missed.insert(holder);
-    if (report.blocks_put_off > 0 && !context_.roster.find(holder)->draining) search.put_off_for.push_back(holder);
+    if (report.blocks_put_off > 0 && !context_.roster.find(holder)->released) search.put_off_for.push_back(holder);
     if (context_.roster.find(holder)->has_failed()) search.down.push_back(holder);
   }
   if (doubt == doubt_) searched_[key] = std::move(search);

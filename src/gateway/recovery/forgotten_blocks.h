@@ -24,7 +24,7 @@ class ForgottenBlocks {
   explicit ForgottenBlocks(Context& context);
 
   // Returns once each of these blocks is on record, or was never saved. Throws an unavailable Fault if a holder that
-  // may have one is down and not draining, or if it takes long, and then goes on with it. Catch up with the catalog
+  // may have one is down and not released, or if it takes long, and then goes on with it. Catch up with the catalog
   // first.
   Async<> recover(DatasetPtr dataset, uint32_t timestep, std::vector<BlockId> blocks);
 
@@ -33,7 +33,7 @@ class ForgottenBlocks {
 
   struct Search {
     std::vector<HolderId> down;         // It is repeated once one of these is up.
-    std::vector<HolderId> put_off_for;  // Or once one of these is draining.
+    std::vector<HolderId> put_off_for;  // Or once one of these is released.
     std::set<HolderId> missed;          // They did not answer, be they down or slow.
   };
 

@@ -16,7 +16,9 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Draining only if every note says so.
+using Noted = std::map<std::string, wire::HolderList::Holder>;  // By name. Released only if every note says so.
+
+bool is_noted_as_released(const wire::HolderList::Holder& note) { return note.draining() && !note.emptying(); }
 
 // A holder that was revoked before it joined has none.
 bool is_address(const std::string& text) {
@@ -33,9 +35,9 @@ Async<> read_list(Roster& roster, HolderId holder, Noted& noted) {
   try {
     const auto reply = co_await roster.call<wire::HolderList>(holder, request, Lane::control, kCallTimeout);
     for (const wire::HolderList::Holder& other : reply.message.holders()) {
-      if (!other.draining() && !is_address(other.address())) continue;
+      if (!is_noted_as_released(other) && !is_address(other.address())) continue;
       wire::HolderList::Holder& known = noted.try_emplace(other.name(), other).first->second;
-      if (known.draining()) known = other;
+      if (is_noted_as_released(known)) known = other;
     }
   } catch (const Fault& fault) {
     spdlog::debug("reading a holder's list of holders: {}", fault.what());  // The survey names it.
@@ -54,7 +56,8 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     permit.require();
     for (const auto& [name, holder] : noted) {
-      if (holder.draining() || directory.holders.contains(name) || txn.puts.size() == kMaxTxnOperations - 2) continue;
+      if (is_noted_as_released(holder) || directory.holders.contains(name) || txn.puts.size() == kMaxTxnOperations - 2)
+        continue;
       const size_t id = directory.holders.size() + txn.puts.size();
       require_wire(id < UINT16_MAX, "number of holders");
       record::Holder record;
@@ -71,7 +74,7 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
 bool are_too_many_down(const Roster& roster) {
   std::set<int> groups;
   for (const auto& [id, member] : roster.members()) {
-    if (member.has_failed() && !member.draining) groups.insert(member.group);
+    if (member.has_failed() && !member.released) groups.insert(member.group);
   }
   return groups.size() >= kCopies;
 }
@@ -79,7 +82,7 @@ bool are_too_many_down(const Roster& roster) {
 std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report) {
   std::set<std::string> names;
   for (const std::string& name : report.absent_holders) {
-    if (!directory.holders.at(name).draining()) names.insert(name);
+    if (!is_released(directory.holders.at(name))) names.insert(name);
   }
   return names;
 }
@@ -119,7 +122,7 @@ void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& t
 std::vector<std::string> awaited_holders(const Directory& directory) {
   std::vector<std::string> names;
   for (const auto& [name, holder] : directory.holders) {
-    if (!holder.draining() && std::ranges::count(directory.unheard.holders(), holder.id()) > 0) names.push_back(name);
+    if (!is_released(holder) && std::ranges::count(directory.unheard.holders(), holder.id()) > 0) names.push_back(name);
   }
   return names;
 }

@@ -15,10 +15,10 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit);
 // Whether the holders that are known to be down are enough for the next to throw.
 bool are_too_many_down(const Roster& roster);
 
-// The names of those that it has missed, and that are not draining.
+// The names of those that it has missed, and that are not released.
 std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report);
 
-// Throws if absent holders that are not draining lie in three groups. All copies of a saved block may then be among
+// Throws if absent holders that are not released lie in three groups. All copies of a saved block may then be among
 // them, and what the others have may be an upload that was refused.
 void require_few_absent(const Context& context, const RecoveryReport& report);
 
@@ -30,7 +30,7 @@ std::vector<HolderId> unheard_holders(const Directory& directory, DatasetId data
 // answered it.
 void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& txn);
 
-// The names of those in keys::kUnheard that are not draining.
+// The names of those in keys::kUnheard that are not released.
 std::vector<std::string> awaited_holders(const Directory& directory);
 
 }  // namespace dlvr

@@ -39,7 +39,7 @@ bool is_surely_deleted(const Roster& roster, const HolderSurvey::OfDataset& foun
   const std::set<HolderId> aware(found.deleted.begin(), found.deleted.end());
   std::set<int> unaware_groups;
   for (const auto& [id, member] : roster.members()) {
-    if (!aware.contains(id) && !(member.draining && is_absent(member, report))) unaware_groups.insert(member.group);
+    if (!aware.contains(id) && !(member.released && is_absent(member, report))) unaware_groups.insert(member.group);
   }
   const auto is_with_the_aware = [&](const auto& timestep) {
     return std::ranges::all_of(timestep.second, [&](HolderId holder) { return aware.contains(holder); });
@@ -67,7 +67,7 @@ Async<> recover_deletions(Context& context, Revocations& revocations, const Perm
 // holder is absent their notes stay, since it may yet confirm the deletion.
 Async<> revive_kept(Context& context, const HolderSurvey& survey, RecoveryReport& report) {
   for (const auto& [id, member] : context.roster.members()) {
-    if (!member.draining && is_absent(member, report)) co_return;
+    if (!member.released && is_absent(member, report)) co_return;
   }
   for (const auto& [id, found] : survey.datasets) {
     for (const HolderId holder : found.deleted) {

@@ -67,7 +67,7 @@ Async<> Recovery::run_if_unsure() {
   if (asked == 0) co_return;
   const auto count_up = [this] {
     return std::ranges::count_if(context_.roster.members(),
-                                 [](const auto& entry) { return !entry.second.has_failed() || entry.second.draining; });
+                                 [](const auto& entry) { return !entry.second.has_failed() || entry.second.released; });
   };
   const int64_t up = count_up();
   if (asked == unfinished_.first && up <= unfinished_.second) co_return;

@@ -33,7 +33,7 @@ class Recovery {
   Context& context_;
   Revocations& revocations_;
   RecoveryReport report_;
-  // The request that a run left open, and how many holders were up or draining.
+  // The request that a run left open, and how many holders were up or released.
   std::pair<Revision, int64_t> unfinished_;
   std::set<HolderId> returned_;  // Unheard, but up, and a run has been asked for since.
   size_t holders_ = 0;

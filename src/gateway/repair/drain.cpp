@@ -7,6 +7,7 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/evidence.pb.h"
+#include "gateway/access/retiring.h"
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
 #include "gateway/repair/homes.h"
@@ -241,6 +242,7 @@ Async<DrainProgress> check_drain(Context& context, std::string holder) {
   co_await context.catalog.catch_up();
   co_await context.catalog.load_all();
   const Roster::Member& member = draining_member(context, holder);
+  const std::string drain_words = context.catalog.directory().holders.at(holder).drain_words();
   DrainProgress progress;
   progress.copies_left = co_await copies_on_record(context, member.id());
   if (progress.copies_left == 0) {
@@ -255,6 +257,7 @@ Async<DrainProgress> check_drain(Context& context, std::string holder) {
     progress = co_await check_absent(context, member);
   } else {
     progress = co_await check_disk(context, member);
+    if (progress.done) co_await note_emptied(context.catalog, holder, drain_words);
   }
   co_await context.catalog.catch_up();
   draining_member(context, holder);
