@@ -4,13 +4,16 @@ from __future__ import annotations
 
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 from harness import DLVR, Cluster, Node, StartCluster, wait_for
 from test_disks import files
-from uploads import Noise, block_bytes_on, copies_on, status_of
+from test_forgetful_catalog import restore
+from test_unheard_holders import leave_copies_without_receipts
+from uploads import Noise, block_bytes_on, copies_on, is_saved, status_of
 
 
 def retire(cluster: Cluster, holder: Node) -> None:
@@ -138,3 +141,33 @@ def test_a_timestep_that_a_restore_has_forgotten_outlasts_the_drain_of_all_its_h
         retire(cluster, holder)
     cluster.run("recover")
     assert cluster.call("GET", "/v1/datasets/run/timesteps/1/blocks/0").body == voxels
+
+
+def test_a_forgotten_block_is_handed_on_with_its_receipt(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=9)
+    refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
+    leave_copies_without_receipts(cluster, refused)
+    saved.put_all()
+    restore(cluster, cluster.holders)
+    for holder in cluster.holders[3:6]:
+        retire(cluster, holder)
+    cluster.run("recover", check=False)
+    saved.assert_reads_back()
+
+
+def test_the_losers_of_forgotten_races_are_not_handed_on(start_cluster: StartCluster) -> None:
+    """The winners' receipts are lost, so only the losers' marks tell them apart."""
+    cluster = start_cluster(holders=3, gateways=2)
+    rivals = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    with ThreadPoolExecutor(2) as pool:
+        races = [list(pool.map(Noise.put, rivals, (block, block), (0, 1))) for block in rivals[0].blocks]
+    for receipts in cluster.dir.glob("data/*/*.receipts"):
+        receipts.unlink()
+    start_from(cluster, cluster.dir / "old.db")
+    cluster.up("--holders", 6)
+    for holder in cluster.holders[:3]:
+        retire(cluster, holder)
+    cluster.run("recover", check=False)
+    for block, statuses in enumerate(races):
+        rivals[is_saved(statuses[1])].assert_reads_back([block])

@@ -97,6 +97,15 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   co_await context.roster.call<wire::NotedDatasets>(heir, notes, Lane::bulk, kCallTimeout);
 }
 
+// No recovery takes those. An heir would lack the mark.
+Async<> leave_out_superseded(Roster& roster, HolderId leaver, std::vector<BlockKey>& copies) {
+  const wire::SetAside no_marks;
+  const auto marked = co_await roster.call<wire::CopiesSetAside>(leaver, no_marks, Lane::control, kCallTimeout);
+  const std::vector<BlockKey> keys = from_wire(marked.message.superseded());
+  const std::set<BlockKey> superseded(keys.begin(), keys.end());
+  std::erase_if(copies, [&](const BlockKey& key) { return superseded.contains(key); });
+}
+
 // Where the copies of one block that is on no record lie.
 struct Spread {
   bool is_short() const { return groups.size() < std::min<size_t>(copies, kCopies); }
@@ -139,6 +148,11 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
   const TimestepKey of = copies.front().of;
   const size_t batch_size = blocks_for_each_call(geometry);
   co_await hand_on_note(context, leaver, heir, of.dataset);
+  wire::ReadReceipts question;
+  *question.mutable_of() = to_wire(of);
+  const auto kept = co_await roster.fetch<wire::ReceiptsKept>(leaver, question, kCallTimeout);
+  const std::vector<BlockKey> keys = from_wire(kept.message.blocks());
+  const std::set<BlockKey> receipts(keys.begin(), keys.end());
 
   std::set<BlockId> lacking;
   while (!copies.empty() && Clock::now() < until) {
@@ -147,11 +161,15 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
     fetch.set_grant(context.grant(of, wire::StorageGrant::READ));
     wire::SourcedBlocks& wanted = *fetch.add_wanted();
     *wanted.add_sources() = roster.source(leaver);
+    wire::KeepReceipts proof;
     // One call cannot bring two contents of a block.
     for (std::set<BlockId> taken;
          !copies.empty() && taken.size() < batch_size && taken.insert(copies.back().block).second; copies.pop_back()) {
       add_key(*wanted.mutable_blocks(), copies.back());
+      if (receipts.contains(copies.back())) add_key(*proof.mutable_again(), copies.back());
     }
+    // First, since a copy that has arrived is not handed on again.
+    if (!proof.again().empty()) co_await roster.call<wire::ReceiptsKept>(heir, proof, Lane::bulk, kCallTimeout);
     const Duration timeout = transfer_time(wanted.blocks().blocks_size() * block_bytes(geometry));
     const auto reply = co_await roster.call<wire::Lacking>(heir, fetch, Lane::bulk, timeout);
     lacking.insert(reply.message.blocks().begin(), reply.message.blocks().end());
@@ -162,6 +180,7 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
 
 // Has holders in groups that lack them keep these copies of one timestep, off the record. Gives how many are left.
 Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
+  if (!copies.empty()) co_await leave_out_superseded(context.roster, leaver.id(), copies);
   if (copies.empty()) co_return 0;
   wire::AskGeometry question;
   question.set_dataset(copies.front().of.dataset);
