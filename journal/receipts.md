@@ -9,7 +9,7 @@ what a refused upload had left, and nothing showed a loss of the catalog if the 
 |---|---|
 | Of several contents, those with a receipt beat those without. | Content without one was either refused, or saved after the first had been forgotten. In the second case its receipts must all be lost too. |
 | A copy with a receipt is recovered however few holders have it. | It is not the leftover of a refused upload. |
-| Before an upload, a gateway looks up each holder's newest receipt of that dataset. If the catalog lacks one, it sets `unsure`. | A catalog that goes back loses its newest records first. What follows is the search that any other sign starts. |
+| Before an upload, a gateway looks up each holder's newest receipt of each dataset. If the catalog lacks one, it sets `unsure`. | A catalog that goes back loses its newest records first. What follows is the search that any other sign starts. |
 
 A missing receipt proves nothing, so 0.2.0's blocks and a holder that fails to answer all leave the old behaviour: a warning, and no guess. That is why an upload does not fail for want of one.
 

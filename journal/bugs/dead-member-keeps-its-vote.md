@@ -28,4 +28,4 @@ The last rule mends a lead of the same tester: an emptied former machine waited 
 **What went wrong.** At first the record was of the address that a member had left. A restore forgot it, and the restored members cannot know their former addresses. Each knows its own.
 
 **What is left.** After a restore, a member's seat has no date until that member has run. A former machine that takes it meanwhile must be switched off, as the member's log says.
-The founders of a new catalog record no date at all, as a later tester, a model, showed. That is open, with no fix tried: `test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again` is expected to fail.
+The founders of a catalog [record their dates too](founders-leave-no-date.md).

@@ -26,16 +26,16 @@ Another tester, a model, then got past this fix in five ways.
 | it showed | now | cost |
 |---|---|---|
 | The recovery itself recorded what a refused upload had left, while the saved content's holders were down. | While an unheard holder is down and not drained, a block with no receipt is put off, and the doubt stays. | 0.2.0's blocks wait for that holder too. |
-| An upload came before the director's recovery, though another timestep's receipt showed the loss. | The upload first recovers that timestep, which sets `forgetful`. Under `unsure` it compares every dataset's receipts. | A look at each dataset, for each upload under `unsure`. |
+| An upload came before the director's recovery, though another timestep's receipt showed the loss. | The upload first recovers that timestep, which sets `forgetful`. It compares every dataset's receipts. | That upload waits for the search. |
 | Repair had moved all copies, so a refused upload's disputed them. | Repair gives receipts. | A round trip and a sync for each job. |
-| A holder was heard with an empty folder, and came back on its disk. | An audit that finds an unrecorded copy with a receipt asks for a recovery. Uploads in the moment before that audit are not held back. | One more call in an audit that finds unrecorded copies. |
+| A holder was heard with an empty folder, and came back on its disk. | An audit that finds an unrecorded copy with a receipt asks for a recovery. Uploads [read the receipts themselves](receipts-that-uploads-overlooked.md). | One more call in an audit that finds unrecorded copies. |
 | One stale note said that the absent holder was drained. | In a new catalog, a holder counts as drained only if every note says so. | A drain may have to be repeated. |
 
 | not built | why |
 |---|---|
 | Keep `forgetful` until one recovery hears every holder | Among 600, one is always absent, and each in turn would stop uploads. |
 | Count emptied holders as absent, and refuse only at three groups | A disk that was rolled back cannot be told from one that never had the block. |
-| Refuse uploads for drained holders too | A drain is how an operator says that a holder is gone for good. |
+| Refuse uploads for drained holders too | A drain is how an operator says that a holder is gone for good. One that is [still being emptied](unfinished-drain-counts-as-gone.md) is waited for. |
 
 **What cannot be fixed.** The catalog goes back to whole images, every gateway loses its disk, and each holder that has saved anything since is down. Take a second history, in which all nodes
 stopped at the time of the images, and the same holders then died. Every running node has the same disk in both, and gets the same messages. In the second the upload must succeed, since the catalog works and

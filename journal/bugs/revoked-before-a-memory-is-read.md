@@ -8,9 +8,7 @@ Then the user's token worked again, and the holder drained. A gateway that start
 **Cause.** To revoke a user who has no token, or cancel a drain that is not on record, wrote nothing.
 
 **Fix.** Each revocation adds a random word to the user's record. A memory keeps each token with the words that its user had then, and the token comes back only if the catalog has no other.
-A count would not do, since a catalog that has gone back counts the same numbers again. A cancel with no drain on record counts as a drain and its cancel.
-
-**Limits.** Drains are still ordered by their count, so a cancel loses to a memory of a holder that was drained twice since the images. Cancelling again cures it.
+A count would not do, since a catalog that has gone back counts the same numbers again. [Drains have such words too](forgotten-drains-outnumber-later-ones.md).
 
 **Cost.** One more commit for each revocation, and a key for each user ever revoked.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Such an upload changes no record, so the director learnt of it only at its next regular audit.
 
-**Fix.** A holder with lost copies is audited every 5 s.
+**Fix.** A holder with lost copies is listed again every 5 s.
 
-**Cost.** One fence and one listing every 5 s while copies are lost.
+**Cost.** One listing every 5 s while copies are lost.
 
 **Tests.** `test_repair.py`: `test_copies_that_an_upload_has_put_back_count_again`.

@@ -13,7 +13,7 @@
 | Only a gateway's signature counts, and only for the same catalog. | A holder cannot make a token, and a restore or new keys still end all newer ones. |
 | The copy is enciphered, with a secret that the catalog has from its first gateway on. | A holder still never sees a valid token's hash. |
 | A holder takes a new copy only from a gateway that names the checksum of the old one. | A catalog that has gone back cannot overwrite what it has yet to learn. |
-| Half of the holders must say which tokens are lost, and the higher count of a holder's drains wins. | A copy on a holder that was away may have what was undone since. |
+| Half of the holders must say which tokens are lost, and a holder's drains must [continue the catalog's](forgotten-drains-outnumber-later-ones.md). | A copy on a holder that was away may have what was undone since. |
 
 **Cost.** Making a token or a drain takes one or two more round trips and a sync, and waits 1 s at most for them. A gateway asks each holder once more on each connection.
 New are the file `records`, the call `TradeRecordCopy` and the key `secret`.
