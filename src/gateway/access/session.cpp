@@ -113,6 +113,7 @@ Async<> Session::keep() {
         const Snapshot snapshot = co_await catalog.etcd().read(anything);
         catalog_id_ = snapshot.cluster;
         co_await memory_.remind(catalog_id_);
+        context_.has_reminded_catalog = true;
         co_await admin_token_.consult_holders(context_, present_holders());
       }
       const Time began = Clock::now();

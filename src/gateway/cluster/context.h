@@ -47,6 +47,7 @@ struct Context {
   Roster roster;
   NoteSender notes;
   std::function<double()> link_bytes_per_s;  // What this gateway can take in, as measured.
+  bool has_reminded_catalog = false;         // Until then a restored catalog may lack drains that this gateway saw.
 
  private:
   // Signing takes a millisecond of the loop, so grants are used again for a while.

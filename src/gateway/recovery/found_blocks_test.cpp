@@ -47,9 +47,14 @@ TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
 
 TEST(FoundBlocks, ReplicasLieInThreeGroups) {
   const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
-  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 4}}, holders, 1), (Replicas{0, 2, 4}));
-  EXPECT_EQ(replicas_for({.holders = {1, 4}}, holders, 1), (Replicas{1, 4, 2}));
-  EXPECT_EQ(replicas_for({.holders = {1}}, std::span(holders).first(3), 1), std::nullopt);
+  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 4}}, holders, {}, 1), (Replicas{0, 2, 4}));
+  EXPECT_EQ(replicas_for({.holders = {1, 4}}, holders, {}, 1), (Replicas{1, 4, 2}));
+  EXPECT_EQ(replicas_for({.holders = {1}}, std::span(holders).first(3), {}, 1), std::nullopt);
+}
+
+TEST(FoundBlocks, ADrainingHolderGoesOnRecordOnlyWhereNoOtherHasTheBlock) {
+  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
+  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 3, 4}}, holders, {0, 2, 3}, 1), (Replicas{1, 4, 2}));
 }
 
 }  // namespace

@@ -51,7 +51,11 @@ class TimestepRecovery {
     warn(unreadable_, "could not be read on any holder");
 
     const std::vector<Candidate> candidates = candidates_beside(holders);
-    const auto place = [&] { return changes_for(found.clear, candidates); };
+    std::set<HolderId> draining;
+    for (const HolderId holder : holders) {
+      if (context_.roster.find(holder)->draining) draining.insert(holder);
+    }
+    const auto place = [&] { return changes_for(found.clear, candidates, draining); };
     std::vector<BlockChange> changes = co_await run_on(context_.workers, place);
     permit.require();
     co_await mark_if_forgotten(found.clear);
@@ -215,14 +219,15 @@ class TimestepRecovery {
   }
 
   // No fence applies, since every holder is audited afterwards.
-  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks,
-                                       std::span<const Candidate> candidates) const {
+  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, std::span<const Candidate> candidates,
+                                       const std::set<HolderId>& draining) const {
     const Cubes cubes(geometry_, dataset_->cluster_edge);
     std::vector<BlockChange> changes;
     for (const FoundBlock& found : blocks) {
       const auto summary = summaries_.find(found.block);
       if (summary == summaries_.end()) continue;
-      const std::optional<Replicas> replicas = replicas_for(found, candidates, seed_of(key_, cubes.of(found.block)));
+      const std::optional<Replicas> replicas =
+          replicas_for(found, candidates, draining, seed_of(key_, cubes.of(found.block)));
       if (!replicas) throw too_few_holders();
       changes.push_back({found.block, found.fingerprint, *replicas, UINT64_MAX, summary->second});
     }

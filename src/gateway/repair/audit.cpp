@@ -62,6 +62,18 @@ void compare(const BlockTable& block_table, HolderId holder, Audit& audit) {
   }
 }
 
+// Takes out the spare copies that the holder must keep, and gives them.
+Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, const BlockTable& block_table,
+                                         std::vector<BlockKey>& spare, Time read_until) {
+  if (!context.has_reminded_catalog) co_return std::exchange(spare, {});
+  std::vector<BlockKey> needed;
+  const auto keep = [&](const std::vector<BlockKey>& more) { needed.insert(needed.end(), more.begin(), more.end()); };
+  if (!context.roster.find(holder)->draining) keep(take_with_draining_home(context.roster, block_table, spare));
+  keep(co_await take_unconfirmed(context, block_table, spare));
+  keep(co_await take_unread(context, block_table, spare, read_until));
+  co_return needed;
+}
+
 // Runs after the fence. Gives what to set aside.
 Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit) {
   wire::DropData drop;
@@ -80,10 +92,8 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
     const BlockTable block_table = replica.block_table(*dataset, timestep.timestep);
     std::map<CopyStanding, std::vector<BlockKey>> sorted;
     for (const BlockKey& key : listed) sorted[standing_of(&block_table, holder, key)].push_back(key);
-    std::vector<BlockKey> needed = co_await take_unconfirmed(context, block_table, sorted[CopyStanding::spare]);
-    const std::vector<BlockKey> unread =
-        co_await take_unread(context, block_table, sorted[CopyStanding::spare], read_until);
-    needed.insert(needed.end(), unread.begin(), unread.end());
+    const std::vector<BlockKey> needed =
+        co_await take_needed(context, holder, block_table, sorted[CopyStanding::spare], read_until);
     const std::vector<BlockKey> doubtful =
         co_await take_unconfirmed(context, block_table, sorted[CopyStanding::other_content]);
     for (const BlockKey& key : needed) kept.push_back({key.of, key.block, holder});

@@ -63,4 +63,14 @@ Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_tabl
   co_return take(copies, unread);
 }
 
+std::vector<BlockKey> take_with_draining_home(const Roster& roster, const BlockTable& block_table,
+                                              std::vector<BlockKey>& copies) {
+  const auto is_draining = [&](HolderId home) { return roster.find(home) && roster.find(home)->draining; };
+  Blocks blocks;
+  for (const BlockKey& key : copies) {
+    if (std::ranges::any_of(block_table.replicas()[key.block], is_draining)) blocks.insert(key.block);
+  }
+  return take(copies, blocks);
+}
+
 }  // namespace dlvr

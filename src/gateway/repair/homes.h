@@ -14,4 +14,9 @@ Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block
 Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
                                          Time until);
 
+// Takes out the copies whose saved block has a home that is draining, and gives them. That holder's drain may have
+// returned before a restore or a recovery named it again, so it may be destroyed at any moment.
+std::vector<BlockKey> take_with_draining_home(const Roster& roster, const BlockTable& block_table,
+                                              std::vector<BlockKey>& copies);
+
 }  // namespace dlvr

@@ -1,0 +1,59 @@
+"""A holder that has been drained may be destroyed at any later time, also after a restore or a recovery."""
+
+from __future__ import annotations
+
+from harness import StartCluster, wait_for
+from test_drain import start_from
+from uploads import Noise, block_bytes_on, copies_on
+
+SMALL_CUBES = "--set", "region_copies=0,0,0", "--set", "cluster_edge=1"
+
+
+def test_a_recovery_records_the_heirs_and_not_the_drained_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*SMALL_CUBES, holders=3)
+    leavers = cluster.holders
+    cluster.back_up(cluster.dir / "old.db")
+    noise = Noise(cluster, side=6).put_all()
+    start_from(cluster, cluster.dir / "old.db")
+    cluster.up("--holders", 6)
+    for holder in leavers:
+        cluster.run("drain", holder.id)
+    cluster.run("recover")
+    assert [copies_on(cluster, holder) for holder in leavers] == [0, 0, 0]
+    for holder in leavers:
+        holder.wipe()
+    noise.wait_until_whole()
+
+
+def test_heirs_keep_their_copies_while_a_restored_catalog_names_the_drained_holders(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(*SMALL_CUBES, holders=3)
+    leavers = cluster.holders
+    noise = Noise(cluster, side=6).put_all()
+    cluster.up("--holders", 6)
+    heirs = cluster.holders[3:]
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in leavers:
+        holder.snapshot()  # So that they have not dropped their copies, however long the drains take.
+    for holder in leavers:
+        cluster.run("drain", holder.id)
+    stored = [block_bytes_on(holder) for holder in heirs]
+
+    for node in cluster.catalog + cluster.gateways:
+        node.kill()
+    cluster.restore(cluster.dir / "old.db")
+    for holder in leavers:
+        holder.roll_back()
+    for node in leavers + cluster.catalog + cluster.gateways:
+        node.restart()
+
+    def have_left() -> bool:
+        assert [block_bytes_on(holder) for holder in heirs] == stored
+        status = cluster.call("GET", "/v1/status")
+        return status.status == 200 and [holder["copies"] for holder in status.json()["holders"]] == [0] * 3 + [216] * 3
+
+    wait_for(have_left, "the record to name the heirs again")
+    for holder in leavers:
+        holder.wipe()
+    noise.wait_until_whole()
