@@ -63,7 +63,7 @@ def was_out(record: Record, node: Node, began: float, ended: float, *kinds: str)
 
 
 def hears_from(record: Record, holder: Node, sent_at: float) -> float:
-    """What is sent to a holder that is paused or cut off, or is about to be, reaches it only when it is back."""
+    """What is sent to or by a holder that is paused or cut off, or is about to be, arrives only when it is back."""
     held = (outage for outage in record.outages if outage.node is holder and outage.kind in ("pause", "cut"))
     return max([sent_at, *(outage.ended for outage in held if outage.began <= sent_at + TRANSIT_S)])
 
@@ -180,7 +180,10 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
         return "" if is_out or is_cut_off or lacked else "its holder was well"
     if not tasks and not is_out:
         return "its holder was never asked"
-    if tasks and all(task.answer == "absent" and task.answered_at + TRANSIT_S < ended_at for task in tasks):
+    if tasks and all(
+        task.answer == "absent" and hears_from(record, holder, task.answered_at) + TRANSIT_S < ended_at
+        for task in tasks
+    ):
         return "its holder had said that it lacks them"
     hopeful = [task for task in tasks if not task.hopeless]
     if tasks and not hopeful:

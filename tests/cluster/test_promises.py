@@ -13,8 +13,8 @@ import pytest
 import websocket
 
 from harness import Cluster, Json, StartCluster, http_call, manifest_of, wait_for
-from promises import broken_promises, check_events, check_time
-from recording import Exchange, Record
+from promises import Task, broken_promises, check_events, check_time, flaw_of
+from recording import Exchange, Outage, Record
 from traffic import Traffic, run, trouble
 
 VOLUME = "--shape", 64, "--block", 16
@@ -98,6 +98,21 @@ def test_the_holders_logs_bear_out_every_event_and_no_forged_one(start_cluster: 
     events_of(timed_out)[0] |= {"kind": "timeout", "holder": well.id, "blocks": [21]}
     flaws = [line.split(": ")[1] for line in check_events(record)]
     assert flaws == ["its holder was never asked", "its holder was well"]
+
+
+def test_a_holders_word_that_it_lacks_blocks_counts_only_once_it_could_be_heard(start_cluster: StartCluster) -> None:
+    record = start(start_cluster)
+    exchange, holder = record.post(VIEW | {"limit_ms": 60_000}), record.cluster.holders[0]
+    began = exchange.sent_at
+    event = {"kind": "timeout", "holder": holder.id, "level": 3, "blocks": [21], "sent_ms": 0, "ended_ms": 60_000}
+    task = Task(exchange.gateway.id, 0, {"21@3"}, began, hopeless=False, answer="absent", answered_at=began + 10)
+
+    def flaw_if_cut_off(from_s: float, to_s: float) -> str:
+        record.outages = [Outage(holder, "cut", began + from_s, began + to_s)]
+        return flaw_of(record, exchange, exchange.frames[0], event, [task])
+
+    assert flaw_if_cut_off(5, 70) == ""
+    assert flaw_if_cut_off(5, 50) == flaw_if_cut_off(20, 70) == "its holder had said that it lacks them"
 
 
 def test_a_gateway_that_starts_while_holders_stall_is_on_time_and_names_them(start_cluster: StartCluster) -> None:
