@@ -9,4 +9,6 @@
 **Fix.** Its own work in the backlog counts once, so a floor that is spread evenly needs 2.25 times its forecast, not 3.25.
 To leave it out would bring holes: a holder tells of a surprise only from twice the forecast on.
 
+The cluster tests that it hit [asked for a speed](narrow-link-tests-asked-for-a-speed.md).
+
 **Tests.** `Endings.AFloorsOwnWorkIsNotTakenForOtherGatewaysLoad`, and for the rest `KnownIssues.AFloorThatNeedsHalfOfItsTimeOnAnIdleFleetIsRefused`, an expected failure.

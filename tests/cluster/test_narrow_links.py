@@ -24,10 +24,11 @@ from uploads import Noise
 
 SIDE = 1280
 SLOWEST_BYTES_PER_S = 5e6 / 8
-# One voxel of noise to a pixel: level 0 needs over 5 s on the slowest link.
+# One voxel of noise to a pixel: on the slowest link level 0 needs 7.9 s, and level 3 needs 2.3 s. The rest of the limit
+# is for drawing, which is not what these tests are about.
 NOISE: Json = {
     "dataset": "noise",
-    "limit_ms": 4000,
+    "limit_ms": 6000,
     "width": SIDE,
     "height": SIDE,
     "transfer": {
@@ -166,16 +167,28 @@ def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_l
     assert -1 not in levels_in_time(retried)
 
 
-def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster, slow_user: User) -> None:
-    cluster.gateways[0].pause()
-    try:
-        waited = slow_user.send(SMOOTH | {"width": 1800, "height": 1800, "limit_ms": 3000})
-        time.sleep(0.5)
-    finally:
-        cluster.gateways[0].resume()
-    slow_user.close()
-    assert waited.ending
-    assert waited.ending.status == "final"
+def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster) -> None:
+    """The kernel tells only when its last bytes came, so this client answers no ping. It counts as 5 Mbit/s."""
+    gateway = cluster.gateways[0]
+    request = SMOOTH | {"width": 1800, "height": 1800, "limit_ms": 3000}
+    url = gateway.url.replace("http", "ws") + "/v1/stream"
+
+    def ending_of(stream: websocket.WebSocket) -> str:
+        while True:
+            frame = stream.recv_frame()
+            if frame.opcode == websocket.ABNF.OPCODE_TEXT:
+                return str(json.loads(frame.data)["status"])
+            if frame.opcode == websocket.ABNF.OPCODE_BINARY and manifest_of(frame.data)["final"]:
+                return "final"
+
+    with contextlib.closing(websocket.create_connection(url, 8, subprotocols=["dlvr", cluster.token])) as stream:
+        gateway.pause()
+        try:
+            stream.send(json.dumps(request | {"seq": 0}))
+            time.sleep(0.5)
+        finally:
+            gateway.resume()
+        assert ending_of(stream) == "final"
 
 
 def test_a_drag_on_a_slow_stream_ends_every_request_in_time(slow_user: User) -> None:
