@@ -12,6 +12,6 @@ Refused frames bring no traffic that would raise it.
 **Cost.** From over 100 ms away, a frame that arrives during a probe waits longer behind it.
 
 **What the fix broke.** The tester of the frames' fixes, a model, found that from 300 ms on such a frame can have holes, if its limit is under about 2.5 round trips: 10 of 107, against none of 109.
-**That is open,** and no mend was tried. Admission could count a probe's bytes. The fix stays, since the old bug refused every frame at the default limit.
+Such a frame is [now refused](long-probe-makes-holes.md).
 
-**Test.** `test_a_gateway_that_is_far_from_all_holders_measures_its_link`. The new bug has none: a test of 30 to 40 frames showed it in none of nine runs, and was left out.
+**Test.** `test_a_gateway_that_is_far_from_all_holders_measures_its_link`.

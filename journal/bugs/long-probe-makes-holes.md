@@ -1,11 +1,17 @@
 # With distant holders, a short frame that met the gateway's probe had holes
 
-**Found by** the tester of the frames' fixes, a model. **Open.**
+**Found by** the tester of the frames' fixes, a model.
 
 **How it shows.** With 12 holders 300 ms away and a gateway of 30 Mbit/s, 6 of 73 frames with a limit of 500 ms lacked most of their blocks on an idle cluster. At 1000 ms they were whole.
 
 **Cause.** Since the probe is sized by the round trip, it is two round trips of filler, on a lane ahead of floors. Admission does not know of it.
 
-**Not tried.** To count a long probe's bytes in the link's backlog would have such frames refused.
+**Fix.** A probe tells the link's model when its filler should have come, and a floor must fit behind that. With three holders, in a gateway's first 22 s, 3 of 73 frames of 500 or 700 ms had holes before, and none of 74 after.
 
-**Test.** None yet.
+**Not taken.** To book the filler as expected bytes would leave out its round trip, so a frame of 700 ms would still be admitted, and it would raise the link's price. A shorter probe cannot measure from so far away.
+
+**Cost.** 11 of those 74 were refused. The filler's time goes by the link as measured, so while the first probes still raise that figure, a frame can be refused that would have fitted.
+Later probes come once a minute, and only on an idle gateway.
+
+**Tests.** `test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes`, which waits for a probe, and `AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused`.
+The first passed without the fix until it waited for the link to be measured: the early probes are far shorter than they mean to be.

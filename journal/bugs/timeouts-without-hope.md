@@ -22,7 +22,7 @@ The sound blocks beside a lost one are asked for again. If under two round trips
 **What failed.** For the fourth, "absent" was recorded as a `failure` that stood only if no second try had hope. The tester of the fixes found that this blamed holders for 7 sound blocks
 of 8, and it was undone.
 
-**Still open.** A hopeless floor that can no longer be refused. It is in `known_issues_test.cpp`.
+A hopeless floor that has missed its refusal is [refused at its end](black-after-a-missed-refusal.md).
 
 `wiped` still fails on three shared cores. Seeds 8101 and 8102 had 10 refusals after 201 to 315 ms, one hopeless `timeout`, and five `timeout`s whose tasks were not in their holders' logs.
 One of those holders was killed 0.4 s later, so its last lines may have been lost, but that was not shown. One block's unsent work was blamed on three holders that no longer had it after repair.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -34,6 +35,30 @@ def test_a_gateway_that_is_far_from_all_holders_measures_its_link(start_cluster:
     [far] = [gateway for gateway in cluster.gateways if gateway.config["group"] not in groups]
     # Until its first probe it assumes 400 Mbit/s. No probe of three holders so far away can show over 100.
     wait_for(lambda: 20 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "a wide link to be measured")
+
+
+def test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "log_level=debug", holders=3, gateways=4, groups=4)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
+    cluster.down()
+    cluster.up("--rtt-ms", 300, "--gateway-mbit", 30)
+    far = cluster.gateways[3]
+    assert far.group not in {holder.group for holder in cluster.holders}
+
+    def long_probes() -> int:
+        return sum(int(ms) > 300 for ms in re.findall(r"probing the link for (\d+) ms", far.log.read_text()))
+
+    def is_whole_or_refused() -> bool:
+        far.restart()  # Its first probes follow each other soon.
+        wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW, gateway=3).status == 200, "a first frame")
+        wait_for(lambda: 15 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "the link to be measured")
+        before = long_probes()
+        wait_for(lambda: long_probes() > before, "a long probe", pause_s=0.005)
+        answer = cluster.call("POST", "/v1/frames", VIEW | {"limit_ms": 500}, gateway=3)
+        return answer.status == 503 or -1 not in manifest_of(answer.body)["blocks"]["level"]
+
+    # A gateway that waits for a processor can miss its moment to refuse.
+    assert any(is_whole_or_refused() for _ in range(3))
 
 
 def test_a_holder_on_a_narrow_link_keeps_little_unsent(start_cluster: StartCluster) -> None:

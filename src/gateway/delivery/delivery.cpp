@@ -178,9 +178,11 @@ Duration Delivery::compose_time(const Frame& frame) const {
   return has_own ? std::min(usual, 2 * frame.longest_draft + Outlet::kOverlap) : usual;
 }
 
-// Otherwise the frame keeps the time for the largest possible PNG. A draft has to gain more than it costs.
+// Otherwise the frame keeps the time for the largest possible PNG. A draft has to gain more than it costs. Until the
+// floor has been composed, its size is only a cautious guess.
 bool Delivery::is_worth_drafting(const Frame& frame) const {
-  const Duration doubt = latest_start(frame, frame.bytes) - latest_start(frame, frame.shot.most_bytes());
+  const size_t least_bytes = frame.floor_bytes ? frame.bytes : 0;
+  const Duration doubt = latest_start(frame, least_bytes) - latest_start(frame, frame.shot.most_bytes());
   if (frame.seal_time || is_slow_to_compose(frame) || is_crowded_out(frame)) return true;
   return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
 }

@@ -1,6 +1,7 @@
 // What a gateway believes about its own incoming link, and what it has booked on it.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 #include <vector>
@@ -40,6 +41,10 @@ class LinkModel {
   // be drawn and sent, so they count only for the queue that they have made.
   double backlog_s(Priority priority, Time now) const;
 
+  // No answer can pass a probe's filler, which should have come by then.
+  void expect_filler_until(Time end) { filler_until_ = end; }
+  double filler_s(Time now) const { return std::max(to_seconds(filler_until_ - now), 0.0); }
+
  private:
   // A spell of answers without a pause.
   struct Spell {
@@ -60,7 +65,7 @@ class LinkModel {
 
   double peak_ = 50e6, most_ = HUGE_VAL, kept_share_ = 1, recent_bytes_per_s_ = 0;
   std::array<double, kPriorities> expected_{};
-  Time heard_, answered_, choked_;
+  Time heard_, answered_, choked_, filler_until_;
   int choked_spells_ = 0;    // In a row.
   std::vector<Wait> waits_;  // The latest of a few holders, the oldest first.
   Spell spell_;

@@ -109,8 +109,16 @@ bool Scheduler::survives_its_size(Frame& frame, Time now) {
   return survives(frame, delivery_.floor_lacks(frame.id, now), now - frame.times.arrived, now);
 }
 
-// Refuses a frame that lacks time, unless the refusal itself would be late and the frame can still be borne. The limit
-// that it suggests allows for the floor to take twice as long as it seems to need, and to be twice as large.
+// Work that had no hope excuses no hole. A frame that was drawn only because its refusal would have been late, and has
+// come to that, is refused after all.
+bool Scheduler::survives_its_holes(Frame& frame, const Picture& final, Time now) {
+  if (!frame.is_forced || !final.has_hopeless_hole) return true;
+  const Duration needed = std::max(frame.work->time_still_needed(now), kTick);
+  refuse(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
+  return false;
+}
+
+// Refuses a frame that lacks time, unless the refusal itself would be late and the frame can still be borne.
 bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time now) {
   if (lacking <= 0s || policy_.one_level) return true;
   if (!delivery_.can_refuse(frame.id, now)) {
@@ -118,6 +126,12 @@ bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time n
     frame.is_forced |= forced < kMostForcedFrames || !delivery_.is_lagging() || frame.is_drawing();
     if (frame.is_forced) return true;
   }
+  refuse(frame, lacking, needed, now);
+  return false;
+}
+
+// The limit that it suggests allows for the floor to take twice as long as it seems to need, and to be twice as large.
+void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now) {
   spdlog::debug("refused in state {} after {} ms: the floor needs {} ms, {} ms too many", static_cast<int>(frame.state),
                 (now - frame.times.arrived) / 1ms, needed / 1ms, lacking / 1ms);
   FrameSink& sink = *streams_.at(frame.stream).sink;
@@ -127,7 +141,6 @@ bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time n
   const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
   end(frame);
   sink.refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
-  return false;
 }
 
 }  // namespace dlvr

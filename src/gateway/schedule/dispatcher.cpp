@@ -247,6 +247,14 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
   return events;
 }
 
+Excuse Dispatcher::excuse(DrawingId id) const {
+  Excuse best = drawings_[id].excuse();
+  for (const TaskId task : drawings_[id].tasks) {
+    if (attempts_[task].owed) best = std::max(best, excuse_of_running(attempts_[task]));
+  }
+  return best;
+}
+
 std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) const {
   const Drawing& drawing = drawings_[id];
   std::vector<TaskFailure> failures = drawing.failures;
@@ -256,9 +264,7 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
     failures.push_back(
         {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
   }
-  Excuse best = drawing.excuse();
-  for (const TaskFailure& failure : failures) best = std::max(best, failure.excuse);
-  std::erase_if(failures, [best](const TaskFailure& failure) { return failure.excuse < best; });
+  std::erase_if(failures, [best = excuse(id)](const TaskFailure& failure) { return failure.excuse < best; });
   if (failures.empty()) return {};
   std::array<std::vector<BlockId>, kLevels> blocks;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {

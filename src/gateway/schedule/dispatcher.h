@@ -116,6 +116,8 @@ class Dispatcher {
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   void blame_replicas(DrawingId id, Time now);
 
+  // As Drawing::excuse, if its open tasks ran out of time now.
+  Excuse excuse(DrawingId id) const;
   // The true record of why the drawing is not complete, when its frame's time has run out.
   std::vector<Event> events(DrawingId id, Time arrived, Time now) const;
   // The rest of that record, for all these drawings: the failed holders that were not asked.

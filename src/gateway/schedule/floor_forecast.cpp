@@ -13,11 +13,11 @@ Duration FrameWork::with_margin(double own_s, const Seconds& more, Priority prio
   Seconds backlog = fleet_.backlog(priority, now);
   backlog[kHolders] -=
       std::min(own_backlog_s, backlog[kHolders]) * (1 - 1 / std::max(fleet_.tuning.backlog_margin, 1.0));
-  return from_seconds(
-      std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
-                own_s + fleet_.tuning.delay_margin * fleet_.floor_delay_s, backlog[kGatewayLink] + more[kGatewayLink],
-                own_s + fleet_.tuning.hope * fleet_.link.queue_s(now) + more[kGatewayLink],
-                backlog[kGatewayLoop] + more[kGatewayLoop]}));
+  return from_seconds(std::max({own_s + fleet_.tuning.backlog_margin * std::max(backlog[kHolders], backlog[kDisks]),
+                                own_s + fleet_.tuning.delay_margin * fleet_.floor_delay_s,
+                                fleet_.link.filler_s(now) + backlog[kGatewayLink] + more[kGatewayLink],
+                                own_s + fleet_.tuning.hope * fleet_.link.queue_s(now) + more[kGatewayLink],
+                                backlog[kGatewayLoop] + more[kGatewayLoop]}));
 }
 
 std::optional<Duration> FrameWork::time_for_scattered_floor(Time now) {

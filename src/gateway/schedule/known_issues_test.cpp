@@ -12,12 +12,13 @@ using namespace std::chrono_literals;
 
 using KnownIssues = ScriptedScheduler;
 
-TEST_F(KnownIssues, AHopelessFloorThatCanNoLongerBeRefusedIsStillSent) {
+TEST_F(KnownIssues, AHopelessFloorThatHasMissedItsRefusalIsRefusedLate) {
   ask_time = 200ms;
   add_test_holders(scheduler.fleet(), 1e3);
   request(std::nullopt);
-  const size_t hopeless_timeouts = run_to_end([](const SentTask&) { return ResultKind::declined; }).events.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopeless_timeouts, 0), "hopeless_timeouts");
+  run_for(2200ms, [](const SentTask&) { return ResultKind::declined; });
+  const Time refused_at = delivered.at(0).at + ask_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
 // Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
@@ -135,6 +136,20 @@ TEST_F(KnownIssues, LateFloorsOnANarrowLinkEndEachOtherEarly) {
   ASSERT_EQ(delivered.at(0).kind, Received::final);
   const int ended_ms = std::ranges::max(delivered[0].manifest.events, {}, &Event::ended_ms).ended_ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1800), "ended_ms");
+}
+
+// The large one's slot is a guess until its floor has come.
+TEST_F(KnownIssues, ALargeFrameThatIsDueSoonAfterEndsAnothersDetailEarly) {
+  scheduler.fleet().link.set_peak(30e6);
+  png_bytes = 200'000;
+  request_on(stream, 1, 2000, 320);
+  run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  request_on(scheduler.open("", *this, now), 2, 2000, 3000);
+  run_to_end(none_answers);
+  const auto small = std::ranges::find(delivered, Received::final, &Received::kind);
+  ASSERT_EQ(small->seq, 1);
+  const int ended_ms = small->manifest.events.at(0).ended_ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1900), "ended_ms");
 }
 
 TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted) {

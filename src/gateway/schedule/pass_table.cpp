@@ -136,6 +136,7 @@ Picture PassTable::picture(size_t pass, Time arrived, Time now) const {
     if (drawing) drawn.push_back(drawing);
     if (drawing == &planned(id)) continue;
     undone.push_back(slots_[id].drawings.front());
+    picture.has_hopeless_hole |= !drawing && dispatcher_.excuse(undone.back()) == Excuse::hopeless;
     std::ranges::move(dispatcher_.events(undone.back(), arrived, now), std::back_inserter(manifest.events));
   }
   std::ranges::move(dispatcher_.unsent_events(undone, arrived), std::back_inserter(manifest.events));

@@ -17,8 +17,9 @@ struct TaskFigures {
 struct Picture {
   Manifest manifest;
   PngKind kind = PngKind::final;
-  Time due;                       // At the client.
-  std::vector<PackedPart> parts;  // The nearest first.
+  Time due;                        // At the client.
+  std::vector<PackedPart> parts;   // The nearest first.
+  bool has_hopeless_hole = false;  // Its events name only work that was sent with too little time.
 
   // For the log.
   int drawn_ms = 0;  // From the request's arrival.

@@ -187,8 +187,10 @@ void Scheduler::advance(Frame& frame, Time now) {
   if (!survives_its_deadline(frame, now)) return;
   const bool only_owes_floor = is_outdated(frame);
   if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
+    Picture picture = work.best_picture(now);
+    if (!survives_its_holes(frame, picture, now)) return;
     frame.state = State::composing;
-    compose(frame, work.best_picture(now), PngKind::final, now);
+    compose(frame, std::move(picture), PngKind::final, now);
     work.drop_all();
     send_orders(frame);
   } else if (work.is_first_pass_over() && frame.seq && frame.preview == Preview::none &&

@@ -131,7 +131,9 @@ class Scheduler {
   bool survives_verdict(Frame& frame, Time now);
   bool survives_its_deadline(Frame& frame, Time now);
   bool survives_its_size(Frame& frame, Time now);
+  bool survives_its_holes(Frame& frame, const Picture& final, Time now);
   bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
+  void refuse(Frame& frame, Duration lacking, Duration needed, Time now);
 
   SchedulerHost& host_;
   const SchedulePolicy policy_;

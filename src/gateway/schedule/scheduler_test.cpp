@@ -114,6 +114,20 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
 }
 
+TEST_F(Endings, AFloorThatTakesMostOfItsLimitOnTheSlowestLinkIsAdmittedAndOnTime) {
+  client_bytes_per_s = 0.95 * 625e3;
+  mend_time = 100ms;
+  png_bytes = 1'420'000;
+  request_on(stream, 1, 4000, 1280);
+  run_for(500ms, none_answers);
+  run_for(100ms, only_draw(is_floor));
+  png_bytes = 4'930'000;
+  run_for(3600ms, all_draw);
+  ASSERT_THAT(kinds_for(1), ElementsAre(Received::final));
+  EXPECT_THAT(delivered[0].manifest.levels, Each(kCoarsest));
+  EXPECT_LT(drained, kTestStart + 4200ms);
+}
+
 TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
   client_bytes_per_s = 625e3;
   png_bytes = 1'800'000;
@@ -133,6 +147,42 @@ TEST_F(Endings, AFloorThatWouldWaitTooLongOnAFullLinkIsRefused) {
   for (const HolderId holder : {0, 1}) link.note_queue(holder, 3s, now);
   request(1);
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
+TEST_F(Endings, AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused) {
+  scheduler.fleet().link.expect_filler_until(now + 800ms);
+  request(1, 500);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  now += 500ms;
+  request(2, 500);
+  run_for(300ms, none_answers);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(testing::Ne(kMissing)));
+}
+
+TEST_F(Endings, AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork) {
+  ask_time = 200ms;
+  int seq = 0;
+  for (const Script& script : {Script(none_answers), Script([](const SentTask&) { return ResultKind::declined; })}) {
+    add_test_holders(scheduler.fleet(), 1e3);
+    const Time due = now + 2200ms;
+    request(++seq);
+    run_for(2200ms, script);
+    ASSERT_THAT(kinds_for(seq), ElementsAre(Received::refusal));
+    EXPECT_LT(delivered.back().at, due);
+    EXPECT_GT(delivered.back().retry_limit_ms, 2000);
+    EXPECT_THAT(open_tasks(), IsEmpty());
+  }
+  request(++seq);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(kCoarsest)) << "a forecast alone refuses nothing late";
+}
+
+TEST_F(Endings, AFrameThatCompressesWellKeepsNoTimeForTheLargestPng) {
+  client_bytes_per_s = 12.5e6;
+  png_bytes = 100'000;
+  request_on(stream, std::nullopt, 2000, 880);
+  const Manifest& manifest = run_to_end(only_draw(is_floor));
+  EXPECT_GT(delivered.back().at, kTestStart + 2000ms);
+  for (const Event& event : manifest.events) EXPECT_GT(event.ended_ms, 2000);
 }
 
 TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {

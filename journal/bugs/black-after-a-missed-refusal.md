@@ -1,0 +1,16 @@
+# A frame that had missed its refusal came black, and blamed hopeless work
+
+**Found by** the audit's `narrow`, a model's, and traced by a developer, a model, with seed 3108.
+
+**How it showed.** A stream's first request, with 1,024 transfer points and a limit of 100 ms, got a black frame after 126 ms. Its `timeout`s were sent at 79 ms and ended at 82.
+
+**Cause.** The request waited 70 ms for its link to be measured, and was taken to have been 65 ms on that link. So a refusal seemed late, and the frame was drawn whatever its chances.
+Nothing then kept work that had no hope out of its manifest. A stall of the gateway, or a PNG ahead of the refusal, does the same.
+
+**Fix.** Such a frame is refused at its end if it has a hole whose only events would be hopeless. A late refusal breaks one promise, where the black frame broke two and gave an untrue record.
+
+**Not taken.** To refuse it at once would also refuse, late, the frames whose forecast is too gloomy, and which now come whole and in time.
+
+**Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.
+
+**Test.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`
