@@ -9,8 +9,10 @@ Nothing then kept work that had no hope out of its manifest. A stall of the gate
 
 **Fix.** Such a frame is refused at its end if it has a hole whose only events would be hopeless. A late refusal breaks one promise, where the black frame broke two and gave an untrue record.
 
+An outdated view is superseded instead: refusing those too failed 3 of 2,000 seeds of the simulator.
+
 **Not taken.** To refuse it at once would also refuse, late, the frames whose forecast is too gloomy, and which now come whole and in time.
 
 **Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.
 
-**Test.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`
+**Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded`

@@ -110,9 +110,13 @@ bool Scheduler::survives_its_size(Frame& frame, Time now) {
 }
 
 // Work that had no hope excuses no hole. A frame that was drawn only because its refusal would have been late, and has
-// come to that, is refused after all.
+// come to that, is refused after all, unless it can be superseded.
 bool Scheduler::survives_its_holes(Frame& frame, const Picture& final, Time now) {
   if (!frame.is_forced || !final.has_hopeless_hole) return true;
+  if (is_outdated(frame)) {
+    supersede(frame);
+    return false;
+  }
   const Duration needed = std::max(frame.work->time_still_needed(now), kTick);
   refuse(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
   return false;

@@ -176,6 +176,16 @@ TEST_F(Endings, AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(kCoarsest)) << "a forecast alone refuses nothing late";
 }
 
+TEST_F(Endings, AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded) {
+  ask_time = 200ms;
+  add_test_holders(scheduler.fleet(), 1e3);
+  request(1);
+  run_for(500ms, none_answers);
+  request(2);
+  run_for(1700ms, none_answers);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::superseded));
+}
+
 TEST_F(Endings, AFrameThatCompressesWellKeepsNoTimeForTheLargestPng) {
   client_bytes_per_s = 12.5e6;
   png_bytes = 100'000;
