@@ -28,8 +28,6 @@ constexpr size_t kMostYoungDials = 256;
 constexpr Duration kDialIsYoung = 1s;
 constexpr Duration kThreadStalledAfter = 120ms;
 
-Duration redial_pause(Duration down_for) { return down_for < 2min ? 100ms : 2000ms; }
-
 // The first few come quickly, since the machine may be busy starting.
 Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
 
@@ -47,6 +45,10 @@ void tell(const std::vector<Fleet::Observer>& observers, const FleetMember& memb
 }
 
 }  // namespace
+
+Duration redial_pause(Duration down_for, size_t absent) {
+  return down_for < 2min ? 100ms : std::clamp<Duration>(static_cast<int>(absent) * 10ms, 100ms, 2s);
+}
 
 struct Fleet::State {
   void set_liveness(Member& member, Liveness liveness) const {
@@ -87,7 +89,8 @@ struct Fleet::State {
       spdlog::debug("{}", fault.what());
       // A first dial that runs out of time is judged by watch().
       if (Clock::now() < began + kDialTimeout) set_liveness(*member, Liveness::failed);
-      spawn(endpoint.loop(), dial_after(redial_pause(Clock::now() - member->since), member));
+      const size_t absent = members.size() - by_connection.size();
+      spawn(endpoint.loop(), dial_after(redial_pause(Clock::now() - member->since, absent), member));
     }
     young_dials.erase({began, member->id});
     start_dials();
@@ -101,7 +104,7 @@ struct Fleet::State {
     by_connection[connection.get()] = member.get();
     connection->on_close([this, member] {
       detach(*member);
-      spawn(endpoint.loop(), dial_after(redial_pause({}), member));
+      spawn(endpoint.loop(), dial_after(redial_pause({}, 1), member));
     });
     spawn(endpoint.loop(), measure_round_trips(member, connection));
     tell(connect_observers, *member);

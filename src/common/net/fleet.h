@@ -34,6 +34,10 @@ struct FleetMember {
   bool is_being_dialled() const { return !connection && liveness != Liveness::failed; }
 };
 
+// A holder that is back counts as failed until its next dial. So dials are put off only to bound their rate, while many
+// holders stay away.
+Duration redial_pause(Duration down_for, size_t absent);
+
 // A gateway's connections to all holders. Silence counts against a holder only while the gateway hears other holders,
 // and all its threads run, so a gateway that was itself paused or cut off blames nobody for it. Fleet handles
 // all that holders send unasked.

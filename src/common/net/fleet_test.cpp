@@ -1,6 +1,7 @@
 #include "common/net/fleet.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -134,6 +135,15 @@ TEST_F(FleetTest, AllAreMetOnlyOnceEachHasAnsweredOrFailed) {
   EXPECT_THAT(changes_[2], ElementsAre(quiet, failed));
   fleet_.set_member(3, "h3", "g1", "127.0.0.1:1");
   EXPECT_TRUE(fleet_.has_met_all());
+}
+
+TEST(Redialling, AFewHoldersAreFoundAsSoonAfterALongAbsenceAsAfterAShortOne) {
+  EXPECT_EQ(redial_pause(24h, 10), redial_pause(1s, 1));
+  for (size_t absent = 1; absent <= 200; ++absent) EXPECT_LE(absent / to_seconds(redial_pause(24h, absent)), 101);
+}
+
+TEST(KnownIssues, OneOfManyHoldersThatWereLongAwayIsBlamedForSecondsAfterItsReturn) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(redial_pause(24h, 200), 100ms), "redial_pause");
 }
 
 TEST(ListeningClock, APauseOfTheGatewayCountsAsOneTick) {
