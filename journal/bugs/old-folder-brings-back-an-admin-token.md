@@ -17,6 +17,9 @@ has the change. A spare token that is moved into the site keeps an old time of w
 **What no design can do.** To copy the old folder over a gateway that keeps its `data_dir` is the very way in which a token is replaced, with one that no node has ever seen. So is a token's file outside `keys_dir` that gets a new time:
 `test_an_old_admin_token_that_is_copied_apart_from_the_keys_stays_out` is an expected failure too.
 
+**Tried, and undone.** A changed token counted as a replacement only if its file was newer than the gateway's note. That cured the copy that keeps its times, and neither of the others.
+But a spare token that was made earlier and moved into place was then revoked, and the stolen one kept. The two differ in nothing that a node can see: each is an old file with a token that is on no record.
+
 **Cost.** A new token that is copied with old keys to a gateway with an empty `data_dir` is the one that is revoked. That shows at once, as a 401, and writing another cures it.
 
 This fix also [left no admin token after some restores](no-admin-token-after-a-restore.md), and [let `chmod` change a token's date](chmod-renews-an-admin-token.md).

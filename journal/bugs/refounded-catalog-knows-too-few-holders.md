@@ -16,6 +16,9 @@ run on this catalog cannot have been lost with an earlier one. So it is cleared 
 **What no design can do.** If half of the holders missed the replacement or lost their disks, and nobody else is up, nothing that runs knows of it. To wait for more would
 need a new token whenever two holders of four are lost. Holders get their lists only once there is a dataset, so until then two are enough.
 
+The nodes that run then have the very disks that they would have if the token had never been replaced, and in that case it must work, or a lost catalog could not be recovered with the cluster's token.
+So no rule on their side can tell. Nor does it help to hold a replacement back until most holders have noted it: the stolen token would only stay valid for longer.
+
 **Cost.** A new site's admin token works only once two holders run. After the loss of the catalog and of over half of the holders, it must be replaced. One new key in the catalog.
 
 **Tests.** `test_a_few_holders_of_five_cannot_vouch_for_a_replaced_admin_token`, `test_a_gateway_with_an_empty_data_dir_takes_no_replaced_admin_token`,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import http.client
 import json
 import statistics
 import threading
@@ -238,6 +239,21 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         began = time.monotonic()
         assert cluster.call("POST", "/v1/frames", {"dataset": "absent", "limit_ms": 10_000}).status == 404
         assert time.monotonic() - began < 0.2
+
+
+@pytest.mark.xfail(raises=OSError, reason="each step of a change has a time limit, but the whole has none")
+def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    cluster.run("token create", "ada")
+    address = cluster.gateways[0].url.removeprefix("http://")
+    with (
+        proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies,
+        contextlib.closing(http.client.HTTPConnection(address, timeout=20)) as connection,
+    ):
+        for proxy in proxies:
+            proxy.delay_s = 3
+        connection.request("DELETE", "/v1/tokens/ada", headers={"Authorization": f"Bearer {cluster.token}"})
+        assert connection.getresponse().status in (200, 503)
 
 
 def test_a_short_frame_does_not_wait_for_a_slow_catalog_to_deny_its_dataset(start_cluster: StartCluster) -> None:
