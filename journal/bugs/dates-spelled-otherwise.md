@@ -8,4 +8,4 @@
   its spelling. Keeping the file's spelling in Python would not do, since xarray writes files in both.
 - **Test.** `test_appending.py`: `test_units_of_dates_may_be_spelled_otherwise`.
 - **Left.** Other time zones are compared as text, as are the files of one command. Those refusals name the two
-  spellings.
+  spellings. `test_the_files_of_one_call_may_spell_their_dates_otherwise` is an expected failure.

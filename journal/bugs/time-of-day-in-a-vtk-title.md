@@ -6,3 +6,4 @@
 - **Fix.** A number does not count if one other character and more digits follow it.
 - **Test.** `test_vtk_titles.py`.
 - **Left.** A title is free text: "wall time=12" and "time=5 Jan" still give a time. `--times` replaces it.
+  `test_a_wall_time_or_a_day_is_no_time` is an expected failure.

@@ -9,4 +9,4 @@
   count.
 - **Test.** `test_appending.py`: `test_a_field_with_fewer_records_than_its_time_has_the_first_times`.
 - **Left.** A field that is ahead of its times still has none, as in any series where some timesteps do not state
-  theirs.
+  theirs. `test_a_field_with_more_records_than_its_time_keeps_those_times` is an expected failure.

@@ -30,3 +30,10 @@ BODY = (
 def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):
     (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
     assert open_volume(tmp_path / "a.vtk").time == time
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any number after time= counts")
+@pytest.mark.parametrize("title", ["wall time=12", "time=5 Jan"])
+def test_a_wall_time_or_a_day_is_no_time(tmp_path, title):
+    (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
+    assert open_volume(tmp_path / "a.vtk").time is None

@@ -187,6 +187,20 @@ def test_a_field_with_fewer_records_than_its_time_has_the_first_times(cluster, c
         assert (dataset["times"], dataset["time_units"]) == ([3, 4][:records], "ms")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coordinate that is too short is ignored")
+def test_a_field_with_more_records_than_its_time_keeps_those_times(tmp_path):
+    volumes = open_timesteps(write_records(tmp_path / "a.nc", STEPS[:3], [3, 4], "ms"))
+    assert [volume.time for volume in volumes][:2] == [3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=dlvr.BadVolume, reason="the units of one call's files are compared as text")
+def test_the_files_of_one_call_may_spell_their_dates_otherwise(client, tmp_path):
+    spellings = "hours since 2020-01-01 00:00:00", "hours since 2020-01-01"
+    paths = [write_records(tmp_path / f"{n}.nc", STEPS[:1], [n], units) for n, units in enumerate(spellings)]
+    client.upload("respelled", *map(dlvr.open_volume, paths))
+    assert client.dataset("respelled")["times"] == [0, 1]
+
+
 def test_units_of_dates_may_be_spelled_otherwise(cluster, client, tmp_path):
     units = "hours since 2020-01-01 00:00:00"
     cluster.run("ingest", "--dataset", "dated", write_records(tmp_path / "0.nc", STEPS[:1], [0], units))
