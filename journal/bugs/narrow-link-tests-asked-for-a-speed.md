@@ -5,11 +5,8 @@
 **The first slow frame, and the two clients that state their links** were refused at their verdicts in all but one of those. The floor takes 2.3 s of the link, and a limit of 4 s left 1.25 s for drawing. Starved holders needed
 0.5 to 0.9 s, which is [over what admission allows](floor-counts-as-its-own-backlog.md). So the tests asked for a speed.
 
-Their limit is now 6 s. Level 0 needs 7.9 s, so a gateway that takes the link for wider than it is still fails them. That a floor with as little time to spare is admitted and on time
-is held on a scripted clock, by `AFloorThatTakesMostOfItsLimitOnTheSlowestLinkIsAdmittedAndOnTime`.
+A limit of 6 s passed 40 of 40 runs, at a lower load. It was undone, since a frame of over 5 s is scheduled differently. So they still fail on cores that are shared so far.
 
 **The request that waited unread** was refused in the other, 71 ms after what the gateway took for its arrival. The kernel tells only when a connection's last bytes came. By the code, a gateway that wakes
 sends its probe's next pings, and if it then loses the processor, their pongs come before it reads the request. The test's client now answers no ping.
 A gateway that has stalled can still misdate a request so, and answer it late.
-
-**After both,** 40 of 40 runs passed in the same way, at a lower load average (130 to 200, against 190 to 350).

@@ -24,11 +24,10 @@ from uploads import Noise
 
 SIDE = 1280
 SLOWEST_BYTES_PER_S = 5e6 / 8
-# One voxel of noise to a pixel: on the slowest link level 0 needs 7.9 s, and level 3 needs 2.3 s. The rest of the limit
-# is for drawing, which is not what these tests are about.
+# One voxel of noise to a pixel: level 0 needs over 5 s on the slowest link.
 NOISE: Json = {
     "dataset": "noise",
-    "limit_ms": 6000,
+    "limit_ms": 4000,
     "width": SIDE,
     "height": SIDE,
     "transfer": {

@@ -88,9 +88,13 @@ Async<double> LinkProbe::probe(double expected_bytes_per_s) {
   request.set_bytes(
       std::clamp<double>(expected_bytes_per_s * seconds / senders.size(), kLeastBytesEach, kMostBytesEach));
   const Time start = Clock::now();
-  const double filler_s = LinkModel::kTrustedShare * request.bytes() * senders.size() / link_.peak();
-  link_.expect_filler_until(start + from_seconds(round_trip_s + filler_s));
-  spdlog::debug("probing the link for {:.0f} ms", 1000 * filler_s);
+  // A floor's trial shows a short probe by itself. From far away no answer comes before the verdict.
+  if (seconds > kProbeSeconds && expected_bytes_per_s > 0) {
+    const double filler_s =
+        LinkModel::kTrustedShare * std::min(seconds, request.bytes() / expected_bytes_per_s * senders.size());
+    link_.expect_filler_until(start + from_seconds(round_trip_s + filler_s));
+    spdlog::debug("probing the link for {:.0f} ms", 1000 * filler_s);
+  }
   size_t answers = 0;
   double bytes = 0, best = 0;
   const auto ask = [&](size_t n) -> Async<> {
