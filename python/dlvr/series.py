@@ -31,7 +31,7 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_numbered_in_order([volume.path for volume in volumes])
         return volumes
-    if times == sorted(times, reverse=True) and not any(volume.has_arrays_time for volume in volumes):
+    if times == sorted(times, reverse=True) and not all(volume.has_arrays_time for volume in volumes):
         return volumes  # The user has given times that fall, as redshifts do.
     if "times" not in stated:
         return [volumes[n] for n in sorted(range(len(times)), key=times.__getitem__)]

@@ -6,7 +6,7 @@ import math
 import warnings
 import zlib
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, replace
 from typing import Any, Literal
 
 import numpy as np
@@ -62,12 +62,8 @@ class Volume:
     sparse: bool = False  # What an HDF5 or Zarr array lacks is its fill value, and no sign of an unfinished file.
 
     def __post_init__(self) -> None:
-        stated = {option.name: getattr(self, option.name) for option in fields(Volume)}
         if isinstance(self.array, Volume):
-            raise BadVolume("it is a Volume already. Set its options, as in volume.scale = 1e3 and volume.units = 'g'.")
-        self.fill_values = stated["fill_values"] = tuple(self.fill_values)  # A change in place would go unnoticed.
-        if not (math.isfinite(self.scale) and self.scale and math.isfinite(self.offset or 0)):
-            raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
+            raise BadVolume("it is a Volume already. Set its scale or offset instead, as in volume.scale = 1e3.")
         if self.axes not in (None, "zyx", "xyz"):
             raise BadVolume(f'axes must be "zyx" or "xyz", not {self.axes!r}. For another order, transpose the array.')
         self._source = source = described(self.array, self.axes, is_sparse=self.sparse)
@@ -77,31 +73,50 @@ class Volume:
         self.name = source.path or source.field or "the array"
         self._kept_axes = self._find_axes()
         self._find_place()
-        own_time, own_units = source.time_at(self.at, self._kept_axes)
-        self.has_arrays_time = self.time in (None, own_time)
+        self._own_time, own_units = source.time_at(self.at, self._kept_axes)
         if self.time is None:
-            self.time = own_time
-            self.time_units = self.time_units or own_units
-        self._encoding = replace(
-            source.encoding,
-            fill_values=(*source.encoding.fill_values, *self.fill_values),
-            scale=source.encoding.scale * self.scale,
-            offset=source.encoding.offset * self.scale + (self.offset or 0),
-        )
-        filling = self._encoding.decode(np.full(1, source.filling, source.array.dtype))
-        self._must_be_written = not self.sparse and bool(np.isfinite(filling[0]))
+            self.time, self.time_units = self._own_time, self.time_units or own_units
         self.stored_units = source.units
         self.units = self.units or (source.units if self.scale == 1 else "")
         self.group = "" if self.field else source.group
         self.field = self.field or source.field
-        self._stated = stated
+        self._convert(self.fill_values, self.scale, self.offset)
 
     def __setattr__(self, name: str, value: Any) -> None:
-        """Setting an option later is the same as giving it at first."""
-        if name in vars(self).get("_stated", ()):
-            vars(self).update(vars(Volume(**self._stated | {name: value})))
+        """Keeps how it is read in step with what the dataset will record."""
+        is_made = "_encoding" in vars(self)
+        if is_made and name in ("array", "axes", "at", "sparse") and value is not getattr(self, name):
+            raise BadVolume(f"{name} cannot be set later. Give it to Volume or open_volume.")
+        if is_made and name in (conversion := {key: getattr(self, key) for key in ("fill_values", "scale", "offset")}):
+            self._convert(**conversion | {name: value})
+            if self.scale != conversion["scale"] and self.units == self.stored_units:
+                self.units = ""
         else:
             super().__setattr__(name, value)
+
+    def _convert(self, fill_values: Sequence[float], scale: float, offset: float | None) -> None:
+        if not (math.isfinite(scale) and scale and math.isfinite(offset or 0)):
+            raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
+        own = self._source.encoding
+        self._encoding = replace(
+            own,
+            fill_values=(*own.fill_values, *fill_values),
+            scale=own.scale * scale,
+            offset=own.offset * scale + (offset or 0),
+        )
+        filling = self._encoding.decode(np.full(1, self._source.filling, self._source.array.dtype))
+        self._must_be_written = not self.sparse and bool(np.isfinite(filling[0]))
+        vars(self).update(fill_values=tuple(fill_values), scale=scale, offset=offset)  # A list could change unseen.
+
+    @property
+    def has_arrays_time(self) -> bool:
+        return self.time == self._own_time
+
+    @property
+    def flipped(self) -> str:
+        """The axes that the user has turned, beyond what it says of itself."""
+        steps = zip("xyz", [1.0] * 3 if self.spacing is None else self.spacing, strict=True)
+        return "".join(name for name, step in steps if step < 0 and name not in self._descending)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -196,11 +211,7 @@ class Volume:
             grid.require_stated_directions(axes, stated)
             axes = [grid.Axis(axis.role) for axis in axes]
 
-        self._flips = [axis.descends or step < 0 for axis, step in zip(axes, stated, strict=True)][::-1]
-        # How the user has turned it, beyond what it says of itself.
-        self.flipped = "".join(
-            n for n, axis, step in zip("xyz", axes, stated, strict=True) if step < 0 and not axis.descends
-        )
+        self._descending = "".join(name for name, axis in zip("xyz", axes, strict=True) if axis.descends)
         roles = self._source.own_roles or [axis.role for axis in self._source.axes]
         is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
         self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
@@ -218,12 +229,13 @@ class Volume:
 
     def _stored(self, box: Box) -> Any:
         array = self._source.array
+        flips = [name in self._descending + self.flipped for name in "zyx"]
         key: list[int | slice] = [0] * len(array.shape)
         if self.at is not None:
             time_axis = self._source.time_axis()
             is_from_end = -array.shape[time_axis] <= self.at < 0
             key[time_axis] = self.at + is_from_end * array.shape[time_axis]
-        for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, self._flips, strict=True):
+        for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, flips, strict=True):
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
@@ -233,4 +245,4 @@ class Volume:
         except Exception as error:  # Each library has errors of its own for a damaged file.
             raise BadVolume(f"{self.name} cannot be read: {error}") from error
         stored = stored.transpose([sorted(self._kept_axes).index(axis) for axis in self._kept_axes])
-        return stored[tuple(slice(None, None, -1 if is_flipped else 1) for is_flipped in self._flips)]
+        return stored[tuple(slice(None, None, -1 if is_flipped else 1) for is_flipped in flips)]

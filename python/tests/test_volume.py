@@ -145,7 +145,7 @@ def test_an_unknown_order_of_axes_is_refused(axes: Any) -> None:
 
 def test_an_option_that_is_set_later_counts_as_if_given_at_first() -> None:
     array = xarray.DataArray(RAMP, dims=tuple("zyx"), name="rho", attrs={"units": "kg"})
-    options = {"fill_values": [11], "scale": 1e3, "offset": 2.0, "spacing": (1, 1, -2), "axes": "xyz", "time": 4.0}
+    options = {"fill_values": [11], "scale": 1e3, "offset": 2.0, "spacing": (1, 1, -2), "time": 4.0}
     volume, given = Volume(array), {}
     for name, value in options.items():
         setattr(volume, name, value)
@@ -155,7 +155,21 @@ def test_an_option_that_is_set_later_counts_as_if_given_at_first() -> None:
     with pytest.raises(BadVolume):
         volume.scale = 0
     assert volume.scale == 1e3
+    for name, value in {"axes": "xyz", "at": 0, "sparse": True, "array": RAMP}.items():
+        with pytest.raises(BadVolume, match="cannot be set later"):
+            setattr(volume, name, value)
     with pytest.raises(AttributeError):
         volume.fill_values.append(12)
     with pytest.raises(BadVolume, match=r"volume\.scale ="):
         Volume(volume, scale=2)
+
+
+def test_setting_one_option_leaves_the_others_as_they_stand() -> None:
+    lines = {name: np.arange(size) for name, size in zip("zyx", RAMP.shape, strict=True)}
+    volume: Any = Volume(xarray.DataArray(RAMP, lines).assign_coords(time=((), 5.0, {"units": "Myr"})))
+    volume.spacing[2] *= -10
+    volume.time -= 2
+    volume.units, volume.origin, volume.scale = "g", None, 2
+    assert (volume.spacing, volume.origin, volume.units) == ([1, 1, -10], None, "g")
+    assert (volume.time, volume.time_units) == (3, "Myr")
+    np.testing.assert_array_equal(whole(volume), 2 * RAMP[::-1])

@@ -29,6 +29,8 @@ def test_a_refined_grid_has_its_place_units_and_time():
     np.testing.assert_array_equal(in_pieces(volume).T, RAMP.repeat(2, axis=0).repeat(2, axis=1).repeat(2, axis=2))
     assert (volume.origin, volume.spacing) == ([-3, 0, 0], [1, 0.5, 1])
     assert (volume.shape, volume.field, volume.units, volume.time) == ((10, 8, 6), "density", "g/cm**3", 2.5)
+    volume.scale = 1e3
+    assert volume.units == ""
 
 
 @pytest.mark.parametrize("edges", [(0, 0.3), (-0.7, 0.7), (0.1, 2 * np.pi), (-1.1, 2.3), (-1.543e21, 1.543e21)])

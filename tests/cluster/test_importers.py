@@ -1167,6 +1167,8 @@ def test_a_time_that_all_timesteps_share_is_not_theirs(routes):
 def test_volumes_that_are_given_falling_times_keep_their_order(routes):
     volumes = [dlvr.Volume(RAMP + z, time=z) for z in (6, 3, 0)]
     routes.upload(*volumes).check(RAMP + 6, RAMP + 3, RAMP, times=[6, 3, 0])
+    volumes = [dlvr.open_volume(hdf5(f"z{z}.h5", {"rho": RAMP + z}, time=0.0), time=z) for z in (3, 0)]
+    routes.upload(*volumes).check(RAMP + 3, RAMP, times=[3, 0])
     own = [dlvr.open_volume(hdf5(f"{n}.h5", {"rho": RAMP + n}, time=float(n))) for n in (2, 1)]
     routes.upload(*own, spacing=(1, 1, -1)).check(RAMP[::-1] + 1, RAMP[::-1] + 2, times=[1, 2])
 
