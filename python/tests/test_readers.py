@@ -901,8 +901,9 @@ def test_a_file_with_links_is_not_opened_as_an_image(tmp_path: Path, monkeypatch
     assert Volume(rho).time == 3
 
 
-@pytest.mark.parametrize("keys", [("CDELT1", "CDELT2"), ("CD1_1", "CD2_2")])
+@pytest.mark.parametrize("keys", [("CDELT1", "CDELT2"), ("CD1_1", "CD2_2"), ("PC1_1", "PC2_2")])
 def test_fits_that_gives_only_some_axes_a_step_has_cubic_voxels(tmp_path: Path, keys: tuple[str, str]) -> None:
-    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header(dict.fromkeys(keys, 1e-4)))
+    unturned = {f"PC{n}_{n}": 1.0 for n in (1, 2, 3)} if "CDELT1" in keys else {"CTYPE1": "LINEAR"}
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header(dict.fromkeys(keys, 1e-4) | unturned))
     with pytest.warns(UserWarning, match="cube of side 1"):
         assert open_volume(tmp_path / "a.fits").spacing is None

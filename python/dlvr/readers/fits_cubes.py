@@ -77,7 +77,9 @@ def _place(found: Described, header: Any) -> None:
                     found.axes[-n] = Axis(extent=Extent(0, -1))
                     break
         return
-    has_step = [any(key.startswith((f"CDELT{n}", f"CD{n}_", f"PC{n}_")) for key in header) for n in (1, 2, 3)]
+    has_step = [any(key.startswith((f"CDELT{n}", f"CD{n}_")) for key in header) for n in (1, 2, 3)]
+    if not any(has_step):  # Otherwise this matrix only turns the axes.
+        has_step = [any(key.startswith(f"PC{n}_") for key in header) for n in (1, 2, 3)]
     for n in (1, 2, 3) if any(key.startswith("CD") and "_" in key for key in header) else ():
         if not any(f"CD{n}_{m}" in header for m in (1, 2, 3)):  # Many writers give a matrix for two axes only.
             header[f"CD{n}_{n}"] = header.get(f"CDELT{n}", 1.0)
