@@ -11,8 +11,11 @@ Nothing then kept work that had no hope out of its manifest. A stall of the gate
 
 An outdated view is superseded instead: refusing those too failed 3 of 2,000 seeds of the simulator.
 
+The tester of the fixes, a model, showed that this covered under half of the cases: a floor is cut into small tasks, each of which would fit alone. So it is also refused if its plan as a whole
+needed over 1.56 times its time, unless the holders have become faster since. In its case 4 of 36 frames then had holes, where 20 had: one that had some hope can still end so.
+
 **Not taken.** To refuse it at once would also refuse, late, the frames whose forecast is too gloomy, and which now come whole and in time.
 
 **Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.
 
-**Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded`
+**Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit`, `AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded`

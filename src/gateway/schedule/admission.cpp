@@ -112,7 +112,8 @@ bool Scheduler::survives_its_size(Frame& frame, Time now) {
 // Work that had no hope excuses no hole. A frame that was drawn only because its refusal would have been late, and has
 // come to that, is refused after all, unless it can be superseded.
 bool Scheduler::survives_its_holes(Frame& frame, const Picture& final, Time now) {
-  if (!frame.is_forced || !final.has_hopeless_hole) return true;
+  if (!frame.is_forced || !std::ranges::count(final.manifest.levels, kMissing)) return true;
+  if (!final.has_hopeless_hole && !frame.work->was_floor_hopeless(now)) return true;
   if (is_outdated(frame)) {
     supersede(frame);
     return false;

@@ -88,6 +88,7 @@ class Dispatcher {
              WorkTotals& totals, uint64_t seed);
 
   Assigner& assigner() { return assigner_; }
+  const Assigner& assigner() const { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
   const std::vector<Attempt>& attempts() const { return attempts_; }
 

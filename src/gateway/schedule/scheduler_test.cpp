@@ -176,6 +176,14 @@ TEST_F(Endings, AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(kCoarsest)) << "a forecast alone refuses nothing late";
 }
 
+TEST_F(Endings, AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit) {
+  ask_time = 200ms;
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::urgent, 20, now);
+  request(1);
+  run_for(2200ms, none_answers);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+}
+
 TEST_F(Endings, AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded) {
   ask_time = 200ms;
   add_test_holders(scheduler.fleet(), 1e3);
