@@ -16,5 +16,5 @@ and of 150 ms frames on 100 Mbit/s. Now only a probe that is sized by the round 
 **Cost.** 11 of those 74 were refused. The filler's time goes by the link as measured, so while the first probes still raise that figure, a frame can be refused that would have fitted.
 Later probes come once a minute, and only on an idle gateway.
 
-**Tests.** `test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes`, which waits for a probe, and `AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused`.
+**Tests.** `test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes`, which waits for a probe, `test_a_stated_limit_of_the_link_does_not_lengthen_its_probes`, and `AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused`.
 The first passed without the fix until it waited for the link to be measured: the early probes are far shorter than they mean to be.

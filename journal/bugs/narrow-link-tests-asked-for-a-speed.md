@@ -9,4 +9,4 @@ A limit of 6 s passed 40 of 40 runs, at a lower load. It was undone, since a fra
 
 **The request that waited unread** was refused in the other, 71 ms after what the gateway took for its arrival. The kernel tells only when a connection's last bytes came. By the code, a gateway that wakes
 sends its probe's next pings, and if it then loses the processor, their pongs come before it reads the request. The test's client now answers no ping.
-A gateway that has stalled can still misdate a request so, and answer it late.
+The misdating itself is [an open bug](pong-hides-a-requests-wait.md).

@@ -61,6 +61,17 @@ def test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes(start_cl
     assert any(is_whole_or_refused() for _ in range(3))
 
 
+def test_a_stated_limit_of_the_link_does_not_lengthen_its_probes(start_cluster: StartCluster) -> None:
+    options = "--rtt-ms", 300, "--set", "gateway.link_mbit=1", "--set", "log_level=debug"
+    far = start_cluster(*options, holders=3, gateways=4, groups=4).gateways[3]
+
+    def probes_ms() -> list[int]:
+        return [int(ms) for ms in re.findall(r"probing the link for (\d+) ms", far.log.read_text())]
+
+    wait_for(lambda: len(probes_ms()) >= 3, "three probes")
+    assert max(probes_ms()) < 2000
+
+
 def test_a_holder_on_a_narrow_link_keeps_little_unsent(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--link-mbit", 5, holders=3)
     cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)

@@ -166,10 +166,14 @@ def test_a_slow_stream_is_refused_what_its_link_cannot_carry_and_the_suggested_l
     assert -1 not in levels_in_time(retried)
 
 
-def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster) -> None:
-    """The kernel tells only when its last bytes came, so this client answers no ping. It counts as 5 Mbit/s."""
+@pytest.mark.parametrize(
+    "pongs",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is misdated"))],
+)
+def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Cluster, pongs: bool) -> None:
+    """The kernel tells only when its last bytes came. This client answers no ping, so it counts as 5 Mbit/s."""
     gateway = cluster.gateways[0]
-    request = SMOOTH | {"width": 1800, "height": 1800, "limit_ms": 3000}
+    request = SMOOTH | {"width": 1800, "height": 1800 + pongs, "limit_ms": 3000}  # Of a size that it has not seen.
     url = gateway.url.replace("http", "ws") + "/v1/stream"
 
     def ending_of(stream: websocket.WebSocket) -> str:
@@ -185,6 +189,8 @@ def test_a_request_that_waited_unread_for_too_long_is_not_refused(cluster: Clust
         try:
             stream.send(json.dumps(request | {"seq": 0}))
             time.sleep(0.5)
+            if pongs:
+                stream.pong()
         finally:
             gateway.resume()
         assert ending_of(stream) == "final"

@@ -152,6 +152,16 @@ TEST_F(KnownIssues, ALargeFrameThatIsDueSoonAfterEndsAnothersDetailEarly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1900), "ended_ms");
 }
 
+TEST_F(KnownIssues, AnOutdatedViewWhoseFloorIsLateComesBlack) {
+  request(1, 500);
+  run_for(400ms, none_answers);
+  request(2, 500);
+  run_for(300ms, none_answers);
+  ASSERT_EQ(delivered.at(0).seq, 1);
+  const auto holes = std::ranges::count(delivered[0].manifest.levels, kMissing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
+}
+
 TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted) {
   int64_t holes = 0;
   for (int frame = 0; frame < 5; ++frame) {
