@@ -8,8 +8,9 @@
 
 **Fix.** A probe tells the link's model when its filler should have come, and a floor must fit behind that. With three holders, in a gateway's first 22 s, 3 of 73 frames of 500 or 700 ms had holes before, and none of 74 after.
 
-**What the fix broke.** The tester of the fixes, a model, found needless refusals with near holders: of 2 s frames under `gateway.link_mbit`, since the filler's time went by that cap,
-and of 150 ms frames on 100 Mbit/s. Now only a probe that is sized by the round trip counts, and for at most the time that it was sized for.
+**What the fix broke.** The tester of the fixes, a model, found that near holders had 2 s frames refused under `gateway.link_mbit`, since the filler's time went by that cap.
+Now only a probe that is sized by the round trip counts, and for at most the time that it was sized for.
+Frames of 150 ms on 100 Mbit/s were also blamed on the fix, wrongly: their trials refuse about 4% of them in a gateway's first 10 s, with or without it.
 
 **Not taken.** To book the filler as expected bytes would leave out its round trip, so a frame of 700 ms would still be admitted, and it would raise the link's price. A shorter probe cannot measure from so far away.
 
