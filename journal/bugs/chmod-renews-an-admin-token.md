@@ -6,8 +6,10 @@
 
 **Cause.** [An earlier fix](old-folder-brings-back-an-admin-token.md) dates the site's token from its file's last change of any kind, for the sake of a spare that is moved there.
 
-**Fix.** A token that was written within 5 s of the site's last key came with the site, and keeps its time of writing. To undo the earlier fix would have had a new gateway revoke such a spare.
+**Fix.** A token that was written within 5 s of the site's last key came with the site, and is no newer than its authority's certificate. To undo the earlier fix would have had a new gateway revoke such a spare.
 
-**Left.** A copy of the site that keeps no times still makes it seem new. That is the earlier bug's open part.
+**What went wrong.** At first such a token kept its time of writing. The tester of this fix, a model, copied the site with `cp -r`, which renews that too.
 
-**Test.** `test_deploy.py::test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new`
+**Cost.** After such a copy, a token that was written to the site later counts as old too. If the first gateway to get it is a new one, it is revoked. That shows at once, as a 401, and writing another cures it.
+
+**Tests.** `test_deploy.py::test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new`, `test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new`

@@ -143,6 +143,17 @@ def test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new(site: Site) 
     assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime == 10**9
 
 
+def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: Site) -> None:
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    written = (site.secrets / "admin-token").stat().st_mtime
+    for file in site.secrets.iterdir():
+        os.utime(file, (written + 3600,) * 2)
+    site.keys("renew", "--hosts", site.hosts)
+    site.install(site.host(0))
+    assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime < written + 1
+
+
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
     def names_after(verb: str, hosts: str) -> dict[str, str]:
         site.hosts.write_text("".join(f"{host}.org {host} catalog,gateway\n" for host in hosts))

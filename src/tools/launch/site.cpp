@@ -156,11 +156,14 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
 }
 
 // A token that is moved or copied there can keep an older time of writing, so it dates from its file's last change.
-// But chmod is such a change too, and must not make the token that came with the site seem new.
+// But neither chmod nor a copy of the folder may make one that came with the site seem newer than its authority.
 fs::file_time_type date_of_admin_token(const fs::path& site) {
   const fs::path file = site / kAdminToken;
   const fs::file_time_type written = fs::last_write_time(file);
-  if (std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) return written;
+  if (std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) {
+    const std::chrono::system_clock::time_point founded(issue_time(read_text(site / "catalog-ca.pem")));
+    return std::min(written, std::chrono::file_clock::from_sys(founded));
+  }
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
   const auto changed = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
