@@ -255,14 +255,14 @@ def test_a_new_admin_token_that_is_copied_with_the_old_keys_replaces_the_old(
     wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
 
 
-def restart_with_a_token_that_came_with_old_keys(cluster: Cluster, gateway: Node, replaced: str) -> None:
+def restart_with_a_token_that_came_with_old_keys(cluster: Cluster, gateway: Node, holders: list[Node]) -> None:
     keys, config = Path(gateway.config["keys_dir"]), gateway.config_file.read_text()
     (keys / "admin-token").write_text("came-with-keys")
     for file in keys.iterdir():
         file.touch()
     gateway.config_file.write_text(config.replace(gateway.config["gateway"]["admin_token_file"], f"{keys}/admin-token"))
     gateway.restart()
-    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(replaced.encode()).hexdigest())
+    wait_until_noted_as_lost(holders, hashlib.sha256(cluster.token.encode()).hexdigest())
 
 
 def start_until_it_has_seen_the_catalogs_token(gateway: Node) -> None:
@@ -289,7 +289,7 @@ def test_a_restore_onto_an_emptied_gateway_keeps_an_admin_token_that_came_with_o
     cluster = start_cluster(holders=3)
     gateway = cluster.gateways[0]
     cluster.back_up(cluster.dir / "old.db")
-    restart_with_a_token_that_came_with_old_keys(cluster, gateway, cluster.token)
+    restart_with_a_token_that_came_with_old_keys(cluster, gateway, cluster.holders)
     for holder in cluster.holders:
         holder.kill()
     gateway.wipe()
@@ -309,7 +309,7 @@ def test_a_replaced_admin_token_with_the_later_date_revokes_no_other_on_a_catalo
 ) -> None:
     cluster = start_cluster(holders=3, gateways=2)
     current, stale = cluster.gateways
-    restart_with_a_token_that_came_with_old_keys(cluster, current, cluster.token)
+    restart_with_a_token_that_came_with_old_keys(cluster, current, cluster.holders)
     for holder in cluster.holders:
         holder.kill()
     for node in *cluster.gateways, *cluster.catalog:
@@ -323,6 +323,41 @@ def test_a_replaced_admin_token_with_the_later_date_revokes_no_other_on_a_catalo
     if not stale.running:
         assert verdict_on("came-with-keys", current) == {200}
         stale.restart()
+    assert verdict_on(cluster.token, stale) == {401}
+    assert verdict_on("came-with-keys", current) == {200}
+
+
+@pytest.mark.parametrize("holders_up", ["none, after the token was cleared", "two that missed the replacement"])
+def test_too_few_holders_do_not_let_a_replaced_admin_token_revoke_the_good_one(
+    start_cluster: StartCluster, holders_up: str
+) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=5, gateways=2)
+    (current, stale), late, others = cluster.gateways, cluster.holders[:2], cluster.holders[2:]
+    Noise(cluster, side=1).put_all()
+    wait_until_holders_know_each_other(cluster)
+    for holder in late:
+        holder.kill()
+    restart_with_a_token_that_came_with_old_keys(cluster, current, others)
+    for holder in others:
+        holder.kill()
+    for node in *cluster.gateways, *cluster.catalog:
+        node.wipe()
+    for node in *cluster.catalog, current, *late:
+        node.restart()
+    cluster.wait_until_serving()
+    if holders_up.startswith("none"):
+        for holder in others:
+            holder.restart()
+        assert verdict_on("came-with-keys", current) == {200}
+        cluster.wait_until_serving()
+        wait_for(lambda: cluster.call("POST", "/v1/recovery", token="came-with-keys").status < 300, "a recovery")
+        wait_for(lambda: not ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "forgetful"), "its end")
+        for holder in cluster.holders:
+            holder.kill()
+    start_until_it_has_seen_the_catalogs_token(stale)
+    for holder in cluster.holders:
+        if not holder.running:
+            holder.restart()
     assert verdict_on(cluster.token, stale) == {401}
     assert verdict_on("came-with-keys", current) == {200}
 

@@ -6,7 +6,6 @@
 #include "common/base/text_file.h"
 #include "common/net/authority.h"
 #include "common/node/last_admin_token.h"
-#include "gateway/access/holder_quorum.h"
 #include "gateway/access/holders_word.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/token_hash.h"
@@ -80,12 +79,15 @@ bool AdminToken::do_dates_decide(const Directory& directory) const {
 Async<> AdminToken::consult_holders(Context& context, Witnesses present) {
   if (!do_dates_decide(context.catalog.directory())) co_return;
   HoldersWord word = co_await ask_for_lost_tokens(context.roster);
-  const Directory& directory = context.catalog.directory();
-  // One that was founded again may bear no mark, but has cleared no token until holders have answered.
-  const bool may_have_forgotten =
-      directory.forgetful_revision != 0 || (!directory.origin.empty() && directory.cleared_admin_token.empty());
-  // As many as let the admin token in: see LostTokenCopies::require_heard_for_admin.
-  if (may_have_forgotten && !is_half_of(present, word.heard) && word.heard.size() < kCopies) {
+  const std::set<std::string> in_use = co_await ask_for_holders_in_use(context.roster, word.heard);
+  const size_t forgotten = std::ranges::count_if(
+      in_use, [&](const std::string& name) { return !context.catalog.directory().holders.contains(name); });
+  const size_t answers = std::ranges::count_if(word.heard, [&](HolderId id) { return present.contains(id); });
+  // Half, as AdminProbation counts them. Or three if all others are down, as in LostTokenCopies, since the operator
+  // must be able to give those up.
+  const bool are_enough =
+      2 * answers >= std::max<size_t>(present.size() + forgotten, kCopies) || (forgotten == 0 && answers >= kCopies);
+  if (!are_enough) {
     if (!std::exchange(has_told_of_wait_, true)) spdlog::warn("{}", undecided().what());
     throw undecided();
   }

@@ -17,7 +17,7 @@ class AdminToken {
   explicit AdminToken(Node& node);
 
   // Before plan(). If the tokens' dates are to decide, asks the holders which are lost, since a lost one can have the
-  // later date and would leave none. Throws if the catalog may have forgotten that, and too few of `present` answer.
+  // later date and would leave none. Throws if too few of `present` answer.
   Async<> consult_holders(Context& context, Witnesses present);
   // At the gateway's start. Records it, and revokes whichever is replaced. If the catalog remembers the gateway's last
   // run, a token that has been written since needs no holder's word (gateway/access/admin_probation.h).

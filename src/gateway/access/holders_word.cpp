@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/net/parallel.h"
+#include "common/protocol/evidence.pb.h"
 #include "common/protocol/lost_tokens.h"
 
 namespace dlvr {
@@ -28,6 +29,20 @@ Async<HoldersWord> ask_for_lost_tokens(Roster& roster) {
   };
   if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
   co_return word;
+}
+
+Async<std::set<std::string>> ask_for_holders_in_use(Roster& roster, std::set<HolderId> asked) {
+  const std::vector<HolderId> holders(asked.begin(), asked.end());
+  std::set<std::string> names, draining;
+  const wire::ReadHolderList question;
+  const std::function ask = [&](size_t n) -> Async<> {
+    const auto reply = co_await roster.call<wire::HolderList>(holders[n], question, Lane::control, kAnswerPatience);
+    for (const wire::HolderList::Holder& other : reply.message.holders())
+      (other.draining() ? draining : names).insert(other.name());
+  };
+  if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
+  std::erase_if(names, [&](const std::string& name) { return draining.contains(name); });
+  co_return names;
 }
 
 }  // namespace dlvr
