@@ -11,8 +11,8 @@ import numpy as np
 
 from harness import DLVR, Cluster, Node, StartCluster, wait_for
 from test_disks import files
-from test_forgetful_catalog import restore
-from test_unheard_holders import leave_copies_without_receipts
+from test_forgetful_catalog import only_these_run, restore
+from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
 from uploads import Noise, block_bytes_on, copies_on, is_saved, status_of
 
 
@@ -144,7 +144,7 @@ def test_a_timestep_that_a_restore_has_forgotten_outlasts_the_drain_of_all_its_h
 
 
 def test_a_forgotten_block_is_handed_on_with_its_receipt(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=9)
+    cluster = start_cluster(*NO_REPAIR, holders=9)
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     leave_copies_without_receipts(cluster, refused)
     saved.put_all()
@@ -171,3 +171,42 @@ def test_the_losers_of_forgotten_races_are_not_handed_on(start_cluster: StartClu
     cluster.run("recover", check=False)
     for block, statuses in enumerate(races):
         rivals[is_saved(statuses[1])].assert_reads_back([block])
+
+
+def move_a_copy_since_the_back_up(cluster: Cluster) -> None:
+    """From h1, which keeps its own, to h4. The other two are on h0 and h2."""
+    only_these_run(cluster, cluster.holders[:3])
+    Noise(cluster, side=1).put_all()
+    only_these_run(cluster, cluster.holders)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.node("h1").snapshot()
+    cluster.run("drain", "h1")
+    cluster.run("drain", "--cancel", "h1")
+    cluster.node("h1").roll_back()
+
+
+def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    move_a_copy_since_the_back_up(cluster)
+    only_these_run(cluster, cluster.holders[3:])
+    Noise(cluster, side=1, name="forgotten").put_all()
+    heir = cluster.node("h4")
+    before = block_bytes_on(heir)
+    restore(cluster, cluster.holders[:3])
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 3, "the sweeps")
+    assert block_bytes_on(heir) == before
+    cluster.run("recover")
+    wait_for(lambda: block_bytes_on(heir) < before, "the spare copy to go")
+
+
+def test_each_check_hands_on_more_of_many_forgotten_timesteps(start_cluster: StartCluster) -> None:
+    cluster, timesteps = start_cluster(*NO_REPAIR, holders=3), 14
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", timesteps)
+    cluster.run("down")
+    cluster.restore(cluster.dir / "old.db")
+    cluster.up("--holders", 5, "--rtt-ms", 300)
+    cluster.run("drain", "--no-wait", "h1")
+    checks = (cluster.call("POST", "/v1/holders/h1/drain/check") for _ in range(timesteps))
+    assert any(check.json().get("done") for check in checks)

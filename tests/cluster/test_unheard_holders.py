@@ -149,6 +149,21 @@ def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_drained(
     saved.assert_reads_back()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the last holder of a third group cannot be drained"
+)
+def test_a_block_without_a_receipt_comes_back_though_one_of_three_groups_is_gone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    saved = Noise(cluster, side=1)
+    leave_copies_without_receipts(cluster, saved)
+    restore(cluster, [holder for holder in cluster.holders if holder.group != "g2"])
+    for name in "h2", "h5":
+        cluster.run("drain", "--no-wait", name, check=False)
+    cluster.run("recover", check=False)
+    if saved.get(0).status != 200:
+        pytest.fail("the block is kept back")
+
+
 def test_a_block_that_repair_has_moved_beats_a_refused_upload(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=9)
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)

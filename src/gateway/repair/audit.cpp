@@ -65,10 +65,13 @@ void compare(const BlockTable& block_table, HolderId holder, Audit& audit) {
 // Takes out the spare copies that the holder must keep, and gives them.
 Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, const BlockTable& block_table,
                                          std::vector<BlockKey>& spare, Time read_until) {
-  if (!context.has_reminded_catalog) co_return std::exchange(spare, {});
+  const bool stays = !context.roster.find(holder)->draining;
+  // A catalog that has forgotten may have yet to be told which of the homes were drained.
+  if (!context.has_reminded_catalog || (stays && context.catalog.directory().forgetful_revision != 0))
+    co_return std::exchange(spare, {});
   std::vector<BlockKey> needed;
   const auto keep = [&](const std::vector<BlockKey>& more) { needed.insert(needed.end(), more.begin(), more.end()); };
-  if (!context.roster.find(holder)->draining) keep(take_with_draining_home(context.roster, block_table, spare));
+  if (stays) keep(take_with_draining_home(context.roster, block_table, spare));
   keep(co_await take_unconfirmed(context, block_table, spare));
   keep(co_await take_unread(context, block_table, spare, read_until));
   co_return needed;

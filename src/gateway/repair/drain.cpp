@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkTime = 5s;
 constexpr Duration kCallTimeout = 30s;
-constexpr size_t kHoldersAtOnce = 64;
+constexpr size_t kHoldersAtOnce = 64, kTimestepsAtOnce = 16;
 constexpr Duration kRestartTime = 10s;  // A holder that is down for less may only be restarting.
 
 const Roster::Member& draining_member(const Context& context, const std::string& name) {
@@ -97,13 +97,12 @@ Async<> hand_on_note(Context& context, HolderId leaver, HolderId heir, DatasetId
   co_await context.roster.call<wire::NotedDatasets>(heir, notes, Lane::bulk, kCallTimeout);
 }
 
-// No recovery takes those. An heir would lack the mark.
-Async<> leave_out_superseded(Roster& roster, HolderId leaver, std::vector<BlockKey>& copies) {
+// No recovery takes those, but an heir would lack the mark.
+Async<std::set<BlockKey>> superseded_on(Roster& roster, HolderId leaver) {
   const wire::SetAside no_marks;
   const auto marked = co_await roster.call<wire::CopiesSetAside>(leaver, no_marks, Lane::control, kCallTimeout);
   const std::vector<BlockKey> keys = from_wire(marked.message.superseded());
-  const std::set<BlockKey> superseded(keys.begin(), keys.end());
-  std::erase_if(copies, [&](const BlockKey& key) { return superseded.contains(key); });
+  co_return std::set(keys.begin(), keys.end());
 }
 
 // Where the copies of one block that is on no record lie.
@@ -178,16 +177,31 @@ Async<std::set<BlockId>> hand_to(Context& context, HolderId leaver, HolderId hei
   co_return lacking;
 }
 
-// Has holders in groups that lack them keep these copies of one timestep, off the record. Gives how many are left.
-Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vector<BlockKey> copies, Time until) {
-  if (!copies.empty()) co_await leave_out_superseded(context.roster, leaver.id(), copies);
-  if (copies.empty()) co_return 0;
-  wire::AskGeometry question;
-  question.set_dataset(copies.front().of.dataset);
-  const auto answer = co_await context.roster.call<wire::Geometry>(leaver.id(), question, Lane::bulk, kCallTimeout);
-  const Geometry geometry = from_wire(answer.message);
+// A leaver's copies of one timestep that are on no record.
+struct Legacy {
+  std::vector<BlockKey> copies;
+  Geometry geometry;
+  Spreads spreads;
   std::set<HolderId> relied_on;
-  Spreads spreads = co_await find_spreads(context.roster, leaver.id(), geometry, copies, relied_on);
+};
+
+Async<> survey_legacy(Roster& roster, HolderId leaver, Legacy& legacy) {
+  wire::AskGeometry question;
+  question.set_dataset(legacy.copies.front().of.dataset);
+  const auto answer = co_await roster.call<wire::Geometry>(leaver, question, Lane::bulk, kCallTimeout);
+  legacy.geometry = from_wire(answer.message);
+  legacy.spreads = co_await find_spreads(roster, leaver, legacy.geometry, legacy.copies, legacy.relied_on);
+}
+
+size_t count_short(const Spreads& spreads) {
+  return std::ranges::count_if(spreads, [](const auto& entry) { return entry.second.is_short(); });
+}
+
+// Has holders in groups that lack them keep these copies, off the record.
+Async<> hand_on(Context& context, const Roster::Member& leaver, Legacy& legacy, Time until) {
+  const std::vector<BlockKey>& copies = legacy.copies;
+  const Geometry& geometry = legacy.geometry;
+  Spreads& spreads = legacy.spreads;
   std::string problem = "none that is up has room";
   for (const Candidate& heir : heirs_of(context.roster, leaver, copies.front().of, block_bytes(geometry))) {
     std::vector<BlockKey> wanted;
@@ -197,7 +211,7 @@ Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vecto
     if (wanted.empty() || Clock::now() >= until) continue;
     try {
       const std::set<BlockId> lacking = co_await hand_to(context, leaver.id(), heir.id, geometry, wanted, until);
-      relied_on.insert(heir.id);
+      legacy.relied_on.insert(heir.id);
       for (const BlockKey& key : wanted) {
         if (!lacking.contains(key.block)) spreads[key.block].groups.insert(heir.group);
       }
@@ -205,20 +219,40 @@ Async<size_t> hand_on(Context& context, const Roster::Member& leaver, std::vecto
       problem = fault.what();
     }
   }
-  const size_t left = std::ranges::count_if(spreads, [](const auto& entry) { return entry.second.is_short(); });
-  if (left > 0 && Clock::now() < until) {
+  if (count_short(spreads) > 0 && Clock::now() < until) {
     throw Fault(FaultKind::unavailable, "no_heir", "no holder takes the copies that are on no record: " + problem);
+  }
+}
+
+// Gives how many copies are left. Those that earlier calls have handed on take none of the time for work.
+Async<size_t> hand_on_all(Context& context, const Roster::Member& leaver, std::vector<Legacy> legacies) {
+  if (legacies.empty()) co_return 0;
+  const std::set<BlockKey> superseded = co_await superseded_on(context.roster, leaver.id());
+  for (Legacy& legacy : legacies) {
+    std::erase_if(legacy.copies, [&](const BlockKey& key) { return superseded.contains(key); });
+  }
+  std::erase_if(legacies, [](const Legacy& legacy) { return legacy.copies.empty(); });
+  const std::function survey = [&](size_t i) { return survey_legacy(context.roster, leaver.id(), legacies[i]); };
+  co_await for_each_index(legacies.size(), kTimestepsAtOnce, survey);
+  const Time until = Clock::now() + kWorkTime;
+  for (Legacy& legacy : legacies) {
+    if (count_short(legacy.spreads) > 0 && Clock::now() < until) co_await hand_on(context, leaver, legacy, until);
   }
   // A drain of one of those that began meanwhile may have listed its disk too early.
   co_await context.catalog.catch_up();
   const auto is_draining = [&](HolderId id) { return context.roster.find(id)->draining; };
-  co_return std::ranges::any_of(relied_on, is_draining) ? copies.size() : left;
+  size_t left = 0;
+  for (const Legacy& legacy : legacies) {
+    left += std::ranges::any_of(legacy.relied_on, is_draining) ? legacy.copies.size() : count_short(legacy.spreads);
+  }
+  co_return left;
 }
 
 Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) {
   const wire::Inventory inventory = co_await list_disk(context, member.id());
   const Time until = Clock::now() + kWorkTime;
   uint64_t short_of_homes = 0, unchecked = 0;
+  std::vector<Legacy> legacies;
   for (const wire::BlockSet& listed : inventory.listed()) {
     const TimestepKey of = from_wire(listed.of());
     if (context.catalog.directory().deleted.contains(of.dataset)) continue;
@@ -234,8 +268,9 @@ Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) 
       short_of_homes += needed.size();
       unchecked += unread.size();
     }
-    unchecked += co_await hand_on(context, member, sorted[CopyStanding::unsaved], until);
+    if (!sorted[CopyStanding::unsaved].empty()) legacies.push_back({std::move(sorted[CopyStanding::unsaved])});
   }
+  unchecked += co_await hand_on_all(context, member, std::move(legacies));
   DrainProgress progress{.done = short_of_homes + unchecked == 0, .copies_left = short_of_homes + unchecked};
   if (short_of_homes > 0) progress.remark = obstacle(context);
   co_return progress;
