@@ -8,6 +8,6 @@
 
 **Fix.** An heir gets a copy's receipt just before the copy. A copy that is marked as superseded is not handed on, just as when its block is on record.
 
-**Cost.** Three more calls for each batch of such copies.
+**Cost.** Up to two more calls for each batch of such copies, and one for each check.
 
 **Tests.** `test_drain.py`: `test_a_forgotten_block_is_handed_on_with_its_receipt`, `test_the_losers_of_forgotten_races_are_not_handed_on`.
