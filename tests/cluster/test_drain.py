@@ -210,3 +210,46 @@ def test_each_check_hands_on_more_of_many_forgotten_timesteps(start_cluster: Sta
     cluster.run("drain", "--no-wait", "h1")
     checks = (cluster.call("POST", "/v1/holders/h1/drain/check") for _ in range(timesteps))
     assert any(check.json().get("done") for check in checks)
+
+
+def test_blocks_outlast_a_restore_that_forgets_the_drains_of_their_holders(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, "--set", "region_copies=0,0,0", holders=3)
+    noise, leavers = Noise(cluster, side=2).put_all(), cluster.holders
+    cluster.up("--holders", 6)
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in leavers:
+        cluster.run("drain", holder.id)
+    assert files(leavers, ".blocks") == []
+    cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover")
+    wait_for(lambda: not any(copies_on(cluster, holder) for holder in leavers), "the record to name the heirs")
+    for holder in leavers:
+        holder.wipe()
+    noise.wait_until_whole()
+
+
+def test_a_drain_relies_on_no_holder_that_has_been_let_go(start_cluster: StartCluster) -> None:
+    """That is h0, which keeps its place on record while h3 is down."""
+    cluster = start_cluster(*NO_REPAIR)
+    move_a_copy_since_the_back_up(cluster)
+    restore(cluster, [cluster.node(name) for name in ("h1", "h2", "h5")])
+    wait_for(lambda: "3 down" in cluster.run("status").stdout, "the holders to be missed")
+    for name in "h0", "h4":
+        cluster.run("drain", "--no-wait", name)
+    only_these_run(cluster, [holder for holder in cluster.holders if holder.id != "h3"])
+    assert not cluster.call("POST", "/v1/holders/h4/drain/check").json()["done"]
+    cluster.node("h3").restart()
+    cluster.run("drain", "h4")
+
+
+def test_no_recovery_waits_for_a_holder_that_died_before_its_drain_ended(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    noise = Noise(cluster, side=1)
+    cluster.run("drain", "--no-wait", "h0")
+    cluster.node("h0").wipe()
+    wait_for(lambda: cluster.call("POST", "/v1/holders/h0/drain/check").json().get("done"), "the drain to end")
+    cluster.back_up(cluster.dir / "old.db")
+    restore(cluster, cluster.holders[1:])
+    cluster.run("recover")
+    noise.put_all()

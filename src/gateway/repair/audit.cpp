@@ -71,7 +71,7 @@ Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, cons
     co_return std::exchange(spare, {});
   std::vector<BlockKey> needed;
   const auto keep = [&](const std::vector<BlockKey>& more) { needed.insert(needed.end(), more.begin(), more.end()); };
-  if (stays) keep(take_with_draining_home(context.roster, block_table, spare));
+  keep(take_with_leaving_home(context.roster, holder, block_table, spare));
   keep(co_await take_unconfirmed(context, block_table, spare));
   keep(co_await take_unread(context, block_table, spare, read_until));
   co_return needed;

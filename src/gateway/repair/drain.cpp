@@ -262,6 +262,8 @@ Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) 
     unchecked += sorted[CopyStanding::recorded].size();
     if (known != nullptr) {
       const BlockTable block_table = *known;
+      short_of_homes +=
+          take_with_leaving_home(context.roster, member.id(), block_table, sorted[CopyStanding::spare]).size();
       const std::vector<BlockKey> needed = co_await take_unconfirmed(context, block_table, sorted[CopyStanding::spare]);
       const std::vector<BlockKey> unread =
           co_await take_unread(context, block_table, sorted[CopyStanding::spare], until);
@@ -274,6 +276,19 @@ Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) 
   DrainProgress progress{.done = short_of_homes + unchecked == 0, .copies_left = short_of_homes + unchecked};
   if (short_of_homes > 0) progress.remark = obstacle(context);
   co_return progress;
+}
+
+// A catalog that forgets the drain would take them for the blocks' homes, and drop the heirs' copies. They stay if the
+// disk cannot drop them.
+Async<> drop_spares(Context& context, HolderId leaver) {
+  const std::vector holders{leaver};
+  std::map<HolderId, Audit> audits = co_await audit_holders(context, holders);
+  co_await sweep(context, audits);
+}
+
+bool may_have_forgotten_blocks_of(const Directory& directory, HolderId holder) {
+  return directory.forgetful_revision != 0 || directory.unsure_revision != 0 ||
+         std::ranges::count(directory.unheard.holders(), holder) > 0;
 }
 
 }  // namespace
@@ -309,9 +324,14 @@ Async<DrainProgress> check_drain(Context& context, std::string holder) {
     progress.remark = obstacle(context);
   } else if (member.has_failed()) {
     progress = co_await check_absent(context, member);
+    if (progress.done && !may_have_forgotten_blocks_of(context.catalog.directory(), member.id()))
+      co_await note_emptied(context.catalog, holder, drain_words);
   } else {
     progress = co_await check_disk(context, member);
-    if (progress.done) co_await note_emptied(context.catalog, holder, drain_words);
+    if (progress.done) {
+      co_await drop_spares(context, member.id());
+      co_await note_emptied(context.catalog, holder, drain_words);
+    }
   }
   co_await context.catalog.catch_up();
   draining_member(context, holder);

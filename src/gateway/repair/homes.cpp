@@ -63,12 +63,16 @@ Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_tabl
   co_return take(copies, unread);
 }
 
-std::vector<BlockKey> take_with_draining_home(const Roster& roster, const BlockTable& block_table,
-                                              std::vector<BlockKey>& copies) {
-  const auto is_draining = [&](HolderId home) { return roster.find(home) && roster.find(home)->draining; };
+std::vector<BlockKey> take_with_leaving_home(const Roster& roster, HolderId holder, const BlockTable& block_table,
+                                             std::vector<BlockKey>& copies) {
+  const bool stays = !roster.find(holder)->draining;
+  const auto is_leaving = [&](HolderId home) {
+    const Roster::Member* member = roster.find(home);
+    return member && (stays ? member->draining : member->released);
+  };
   Blocks blocks;
   for (const BlockKey& key : copies) {
-    if (std::ranges::any_of(block_table.replicas()[key.block], is_draining)) blocks.insert(key.block);
+    if (std::ranges::any_of(block_table.replicas()[key.block], is_leaving)) blocks.insert(key.block);
   }
   return take(copies, blocks);
 }

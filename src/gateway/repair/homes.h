@@ -14,9 +14,10 @@ Async<std::vector<BlockKey>> take_unconfirmed(Context& context, BlockTable block
 Async<std::vector<BlockKey>> take_unread(Context& context, BlockTable block_table, std::vector<BlockKey>& copies,
                                          Time until);
 
-// Takes out the copies whose saved block has a home that is draining, and gives them. That holder's drain may have
-// returned before a restore or a recovery named it again, so it may be destroyed at any moment.
-std::vector<BlockKey> take_with_draining_home(const Roster& roster, const BlockTable& block_table,
-                                              std::vector<BlockKey>& copies);
+// Takes out the holder's copies whose saved block has a home that may be destroyed at any moment, and gives them. That
+// home's drain may have returned before a restore or a recovery named it again. A holder that is draining itself relies
+// on homes whose drains have not ended, so that drains do not wait for each other.
+std::vector<BlockKey> take_with_leaving_home(const Roster& roster, HolderId holder, const BlockTable& block_table,
+                                             std::vector<BlockKey>& copies);
 
 }  // namespace dlvr
