@@ -9,7 +9,8 @@ Nothing then kept work that had no hope out of its manifest. A stall of the gate
 
 **Fix.** Such a frame is refused at its end if it has a hole whose only events would be hopeless. A late refusal breaks one promise, where the black frame broke two and gave an untrue record.
 
-An outdated view is superseded instead: refusing those too failed 3 of 2,000 seeds of the simulator.
+An outdated view is superseded instead, if its stream has had a picture or a refusal since it arrived. To refuse all of them failed 3 of 2,000 seeds of the simulator.
+To supersede all of them left a drag with no answer for 6 s, as the tester of the fixes found.
 
 The tester of the fixes, a model, showed that this covered under half of the cases: a floor is cut into small tasks, each of which would fit alone. So it is also refused if its plan as a whole
 needed over 1.56 times its time, unless the holders have become faster since. In its case 4 of 36 frames then had holes, where 20 had: one that had some hope can still end so.
@@ -18,4 +19,4 @@ needed over 1.56 times its time, unless the holders have become faster since. In
 
 **Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.
 
-**Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit`, `AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded`
+**Tests.** `AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork`, `AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit`, `AHopelessViewOfADragIsSupersededOnlyIfItsStreamHasHadAnAnswerSince`

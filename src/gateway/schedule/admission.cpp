@@ -110,11 +110,11 @@ bool Scheduler::survives_its_size(Frame& frame, Time now) {
 }
 
 // Work that had no hope excuses no hole. A frame that was drawn only because its refusal would have been late, and has
-// come to that, is refused after all, unless it can be superseded.
+// come to that, is refused after all, unless it is outdated and its stream has had another answer meanwhile.
 bool Scheduler::survives_its_holes(Frame& frame, const Picture& final, Time now) {
   if (!frame.is_forced || !std::ranges::count(final.manifest.levels, kMissing)) return true;
   if (!final.has_hopeless_hole && !frame.work->was_floor_hopeless(now)) return true;
-  if (is_outdated(frame)) {
+  if (is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived) {
     supersede(frame);
     return false;
   }
@@ -139,13 +139,14 @@ bool Scheduler::survives(Frame& frame, Duration lacking, Duration needed, Time n
 void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now) {
   spdlog::debug("refused in state {} after {} ms: the floor needs {} ms, {} ms too many", static_cast<int>(frame.state),
                 (now - frame.times.arrived) / 1ms, needed / 1ms, lacking / 1ms);
-  FrameSink& sink = *streams_.at(frame.stream).sink;
+  Stream& stream = streams_.at(frame.stream);
+  stream.answered = now;
   const Duration more = lacking + needed * 3 / 2 + delivery_.time_for_larger_floor(frame.id);
   const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
   const std::optional<int64_t> seq = frame.seq;
   const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
   end(frame);
-  sink.refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+  stream.sink->refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
 }
 
 }  // namespace dlvr

@@ -235,6 +235,7 @@ void Scheduler::deliver(Time now) {
     // Its frame went on drawing after it was taken.
     if (png->is_unfinished)
       png->bytes = host_.with_timeouts_ending(std::move(png->bytes), (now - frame.times.arrived) / 1ms);
+    stream.answered = now;
     stream.sink->frame(frame.seq, final, std::move(png->bytes));
     if (final) {
       end(frame);

@@ -105,6 +105,7 @@ class Scheduler {
     DragPace pace;
     std::deque<FrameId> frames;  // The oldest first.
     FrameId newest = 0;          // The others are outdated, and only owe a first picture.
+    Time answered;               // When it last got a picture or a refusal.
   };
 
   Frame* find(FrameId frame);

@@ -184,14 +184,17 @@ TEST_F(Endings, AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldF
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
 }
 
-TEST_F(Endings, AnOutdatedViewThatMissedItsRefusalAndHadNoHopeIsSuperseded) {
+TEST_F(Endings, AHopelessViewOfADragIsSupersededOnlyIfItsStreamHasHadAnAnswerSince) {
   ask_time = 200ms;
   add_test_holders(scheduler.fleet(), 1e3);
-  request(1);
-  run_for(500ms, none_answers);
-  request(2);
+  for (const int seq : {1, 2, 3}) {
+    request(seq);
+    run_for(500ms, none_answers);
+  }
   run_for(1700ms, none_answers);
-  EXPECT_THAT(kinds_for(1), ElementsAre(Received::superseded));
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_THAT(kinds_for(2), ElementsAre(Received::superseded));
+  EXPECT_THAT(kinds_for(3), ElementsAre(Received::refusal));
 }
 
 TEST_F(Endings, AFrameThatCompressesWellKeepsNoTimeForTheLargestPng) {
