@@ -19,6 +19,7 @@ BODY = (
         ("time=1/31/2020", None),
         ("time=14h05", None),
         ("time=1,5", None),
+        ("time=2.5e-03,100", None),
         ("time=14:05, time=2.5", 2.5),
         ("CONSERVED vars at time= 1.500000e+01, level= 0, domain= 0", 15),
         ("time=1.5,cycle=3", 1.5),

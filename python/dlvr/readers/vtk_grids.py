@@ -24,7 +24,9 @@ _HIDDEN_POINT, _HIDDEN_CELL = 2, 32  # Bits of vtkGhostType.
 _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
 # More digits after one other character show a date, a time of day or a decimal comma.
-_TIME_IN_TITLE = re.compile(r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?!\S?\d)", re.IGNORECASE)
+_TIME_IN_TITLE = re.compile(
+    r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?!\S?\d|[de][-+]\d)", re.IGNORECASE
+)
 
 
 def _is_last_number_cut(text: bytes) -> bool:
