@@ -89,6 +89,25 @@ def test_saving_leaves_the_whole_new_file_or_the_whole_old_one(cluster: Cluster)
     assert sorted(os.listdir("out")) == ["link.png", "old.png"]
 
 
+@pytest.mark.parametrize("kind", ["linked", "another's"])
+def test_saving_keeps_a_files_other_names_and_its_owner(cluster: Cluster, kind: str) -> None:
+    (old := Path("old.png")).write_bytes(b"old")
+    if kind == "linked":
+        os.link(old, "other.png")
+    elif os.geteuid() == 0:
+        os.chown(old, 1000, 1001)
+    else:
+        pytest.skip("only root can give a file away")
+    before = old.stat()
+    cluster.run("render", *PATIENT, "-o", old)
+    assert manifest_of(old.read_bytes())
+    assert (old.stat().st_uid, old.stat().st_gid, old.stat().st_nlink) == (
+        before.st_uid,
+        before.st_gid,
+        before.st_nlink,
+    )
+
+
 def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:
     for holder in cluster.holders:
         holder.kill()

@@ -1,5 +1,6 @@
 #include "tools/client/files.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -34,7 +35,14 @@ std::optional<fs::path> replaceable_file(fs::path path) {
   return path;
 }
 
-// False if its folder does not allow that, or it is a mount point.
+// Whether the draft would take it from its owner, its group or its other names.
+bool would_take_away(const fs::path& draft, const fs::path& file) {
+  struct stat ours = {}, theirs = {};
+  return stat(draft.c_str(), &ours) == 0 && stat(file.c_str(), &theirs) == 0 &&
+         (theirs.st_nlink > 1 || theirs.st_uid != ours.st_uid || theirs.st_gid != ours.st_gid);
+}
+
+// False if its folder does not allow that, it is a mount point, or it is shared.
 bool replace(const fs::path& file, std::string_view bytes) {
   const auto give_up = [](std::error_code cause) {
     if (cause.value() == EACCES || cause.value() == EPERM || cause.value() == EROFS || cause.value() == EBUSY)
@@ -47,6 +55,7 @@ bool replace(const fs::path& file, std::string_view bytes) {
   std::error_code failure, ignored;
   try {
     write_in_place(draft, bytes);
+    if (would_take_away(draft, file)) throw std::system_error(EPERM, std::generic_category());
     if (fs::exists(file)) fs::permissions(draft, fs::status(file).permissions(), ignored);
     fs::rename(draft, file);
   } catch (const std::system_error& error) {
