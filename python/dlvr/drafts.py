@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import os
 import shutil
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+
+_NOT_ALLOWED = errno.EACCES, errno.EPERM, errno.EROFS, errno.EBUSY, errno.ENOTSUP
 
 
 def _is_descriptor(path: Path) -> bool:
@@ -17,16 +20,57 @@ def _is_descriptor(path: Path) -> bool:
     return path.parent.resolve().is_relative_to("/proc") or _is_descriptor(path.parent / path.readlink())
 
 
+def _rights(path: Path) -> tuple[object, ...]:
+    """Its owner, its group, how many names it has, and its extended attributes, which hold any ACL."""
+    names = []
+    if hasattr(os, "listxattr"):
+        with contextlib.suppress(OSError):  # Not every file system has them.
+            names = os.listxattr(path)
+    status = path.stat()
+    return status.st_uid, status.st_gid, status.st_nlink, {name: os.getxattr(path, name) for name in names}
+
+
+def _rename_over(draft: Path, target: Path) -> bool:
+    """False if that is not allowed, or would change who shares the file."""
+    try:
+        if target.exists():
+            shutil.copymode(target, draft)
+            if _rights(draft) != _rights(target):
+                return False
+        draft.replace(target)
+    except OSError as error:
+        if error.errno not in _NOT_ALLOWED:
+            raise
+        return False
+    return True
+
+
+def _folder_for_draft(path: Path) -> tempfile.TemporaryDirectory[str] | None:
+    """None for a device, a pipe, a descriptor, or a file or folder that the user may not write."""
+    if _is_descriptor(path) or (path.exists() and not (path.is_file() and os.access(path, os.W_OK))):
+        return None
+    try:
+        return tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".draft-")
+    except OSError as error:
+        if error.errno not in _NOT_ALLOWED:
+            raise
+        return None
+
+
 @contextlib.contextmanager
 def replacing(path: str | os.PathLike[str]) -> Iterator[Path]:
-    """Gives a path of the same name to write to. That file takes the place of `path` unless an exception is raised."""
+    """Gives a path of the same name to write to. That file takes the place of `path` unless an exception is raised.
+
+    Where there can be no such draft, it gives `path` itself.
+    """
     path = Path(path)
-    if (path.exists() and not path.is_file()) or _is_descriptor(path):
+    if (folder := _folder_for_draft(path)) is None:
         yield path
         return
     target = path.resolve()
-    with tempfile.TemporaryDirectory(dir=target.parent, prefix=".draft-") as folder:
-        yield (draft := Path(folder, path.name))
-        if target.exists():
-            shutil.copymode(target, draft)
-        draft.replace(target)
+    with folder:
+        yield (draft := Path(folder.name, path.name))
+        if not _rename_over(draft, target):
+            with contextlib.suppress(OSError):
+                draft.chmod(0o600)  # The target's mode may not let its owner read.
+            shutil.copyfile(draft, target)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import os
+import struct
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from dlvr import Client
+from dlvr import Client, Frame
 from harness import DLVR, Cluster, StartCluster, dlvr, manifest_of, wait_for
 
 SMALL = ("--dataset", "nova", "--width", 64)
@@ -106,6 +107,29 @@ def test_saving_keeps_a_files_other_names_and_its_owner(cluster: Cluster, kind: 
         before.st_gid,
         before.st_nlink,
     )
+
+
+@pytest.mark.parametrize("saver", ["command", "python"])
+@pytest.mark.parametrize(("holder", "kind"), [("out/old.png", "access"), ("out", "default")])
+def test_saving_neither_drops_an_acl_nor_adds_one(cluster: Cluster, saver: str, holder: str, kind: str) -> None:
+    Path("out").mkdir()
+    (old := Path("out/old.png")).write_bytes(b"old")
+    entries = (1, 7, -1), (2, 6, os.getuid()), (4, 0, -1), (16, 6, -1), (32, 0, -1)  # A named user, and not the group.
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(holder, f"system.posix_acl_{kind}", acl)
+    except OSError as error:
+        pytest.skip(f"this file system takes no ACL: {error}")
+
+    def rights() -> object:
+        return old.stat().st_mode, {name: os.getxattr(old, name) for name in os.listxattr(old)}
+
+    before = rights()
+    cluster.run("render", *PATIENT, "-o", old if saver == "command" else "frame.png")
+    if saver == "python":
+        Frame.load("frame.png").save(old)
+    assert manifest_of(old.read_bytes())
+    assert (rights(), os.listdir("out")) == (before, ["old.png"])
 
 
 def test_missing_blocks_warn_and_fail_a_figure(cluster: Cluster) -> None:

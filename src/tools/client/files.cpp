@@ -1,12 +1,16 @@
 #include "tools/client/files.h"
 
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
+#include <map>
 #include <optional>
+#include <sstream>
 
 #include "common/base/text_file.h"
 
@@ -35,11 +39,23 @@ std::optional<fs::path> replaceable_file(fs::path path) {
   return path;
 }
 
-// Whether the draft would take it from its owner, its group or its other names.
+// They hold any ACL. One that cannot be read is empty.
+std::map<std::string, std::string> extended_attributes(const fs::path& path) {
+  std::string buffer(XATTR_SIZE_MAX, '\0');
+  const auto filled = [&](ssize_t size) { return buffer.substr(0, size < 0 ? 0 : size); };
+  std::istringstream names(filled(listxattr(path.c_str(), buffer.data(), buffer.size())));
+  std::map<std::string, std::string> attributes;
+  for (std::string name; std::getline(names, name, '\0');)
+    attributes[name] = filled(getxattr(path.c_str(), name.c_str(), buffer.data(), buffer.size()));
+  return attributes;
+}
+
+// Whether the draft would take it from its owner, its group or its other names, or change its ACL.
 bool would_take_away(const fs::path& draft, const fs::path& file) {
   struct stat ours = {}, theirs = {};
   return stat(draft.c_str(), &ours) == 0 && stat(file.c_str(), &theirs) == 0 &&
-         (theirs.st_nlink > 1 || theirs.st_uid != ours.st_uid || theirs.st_gid != ours.st_gid);
+         (theirs.st_nlink > 1 || theirs.st_uid != ours.st_uid || theirs.st_gid != ours.st_gid ||
+          extended_attributes(draft) != extended_attributes(file));
 }
 
 // False if its folder does not allow that, it is a mount point, or it is shared.
@@ -55,8 +71,8 @@ bool replace(const fs::path& file, std::string_view bytes) {
   std::error_code failure, ignored;
   try {
     write_in_place(draft, bytes);
-    if (would_take_away(draft, file)) throw std::system_error(EPERM, std::generic_category());
     if (fs::exists(file)) fs::permissions(draft, fs::status(file).permissions(), ignored);
+    if (would_take_away(draft, file)) throw std::system_error(EPERM, std::generic_category());
     fs::rename(draft, file);
   } catch (const std::system_error& error) {
     failure = error.code();

@@ -14,7 +14,8 @@ std::string read_input(const std::filesystem::path& path);
 bool is_standard_output(const std::filesystem::path& path);
 
 // A failure leaves an earlier file whole, unless it can only be written in place, as in a folder that is closed to the
-// user, or if it is another's or has hard links. Does not sync. Throws a std::system_error that names the file.
+// user, or if it is another's, or has hard links or an ACL. Does not sync. Throws a std::system_error that names the
+// file.
 void write_output(const std::filesystem::path& path, std::string_view bytes);
 
 }  // namespace dlvr
