@@ -91,6 +91,9 @@ class Volume:
             self._convert(**conversion | {name: value})
             if self.scale != conversion["scale"] and self.units == self.stored_units:
                 self.units = ""
+        elif is_made and name in ("spacing", "length_units") and self.has_files_length_units:
+            # The file's unit of length is that of its own spacing.
+            vars(self).update({"has_files_length_units": False, "length_units": "", name: value})
         else:
             super().__setattr__(name, value)
 

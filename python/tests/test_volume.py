@@ -15,7 +15,7 @@ from astropy.utils.masked import Masked
 
 from dlvr import BadVolume, Volume
 from dlvr.pieces import pieces_of
-from dlvr.series import describe
+from dlvr.series import as_volumes, describe
 from dlvr.snapshot import Snapshot
 
 RAMP: Any = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3))
@@ -173,3 +173,18 @@ def test_setting_one_option_leaves_the_others_as_they_stand() -> None:
     assert (volume.spacing, volume.origin, volume.units) == ([1, 1, -10], None, "g")
     assert (volume.time, volume.time_units) == (3, "Myr")
     np.testing.assert_array_equal(whole(volume), 2 * RAMP[::-1])
+
+
+@pytest.mark.parametrize("stated", [{}, {"spacing": [3, 3, 3]}])
+@pytest.mark.parametrize(
+    "names", [["spacing"], ["length_units"], ["spacing", "length_units"], ["length_units", "spacing"]]
+)
+def test_the_files_unit_of_length_goes_with_its_own_spacing(names: list[str], stated: dict[str, Any]) -> None:
+    lines = {name: (name, np.arange(size), {"units": "m"}) for name, size in zip("zyx", RAMP.shape, strict=True)}
+    volume = Volume(xarray.DataArray(RAMP, lines))
+    assert volume.length_units == "m"
+    for name in names:
+        setattr(volume, name, {"spacing": (2, 2, 2), "length_units": "km"}[name])
+    dataset = describe("d", as_volumes([volume], stated), 0, stated)
+    assert dataset.get("length_units") == ("km" if "length_units" in names else None)
+    assert dataset["spacing"] == stated.get("spacing", [2 if "spacing" in names else 1] * 3)
