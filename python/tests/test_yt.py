@@ -9,6 +9,7 @@ from test_volume import RAMP
 
 from dlvr import BadVolume, from_yt
 from dlvr.pieces import boxes
+from dlvr.series import as_volumes
 
 yt.set_log_level("error")
 RANDOM = np.random.default_rng(1)
@@ -84,3 +85,14 @@ def test_a_list_of_particles_is_refused():
 def test_grids_that_are_no_box_of_equal_cells_are_refused(options, words):
     with pytest.raises(BadVolume, match=words):
         from_yt(yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), **options), ("stream", "f"))
+
+
+def test_snapshots_are_put_in_the_order_of_their_own_times():
+    snapshots = [yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), sim_time=time) for time in (2, 1, 0)]
+    volumes = [from_yt(snapshot, ("stream", "f")) for snapshot in snapshots]
+    assert [(volume.time, volume.time_units) for volume in as_volumes(volumes, {})] == [
+        (n, "code_time") for n in (0, 1, 2)
+    ]
+    for volume in volumes:
+        volume.time += 10  # The user's own times may fall.
+    assert [volume.time for volume in as_volumes(volumes, {})] == [12, 11, 10]

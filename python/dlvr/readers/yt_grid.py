@@ -134,12 +134,15 @@ def from_yt(
     _require_even_boxes(dataset)
     grid = _EvenGrid(dataset, field, level, units)
     return Volume(
-        Described(grid, units=str(grid.piece((slice(0, 1),) * 3).units)),
+        Described(
+            grid,
+            units=str(grid.piece((slice(0, 1),) * 3).units),
+            time=float(dataset.current_time),
+            time_units=str(dataset.current_time.units),
+        ),
         axes="xyz",
         origin=dataset.domain_left_edge.to_value(length_units).tolist(),
         spacing=(dataset.domain_width.to_value(length_units) / grid.shape).tolist(),
         field=field if isinstance(field, str) else field[1],
-        time=float(dataset.current_time),
         length_units=length_units,
-        time_units=str(dataset.current_time.units),
     )
