@@ -907,3 +907,11 @@ def test_fits_that_gives_only_some_axes_a_step_has_cubic_voxels(tmp_path: Path, 
     fits.writeto(tmp_path / "a.fits", RAMP, fits.Header(dict.fromkeys(keys, 1e-4) | unturned))
     with pytest.warns(UserWarning, match="cube of side 1"):
         assert open_volume(tmp_path / "a.fits").spacing is None
+
+
+@pytest.mark.parametrize("step", [5.0, -1.0])
+def test_fits_may_give_one_axis_its_step_in_the_matrix(tmp_path: Path, step: float) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"CDELT1": 2, "CDELT2": 2, "PC3_3": step}))
+    volume = open_volume(tmp_path / "a.fits")
+    assert volume.spacing == [2, 2, abs(step)]
+    np.testing.assert_array_equal(whole(volume), RAMP if step > 0 else RAMP[::-1])

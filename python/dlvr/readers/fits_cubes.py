@@ -78,7 +78,10 @@ def _place(found: Described, header: Any) -> None:
                     break
         return
     has_step = [any(key.startswith((f"CDELT{n}", f"CD{n}_")) for key in header) for n in (1, 2, 3)]
-    if not any(has_step):  # Otherwise this matrix only turns the axes.
+    if any(has_step):  # Then a row of this matrix that has only ones and zeros just names an axis.
+        for n in (1, 2, 3):
+            has_step[n - 1] |= any(header.get(f"PC{n}_{m}", 0) not in (0, 1) for m in (1, 2, 3))
+    else:
         has_step = [any(key.startswith(f"PC{n}_") for key in header) for n in (1, 2, 3)]
     for n in (1, 2, 3) if any(key.startswith("CD") and "_" in key for key in header) else ():
         if not any(f"CD{n}_{m}" in header for m in (1, 2, 3)):  # Many writers give a matrix for two axes only.
