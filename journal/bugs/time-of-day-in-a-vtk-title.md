@@ -6,5 +6,6 @@
 - **Fix.** A number does not count if one other character and more digits follow it.
 - **What failed.** The pattern then backed out of an exponent, so "time=2.5e-03,100" gave 2.5. The next tester, a model, found it. That title now gives no time.
 - **Test.** `test_vtk_titles.py`.
-- **Left.** A title is free text: "wall time=12" and "time=5 Jan" still give a time. `--times` replaces it.
-  `test_a_wall_time_or_a_day_is_no_time` is an expected failure.
+- **Later forms.** "time=1.e-3,5" still backed out to 1, as a third tester, a model, found. The pattern now takes the whole number, and what follows is judged afterwards.
+  "wall time=12" and "time=5 Jan" gave a time too. A wall, clock, CPU, GPU, user or system time no longer counts, nor a day before an English month, nor an hour before am or pm.
+- **Limit.** A title is free text, so no rule knows every other meaning of `time=`. To accept only known codes' titles would drop the times of users' own writers. `--times` replaces it.

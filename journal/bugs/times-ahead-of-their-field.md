@@ -8,5 +8,6 @@
 - **Fix.** If the scale that is attached to the first of four or more axes is unlimited and longer, its first entries
   count.
 - **Test.** `test_appending.py`: `test_a_field_with_fewer_records_than_its_time_has_the_first_times`.
-- **Left.** A field that is ahead of its times still has none, as in any series where some timesteps do not state
-  theirs. `test_a_field_with_more_records_than_its_time_keeps_those_times` is an expected failure.
+- **The reverse.** A field that was ahead of its times had none through `open_volume`. Where the library pads the times, as in classic NetCDF, netCDF4 and xarray,
+  Python took the unwritten one for the time NaN. Each record now has its own time, or none: `test_a_field_with_more_records_than_its_time_keeps_those_times`.
+- **Limit.** A dataset has a time for every timestep or for none. So all the records of such a file, as the commands load them, still make a dataset without times, as in 0.2.0.

@@ -18,6 +18,19 @@ _BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
 _LONGEST_LABEL = 256
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
+_SINCE_A_DATE = re.compile(
+    r"([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?)"
+    r"(?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?",
+    re.IGNORECASE,
+)
+
+
+def _respelled(time_units: str) -> str:
+    """One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z", by the gateways' rule."""
+    if not (parts := _SINCE_A_DATE.fullmatch(time_units)):
+        return time_units
+    unit, *numbers = parts.groups("0")
+    return "{}s since {}-{}-{} {}:{}:{}".format(unit.lower(), *map(int, numbers))
 
 
 def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
@@ -25,7 +38,7 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     place = {"spacing": stated["spacing"]} if stated.get("spacing") is not None else {}
     volumes = [_placed(array, place) if isinstance(array, Volume) else Volume(array, **place) for array in timesteps]
     times = [volume.time for volume in volumes if volume.time is not None]
-    units = {volume.time_units for volume in volumes}
+    units = {_respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. Give --times, or times=.")
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:

@@ -20,12 +20,22 @@ BODY = (
         ("time=14h05", None),
         ("time=1,5", None),
         ("time=2.5e-03,100", None),
+        ("time=1.e-3,5", None),
+        ("time=2.e+3/4", None),
+        ("time=1.e-3", 1e-3),
         ("time=14:05, time=2.5", 2.5),
         ("CONSERVED vars at time= 1.500000e+01, level= 0, domain= 0", 15),
         ("time=1.5,cycle=3", 1.5),
         ("time=1.5 100 steps", 1.5),
         ("time=12ms", 12),
         ("at time=-2.5.", -2.5),
+        ("wall time=12 time=3", 3),
+        ("simulation time=3, cpu time=12", 3),
+        ("firewall time=3", 3),
+        ("time=5 Marker field", 5),
+        ("time=5 dec=30", 5),
+        ("time=2.5 Jan 5 2020", 2.5),
+        ("time=5 s", 5),
     ],
 )
 def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):
@@ -33,8 +43,18 @@ def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):
     assert open_volume(tmp_path / "a.vtk").time == time
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any number after time= counts")
-@pytest.mark.parametrize("title", ["wall time=12", "time=5 Jan"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "wall time=12",
+        "Wall-clock time = 12",
+        "CPU time=1.5",
+        "time=5 Jan",
+        "time=15-March-2020",
+        "time=5th of May",
+        "time=2 pm",
+    ],
+)
 def test_a_wall_time_or_a_day_is_no_time(tmp_path, title):
     (tmp_path / "a.vtk").write_text(f"# vtk DataFile Version 3.0\n{title}\n{BODY}")
     assert open_volume(tmp_path / "a.vtk").time is None

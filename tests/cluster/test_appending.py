@@ -166,8 +166,8 @@ def test_recovery_brings_appended_timesteps_back(start_cluster):
     assert_has(client, "run", [0, 1, 2, 3])
 
 
-def write_records(path, steps, times, units):
-    with netCDF4.Dataset(path, "w") as file:
+def write_records(path, steps, times, units, kind="NETCDF4"):
+    with netCDF4.Dataset(path, "w", format=kind) as file:
         for name, size in zip(("time", *"zyx"), (None, *STEPS.shape[1:]), strict=True):
             file.createDimension(name, size)
         file.createVariable("time", "f8", ("time",))[:] = times
@@ -187,18 +187,30 @@ def test_a_field_with_fewer_records_than_its_time_has_the_first_times(cluster, c
         assert (dataset["times"], dataset["time_units"]) == ([3, 4][:records], "ms")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a coordinate that is too short is ignored")
-def test_a_field_with_more_records_than_its_time_keeps_those_times(tmp_path):
-    volumes = open_timesteps(write_records(tmp_path / "a.nc", STEPS[:3], [3, 4], "ms"))
-    assert [volume.time for volume in volumes][:2] == [3, 4]
+@pytest.mark.parametrize("kind", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_a_field_with_more_records_than_its_time_keeps_those_times(client, tmp_path, kind):
+    volumes = open_timesteps(write_records(tmp_path / "a.nc", STEPS[:3], [3, 4], "ms", kind))
+    assert [volume.time for volume in volumes] == [3, 4, None]
+    client.upload(f"timed-{kind}", *volumes[:2])
+    assert [client.dataset(f"timed-{kind}")[key] for key in ("times", "time_units")] == [[3, 4], "ms"]
+    client.upload(f"untimed-{kind}", *volumes)
+    assert [client.dataset(f"untimed-{kind}")[key] for key in ("times", "ready")] == [[], [0, 1, 2]]
 
 
-@pytest.mark.xfail(strict=True, raises=dlvr.BadVolume, reason="the units of one call's files are compared as text")
-def test_the_files_of_one_call_may_spell_their_dates_otherwise(client, tmp_path):
-    spellings = "hours since 2020-01-01 00:00:00", "hours since 2020-01-01"
-    paths = [write_records(tmp_path / f"{n}.nc", STEPS[:1], [n], units) for n, units in enumerate(spellings)]
-    client.upload("respelled", *map(dlvr.open_volume, paths))
-    assert client.dataset("respelled")["times"] == [0, 1]
+def test_the_files_of_one_call_may_spell_their_dates_otherwise(cluster, client, tmp_path):
+    spellings = "hours since 2020-01-01 00:00:00", "hours since 2020-01-01", "Hour since 2020-1-1T0:0:0.0Z"
+    paths = [write_records(tmp_path / f"{n}.nc", STEPS[n : n + 1], [n], units) for n, units in enumerate(spellings)]
+    client.upload("python-respelled", *map(dlvr.open_volume, paths))
+    cluster.run("ingest", "--dataset", "respelled", *paths)
+    for dataset in map(client.dataset, ("respelled", "python-respelled")):
+        assert (dataset["times"], dataset["time_units"]) == ([0, 1, 2], spellings[0])
+
+    later = "0", " 00:00:01", " 00:00:00.5", " 10:00", "T00:00:00+02:00"
+    for other in "days since 2020-01-01", *(f"hours since 2020-01-1{end}" for end in later):
+        files = paths[0], write_records(tmp_path / "3.nc", STEPS[:1], [3], other)
+        with pytest.raises(dlvr.BadVolume, match="count time differently"):
+            client.upload("other-units", *map(dlvr.open_volume, files))
+        assert "counts time in" in cluster.run("ingest", "--dataset", "other-units", *files, check=False).stderr
 
 
 def test_units_of_dates_may_be_spelled_otherwise(cluster, client, tmp_path):

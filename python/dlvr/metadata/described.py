@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -47,6 +48,12 @@ def nothing_is_unwritten(key: Any) -> bool:
     return False
 
 
+def _time_on(axis: Axis, index: int) -> tuple[float | None, str]:
+    """One that has not been written yet reads as NaN."""
+    time = math.nan if axis.times is None else float(axis.times[index])
+    return (time, axis.time_units) if math.isfinite(time) else (None, "")
+
+
 @dataclass
 class Described:
     array: Sliceable  # Gives the stored numbers.
@@ -84,9 +91,8 @@ class Described:
     def time_at(self, at: int | None, volume_axes: Sequence[int]) -> tuple[float | None, str]:
         """The time of one volume in the array, and its units."""
         if at is not None:
-            axis = self.axes[self.time_axis()]
-            return (None, "") if axis.times is None else (float(axis.times[at]), axis.time_units)
+            return _time_on(self.axes[self.time_axis()], at)
         for number, axis in enumerate(self.axes):
             if axis.role == "t" and axis.times is not None and number not in volume_axes:
-                return float(axis.times[0]), axis.time_units
+                return _time_on(axis, 0)
         return self.time, self.time_units

@@ -130,6 +130,14 @@ def _last_part(array: Any) -> str:
     return str(array.name or "").rpartition("/")[2]
 
 
+def _with_records(scale: Variable, count: int) -> Variable:
+    """NetCDF stores only the records that a variable has so far, so the times may be ahead of a field, or behind."""
+    if scale.role == "t" and 0 < scale.array.shape[0] < count and np.dtype(scale.array.dtype).kind in "fiu":
+        times = np.append(scale.values(), np.full(count - scale.array.shape[0], np.nan))
+        return replace(scale, array=times, encoding=Encoding)
+    return replace(scale, array=scale.array[:count])
+
+
 def _variable(array: Any) -> Variable:
     import h5py
 
@@ -145,8 +153,7 @@ def _variable(array: Any) -> Variable:
             if isinstance(other, h5py.Dataset) and other.shape is not None:
                 is_bare = text_of(other.attrs.get("NAME", "")).startswith("This is a netCDF dimension but not")
                 if not is_bare and len(scales) > 3 and other is scales[0] and other.maxshape == (None,):
-                    # NetCDF stores only the records that a variable has so far, and the times may be ahead.
-                    return replace(_variable(other), array=other[: len(array)])
+                    return _with_records(_variable(other), len(array))
                 return None if is_bare else _variable(other)
         return None
 

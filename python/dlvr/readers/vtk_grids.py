@@ -25,8 +25,23 @@ _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
 # More digits after one other character show a date, a time of day or a decimal comma.
 _TIME_IN_TITLE = re.compile(
-    r"\btime\s*=\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?!\S?\d|[de][-+]\d)", re.IGNORECASE
+    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system)[\s-]+)?"
+    r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d)?",
+    re.IGNORECASE,
 )
+_DAY_OR_HOUR = re.compile(
+    r"\d\d?(?:st|nd|rd|th)?(?: of)?[\s./-]*(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?"
+    r"|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]\.?m)(?![a-z]|\s*=)",
+    re.IGNORECASE,
+)
+
+
+def _time_in_title(title: str) -> float | None:
+    """Athena and Athena++ put it there. How long a run took, or when it ran, is not the time of its field."""
+    for stated in _TIME_IN_TITLE.finditer(title):
+        if not (stated["machine"] or stated["more"] or _DAY_OR_HOUR.match(title, stated.start("number"))):
+            return float(stated["number"].lower().replace("d", "e"))
+    return None
 
 
 def _is_last_number_cut(text: bytes) -> bool:
@@ -70,8 +85,7 @@ def read_legacy_vtk(path: Path) -> dict[str, Described]:
     reader.ReadAllFieldsOn()
     with _checked_text(path) as checked:
         grid = _read_grid(reader, checked)
-    stated = _TIME_IN_TITLE.search(reader.GetHeader() or "")  # Where Athena and Athena++ put it.
-    return _arrays_of(grid, float(stated[1].lower().replace("d", "e")) if stated else None)
+    return _arrays_of(grid, _time_in_title(reader.GetHeader() or ""))
 
 
 def read_xml_vtk(path: Path) -> dict[str, Described]:

@@ -51,7 +51,7 @@ std::string respelled(const std::string& time_units) {
 }
 
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
-  if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
+  if (are_same_time_units(wanted.time_units, dataset.time_units)) wanted.time_units = dataset.time_units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
   require_same_fields(plain_fields(dataset), plain_fields(std::move(wanted)));
@@ -131,6 +131,8 @@ void require_same_quantity(const Dataset& dataset, const std::optional<Conversio
 }
 
 }  // namespace
+
+bool are_same_time_units(const std::string& a, const std::string& b) { return a == b || respelled(a) == respelled(b); }
 
 Appendix::Appendix(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <regex>
 #include <set>
 
+#include "common/protocol/appendix.h"
 #include "tools/source/raw.h"
 
 namespace dlvr {
@@ -128,7 +130,7 @@ void FileSeries::put_in_order(const std::vector<std::filesystem::path>& paths, b
   if (!std::ranges::all_of(timesteps_, [](const Place& place) { return place.time.has_value(); })) {
     return require_numbered_in_order(paths);
   }
-  const auto odd = std::ranges::adjacent_find(timesteps_, std::not_equal_to{}, &Place::time_units);
+  const auto odd = std::ranges::adjacent_find(timesteps_, std::not_fn(are_same_time_units), &Place::time_units);
   if (odd != timesteps_.end()) {
     if (times_are_stated) return require_numbered_in_order(paths);
     throw bad_file(odd[1].path, fmt::format("it counts time in '{}', but {} in '{}'. Give --times.", odd[1].time_units,
