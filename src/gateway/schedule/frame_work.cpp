@@ -55,7 +55,7 @@ Tariff FrameWork::tariff(Time now) const {
   const double time_s = to_seconds(times_.safe(now) - now);
   const Seconds backlog = fleet_.backlog(refinement_priority(now), now);
   Tariff tariff = fleet_.prices.tariff(backlog, time_s, fleet_.tuning);
-  if (wishes_.full_detail || is_alone_with_detail(now)) tariff.price = {};
+  if (wishes_.full_detail || takes_what_is_left(now)) tariff.price = {};
   // On a narrow link a few floors are much of a frame's time, and one that finds no room is a hole or a refusal.
   if (!wishes_.patient) tariff.room[kGatewayLink] -= fleet_.tuning.floors_to_come * floor_link_s_;
   // Holders put such work last, but a gateway's link and loop know no priorities.
@@ -86,16 +86,17 @@ void FrameWork::add_pass(PassPlan plan, Time now) {
   review_all(now);
 }
 
-// Such a frame takes whatever is left, but behind all other work: it has a fine picture to fall back on.
-bool FrameWork::is_alone_with_detail(Time now) const {
-  return passes_.has_detail_before(passes_.pass_count()) && !fleet_.prices.is_contended() &&
+// A lone frame does so behind all other work, once it has the picture that was worth its price to fall back on.
+bool FrameWork::takes_what_is_left(Time now) const {
+  const bool has_bought = passes_.has_detail_before(passes_.pass_count()) || (found_none_alone_ && passes_.is_over(0));
+  return has_bought && !fleet_.prices.is_contended() &&
          fleet_.backlog(Priority::normal, now)[kHolders] < fleet_.tuning.free / 10;
 }
 
 std::optional<PassPlan> FrameWork::plan_finer(Time now) {
   const Tariff prices = tariff(now);
   last_prices_ = fleet_.prices.is_contended() ? prices.price : Seconds{};
-  const Priority priority = is_alone_with_detail(now) ? behind_others(now) : refinement_priority(now);
+  const Priority priority = takes_what_is_left(now) ? behind_others(now) : refinement_priority(now);
   return planner_.plan_finer(passes_.last_pieces(), prices, terms_for(priority, now));
 }
 
@@ -104,6 +105,7 @@ void FrameWork::refine(Time now) {
   const bool is_in_vain = now >= times_.rescue() || (is_interactive && fleet_.is_swamped());
   std::optional<PassPlan> plan = is_in_vain ? std::nullopt : plan_finer(now);
   if (plan && wishes_.may_hold(bytes_ + plan->bytes)) return add_pass(std::move(*plan), now);
+  found_none_alone_ = !fleet_.prices.is_contended();
   // A frame that looks poor waits for the load to pass, or for its voxels to be read. Any other is better shown at
   // once, and so is every frame on a swamped fleet, where planning them all again and again would stop the loop.
   const PassPlan& last = passes_.plan(passes_.pass_count() - 1);

@@ -75,7 +75,7 @@ class FrameWork {
   }
   Priority behind_others(Time now) const { return priority_when_due_in(times_.finish - now, Priority::background); }
   Priority refinement_priority(Time now) const;
-  bool is_alone_with_detail(Time now) const;
+  bool takes_what_is_left(Time now) const;
   Tariff tariff(Time now) const;
   std::optional<PassPlan> plan_finer(Time now);
   void refine(Time now);
@@ -106,6 +106,7 @@ class FrameWork {
   Time reviewed_;
   Seconds last_prices_{};
   bool is_rescuing_ = false;
+  bool found_none_alone_ = false;  // No finer pass was worth its price, though the fleet was idle.
   double floor_link_s_ = 0;
   double bytes_ = 0;  // Of all its passes.
 };

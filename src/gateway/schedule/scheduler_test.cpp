@@ -31,6 +31,17 @@ TEST_F(Endings, APostGetsOnlyAFinalFrame) {
   EXPECT_EQ(delivered.size(), 1);
 }
 
+TEST_F(Endings, ALoneFrameTakesTheDetailThatFitsThoughNoneIsWorthItsPrice) {
+  add_test_holders(scheduler.fleet(), 1e5);
+  Ranking ranking = made_up_ranking(timestep.facts->geometry, 8, 1);
+  for (auto& block : ranking) block.error = {0, 1e-6F, 2e-6F, 3e-6F}, block.effort.fill(2e5F);
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, std::move(ranking));
+  request(std::nullopt, 20'000);
+  run_for(18s, all_draw);
+  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  EXPECT_LT(delivered.back().at, kTestStart + 10s) << "it waited for the limit with nothing left to draw";
+}
+
 TEST_F(Endings, AnEmptyViewIsAFrameToo) {
   ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 0));
   request(1);
