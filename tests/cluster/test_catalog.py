@@ -565,6 +565,20 @@ def test_a_backup_replaces_the_last_one_only_with_a_whole_file(cluster: Cluster,
     assert not list(cluster.catalog[0].dir.iterdir())
 
 
+@pytest.mark.parametrize("fault", ["STOP", "KILL"])
+def test_a_backup_moves_on_from_a_member_that_is_lost_once_chosen(cluster: Cluster, tmp_path: Path, fault: str) -> None:
+    first, file = cluster.catalog[0], tmp_path / "catalog.db"
+    put(first, "before")
+    (tmp_path / "etcdctl").write_text(
+        f'#!/bin/bash\n[[ $* != *"//{first.config["listen"]} "* ]] || kill -{fault} {first.pid}\n'
+        f'exec {shutil.which("etcdctl")} "$@"\n'
+    )
+    (tmp_path / "etcdctl").chmod(0o700)
+    command = DLVR, "backup", "--config", cluster.gateways[0].config_file, file
+    subprocess.run(command, env={"PATH": f"{tmp_path}:{os.environ['PATH']}"}, check=True, timeout=180)
+    assert b"test/before" in file.read_bytes()
+
+
 def test_a_member_joins_afresh_whatever_a_stale_member_says(cluster: Cluster) -> None:
     """A member whose disk hangs still lists the members, from memory."""
     stale, wiped, other = sorted(cluster.catalog, key=lambda member: str(addresses_of(member)[1][1]))[:3]

@@ -38,7 +38,7 @@ class Draft {
 };
 
 // etcdctl refuses to run if a variable and a flag both set something.
-void run_etcdctl(const CommandLine& arguments) {
+void run_etcdctl(const CommandLine& arguments, const std::function<bool()>& is_stuck = {}) {
   std::vector<std::string> names;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
@@ -47,7 +47,28 @@ void run_etcdctl(const CommandLine& arguments) {
   for (const std::string& name : names) unsetenv(name.c_str());
   CommandLine command = {"etcdctl"};
   command.insert(command.end(), arguments.begin(), arguments.end());
-  output_of(command);
+  output_of(command, is_stuck);
+}
+
+// etcdctl would wait for a lost member until its command's time is up, which must suffice for the largest snapshot.
+void fetch_snapshot(const NodeConfig& config, const std::string& address, const fs::path& snapshot) {
+  uintmax_t last_size = 0;
+  Time last_alive = Clock::now();
+  const auto is_stuck = [&] {
+    std::error_code ignored;
+    const uintmax_t size = fs::file_size(snapshot.string() + ".part", ignored);
+    if (std::exchange(last_size, size) == size) {
+      if (Clock::now() < last_alive + kMemberPatience) return false;
+      if (!wait_for(has_quorum(config, address))) return true;
+    }
+    last_alive = Clock::now();
+    return false;
+  };
+  const auto keys = CredentialFiles::of_catalog(config.keys_dir);
+  run_etcdctl(
+      {"--endpoints=https://" + address, "--cacert=" + keys.authority.string(), "--cert=" + keys.certificate.string(),
+       "--key=" + keys.key.string(), "--dial-timeout=10s", "--command-timeout=1h", "snapshot", "save", snapshot},
+      is_stuck);
 }
 
 // Makes etcd's folder from a snapshot, and checks the snapshot's hash as it goes.
@@ -79,7 +100,6 @@ void give_to_owner_of(const fs::path& data_dir, const fs::path& folder) {
 }  // namespace
 
 void back_up_catalog(const NodeConfig& config, const fs::path& file) {
-  const auto keys = CredentialFiles::of_catalog(config.keys_dir);
   const fs::path target = fs::absolute(file);
   const Draft draft(target);
   const fs::path snapshot = draft.folder() / "snapshot";
@@ -87,9 +107,7 @@ void back_up_catalog(const NodeConfig& config, const fs::path& file) {
   for (const std::string& address : config.catalog.endpoints) {
     if (!wait_for(has_quorum(config, address))) continue;  // It would give an old snapshot.
     try {
-      run_etcdctl({"--endpoints=https://" + address, "--cacert=" + keys.authority.string(),
-                   "--cert=" + keys.certificate.string(), "--key=" + keys.key.string(), "--dial-timeout=10s",
-                   "--command-timeout=1h", "snapshot", "save", snapshot});
+      fetch_snapshot(config, address, snapshot);
       require_restorable(snapshot, draft);
     } catch (const Fault& fault) {
       problem = fault.what();

@@ -11,6 +11,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstring>
+#include <thread>
 
 #include "common/base/fault.h"
 #include "common/base/text_file.h"
@@ -19,6 +20,7 @@ namespace dlvr {
 namespace {
 
 constexpr int kCannotExec = 127;
+constexpr std::chrono::milliseconds kLookAgain{20};
 
 Fault cannot_run(const std::string& program, const char* why) {
   return {FaultKind::unavailable, "cannot_run", fmt::format("cannot run {}: {}", program, why)};
@@ -82,13 +84,23 @@ void replace_process(const CommandLine& command) {
   throw cannot_run(command.front(), std::strerror(errno));
 }
 
-std::string output_of(const CommandLine& command) {
+std::string output_of(const CommandLine& command, const std::function<bool()>& is_stuck) {
   const Capture out;
   const Capture errors;
   int status = 0;
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started this process ignores it, no child's status is kept.
   const pid_t pid = start(command, Life::tied, out.descriptor, errors.descriptor);
-  if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid) throw cannot_run(command.front(), std::strerror(errno));
+  while (true) {
+    const pid_t ended = TEMP_FAILURE_RETRY(waitpid(pid, &status, is_stuck ? WNOHANG : 0));
+    if (ended == pid) break;
+    if (ended != 0) throw cannot_run(command.front(), std::strerror(errno));
+    if (is_stuck()) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+      throw Fault(FaultKind::unavailable, "command_failed", command.front() + " got no answer");
+    }
+    std::this_thread::sleep_for(kLookAgain);
+  }
   if (status == 0) return out.text();
   if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotExec) throw cannot_run(command.front(), "is it installed?");
   std::string text = errors.text();

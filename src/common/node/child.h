@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,7 +20,8 @@ pid_t start_detached(const CommandLine& command, const std::filesystem::path& lo
 [[noreturn]] void replace_process(const CommandLine& command);
 
 // Runs a program to its end, and gives its standard output. If it fails, throws an unavailable Fault with its errors.
-std::string output_of(const CommandLine& command);
+// So it does after killing the program, if `is_stuck` says so, which is asked again and again meanwhile.
+std::string output_of(const CommandLine& command, const std::function<bool()>& is_stuck = {});
 
 // A process that dies with this object, or with the thread that made it.
 class Child {
