@@ -13,6 +13,6 @@ A gateway drops each newest receipt as soon as its replica shows that block, so 
 **Cost.** In datasets that are older than a recovery, one more round trip to every holder for each timestep and gateway, and 2 s if one is silent.
 A gateway's first upload waits for the records of other datasets. After a loss of the catalog and of every gateway's disk, a dataset that is made before the first upload counts as older than the loss, so it needs all holders up or drained, as a tester, a model, confirmed.
 
-**Limit.** A holder that is silent for 2 s counts as down. While a disk is away, no running node has a trace of its blocks, and [that cannot be fixed](recovery-misses-the-last-copy.md).
+**Limit.** A holder that is silent for 2 s, or [reads nothing in 10 s](unread-receipts-count-as-read.md), counts as down. While a disk is away, no running node has a trace of its blocks, and [that cannot be fixed](recovery-misses-the-last-copy.md).
 
 **Tests.** `test_unheard_holders.py`: `test_the_first_upload_heeds_the_receipt_of_another_dataset`, `test_an_upload_finds_a_block_on_a_disk_that_has_just_come_back`.

@@ -244,6 +244,30 @@ def test_an_upload_finds_a_block_on_a_disk_that_has_just_come_back(start_cluster
     assert ready_times(cluster) == [10, 20]
 
 
+def test_an_upload_reads_the_receipts_of_a_holder_that_stalled_at_the_first_try(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    late, *emptied = cluster.holders[:3]
+    saved, other = Noise(cluster, side=2, seed=1), Noise(cluster, side=2, seed=2)
+    cluster.back_up(cluster.dir / "old.db")
+    for block, holders in enumerate([[late, *emptied], [late, *cluster.holders[4:]]]):
+        only_these_run(cluster, holders)
+        wait_for(lambda block=block: is_saved(saved.put(block)), "the upload")
+    late.snapshot()
+    for holder in late, *emptied:
+        holder.wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover", check=False)
+    put_off_audits(cluster)
+    late.roll_back()
+    only_these_run(cluster, cluster.holders)
+    late.pause()
+    saved.put(2)
+    late.resume()
+    cluster.wait_until_serving()
+    assert wait_for(lambda: (status := other.put(0)) != 503 and status, "a verdict") == 409
+    saved.assert_reads_back([0, 1])
+
+
 def test_a_block_comes_back_with_a_disk_that_the_recovery_has_not_seen(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     late = leave_the_last_copy_on_one_holder(cluster)

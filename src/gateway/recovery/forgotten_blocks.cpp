@@ -17,7 +17,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kUploadPatience = std::chrono::seconds(20), kReceiptsTimeout = std::chrono::seconds(30);
-constexpr Duration kReceiptsPatience = std::chrono::seconds(2);  // Of an upload, which needs only three holders.
+constexpr Duration kReceiptsPatience = std::chrono::seconds(10);  // Of an upload, which needs only three holders.
 
 bool is_in_doubt(const Directory& directory, DatasetId id) {
   const Revision doubt = std::max(directory.unsure_revision, directory.forgetful_revision);
@@ -133,18 +133,24 @@ Async<> ForgottenBlocks::compare_with_all_receipts(DatasetPtr dataset, uint32_t 
   const TimestepKey key{dataset->id, timestep};
   const std::vector<HolderId> holders = unread_holders(*dataset, timestep);
   std::vector<BlockKey> receipts;
+  std::map<HolderId, ConnectionPtr> asked_on;
   const std::function read = [&](size_t i) -> Async<> {
+    const Roster::Member& member = *context_.roster.find(holders[i]);
+    asked_on[holders[i]] = member.link->connection;
     try {
       const std::vector<BlockKey> more = co_await read_receipts(context_, holders[i], key, kReceiptsPatience);
       receipts.insert(receipts.end(), more.begin(), more.end());
     } catch (const Fault& fault) {
       spdlog::debug("reading a holder's receipts: {}", fault.what());
+      if (member.has_failed()) asked_on.erase(holders[i]);  // After a stall it is back on the same connection.
     }
   };
   co_await for_each_index(holders.size(), holders.size(), read);
   const bool is_forgotten = co_await doubt_if_any_unrecorded(context_, std::move(receipts));
   if (is_forgotten) searched_.erase(key);
-  for (const HolderId holder : holders) read_[holder].insert(key);
+  for (const auto& [holder, connection] : asked_on) {
+    if (context_.roster.find(holder)->link->connection == connection) read_[holder].insert(key);
+  }
 }
 
 bool ForgottenBlocks::is_recovered(const TimestepKey& key) {
