@@ -10,6 +10,6 @@
 
 **What went wrong.** At first such a token kept its time of writing. The tester of this fix, a model, copied the site with `cp -r`, which renews that too.
 
-**Cost.** After such a copy, a token that was written to the site later counts as old too. If the first gateway to get it is a new one, it is revoked. That shows at once, as a 401, and writing another cures it.
+**Cost.** After such a copy, a token that was written to the site later counts as old too. If the first gateway to get it is a new one, it is revoked. That shows at once, as a 401, and writing another cures it. [A note of the date](admin-token-written-after-a-copy.md) has since ended that, but for a site of 0.2.0.
 
 **Tests.** `test_deploy.py::test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new`, `test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new`

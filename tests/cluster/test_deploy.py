@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import random
+import shutil
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -125,6 +126,7 @@ def test_a_new_machines_admin_token_is_as_old_as_the_sites(site: Site) -> None:
     """Or it would replace a later one, which the other gateways were given by hand."""
     site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
     site.keys("init", "--hosts", site.hosts)
+    (site.secrets / "admin-token").write_text("s" * 43)
     os.utime(site.secrets / "admin-token", (10**9, 10**9))  # As when a spare one is moved there.
     site.keys("renew", "--hosts", site.hosts)
     site.install(site.host(0))
@@ -135,6 +137,7 @@ def test_a_new_machines_admin_token_is_as_old_as_the_sites(site: Site) -> None:
 def test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new(site: Site) -> None:
     site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
     site.keys("init", "--hosts", site.hosts)
+    (site.secrets / "admin-token.date").unlink()  # Release 0.2.0 made none.
     for file in site.secrets.iterdir():
         os.utime(file, (10**9, 10**9))
         file.chmod(0o700)
@@ -143,15 +146,33 @@ def test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new(site: Site) 
     assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime == 10**9
 
 
-def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: Site) -> None:
+@pytest.mark.parametrize("release", ["0.2.0", "this"])
+def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: Site, release: str) -> None:
     site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
     site.keys("init", "--hosts", site.hosts)
+    if release == "0.2.0":
+        (site.secrets / "admin-token.date").unlink()
     written = (site.secrets / "admin-token").stat().st_mtime
     for file in site.secrets.iterdir():
         os.utime(file, (written + 3600,) * 2)
     site.keys("renew", "--hosts", site.hosts)
     site.install(site.host(0))
     assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime < written + 1
+
+
+def test_an_admin_token_that_is_written_just_after_a_copy_of_the_site_is_new_and_keeps_its_date(site: Site) -> None:
+    def date_after_renewal() -> int:
+        site.keys("renew", "--hosts", site.hosts)
+        return (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").stat().st_mtime_ns
+
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    site.secrets = shutil.copytree(site.secrets, site.folder / "copy", copy_function=shutil.copy)
+    (site.secrets / "admin-token").write_text("n" * 43)
+    written = (site.secrets / "admin-token").stat().st_ctime_ns
+    assert date_after_renewal() == written
+    site.secrets = shutil.copytree(site.secrets, site.folder / "another", copy_function=shutil.copy)
+    assert date_after_renewal() == written
 
 
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:

@@ -121,6 +121,17 @@ def test_new_keys_drop_no_setting_that_was_added_by_hand(site: Site, monkeypatch
         site.install(site.host(0))
 
 
+def test_new_keys_let_a_gateway_in_whose_name_the_old_site_had_revoked(site: Site) -> None:
+    site.hosts.write_text(site.line(0, "holder=h0") + site.line(1, "catalog") + site.line(2, "gateway=gw0"))
+    site.keys("init", "--hosts", site.hosts, "--set", 'revoked=["gw0", "h0", "gone"]')
+    old, site.secrets = site.secrets, site.folder / "another"
+    site.secrets.mkdir()
+    shutil.copy(old / "shared.toml", site.secrets)
+    site.keys("init", "--hosts", site.hosts)
+    holder = site.secrets / "machines" / site.host(0) / "holder/node.toml"
+    assert tomllib.loads(holder.read_text())["revoked"] == ["h0", "gone"]
+
+
 def test_installing_leaves_no_data_behind(site: Site) -> None:
     host, old, new = site.host(0), site.folder / "data/holder0", site.folder / "data/elsewhere"
     lines = site.line(0, "holder") + site.line(1, "catalog") + site.line(2, "gateway")

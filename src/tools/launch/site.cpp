@@ -5,10 +5,13 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <regex>
 #include <set>
+#include <sstream>
 
 #include "common/base/fault.h"
+#include "common/base/hash.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
 #include "common/net/address.h"
@@ -33,6 +36,7 @@ constexpr uint16_t kCatalogPeerPort = 7421;
 constexpr const char* kSharedConfig = "shared.toml";
 constexpr const char* kPackage = "dlvr.deb";
 constexpr const char* kAdminToken = "admin-token";
+constexpr const char* kAdminTokenDate = "admin-token.date";
 constexpr std::chrono::seconds kCreationTime{5};  // From a site's last key to its admin token.
 
 // Each node is given its own.
@@ -116,6 +120,8 @@ NodeConfig inherited_config(const fs::path& site) {
 
 NodeConfig shared_config(const fs::path& site, const SiteOptions& options) {
   NodeConfig shared = inherited_config(site);
+  // Their old keys are void here, and their new ones must work.
+  for (const std::string& name : options.trusted_names) std::erase(shared.revoked, name);
   set_addresses(shared, options);
   for (const std::string& setting : options.settings) {
     shared.set(setting);
@@ -155,19 +161,37 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   return node;
 }
 
-// A token that is moved or copied there can keep an older time of writing, so it dates from its file's last change.
-// But neither chmod nor a copy of the folder may make one that came with the site seem newer than its authority.
+uint64_t checksum_of_admin_token(const fs::path& site) {
+  std::string token;
+  std::istringstream(read_text(site / kAdminToken)) >> token;
+  return checksum(std::as_bytes(std::span(token)));
+}
+
+// A token keeps the date that was noted for it, through chmod and copies of the folder. One that is moved or copied
+// there can keep an older time of writing, so a new one dates from its file's last change. Without a note, as in a
+// site of 0.2.0, one that is as old as the keys came with them, and is no newer than their authority.
 fs::file_time_type date_of_admin_token(const fs::path& site) {
+  using std::chrono::file_clock;
+  using SystemTime = std::chrono::system_clock::time_point;
+  uint64_t noted_checksum = 0;
+  int64_t noted_ns = 0;
+  const bool has_note = !(std::ifstream(site / kAdminTokenDate) >> noted_checksum >> noted_ns).fail();
+  if (has_note && noted_checksum == checksum_of_admin_token(site))
+    return file_clock::from_sys(SystemTime(std::chrono::nanoseconds(noted_ns)));
+
   const fs::path file = site / kAdminToken;
   const fs::file_time_type written = fs::last_write_time(file);
-  if (std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) {
-    const std::chrono::system_clock::time_point founded(issue_time(read_text(site / "catalog-ca.pem")));
-    return std::min(written, std::chrono::file_clock::from_sys(founded));
-  }
+  if (!has_note && std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime)
+    return std::min(written, file_clock::from_sys(SystemTime(issue_time(read_text(site / "catalog-ca.pem")))));
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
   const auto changed = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
-  return std::chrono::file_clock::from_sys(std::chrono::system_clock::time_point(changed));
+  return file_clock::from_sys(SystemTime(changed));
+}
+
+void note_date_of_admin_token(const fs::path& site) {
+  const std::chrono::nanoseconds date = std::chrono::file_clock::to_sys(date_of_admin_token(site)).time_since_epoch();
+  write_private_text(site / kAdminTokenDate, fmt::format("{} {}\n", checksum_of_admin_token(site), date.count()));
 }
 
 void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& node, const std::string& host,
@@ -197,6 +221,7 @@ SiteOptions hosts_in(const std::vector<ListedNode>& nodes) {
   for (const ListedNode& node : nodes) {
     if (node.identity.role == Role::catalog) options.catalog_hosts.push_back(node.host);
     if (node.identity.role == Role::gateway) options.gateway_hosts.push_back(node.host);
+    if (node.identity.role != Role::holder) options.trusted_names.push_back(node.identity.name);
   }
   return options;
 }
@@ -249,6 +274,8 @@ void create_site(const fs::path& dir, const SiteOptions& options) {
   const NodeConfig shared = shared_config(dir, options);
   Keyring::create(dir);
   write_private_text(dir / kAdminToken, random_secret());
+  fs::remove(dir / kAdminTokenDate);
+  note_date_of_admin_token(dir);
   shared.save(dir / kSharedConfig);
   sync_folder(dir);
 }
@@ -280,6 +307,7 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
   set_addresses(shared, hosts);
   const std::vector<NodeConfig> configs = node_configs(shared, nodes);
   const Keyring keyring = Keyring::open(site);
+  note_date_of_admin_token(site);
 
   const fs::path package = site / kPackage;  // Kept, so that the machines' folders can share one file.
   if (!options.package.empty()) write_private_text(package, read_text(options.package));

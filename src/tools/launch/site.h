@@ -12,6 +12,7 @@ namespace dlvr {
 struct SiteOptions {
   std::vector<std::string> catalog_hosts;  // One for each member.
   std::vector<std::string> gateway_hosts;  // Those that holders join through.
+  std::vector<std::string> trusted_names;  // Of the gateways and members, if they are known.
   std::vector<std::string> settings;       // For NodeConfig::set, on every node.
 };
 
