@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
-from harness import DLVR, Cluster, Node, StartCluster, wait_for
+from harness import DLVR, Cluster, Json, Node, StartCluster, wait_for
 from test_disks import files
 from test_forgetful_catalog import only_these_run, restore
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
@@ -255,3 +256,49 @@ def test_no_recovery_waits_for_a_holder_that_died_before_its_drain_ended(start_c
     restore(cluster, cluster.holders[1:])
     cluster.run("recover")
     noise.put_all()
+
+
+def test_a_check_of_a_long_series_ends_before_the_command_gives_up(start_cluster: StartCluster) -> None:
+    """The holder has a spare copy in each timestep. A round trip for each would take 90 s."""
+    cluster = start_cluster(*NO_REPAIR, "--set", "region_copies=0,0,0", holders=3)
+    cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 300)
+    cluster.up("--holders", 5)
+    leaver = cluster.node("h1")
+    leaver.kill()
+    cluster.run("drain", leaver.id)
+    cluster.run("down")
+    cluster.up("--rtt-ms", 300)
+    began = time.monotonic()
+    check = cluster.call("POST", "/v1/holders/h1/drain/check")
+    assert check.status == 200 and time.monotonic() - began < 60
+
+
+def test_a_drain_says_if_a_recovery_still_waits_for_its_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    noise = Noise(cluster, side=1)
+    cluster.back_up(cluster.dir / "old.db")
+    restore(cluster, cluster.holders)
+    cluster.run("drain", "--no-wait", "h0")
+    cluster.node("h0").wipe()
+
+    def last_check() -> Json | None:
+        progress: Json = cluster.call("POST", "/v1/holders/h0/drain/check").json()
+        return progress if progress.get("done") else None
+
+    assert "drain it once more" in wait_for(last_check, "the drain to end")["remark"]
+    assert "once more" not in cluster.run("drain", "h0").stderr
+    noise.put_all()
+
+
+def test_a_drain_that_waits_for_a_forgotten_deletion_names_the_recovery(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=3)
+    Noise(cluster, side=1).put_all()
+    cluster.up("--holders", 4)
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("dataset delete", "noise")
+    wait_for(lambda: not files(cluster.holders, ".blocks"), "the copies to go")
+    restore(cluster, cluster.holders)
+    cluster.run("drain", "--no-wait", "h0")
+    wait_for(lambda: b"dlvr recover" in cluster.call("POST", "/v1/holders/h0/drain/check").body, "the advice")
+    cluster.run("recover")
+    cluster.run("drain", "h0")

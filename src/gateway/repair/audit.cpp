@@ -69,6 +69,7 @@ Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, cons
   // A catalog that has forgotten may have yet to be told which of the homes were drained.
   if (!context.has_reminded_catalog || (stays && context.catalog.directory().forgetful_revision != 0))
     co_return std::exchange(spare, {});
+  if (Clock::now() >= read_until) co_return std::exchange(spare, {});
   std::vector<BlockKey> needed;
   const auto keep = [&](const std::vector<BlockKey>& more) { needed.insert(needed.end(), more.begin(), more.end()); };
   keep(take_with_leaving_home(context.roster, holder, block_table, spare));

@@ -46,8 +46,9 @@ Async<uint64_t> copies_on_record(Context& context, HolderId holder) {
 std::string obstacle(const Context& context) {
   const record::Repair& repair = context.catalog.directory().repair;
   if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
-  if (repair.copies_to_make() == 0 && repair.blocks_short() > 0) return "waiting for holders that are down";
-  return {};
+  if (repair.copies_to_make() > 0 || repair.blocks_short() == 0) return {};
+  if (context.catalog.directory().forgetful_revision == 0) return "waiting for holders that are down";
+  return "waiting for holders that are down, or for `dlvr recover`, since the catalog may have forgotten a deletion";
 }
 
 // Its disk cannot be listed, so any block that is short of copies may have one there.
@@ -260,7 +261,9 @@ Async<DrainProgress> check_disk(Context& context, const Roster::Member& member) 
     std::map<CopyStanding, std::vector<BlockKey>> sorted;
     for (const BlockKey& key : from_wire(listed)) sorted[standing_of(known, member.id(), key)].push_back(key);
     unchecked += sorted[CopyStanding::recorded].size();
-    if (known != nullptr) {
+    if (Clock::now() >= until) {
+      unchecked += sorted[CopyStanding::spare].size();
+    } else if (known != nullptr) {
       const BlockTable block_table = *known;
       short_of_homes +=
           take_with_leaving_home(context.roster, member.id(), block_table, sorted[CopyStanding::spare]).size();
@@ -324,8 +327,13 @@ Async<DrainProgress> check_drain(Context& context, std::string holder) {
     progress.remark = obstacle(context);
   } else if (member.has_failed()) {
     progress = co_await check_absent(context, member);
-    if (progress.done && !may_have_forgotten_blocks_of(context.catalog.directory(), member.id()))
+    if (progress.done && !may_have_forgotten_blocks_of(context.catalog.directory(), member.id())) {
       co_await note_emptied(context.catalog, holder, drain_words);
+    } else if (progress.done && !member.released) {
+      progress.remark +=
+          ". The catalog may have forgotten some, so a recovery still waits for it. If it is gone for good, drain it "
+          "once more";
+    }
   } else {
     progress = co_await check_disk(context, member);
     if (progress.done) {
