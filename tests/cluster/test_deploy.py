@@ -175,6 +175,33 @@ def test_an_admin_token_that_is_written_just_after_a_copy_of_the_site_is_new_and
     assert date_after_renewal() == written
 
 
+def test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token(site: Site) -> None:
+    """The first gateway's token is not the site's, and no node has seen that one, as if 0.2.0 had replaced it."""
+
+    def call(number: int, token: Path) -> subprocess.CompletedProcess[str]:
+        access = "--url", f"https://{site.host(number)}:7443", "--ca-file", site.secrets / "cluster-ca.pem"
+        return dlvr("token", "list", *access, "--token-file", token, check=False)
+
+    lines = [site.line(0, "gateway"), *(site.line(n, role) for n in range(3) for role in ("catalog", "holder"))]
+    site.hosts.write_text("".join(lines))
+    site.keys("init", "--hosts", site.hosts)
+    (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").write_text("instead-of-the-stolen-one")
+    for number in range(3):
+        site.install(site.host(number))
+    good = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token"
+    wait_for(lambda: call(0, good).returncode == 0, "the first gateway")
+
+    site.hosts.write_text("".join([*lines, site.line(3, "gateway")]))
+    site.keys("renew", "--hosts", site.hosts)
+    for file in (site.secrets / "machines" / site.host(3)).rglob("*"):
+        file.touch()
+    site.install(site.host(3))
+    stolen = site.secrets / "admin-token"
+    wait_for(lambda: (done := call(3, stolen)).returncode == 0 or "replaced" in done.stderr, "the added gateway")
+    assert call(3, stolen).returncode != 0
+    wait_for(lambda: call(0, good).returncode == 0, "the first gateway to take the good token")
+
+
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
     def names_after(verb: str, hosts: str) -> dict[str, str]:
         site.hosts.write_text("".join(f"{host}.org {host} catalog,gateway\n" for host in hosts))

@@ -5,6 +5,7 @@
 #include "catalog/records/keys.h"
 #include "common/base/text_file.h"
 #include "common/net/authority.h"
+#include "common/node/admin_token_date.h"
 #include "common/node/last_admin_token.h"
 #include "gateway/access/holders_word.h"
 #include "gateway/access/revoking.h"
@@ -17,15 +18,17 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kCopyingTime{5};  // Of a folder of keys.
 
-// Copying a folder gives its files new times, so a token that came with the keys is no newer than their certificate.
+// Copying a folder gives its files new times, so a token that came with the keys is no newer than their certificate,
+// or than the note that was issued with it.
 int64_t when_written(const NodeConfig& config) {
   const fs::path &file = config.gateway.admin_token_file,
                  certificate = CredentialFiles::of_cluster(config.keys_dir).certificate;
   std::chrono::nanoseconds written = std::chrono::file_clock::to_sys(fs::last_write_time(file)).time_since_epoch();
   const bool came_with_keys = fs::equivalent(fs::absolute(file).parent_path(), config.keys_dir) &&
                               fs::last_write_time(file) < fs::last_write_time(certificate) + kCopyingTime;
-  if (came_with_keys) written = std::min<std::chrono::nanoseconds>(written, issue_time(read_text(certificate)));
-  return written.count();
+  if (!came_with_keys) return written.count();
+  written = std::min<std::chrono::nanoseconds>(written, issue_time(read_text(certificate)));
+  return std::min(written, noted_date_of(file).value_or(written)).count();
 }
 
 bool notes_another(const fs::path& file, const std::string& hash) {

@@ -5,16 +5,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 #include <regex>
 #include <set>
-#include <sstream>
 
 #include "common/base/fault.h"
-#include "common/base/hash.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
 #include "common/net/address.h"
+#include "common/node/admin_token_date.h"
 #include "common/node/config.h"
 #include "tools/launch/install_script.h"
 #include "tools/launch/keyring.h"
@@ -36,7 +34,6 @@ constexpr uint16_t kCatalogPeerPort = 7421;
 constexpr const char* kSharedConfig = "shared.toml";
 constexpr const char* kPackage = "dlvr.deb";
 constexpr const char* kAdminToken = "admin-token";
-constexpr const char* kAdminTokenDate = "admin-token.date";
 constexpr std::chrono::seconds kCreationTime{5};  // From a site's last key to its admin token.
 
 // Each node is given its own.
@@ -161,37 +158,21 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   return node;
 }
 
-uint64_t checksum_of_admin_token(const fs::path& site) {
-  std::string token;
-  std::istringstream(read_text(site / kAdminToken)) >> token;
-  return checksum(std::as_bytes(std::span(token)));
-}
-
 // A token keeps the date that was noted for it, through chmod and copies of the folder. One that is moved or copied
 // there can keep an older time of writing, so a new one dates from its file's last change. Without a note, as in a
 // site of 0.2.0, one that is as old as the keys came with them, and is no newer than their authority.
-fs::file_time_type date_of_admin_token(const fs::path& site) {
-  using std::chrono::file_clock;
-  using SystemTime = std::chrono::system_clock::time_point;
-  uint64_t noted_checksum = 0;
-  int64_t noted_ns = 0;
-  const bool has_note = !(std::ifstream(site / kAdminTokenDate) >> noted_checksum >> noted_ns).fail();
-  if (has_note && noted_checksum == checksum_of_admin_token(site))
-    return file_clock::from_sys(SystemTime(std::chrono::nanoseconds(noted_ns)));
-
+std::chrono::nanoseconds date_of_admin_token(const fs::path& site) {
   const fs::path file = site / kAdminToken;
+  if (const auto noted = noted_date_of(file)) return *noted;
   const fs::file_time_type written = fs::last_write_time(file);
-  if (!has_note && std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime)
-    return std::min(written, file_clock::from_sys(SystemTime(issue_time(read_text(site / "catalog-ca.pem")))));
+  if (!fs::exists(date_note_of(file)) &&
+      std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) {
+    return std::min<std::chrono::nanoseconds>(std::chrono::file_clock::to_sys(written).time_since_epoch(),
+                                              issue_time(read_text(site / "catalog-ca.pem")));
+  }
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
-  const auto changed = std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
-  return file_clock::from_sys(SystemTime(changed));
-}
-
-void note_date_of_admin_token(const fs::path& site) {
-  const std::chrono::nanoseconds date = std::chrono::file_clock::to_sys(date_of_admin_token(site)).time_since_epoch();
-  write_private_text(site / kAdminTokenDate, fmt::format("{} {}\n", checksum_of_admin_token(site), date.count()));
+  return std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
 }
 
 void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& node, const std::string& host,
@@ -199,9 +180,12 @@ void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& 
   // etcd calls itself over loopback, and checks a peer's source address against its certificate.
   keyring.issue({node.name, node.role, node.group}, {host, "127.0.0.1"}, out / "keys");
   if (node.role == Role::gateway) {
-    write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
+    const fs::path token = out / "keys" / kAdminToken;
+    write_private_text(token, read_text(site / kAdminToken));
     // Of two admin tokens, gateways keep the newer.
-    fs::last_write_time(out / "keys" / kAdminToken, date_of_admin_token(site));
+    const std::chrono::nanoseconds date = date_of_admin_token(site);
+    fs::last_write_time(token, std::chrono::file_clock::from_sys(std::chrono::system_clock::time_point(date)));
+    note_date_of(token, date);
   }
   node.save(out / "node.toml");
 }
@@ -274,8 +258,8 @@ void create_site(const fs::path& dir, const SiteOptions& options) {
   const NodeConfig shared = shared_config(dir, options);
   Keyring::create(dir);
   write_private_text(dir / kAdminToken, random_secret());
-  fs::remove(dir / kAdminTokenDate);
-  note_date_of_admin_token(dir);
+  fs::remove(date_note_of(dir / kAdminToken));
+  note_date_of(dir / kAdminToken, date_of_admin_token(dir));
   shared.save(dir / kSharedConfig);
   sync_folder(dir);
 }
@@ -307,7 +291,7 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
   set_addresses(shared, hosts);
   const std::vector<NodeConfig> configs = node_configs(shared, nodes);
   const Keyring keyring = Keyring::open(site);
-  note_date_of_admin_token(site);
+  note_date_of(site / kAdminToken, date_of_admin_token(site));
 
   const fs::path package = site / kPackage;  // Kept, so that the machines' folders can share one file.
   if (!options.package.empty()) write_private_text(package, read_text(options.package));

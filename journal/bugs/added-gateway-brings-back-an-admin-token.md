@@ -1,0 +1,13 @@
+# An added gateway brought back an admin token that was replaced under 0.2.0
+
+**Found by** the rights tester, a model.
+
+**How it showed.** The stolen token had been replaced on the gateway, and not in `site/`. After the upgrade, a new gateway's folder was copied with `cp -r`. The stolen token worked again, and the good one was revoked on all.
+
+**Cause.** The date of the site's token travelled only as its file's time. Without that, [a token dates from the gateway's certificate](old-folder-brings-back-an-admin-token.md), which was new.
+
+**Fix.** [The note of the date](admin-token-written-after-a-copy.md) goes into each gateway's keys too. A token that came with the keys is no newer than its note, just as if the copy had kept its times. A note of another token counts for nothing.
+
+**Left.** A folder that 0.2.0 issued has no note. It dates from its certificate, as before.
+
+**Test.** `test_deploy.py::test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token`
