@@ -31,14 +31,19 @@ Async<HoldersWord> ask_for_lost_tokens(Roster& roster) {
   co_return word;
 }
 
-Async<std::set<std::string>> ask_for_holders_in_use(Roster& roster, std::set<HolderId> asked) {
+Async<std::set<std::string>> ask_for_holders_in_use(Roster& roster, std::set<HolderId>& asked) {
   const std::vector<HolderId> holders(asked.begin(), asked.end());
   std::set<std::string> names, draining;
   const wire::ReadHolderList question;
   const std::function ask = [&](size_t n) -> Async<> {
-    const auto reply = co_await roster.call<wire::HolderList>(holders[n], question, Lane::control, kAnswerPatience);
-    for (const wire::HolderList::Holder& other : reply.message.holders())
-      (other.draining() ? draining : names).insert(other.name());
+    try {
+      const auto reply = co_await roster.call<wire::HolderList>(holders[n], question, Lane::control, kAnswerPatience);
+      for (const wire::HolderList::Holder& other : reply.message.holders())
+        (other.draining() ? draining : names).insert(other.name());
+    } catch (const Fault& fault) {
+      spdlog::debug("reading a holder's list of holders: {}", fault.what());
+      asked.erase(holders[n]);
+    }
   };
   if (!holders.empty()) co_await for_each_index(holders.size(), holders.size(), ask);
   std::erase_if(names, [&](const std::string& name) { return draining.contains(name); });

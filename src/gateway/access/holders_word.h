@@ -16,8 +16,8 @@ struct HoldersWord {
 // Returns once each has answered, failed, or had a few seconds.
 Async<HoldersWord> ask_for_lost_tokens(Roster& roster);
 
-// The names of the holders that these know of, but for those that any of them knows to be draining. Throws unless all
-// answer.
-Async<std::set<std::string>> ask_for_holders_in_use(Roster& roster, std::set<HolderId> asked);
+// The names of the holders that these know of, but for those that any of them knows to be draining. Takes those that
+// do not answer out of `asked`.
+Async<std::set<std::string>> ask_for_holders_in_use(Roster& roster, std::set<HolderId>& asked);
 
 }  // namespace dlvr
