@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from catalog_records import lose_catalog
 from harness import Cluster, Node, StartCluster, etcdctl, http_call, pause_together, wait_for
 from test_sessions import (
     restart_after_restore,
@@ -631,3 +632,19 @@ def test_a_drain_that_is_recorded_again_leaves_three_groups(start_cluster: Start
     wait_for(lambda: cluster.call("PUT", "/v1/holders/h3/drain").status == 200, "the drain of the group's other holder")
     start(cluster, absent)
     assert [entry["name"] for entry in status_of(cluster, gateway=1)["holders"] if entry["draining"]] == ["h3"]
+
+
+def test_an_admin_token_that_is_replaced_while_the_catalog_is_lost_cannot_be_put_back(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=3)
+    gateway = cluster.gateways[0]
+    file = Path(gateway.config["gateway"]["admin_token_file"])
+    wait_for(lambda: token_is_noted(cluster.token, gateway), "its note of the old token")
+    file.write_text("a-new-secret")
+    lose_catalog(cluster)
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
+    for token, status in (cluster.token, 401), ("a-new-secret", 200):
+        file.write_text(token)
+        gateway.restart()
+        assert wait_for(lambda token=token: status_for(token, gateway), "an answer") == status

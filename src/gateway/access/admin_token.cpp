@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kCopyingTime{5};  // Of a folder of keys.
+constexpr Duration kLookAgain = std::chrono::milliseconds(100);
 
 // Copying a folder gives its files new times, so a token that came with the keys is no newer than their certificate,
 // or than the note that was issued with it.
@@ -31,10 +32,11 @@ int64_t when_written(const NodeConfig& config) {
   return std::min(written, noted_date_of(file).value_or(written)).count();
 }
 
-bool notes_another(const fs::path& file, const std::string& hash) {
-  if (!fs::exists(file)) return false;
+std::optional<std::string> other_noted(const fs::path& file, const std::string& hash) {
+  if (!fs::exists(file)) return std::nullopt;
   const std::string note = read_text(file), last = note.substr(0, note.find(' '));
-  return note == note_of_admin_token(last) && last != hash;
+  if (note != note_of_admin_token(last) || last == hash) return std::nullopt;
+  return last;
 }
 
 Fault undecided() {
@@ -49,9 +51,28 @@ AdminToken::AdminToken(Node& node)
       hash_(hash_of_admin_token(node.config())),
       written_(hash_.empty() ? 0 : when_written(node.config())),
       note_(node.loop(), last_admin_token_file(node.config())),
-      is_changed_(notes_another(note_.path(), hash_)) {}
+      former_(other_noted(note_.path(), hash_)) {}
 
 void AdminToken::note_recorded() { note_.write(note_of_admin_token(hash_)); }
+
+// Only once this one is cleared: if the holders know it to be lost, the former one is the good one.
+Async<> AdminToken::revoke_former(Catalog& catalog) const {
+  if (!former_ || former_->empty() || hash_.empty()) co_return;
+  const auto is_due = [this](const Directory& directory) {
+    return directory.cleared_admin_token == hash_ && is_valid(directory, hash_);
+  };
+  const std::function revoke = [&](const Directory& directory, Txn& txn) {
+    if (is_due(directory)) revoke_token_again(directory, *former_, txn);
+  };
+  while (!catalog.directory().lost_tokens.contains(*former_)) {
+    co_await sleep_for(kLookAgain);
+    try {
+      if (is_due(catalog.directory())) co_await catalog.edit(revoke);
+    } catch (const Fault& fault) {
+      spdlog::debug("revoking the former admin token: {}", fault.what());
+    }
+  }
+}
 
 bool AdminToken::is_valid(const Directory& directory, const std::string& hash) const {
   return !hash.empty() && !directory.lost_tokens.contains(hash) &&
@@ -69,7 +90,7 @@ std::set<std::string> AdminToken::rivals(const Directory& directory) const {
 // A catalog that has gone back may have forgotten that this gateway has run with its token already.
 bool AdminToken::replaces_last(const Directory& directory) const {
   const auto last = directory.admin_tokens.find(gateway_);
-  return is_changed_ && last != directory.admin_tokens.end() &&
+  return former_ && last != directory.admin_tokens.end() &&
          (is_valid(directory, last->second) || directory.forgetful_revision == 0);
 }
 
@@ -119,7 +140,7 @@ void AdminToken::plan(const Directory& directory, bool remembers_last_run, Txn& 
     spdlog::warn("this gateway has a new admin token, so the old one is revoked on all");
     replace_admin_token(hash, txn);
   }
-  if (is_changed_ && remembers_last_run) txn.puts.push_back({keys::kAdminCleared, hash_});
+  if (former_ && remembers_last_run) txn.puts.push_back({keys::kAdminCleared, hash_});
   if (!directory.has_admin_token(hash_)) txn.puts.push_back({keys::kAdminWritten, std::to_string(written_)});
 }
 

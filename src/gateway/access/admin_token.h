@@ -24,6 +24,8 @@ class AdminToken {
   void plan(const Directory& directory, bool remembers_last_run, Txn& txn) const;
   // Once the catalog has that plan. Until then the next start must still see the change.
   void note_recorded();
+  // Once the gateway has begun. Revokes the token that this one replaced here, which the catalog may have forgotten.
+  Async<> revoke_former(Catalog& catalog) const;
 
  private:
   bool is_valid(const Directory& directory, const std::string& hash) const;
@@ -34,7 +36,8 @@ class AdminToken {
   const std::string gateway_, hash_;
   const int64_t written_;  // In nanoseconds since 1970, as in keys::kAdminWritten.
   KeptFile note_;
-  const bool is_changed_;  // Since the last run with this data_dir that the catalog recorded.
+  // The hash at the last run with this data_dir that the catalog recorded, if it was another. Empty for no token.
+  const std::optional<std::string> former_;
   std::optional<std::set<std::string>> lost_on_holders_;  // Once they have been consulted.
   bool has_told_of_wait_ = false;
 };

@@ -69,6 +69,7 @@ void Session::follow_directory() {
   if (has_begun_ && !directory.gateway_urls.contains(context_.node.config().name)) is_retired_ = true;
   for (const auto& [key, revocation] : directory.revocations) heed(revocation);
   if (directory.sessions.contains(id_)) {
+    if (!has_begun_) spawn(context_.node.loop(), admin_token_.revoke_former(context_.catalog));
     has_begun_ = is_on_record_ = true;
     admin_token_.note_recorded();
   } else if (is_on_record_) {
