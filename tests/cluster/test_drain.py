@@ -302,3 +302,20 @@ def test_a_drain_that_waits_for_a_forgotten_deletion_names_the_recovery(start_cl
     wait_for(lambda: b"dlvr recover" in cluster.call("POST", "/v1/holders/h0/drain/check").body, "the advice")
     cluster.run("recover")
     cluster.run("drain", "h0")
+
+
+def test_a_drain_outlasts_the_deletion_of_a_dataset_with_forgotten_timesteps(start_cluster: StartCluster) -> None:
+    cluster, timesteps = start_cluster(*NO_REPAIR, "--set", "region_copies=0,0,0", holders=3), 100
+    description = {"shape": [16, 16, 16], "block": 16, "timesteps": timesteps}
+    assert cluster.call("PUT", "/v1/datasets/run", description).status < 300
+    cluster.back_up(cluster.dir / "old.db")
+    for timestep in range(timesteps):
+        assert is_saved(cluster.call("PUT", f"/v1/datasets/run/timesteps/{timestep}/blocks/0", bytes(4 * 16**3)).status)
+    cluster.run("down")
+    cluster.restore(cluster.dir / "old.db")
+    cluster.up("--holders", 5, "--rtt-ms", 300)
+    cluster.run("drain", "--no-wait", "h1")
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(cluster.run, "drain", "h1")
+        wait_for(lambda: cluster.call("DELETE", "/v1/datasets/run").status != 503, "the deletion")
+        drain.result()

@@ -189,8 +189,13 @@ struct Legacy {
 Async<> survey_legacy(Roster& roster, HolderId leaver, Legacy& legacy) {
   wire::AskGeometry question;
   question.set_dataset(legacy.copies.front().of.dataset);
-  const auto answer = co_await roster.call<wire::Geometry>(leaver, question, Lane::bulk, kCallTimeout);
-  legacy.geometry = from_wire(answer.message);
+  try {
+    const auto answer = co_await roster.call<wire::Geometry>(leaver, question, Lane::bulk, kCallTimeout);
+    legacy.geometry = from_wire(answer.message);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found) throw;
+    throw Fault(FaultKind::unavailable, "catalog_changed", "a dataset has left the holder's disk meanwhile");
+  }
   legacy.spreads = co_await find_spreads(roster, leaver, legacy.geometry, legacy.copies, legacy.relied_on);
 }
 
