@@ -2,8 +2,14 @@
 
 from __future__ import annotations
 
+import pytest
+
+from catalog_records import lose_catalog
 from harness import StartCluster, wait_for
 from test_drain import start_from
+from test_forgetful_catalog import restore
+from test_record_copies import draining
+from test_unheard_holders import NO_REPAIR, notes_as_drained
 from uploads import Noise, block_bytes_on, copies_on
 
 SMALL_CUBES = "--set", "region_copies=0,0,0", "--set", "cluster_edge=1"
@@ -57,3 +63,27 @@ def test_heirs_keep_their_copies_while_a_restored_catalog_names_the_drained_hold
     for holder in leavers:
         holder.wipe()
     noise.wait_until_whole()
+
+
+@pytest.mark.parametrize("loss", ["restored", "founded again"])
+def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
+    start_cluster: StartCluster, loss: str
+) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    old, leavers = Noise(cluster, side=2).put_all(), cluster.holders[:3]
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in leavers:
+        cluster.run("drain", holder.id)
+        wait_for(lambda holder=holder: notes_as_drained(holder, holder), "its own note")
+    cluster.gateways[0].wipe()
+    if loss == "restored":
+        restore(cluster, cluster.holders)
+    else:
+        lose_catalog(cluster)
+    cluster.run("recover")
+    wait_for(lambda: draining(cluster) == ["h0", "h1", "h2"], "the drains")
+    new = Noise(cluster, side=2, name="new").put_all()
+    for holder in leavers:
+        holder.wipe()
+    for volume in old, new:
+        volume.wait_until_whole()

@@ -15,6 +15,7 @@ namespace dlvr {
 namespace {
 
 constexpr Duration kRevisionTurn = std::chrono::milliseconds(500);
+constexpr Duration kDrainsTurn = std::chrono::milliseconds(100);
 constexpr Duration kRetryPause = std::chrono::seconds(1);
 
 std::filesystem::path file_of(const Node& node, const char* name) {
@@ -76,6 +77,35 @@ Async<> record_drains_again(Catalog& catalog, const record::SeenRecords& records
     has_more = !txn.puts.empty();
   };
   while (has_more) co_await catalog.edit(plan);
+}
+
+// For drains that no gateway remembers. These count as no change, so any order that one does remember overrides them.
+// The holder may have got copies since the loss, so it counts as still emptying.
+Async<> keep_recording_holders_drains(Context& context) {
+  const auto next = [&]() -> std::optional<std::string> {
+    for (const std::string& name : context.notes.forgotten_drains()) {
+      if (can_do_without(context.catalog.directory(), name)) return name;
+    }
+    return std::nullopt;
+  };
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    const std::optional<std::string> name = next();
+    if (!name) return;
+    record::Holder holder = directory.holders.at(*name);
+    if (holder.draining() || holder.drain_changes() > 0) return;
+    holder.set_draining(true);
+    holder.set_emptying(true);
+    spdlog::warn("the catalog has forgotten that {} is draining, so that is recorded again", *name);
+    txn.puts.push_back({keys::kHolders + *name, holder.SerializeAsString()});
+  };
+  while (true) {
+    co_await sleep_for(kDrainsTurn);
+    try {
+      if (next()) co_await context.catalog.edit(plan);
+    } catch (const Fault& fault) {
+      spdlog::debug("recording drains again: {}", fault.what());
+    }
+  }
 }
 
 }  // namespace
@@ -192,6 +222,7 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   if (is_same_catalog && may_have_lost) owe_tokens_of(seen_);
   co_await record_tokens_again();
   spawn(context_.node.loop(), keep_recording_tokens());
+  spawn(context_.node.loop(), keep_recording_holders_drains(context_));
 
   catalog_ = catalog;
   follow_directory();

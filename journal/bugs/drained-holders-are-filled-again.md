@@ -1,0 +1,21 @@
+# Holders that had been drained were filled again, and blocks were lost with them
+
+**Found by** the storage tester, a model.
+
+**How it showed.** Three holders were drained, and left running. A back-up was restored and the gateway lost its disk, and the operator did not repeat the drains. Rebalancing filled the three, and 8 of 125 blocks had no copy once they were destroyed. A catalog that is founded again did the same.
+
+**Cause.** Only the catalog and the gateways' memories of it brought drains back. Each holder's list of holders had them, but the next gateway overwrote it.
+
+**Fix.** Before it replaces a holder's list, a gateway reads what that says of the holder itself. If it was draining, and the catalog knows of no drain or cancel for it, the drain is recorded again, once that leaves three groups.
+
+| rule | why |
+|---|---|
+| Only a holder's word about itself counts. | A stolen one cannot drain others. |
+| The record counts as no change. | Any order that a gateway remembers, or that the operator gives, overrides it. |
+| The holder counts as still emptying. | It may have got a copy since the loss, so a recovery waits for it. |
+
+**Cost.** One more call on a connection, when the holder's list is out of date. If a drain was cancelled while its holder was down, and the catalog and the gateways then forget both, the drain begins again.
+
+**Left.** A holder has no such note if it was down throughout its drain, or has lost its disk. Its word is not taken if the back-up has an earlier drain or cancel for it. So the manual still says to look at the status.
+
+**Test.** `test_drained_holders.py::test_drained_holders_get_no_blocks_though_all_others_forget_their_drains`
