@@ -5,7 +5,7 @@ from __future__ import annotations
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -317,5 +317,6 @@ def test_a_drain_outlasts_the_deletion_of_a_dataset_with_forgotten_timesteps(sta
     cluster.run("drain", "--no-wait", "h1")
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.run, "drain", "h1")
+        wait([drain], timeout=1.5)  # So that a check has listed the disk. The drain must end well in any order.
         wait_for(lambda: cluster.call("DELETE", "/v1/datasets/run").status != 503, "the deletion")
         drain.result()

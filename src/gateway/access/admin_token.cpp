@@ -34,7 +34,8 @@ int64_t when_written(const NodeConfig& config) {
 
 std::optional<std::string> other_noted(const fs::path& file, const std::string& hash) {
   if (!fs::exists(file)) return std::nullopt;
-  const std::string note = read_text(file), last = note.substr(0, note.find(' '));
+  const std::string note = read_text(file);
+  std::string last = note.substr(0, note.find(' '));
   if (note != note_of_admin_token(last) || last == hash) return std::nullopt;
   return last;
 }
