@@ -108,15 +108,13 @@ class Planner {
       const bool lost = view_.findings.lost.contains({need.block_table->key(), block, id});
       if (holder.presence == HolderView::live && !lost) need.sources.push_back(id);
       // No grace where a spare copy can take the place, which moves no bytes, or where one holds up a drain.
-      const auto ends_grace = [&](HolderId spare) {
-        const HolderView& its = view_.holder(spare);
-        return its.draining || (its.can_take(bytes) && fits_place(view_, need.replicas, place, spare));
-      };
+      const auto takes_place = [&](HolderId spare) { return spare_fits(need.replicas, place, spare); };
+      const auto ends_grace = [&](HolderId spare) { return view_.holder(spare).draining || takes_place(spare); };
       const bool gone = holder.presence == HolderView::gone ||
                         (holder.presence == HolderView::absent && std::ranges::any_of(spares, ends_grace));
       const int urgency = lost ? 3 : gone ? 2 : int{holder.draining};
       if (urgency == 0) continue;
-      const bool can_be_filled = most_room(need.replicas, place) >= bytes;
+      const bool can_be_filled = std::ranges::any_of(spares, takes_place) || most_room(need.replicas, place) >= bytes;
       ++(can_be_filled ? places.to_fill : places.stuck);
       if (can_be_filled && urgency > worst) {
         worst = urgency;
@@ -124,6 +122,11 @@ class Planner {
       }
     }
     return places;
+  }
+
+  // A holder that has the copy needs no room for it.
+  bool spare_fits(const Replicas& replicas, int place, HolderId spare) const {
+    return view_.holder(spare).can_take(0) && fits_place(view_, replicas, place, spare);
   }
 
   // Among the holders that could take this place.
@@ -149,27 +152,43 @@ class Planner {
     if (busy_cubes_.contains({block_table.key(), need.cube})) return;
     CopyJob job{block_table.key(), need.cube, blocks, need.replicas, need.place, 0, need.sources};
     const uint64_t bytes = block_bytes(block_table.geometry());
-    job.blocks.resize(std::min<uint64_t>(blocks.size(), most_room(need.replicas, need.place) / bytes));
-    job.bytes = job.blocks.size() * bytes;
     std::ranges::stable_sort(job.sources, {},
                              [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
     if (sending_[job.sources[0]].is_full()) return;
-    const std::optional<HolderId> target = choose_target(block_table, job);
+    const uint64_t room_for = most_room(need.replicas, need.place) / bytes;
+    const std::optional<HolderId> spare = choose_spare(job, room_for == 0);
+    if (!spare) job.blocks.resize(std::min<uint64_t>(blocks.size(), room_for));
+    job.bytes = job.blocks.size() * bytes;
+    const std::optional<HolderId> target = spare ? spare : choose_target(block_table, job);
     if (!target || receiving_[*target].is_full()) return;
     job.target = *target;
     book(job);
     plan_.jobs.push_back(std::move(job));
   }
 
+  std::optional<HolderId> failed_target(const CopyJob& job) const {
+    const auto failed = view_.failed.find({job.of, job.cube});
+    return failed == view_.failed.end() ? std::nullopt : std::optional(failed->second.target);
+  }
+
+  // A holder that came back with a copy. The one that failed last is tried again only as the last resort.
+  std::optional<HolderId> choose_spare(const CopyJob& job, bool is_last_resort) const {
+    std::optional<HolderId> again;
+    for (const HolderId id : job.sources) {
+      if (!spare_fits(job.replicas, job.place, id)) continue;
+      if (id != failed_target(job)) return id;
+      if (is_last_resort) again = id;
+    }
+    return again;
+  }
+
   std::optional<HolderId> choose_target(const BlockTable& block_table, const CopyJob& job) const {
     const auto fits = [&](HolderId id) {
       return view_.holder(id).can_take(job.bytes) && fits_place(view_, job.replicas, job.place, id);
     };
-    const auto failed = view_.failed.find({job.of, job.cube});
-    const auto has_failed = [&](HolderId id) { return failed != view_.failed.end() && failed->second.target == id; };
-    const auto may_take = [&](HolderId id) { return fits(id) && !has_failed(id); };
-    // A holder that came back with a copy, or that has the rest of the cube.
-    if (const auto spare = std::ranges::find_if(job.sources, may_take); spare != job.sources.end()) return *spare;
+    const std::optional<HolderId> failed = failed_target(job);
+    const auto may_take = [&](HolderId id) { return fits(id) && id != failed; };
+    // The holder that has the rest of the cube.
     const HolderId old_home = job.replicas[job.place];
     const auto same_replicas = [&](BlockId block) { return block_table.replicas()[block] == job.replicas; };
     const size_t together = std::ranges::count_if(
@@ -185,7 +204,7 @@ class Planner {
           lot_of(candidate, view_.seed + seed_of(job.of, job.cube)) / (1 + kBusyHandicap * receiving_[id].jobs);
       if (lot > best_lot) std::tie(best, best_lot) = std::pair(candidate.id, lot);
     }
-    if (!best && failed != view_.failed.end() && fits(failed->second.target)) return failed->second.target;
+    if (!best && failed && fits(*failed)) return failed;
     return best;
   }
 

@@ -112,6 +112,18 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyEvenIfItIsTheLast) {
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 33);
 }
 
+TEST_F(RepairPlanTest, AdoptsASpareCopyOnAFullHolderAndTriesItAgain) {
+  start(6, 3, 1, first_three);
+  for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::absent;
+  for (HolderView& holder : view.holders) holder.room_bytes = 0;
+  view.findings.spare = {{kKey, 0, 4}};
+  const CopyJob job = plan_repair(view).jobs.at(0);
+  EXPECT_EQ(job.target, 4);
+  EXPECT_THAT(job.blocks, ElementsAre(0));
+  view.failed[{kKey, job.cube}] = {false, 4};
+  EXPECT_EQ(plan_repair(view).jobs.at(0).target, 4);
+}
+
 TEST_F(RepairPlanTest, ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain) {
   start(9, 3, 1, first_three);
   view.holders[0].presence = HolderView::absent;
