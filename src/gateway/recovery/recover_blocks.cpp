@@ -269,8 +269,12 @@ Async<size_t> recover_blocks(Context& context, const Permit& permit, const Holde
   const std::function recover = [&](size_t i) -> Async<> {
     const auto& [dataset, timestep] = open[i];
     TimestepRecovery recovery(context, dataset, timestep, report);
-    co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
-                          fewest_groups);
+    try {
+      co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
+                            fewest_groups);
+    } catch (const Fault& fault) {
+      if (fault.reason != "no_such_dataset") throw;  // It has been deleted meanwhile.
+    }
     ++report.timesteps_done;
     disputed += recovery.disputed();
   };
