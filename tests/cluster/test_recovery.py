@@ -13,7 +13,7 @@ from catalog_records import SUMMARIES, lose_catalog, records
 from harness import Cluster, Json, StartCluster, http_call, wait_for
 from record_release import BLOCK, GRID
 from test_upgrade import RELEASES, adopt, regions_are_whole
-from uploads import Noise, is_saved, status_of
+from uploads import Noise, block_bytes_on, is_saved, status_of
 
 
 def datasets_of(cluster: Cluster, gateway: int = 0) -> dict[str, Json]:
@@ -103,6 +103,29 @@ def test_holders_that_were_drained_since_the_backup_are_not_waited_for(start_clu
     noise.assert_reads_back()
 
 
+def test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster("--set", "holder.disk_mb=4", holders=3)
+    noise = Noise(cluster).put_all()
+    cluster.up("--holders", 6)
+    cluster.back_up(cluster.dir / "old.db")
+    for leaver in cluster.holders[:3]:
+        cluster.run("drain", leaver.id)
+        leaver.wipe()
+    filler = Noise(cluster, side=6, name="filler")
+    assert not all(is_saved(filler.put(block)) for block in filler.blocks)
+
+    for node in cluster.gateways + cluster.holders:
+        node.kill()
+    cluster.restore(cluster.dir / "old.db")
+    for node in cluster.catalog + cluster.gateways + cluster.holders[3:]:
+        node.restart()
+    cluster.wait_until_serving()
+    assert cluster.run("recover", check=False).returncode == 3  # The filler is incomplete.
+    noise.wait_until_whole()
+
+
 def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = restore_after_half_of_the_holders_have_left(cluster, gateway_remembers=False)
@@ -139,6 +162,40 @@ def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster
     cluster.wait_until_serving()
     cluster.run("recover")
     noise.wait_until_whole()
+
+
+def test_the_status_does_not_count_a_recoverys_stand_ins_as_copies(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    absent = Noise(cluster, side=1).put_all().holders(0)[0]
+    absent.kill()
+    lose_catalog(cluster)
+    wait_for(lambda: status_of(cluster)["repair"]["current"], "the director's report")
+    cluster.run("recover", check=False)
+
+    def is_said_to_be_whole() -> bool:
+        repair = status_of(cluster)["repair"]
+        return repair["current"] and repair["blocks_short"] == 0
+
+    wait_for(is_said_to_be_whole, "the third copy")
+    assert sum(block_bytes_on(holder) > 0 for holder in cluster.holders if holder is not absent) == 3
+
+
+def test_a_recovery_goes_on_if_a_dataset_is_deleted_meanwhile(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    kept = Noise(cluster, side=1, name="kept").put_all()
+    cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 300)
+    lose_catalog(cluster)
+
+    def report() -> Json:
+        answer: Json = cluster.call("GET", "/v1/recovery").json()
+        return answer
+
+    assert cluster.call("POST", "/v1/recovery").status < 300
+    wait_for(lambda: (now := report())["blocks"] or now["state"] != "running", "its first block", pause_s=0.01)
+    assert cluster.call("DELETE", "/v1/datasets/run").status == 200
+    wait_for(lambda: report()["state"] != "running", "it to end")
+    assert report()["state"] == "done", report()
+    kept.assert_reads_back()
 
 
 def test_the_losers_of_races_do_not_come_back(start_cluster: StartCluster) -> None:

@@ -213,6 +213,26 @@ def test_a_new_holder_takes_its_share(start_cluster: StartCluster) -> None:
     noise.wait_until_whole()
 
 
+def test_a_deleted_datasets_room_comes_back_while_copies_keep_moving(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", holders=4)
+    twins = cluster.holders[0], cluster.holders[3]  # They share a group.
+    kept = Noise(cluster, side=1, name="kept").put_all()
+    kept_bytes = sum(map(block_bytes_on, twins))
+    Noise(cluster, side=2).put_all()
+
+    def move_away(turn: int) -> None:
+        cluster.run("drain", twins[turn % 2].id, "--no-wait")
+        wait_until_unused(cluster, twins[turn % 2])
+        cluster.run("drain", twins[turn % 2].id, "--cancel")
+
+    move_away(0)
+    move_away(1)
+    with meanwhile(move_away):
+        assert cluster.call("DELETE", "/v1/datasets/noise").status == 200
+        wait_for(lambda: max(map(block_bytes_on, twins)) <= 2 * kept_bytes, "its blocks to go")
+    kept.assert_reads_back()
+
+
 def test_refuses_to_drain_the_last_holder_of_a_third_group(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     refused = cluster.run("drain", cluster.holders[0].id, check=False)

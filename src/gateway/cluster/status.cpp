@@ -68,7 +68,8 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .seconds_left = repair.seconds_left(),
           .copies_unrecorded = repair.copies_unrecorded(),
           .copies_stuck = repair.copies_stuck(),
-          .current = catalog.is_up() && has_fresh_report(directory) && repair.holders_unchecked() == 0};
+          .current = catalog.is_up() && has_fresh_report(directory) && repair.holders_unchecked() == 0 &&
+                     repair.recovered_revision() == directory.recovered_revision};
 }
 
 }  // namespace

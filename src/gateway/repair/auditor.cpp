@@ -33,7 +33,10 @@ Auditor::Auditor(Context& context, std::function<void()> on_findings)
     const size_t deleted = context_.catalog.directory().deleted.size();
     const Revision recovered = context_.catalog.directory().recovered_revision;
     if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
-    if (std::exchange(recovered_, recovered) != recovered) due_.clear();
+    if (std::exchange(recovered_, recovered) == recovered) return;
+    // A recovery records stand-ins for the holders that it missed.
+    due_.clear();
+    checked_.clear();
   });
   context.node.metrics().gauge("dlvr_lost_copies", "On the director: copies on record that their holders lack.",
                                [this] { return findings_.lost.size(); });
@@ -147,7 +150,12 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     for (const auto& [holder, audit] : audits) {
       if (keep_until_[holder] > Clock::now()) kept.insert(holder);
     }
-    for (const HolderId holder : kept) audits.erase(holder);
+    std::map<HolderId, Audit> deletions;  // No frame needs those.
+    for (const HolderId holder : kept) {
+      if (!audits[holder].deleted.empty()) deletions[holder].deleted = audits[holder].deleted;
+      audits.erase(holder);
+    }
+    co_await sweep(context_, deletions);
     co_await sweep(context_, audits);
   } catch (const Fault& fault) {
     spdlog::warn("checking holders' disks: {}", fault.what());

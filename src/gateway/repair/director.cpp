@@ -109,6 +109,7 @@ Async<> Director::take_turn() {
   std::erase_if(last_targets_, [&](const auto& entry) { return !failed_cubes_.remembers(entry.first); });
   const RepairView now = view();
   const uint32_t unchecked = auditor_.holders_unchecked();
+  const Revision recovered = context_.catalog.directory().recovered_revision;
   const auto make_plan = [&] {
     RepairPlan plan = plan_repair(now);
     if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(now, filling_);
@@ -118,6 +119,7 @@ Async<> Director::take_turn() {
   for (CopyJob& job : plan.jobs) spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
   record::Repair repair = report(plan);
   repair.set_holders_unchecked(unchecked);
+  repair.set_recovered_revision(recovered);
   spawn(context_.node.loop(), publish(std::move(repair)));
 }
 
