@@ -6,5 +6,6 @@
 - **Cause.** [A draft is renamed over the file](failed-save-spoils-the-old-file.md). That asks the folder's rights, not the file's, and brings the draft's owner and ACL.
 - **Fix.** The draft is renamed only if it has the file's owner, group, count of names and extended attributes. Otherwise the whole draft is copied into the file.
   A file or folder that the user may not write gets no draft.
+- **What failed.** `os.access` asks the real user's rights, so after `seteuid` a protected file was still replaced. Python now opens it.
 - **Cost.** A disk that fills during that copy spoils the earlier file, as does any failure in a closed folder. So it was in 0.2.0.
 - **Test.** `test_drafts.py`; `test_render_command.py`: `test_saving_neither_drops_an_acl_nor_adds_one`.

@@ -46,9 +46,11 @@ def _rename_over(draft: Path, target: Path) -> bool:
 
 
 def _folder_for_draft(path: Path) -> tempfile.TemporaryDirectory[str] | None:
-    """None for a device, a pipe, a descriptor, or a file or folder that the user may not write."""
-    if _is_descriptor(path) or (path.exists() and not (path.is_file() and os.access(path, os.W_OK))):
+    """None for a device, a pipe, a descriptor, or a folder that the user may not write."""
+    if _is_descriptor(path) or (path.exists() and not path.is_file()):
         return None
+    with contextlib.suppress(FileNotFoundError):
+        os.close(os.open(path, os.O_WRONLY))  # Raises if the user may not write the file, which a rename would not.
     try:
         return tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".draft-")
     except OSError as error:

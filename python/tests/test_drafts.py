@@ -12,11 +12,14 @@ import pytest
 import dlvr
 from dlvr.drafts import replacing
 
-# It gives up all capabilities first, so that modes bind root too.
+# It gives up its effective capabilities first, as seteuid does, so that modes bind root too.
 SAVE = """
 import ctypes, sys
 from dlvr.drafts import replacing
-assert ctypes.CDLL(None).capset((ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()) == 0
+libc, header, sets = ctypes.CDLL(None), (ctypes.c_uint32 * 2)(0x20080522, 0), (ctypes.c_uint32 * 6)()
+assert libc.capget(header, sets) == 0
+sets[0] = sets[3] = 0
+assert libc.capset(header, sets) == 0
 with replacing(sys.argv[1]) as draft:
     draft.write_text("new")
 """
