@@ -8,6 +8,9 @@ import { pointAt } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
 
+const SPACED_KEY = "dlvr-spaced-layers";
+const MOST_SPACED = 200;
+
 /** @param {Model} model */
 export function addPanel(model) {
   addDataControls(model);
@@ -100,6 +103,14 @@ function addSliceControls(model) {
   });
 }
 
+/** The latest lists of layers that a gateway has spaced for this tab, in JSON. They outlast a reload. */
+const spacedLayers = () => sessionStorage.getItem(SPACED_KEY)?.split("\n") ?? [];
+
+/** @param {Layer[]} layers */
+function noteAsSpaced(layers) {
+  sessionStorage.setItem(SPACED_KEY, [...spacedLayers(), JSON.stringify(layers)].slice(-MOST_SPACED).join("\n"));
+}
+
 /** @param {Model} model */
 function addStyleControls(model) {
   const [colormap, scale] = ["colormap", "scale"].map(select);
@@ -120,8 +131,7 @@ function addStyleControls(model) {
   };
 
   /** Layers that are still as the gateway spaced them are spaced anew. Any others stay at their values. */
-  let spacedLayers = "[]";
-  const hasOwnLayers = () => JSON.stringify(model.view?.transfer.layers) !== spacedLayers;
+  const hasOwnLayers = () => !["[]", ...spacedLayers()].includes(JSON.stringify(model.view?.transfer.layers));
   /** @param {object} changes Those that are undefined are chosen by the gateway. */
   const restyle = async (changes) => {
     let isSpaced = false;
@@ -131,7 +141,7 @@ function addStyleControls(model) {
       isSpaced = typeof style.layers === "number";
       return style;
     });
-    if (chosen && isSpaced) spacedLayers = JSON.stringify(chosen.transfer.layers);
+    if (chosen && isSpaced) noteAsSpaced(chosen.transfer.layers);
   };
   scale.onchange = () => {
     const range = model.view?.transfer.range;

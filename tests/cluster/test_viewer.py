@@ -288,6 +288,23 @@ def test_a_range_can_be_typed_past_its_old_end_and_moved_layers_stay(page: Brows
     assert style_once(lambda style: style["scale"] == "linear")["layers"] == layers
 
 
+def test_layers_that_were_never_moved_are_spaced_anew_after_a_reload(page: Browser) -> None:
+    def style_once(condition: Callable[[Json], object]) -> Json:
+        return dict(wait_for(lambda: style if condition(style := page.sent[-1]["transfer"]) else None, "the style"))
+
+    page["layers"].send_keys(Keys.RIGHT)
+    before = style_once(lambda style: style["layers"])["layers"]
+    link_with_one_layer = wait_for(lambda: url if "value" in (url := page.driver.current_url) else None, "the link")
+    page["layers"].send_keys(Keys.RIGHT)
+    style_once(lambda style: len(style["layers"]) == 2)
+    page.driver.get("about:blank")
+    page.driver.get(link_with_one_layer)
+    assert page.wait_for_frame()["transfer"]["layers"] == before
+    page.set("high", 5000)
+    (layer,) = style_once(lambda style: style["range"][1] == 5000)["layers"]
+    assert layer["value"] > before[0]["value"]
+
+
 def test_after_a_failover_the_link_opens_and_cluster_raises_the_alarms(
     browser: Browser, start_cluster: StartCluster
 ) -> None:
