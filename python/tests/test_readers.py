@@ -915,3 +915,12 @@ def test_fits_may_give_one_axis_its_step_in_the_matrix(tmp_path: Path, step: flo
     volume = open_volume(tmp_path / "a.fits")
     assert volume.spacing == [2, 2, abs(step)]
     np.testing.assert_array_equal(whole(volume), RAMP if step > 0 else RAMP[::-1])
+
+
+def test_fits_may_give_all_its_steps_in_the_matrix(tmp_path: Path) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"PC1_1": 2.0, "PC2_2": 2.0, "PC3_3": -5.0}))
+    volume = open_volume(tmp_path / "a.fits")
+    assert volume.spacing == [2, 2, 5]
+    np.testing.assert_array_equal(whole(volume), RAMP[::-1])
+    fits.writeto(tmp_path / "b.fits", RAMP, fits.Header({f"PC{n}_{n}": 1.0 for n in (1, 2, 3)}))
+    assert open_volume(tmp_path / "b.fits").origin is None

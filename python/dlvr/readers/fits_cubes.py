@@ -63,7 +63,8 @@ def _place(found: Described, header: Any) -> None:
 
     count = len(found.shape)
     kinds = [str(header.get(f"CTYPE{n}", "")).strip() for n in (1, 2, 3)]
-    if not any(key in header for n in (1, 2, 3) for key in (f"CDELT{n}", f"CD{n}_{n}", f"CTYPE{n}")):
+    has_axes = any(key in header for n in (1, 2, 3) for key in (f"CDELT{n}", f"CD{n}_{n}", f"CTYPE{n}"))
+    if not has_axes and all(header.get(f"PC{n}_{n}", 1) == 1 for n in (1, 2, 3)):
         return
     if any(kind.upper() not in ("", "LINEAR") and role_of(kind) not in ("x", "y", "z") for kind in kinds):
         if any(role_of(kind) == "angle" for kind in kinds):
