@@ -12,4 +12,6 @@
 
 **Left.** If every gateway is restarted again before half of the holders have cleared the new token, the old one is not revoked. Nor is it on a catalog that 0.2.0 founded, which clears none, if the back-up lacks it.
 
+**What went wrong.** Three expected failures passed. Their stand-in for 0.2.0 had left the gateways' notes, which that release does not make. It now removes them.
+
 **Test.** `test_revocations_at_upgrades.py::test_an_admin_token_that_is_replaced_while_the_catalog_is_lost_cannot_be_put_back`

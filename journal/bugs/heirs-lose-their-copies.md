@@ -23,6 +23,6 @@ a hundred drains would take longer to record than an audit.
 
 **Cost.** A spare copy on a holder that stays lasts until the drains of its block's homes have moved it, and after a restore until `dlvr recover`.
 
-**Limit.** A catalog that is founded again knows no drain, and a restored one may not. Repair can then give a drained holder copies again, if it has not yet audited that group's heir. The heir that it copies from takes its own place, so the block outlasts the leavers, but with fewer copies. So the manual says to repeat drains, and [holders now tell of their own](drained-holders-are-filled-again.md). Copies that are on no record stay on the leaver, and so do those that its disk cannot drop.
+**Limit.** A catalog that is founded again knows no drain, and a restored one may not. Repair can then give a drained holder copies again, if it has not yet audited that group's heir. Rebalancing can even give them all three of a block's. So the manual says to repeat drains, and [holders now tell of their own](drained-holders-are-filled-again.md). Copies that are on no record stay on the leaver, and so do those that its disk cannot drop.
 
 **Tests.** `test_drained_holders.py`. In `test_drain.py`: `test_spare_copies_stay_until_a_restored_catalog_is_recovered`, `test_blocks_outlast_a_restore_that_forgets_the_drains_of_their_holders`, `test_a_drain_relies_on_no_holder_that_has_been_let_go`. Without the fix the leavers had all 216 blocks on record, and two heirs lost nearly all of theirs. `ADrainingHolderGoesOnRecordOnlyWhereNoOtherHasTheBlock`.

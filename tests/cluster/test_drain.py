@@ -226,10 +226,10 @@ def test_blocks_outlast_a_restore_that_forgets_the_drains_of_their_holders(start
     cluster.run("recover")
     wait_for(lambda: any(copies_on(cluster, holder) for holder in cluster.holders[3:]), "the record to name an heir")
     for holder in leavers:
+        cluster.run("drain", holder.id)
+    for holder in leavers:
         holder.wipe()
-    only_these_run(cluster, cluster.holders)  # So that repair has no grace period to wait out.
-    wait_for(lambda: all(noise.get(block).status == 200 for block in noise.blocks), "the blocks")
-    noise.assert_reads_back()
+    noise.wait_until_whole()
 
 
 def test_a_drain_relies_on_no_holder_that_has_been_let_go(start_cluster: StartCluster) -> None:

@@ -44,9 +44,10 @@ def sessions_in(cluster: Cluster) -> list[str]:
 
 
 def make_catalog_as_of_0_2_0(cluster: Cluster) -> None:
-    """Kills the gateways, and removes the records that 0.2.0 lacks."""
+    """Kills the gateways, and removes the records that 0.2.0 lacks, with the gateways' notes of their tokens."""
     for gateway in cluster.gateways:
         gateway.kill()
+        (gateway.dir / "seen-1/admin-token/admin-token").unlink(missing_ok=True)
     for table in "session/", "admin", "identity", "origin":
         ask_etcd(cluster, "del", "--prefix", DIRECTORY + table)
 
