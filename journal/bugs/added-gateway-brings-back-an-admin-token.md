@@ -8,6 +8,9 @@
 
 **Fix.** [The note of the date](admin-token-written-after-a-copy.md) goes into each gateway's keys too. A token that came with the keys is no newer than its note, just as if the copy had kept its times. A note of another token counts for nothing.
 
+**What went wrong.** A site of 0.2.0 that was copied without times dates even a later token by its authority. That note then outweighed the true time of the same token on a gateway, and a stale gateway's stolen token won,
+as the tester of this fix, a model, showed. Where `install` keeps a token's time, it now keeps its note too, or the lack of one: `test_installing_gives_an_admin_token_that_stays_no_other_date`.
+
 **Left.** A folder that 0.2.0 issued has no note. It dates from its certificate, as before.
 
 **Test.** `test_deploy.py::test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token`

@@ -6,7 +6,10 @@
 
 **Cause.** [An earlier fix](chmod-renews-an-admin-token.md) took any token whose file is within 5 s of the site's last key for the site's first one.
 
-**Fix.** `keys init` and `keys renew` note the token's checksum and date in `site/admin-token.date`. The noted token keeps that date, and any other is new. Times of files decide only where there is no note.
+**Fix.** `keys init` and `keys renew` note the token's checksum and date in `site/admin-token.date`. The noted token keeps that date, and any other is new. Times of files decide only where no note came with the keys.
+
+**What went wrong.** At first any note of another token made the site's new. The tester of this fix, a model, put a back-up of 0.2.0 over the site, and its stolen token became the newest:
+`test_a_back_up_of_0_2_0_that_is_put_over_the_site_has_no_new_admin_token`.
 
 **Cost.** One more file in the site. `keys issue` only reads it, so that it still works on a site that is read-only.
 

@@ -202,6 +202,33 @@ def test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token(
     wait_for(lambda: call(0, good).returncode == 0, "the first gateway to take the good token")
 
 
+def test_installing_gives_an_admin_token_that_stays_no_other_date(site: Site) -> None:
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    site.install(site.host(0))
+    note = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token.date"
+    issued = note.read_text()
+    site.install(site.host(0))
+    assert note.read_text() == issued
+    note.unlink()  # Release 0.2.0 made none.
+    site.install(site.host(0))
+    assert note.read_text() == "none\n"
+
+
+def test_a_back_up_of_0_2_0_that_is_put_over_the_site_has_no_new_admin_token(site: Site) -> None:
+    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
+    site.keys("init", "--hosts", site.hosts)
+    token = site.secrets / "admin-token"
+    stolen = token.read_text()
+    token.write_text("n" * 43)
+    site.keys("renew", "--hosts", site.hosts)
+    token.write_text(stolen)
+    for file in token, site.secrets / "catalog-ca.key":
+        os.utime(file, (10**9, 10**9))
+    site.keys("renew", "--hosts", site.hosts)
+    assert (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").stat().st_mtime == 10**9
+
+
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:
     def names_after(verb: str, hosts: str) -> dict[str, str]:
         site.hosts.write_text("".join(f"{host}.org {host} catalog,gateway\n" for host in hosts))

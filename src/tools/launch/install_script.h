@@ -59,9 +59,11 @@ if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/
   exit 1
 fi
 # Of two admin tokens, gateways keep the one whose file is newer. So each keeps its time.
+kept_note=
 if has gateway; then written=$(stat -L -c %y gateway/keys/admin-token); fi
 if has gateway && [ -f "$token" ] && [ "$(cat "$token")" = "$(cat gateway/keys/admin-token)" ]; then
   written=$(stat -L -c %y "$token")
+  kept_note=$(cat "$token.date" 2>/dev/null || echo none) # The site may only have guessed the date.
 fi
 if [ -f dlvr.deb ]; then
   apt-get update
@@ -78,6 +80,7 @@ for role in catalog gateway holder; do
   cp -R "$role/." "$target"
   [ "$role" != gateway ] || cp "$token" "$token.installed"
   [ "$role" != gateway ] || touch -d "$written" "$token"
+  [ "$role" != gateway ] || [ -z "$kept_note" ] || echo "$kept_note" >"$token.date"
   chown -R dlvr: "$target"
   chmod -R go= "$target"
   # A node that started before its disk was mounted would write under the mount.

@@ -159,14 +159,16 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
 }
 
 // A token keeps the date that was noted for it, through chmod and copies of the folder. One that is moved or copied
-// there can keep an older time of writing, so a new one dates from its file's last change. Without a note, as in a
-// site of 0.2.0, one that is as old as the keys came with them, and is no newer than their authority.
+// there can keep an older time of writing, so a new one dates from its file's last change. Unless a note of
+// another came with the keys, one that is as old as they are came with them, and is no newer than their authority.
 std::chrono::nanoseconds date_of_admin_token(const fs::path& site) {
   const fs::path file = site / kAdminToken;
   if (const auto noted = noted_date_of(file)) return *noted;
-  const fs::file_time_type written = fs::last_write_time(file);
-  if (!fs::exists(date_note_of(file)) &&
-      std::chrono::abs(written - fs::last_write_time(site / "catalog-ca.key")) < kCreationTime) {
+  const fs::file_time_type written = fs::last_write_time(file), keys = fs::last_write_time(site / "catalog-ca.key");
+  const auto came_with_keys = [&](const fs::path& other) {
+    return fs::exists(other) && std::chrono::abs(fs::last_write_time(other) - keys) < kCreationTime;
+  };
+  if (came_with_keys(file) && !came_with_keys(date_note_of(file))) {
     return std::min<std::chrono::nanoseconds>(std::chrono::file_clock::to_sys(written).time_since_epoch(),
                                               issue_time(read_text(site / "catalog-ca.pem")));
   }
