@@ -15,6 +15,9 @@ To supersede all of them left a drag with no answer for 6 s, as the tester of th
 The tester of the fixes, a model, showed that this covered under half of the cases: a floor is cut into small tasks, each of which would fit alone. So it is also refused if its plan as a whole
 needed over 1.56 times its time, unless the holders have become faster since. In its case 4 of 36 frames then had holes, where 20 had: one that had some hope can still end so.
 
+**Still open.** A later tester, a model, sent such requests behind a PNG on 5 Mbit/s, with holders 60 to 120 times slower than a core. 6 of 11 came with three quarters of their blocks missing or more.
+0.2.0 refused all 12, 5 to 32 ms late. Every answer then breaks a promise, and which check lets these through was not traced.
+
 **Not taken.** To refuse it at once would also refuse, late, the frames whose forecast is too gloomy, and which now come whole and in time.
 
 **Cost.** The refusal is late, unless the limit is short. It still comes within the limit plus 200 ms. `KnownIssues.AHopelessFloorThatHasMissedItsRefusalIsRefusedLate` shows that.

@@ -265,6 +265,20 @@ def test_a_short_frame_is_drawn_beside_an_export_that_fills_the_gateways_link(st
     assert -1 not in levels_in_time(frame_beside_an_export(start_cluster, 200))
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="no notice can pass a PNG that has begun")
+def test_a_refusal_is_in_time_behind_a_picture(cluster: Cluster, tunnel: str) -> None:
+    address, header = tunnel.replace("http", "ws") + "/v1/stream", [f"Authorization: Bearer {cluster.token}"]
+    with contextlib.closing(websocket.create_connection(address, header=header, timeout=60)) as stream:
+        stream.send(json.dumps(NOISE | {"seq": 0, "limit_ms": 10_000}))
+        while stream.sock.recv(1, socket.MSG_PEEK)[0] & 0xF == websocket.ABNF.OPCODE_PING:
+            stream.recv_data_frame(control_frame=True)
+        asked = time.monotonic()
+        stream.send(json.dumps(NOISE | {"seq": 1, "dataset": "absent"}))
+        while not (isinstance(message := stream.recv(), str) and "no_such_dataset" in message):
+            pass
+        assert time.monotonic() - asked < 0.25
+
+
 def test_a_block_that_is_slow_in_coming_is_read_from_one_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     noise = Noise(cluster, side=1, block=128).put_all()
