@@ -45,14 +45,26 @@ def _rename_over(draft: Path, target: Path) -> bool:
     return True
 
 
+def require_writable(path: Path) -> None:
+    """Renaming over a file, or removing it, does not ask its own rights."""
+    if path.is_file():
+        os.close(os.open(path, os.O_WRONLY))
+
+
+def draft_folder(parent: Path) -> tempfile.TemporaryDirectory[str]:
+    folder = tempfile.TemporaryDirectory(dir=parent, prefix=".draft-")
+    if (mode := os.stat(folder.name).st_mode) & 0o700 != 0o700:  # As a umask or a default ACL may have it.
+        os.chmod(folder.name, mode | 0o700)
+    return folder
+
+
 def _folder_for_draft(path: Path) -> tempfile.TemporaryDirectory[str] | None:
     """None for a device, a pipe, a descriptor, or a folder that the user may not write."""
     if _is_descriptor(path) or (path.exists() and not path.is_file()):
         return None
-    with contextlib.suppress(FileNotFoundError):
-        os.close(os.open(path, os.O_WRONLY))  # Raises if the user may not write the file, which a rename would not.
+    require_writable(path)
     try:
-        return tempfile.TemporaryDirectory(dir=path.resolve().parent, prefix=".draft-")
+        return draft_folder(path.resolve().parent)
     except OSError as error:
         if error.errno not in _NOT_ALLOWED:
             raise
@@ -75,4 +87,6 @@ def replacing(path: str | os.PathLike[str]) -> Iterator[Path]:
         if not _rename_over(draft, target):
             with contextlib.suppress(OSError):
                 draft.chmod(0o600)  # The target's mode may not let its owner read.
-            shutil.copyfile(draft, target)
+            whole = draft.read_bytes()
+            draft.unlink()  # The disk may have no room for both.
+            target.write_bytes(whole)

@@ -7,7 +7,6 @@ import os
 import re
 import shutil
 import subprocess
-import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -17,7 +16,7 @@ from PIL import Image
 from PIL.PngImagePlugin import PngInfo
 
 from .client import Client
-from .drafts import replacing
+from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
 from .figures import labelled
 from .frame import Frame, Json, saved_manifest
@@ -121,14 +120,16 @@ def save_movie(
 def _save_in_folder(pictures: Iterable[Picture], folder: Path) -> None:
     """Replaces the numbered frames there, and leaves all other files alone."""
     folder.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=folder, prefix=".draft-") as drafts:
+    with draft_folder(folder) as drafts:
         for number, picture in enumerate(pictures):
             Path(drafts, f"{number:05}.png").write_bytes(_png_of(picture))
         if not (names := os.listdir(drafts)):
             raise ValueError("a movie needs at least one frame")
-        for name in os.listdir(folder):
-            if re.fullmatch(r"\d{5}\.png", name):
-                (folder / name).unlink()
+        earlier = [folder / name for name in os.listdir(folder) if re.fullmatch(r"\d{5}\.png", name)]
+        for file in earlier:
+            require_writable(file)
+        for file in earlier:
+            file.unlink()
         for name in sorted(names):
             Path(drafts, name).rename(folder / name)
 
