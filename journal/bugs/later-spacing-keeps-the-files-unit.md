@@ -5,3 +5,4 @@
 - **Cause.** Whether the unit is the file's was decided once, in the constructor.
 - **Fix.** Setting either ends that, as giving it at first does.
 - **Test.** `test_volume.py`: `test_the_files_unit_of_length_goes_with_its_own_spacing`.
+- **What failed.** A spacing of the same lengths, as for a flip, dropped the unit too, as the next tester, a model, found: `test_a_spacing_of_the_same_lengths_keeps_the_files_unit`.

@@ -11,3 +11,5 @@
 - **The reverse.** A field that was ahead of its times had none through `open_volume`. Where the library pads the times, as in classic NetCDF, netCDF4 and xarray,
   Python took the unwritten one for the time NaN. Each record now has its own time, or none: `test_a_field_with_more_records_than_its_time_keeps_those_times`.
 - **Limit.** A dataset has a time for every timestep or for none. So all the records of such a file, as the commands load them, still make a dataset without times, as in 0.2.0.
+- **What failed.** The record lost its units with its time, and a partly written `time` hid a whole `valid_time`, as the next tester, a model, found:
+  `test_an_unwritten_time_can_be_given_by_hand_or_by_another_coordinate`.

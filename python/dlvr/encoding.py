@@ -20,6 +20,8 @@ _ROUNDING_NOISE = 1e-13
 
 
 def text_of(value: object) -> str:
+    if type(value).__name__ == "Empty":  # An attribute of h5py's that has no value.
+        return ""
     if isinstance(value, np.ndarray) and value.size == 1:
         value = value.item()
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip(" ")

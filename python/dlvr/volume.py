@@ -38,6 +38,10 @@ def _as_float32(values: npt.NDArray[Any]) -> npt.NDArray[np.float32]:
         return np.ascontiguousarray(values, dtype="<f4")
 
 
+def _lengths(spacing: Sequence[float] | None) -> list[float]:
+    return [] if spacing is None else [abs(step) for step in spacing]
+
+
 @dataclass
 class Volume:
     """One timestep. Masked values, NaN, ±Inf and `fill_values` mean no data, and the rest `value * scale + offset`.
@@ -93,7 +97,9 @@ class Volume:
                 self.units = ""
         elif is_made and name in ("spacing", "length_units") and self.has_files_length_units:
             # The file's unit of length is that of its own spacing.
-            vars(self).update({"has_files_length_units": False, "length_units": "", name: value})
+            if name == "length_units" or _lengths(value) != _lengths(self.spacing):
+                vars(self).update(has_files_length_units=False, length_units="")
+            super().__setattr__(name, value)
         else:
             super().__setattr__(name, value)
 

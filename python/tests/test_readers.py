@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import gc
 import locale
 import os
@@ -909,7 +910,7 @@ def test_fits_that_gives_only_some_axes_a_step_has_cubic_voxels(tmp_path: Path, 
         assert open_volume(tmp_path / "a.fits").spacing is None
 
 
-@pytest.mark.parametrize("step", [5.0, -1.0])
+@pytest.mark.parametrize("step", [5.0, -5.0])
 def test_fits_may_give_one_axis_its_step_in_the_matrix(tmp_path: Path, step: float) -> None:
     fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"CDELT1": 2, "CDELT2": 2, "PC3_3": step}))
     volume = open_volume(tmp_path / "a.fits")
@@ -924,3 +925,49 @@ def test_fits_may_give_all_its_steps_in_the_matrix(tmp_path: Path) -> None:
     np.testing.assert_array_equal(whole(volume), RAMP[::-1])
     fits.writeto(tmp_path / "b.fits", RAMP, fits.Header({f"PC{n}_{n}": 1.0 for n in (1, 2, 3)}))
     assert open_volume(tmp_path / "b.fits").origin is None
+
+
+@pytest.mark.parametrize("turn", [{"PC3_3": -1.0}, {"PC3_3": 1 - 1e-16, "PC3_1": 6e-17}])
+def test_a_fits_matrix_that_only_mirrors_gives_no_step(tmp_path: Path, turn: dict[str, float]) -> None:
+    fits.writeto(tmp_path / "a.fits", RAMP, fits.Header({"CDELT1": 1e-4, "CDELT2": 1e-4} | turn))
+    with pytest.warns(UserWarning, match="cube of side 1"):
+        volume = open_volume(tmp_path / "a.fits")
+    assert volume.spacing is None
+    np.testing.assert_array_equal(whole(volume), RAMP if turn["PC3_3"] > 0 else RAMP[::-1])
+
+
+@pytest.mark.parametrize("model", ["NETCDF4", "NETCDF3_CLASSIC"])
+def test_an_unwritten_time_can_be_given_by_hand_or_by_another_coordinate(tmp_path: Path, model: str) -> None:
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w", format=model) as file:
+        for name, size in zip(("time", *"zyx"), (None, *RAMP.shape), strict=True):
+            file.createDimension(name, size)
+        for name, times in {"time": [3, 4], "valid_time": [3, 4, 6]}.items():
+            file.createVariable(name, "f8", ("time",))[: len(times)] = times
+            file[name].units = "ms"
+        for name in "rho", "vx":
+            file.createVariable(name, "f4", ("time", *"zyx"))[:] = np.stack([RAMP] * 3)
+        file["vx"].coordinates = "valid_time"
+    volumes = [open_volume(path, "rho", at=at) for at in range(3)]
+    volumes[2].time = 5
+    assert [(volume.time, volume.time_units) for volume in as_volumes(volumes, {})] == [(n, "ms") for n in (3, 4, 5)]
+    assert open_volume(path, "vx", at=2).time == 6
+
+
+def test_an_empty_attribute_names_no_units(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.create_dataset("rho", data=RAMP).attrs["units"] = h5py.Empty("S1")
+    assert open_volume(tmp_path / "a.h5").units == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="names that are not known count as none")
+def test_axes_of_unknown_names_are_put_in_order_or_refused() -> None:
+    with contextlib.suppress(BadVolume):
+        assert Volume(xarray.DataArray(RAMP.T, dims=("easting", "northing", "upward"))).shape == RAMP.shape
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a staggered field")
+def test_an_array_in_the_order_y_x_z_is_put_in_order_or_refused(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        file.update(rho=np.ones((4, 5, 8)), x=np.arange(5), y=np.arange(4), z=np.arange(8))
+    with contextlib.suppress(BadVolume):
+        assert open_volume(tmp_path / "a.h5", "rho").shape == (8, 4, 5)

@@ -188,3 +188,10 @@ def test_the_files_unit_of_length_goes_with_its_own_spacing(names: list[str], st
     dataset = describe("d", as_volumes([volume], stated), 0, stated)
     assert dataset.get("length_units") == ("km" if "length_units" in names else None)
     assert dataset["spacing"] == stated.get("spacing", [2 if "spacing" in names else 1] * 3)
+
+
+def test_a_spacing_of_the_same_lengths_keeps_the_files_unit() -> None:
+    lines = {name: (name, np.arange(size), {"units": "m"}) for name, size in zip("zyx", RAMP.shape, strict=True)}
+    volume = Volume(xarray.DataArray(RAMP, lines))
+    volume.spacing = (1, 1, -1)
+    assert (volume.length_units, volume.flipped) == ("m", "z")

@@ -36,6 +36,8 @@ BODY = (
         ("time=5 dec=30", 5),
         ("time=2.5 Jan 5 2020", 2.5),
         ("time=5 s", 5),
+        ("Shock hitting a wall - time=10", 10),
+        ("time=10 PM2.5 concentration", 10),
     ],
 )
 def test_the_start_of_a_date_or_a_time_of_day_is_no_time(tmp_path, title, time):

@@ -141,7 +141,9 @@ def _straight_extent(coordinate: Variable, axis: int, *, are_edges: bool = False
 
 
 def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
-    """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate yields only to CF's standard time."""
+    """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate yields only to CF's standard time, or
+    if some of its times are unwritten.
+    """
     for other in sorted(_auxiliaries(variable), key=_doubt_as_time):
         if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
             continue
@@ -151,6 +153,7 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
         is_free = own.role == "" or (own.role == "t" and own.times is None)
         rival = variable.numbers_named(other.dimensions[0]) if own.role == "t" else None
         outranks = rival is not None and _doubt_as_time(other) == 0 < _doubt_as_time(rival)
+        outranks |= own.role == "t" and own.times is not None and bool(np.isnan(own.times).any())
         if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and (is_free or outranks):
             times = other.values().astype("f8")
             if (is_free and _doubt_as_time(other) < _MERELY_ALIKE) or np.all(np.diff(times) > 0):

@@ -51,7 +51,7 @@ def nothing_is_unwritten(key: Any) -> bool:
 def _time_on(axis: Axis, index: int) -> tuple[float | None, str]:
     """One that has not been written yet reads as NaN."""
     time = math.nan if axis.times is None else float(axis.times[index])
-    return (time, axis.time_units) if math.isfinite(time) else (None, "")
+    return time if math.isfinite(time) else None, "" if axis.times is None else axis.time_units
 
 
 @dataclass

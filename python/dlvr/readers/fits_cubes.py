@@ -79,12 +79,14 @@ def _place(found: Described, header: Any) -> None:
                     break
         return
     has_step = [any(key.startswith((f"CDELT{n}", f"CD{n}_")) for key in header) for n in (1, 2, 3)]
-    if any(has_step):  # Then a row of this matrix that has only ones and zeros just names an axis.
-        for n in (1, 2, 3):
-            has_step[n - 1] |= any(header.get(f"PC{n}_{m}", 0) not in (0, 1) for m in (1, 2, 3))
-    else:
+    has_cd_matrix = any(key.startswith("CD") and "_" in key for key in header)
+    if not any(has_step):
         has_step = [any(key.startswith(f"PC{n}_") for key in header) for n in (1, 2, 3)]
-    for n in (1, 2, 3) if any(key.startswith("CD") and "_" in key for key in header) else ():
+    elif not has_cd_matrix:
+        for n in (1, 2, 3):  # A row of length 1 only turns or mirrors its axis.
+            length = np.linalg.norm([header.get(f"PC{n}_{m}", float(n == m)) or 0 for m in (1, 2, 3)])
+            has_step[n - 1] |= bool(length) and not np.isclose(length, 1)
+    for n in (1, 2, 3) if has_cd_matrix else ():
         if not any(f"CD{n}_{m}" in header for m in (1, 2, 3)):  # Many writers give a matrix for two axes only.
             header[f"CD{n}_{n}"] = header.get(f"CDELT{n}", 1.0)
     with warnings.catch_warnings():
@@ -98,7 +100,10 @@ def _place(found: Described, header: Any) -> None:
         return
     for number, axis in enumerate(axes):
         if any(has_step) and not has_step["xyz".index(axis.role)]:
-            axis.extent = None  # The standard's step of 1 has no common measure with the others.
+            # The standard's step of 1 has no common measure with the others. Any axis without an extent shows that,
+            # and a mirrored one needs its own.
+            is_mirrored = axis.descends and found.shape[count - 1 - number] > 1
+            next((other for other in axes if is_mirrored and not other.descends), axis).extent = None
         axis.role = role_of(kinds["xyz".index(axis.role)]) or axis.role
         found.axes[count - 1 - number] = axis
 

@@ -25,13 +25,13 @@ _COMPARED_BYTES = 1 << 16
 _NUMBER = re.compile(rb"[-+]?\d")
 # More digits after one other character show a date, a time of day or a decimal comma.
 _TIME_IN_TITLE = re.compile(
-    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system)[\s-]+)?"
+    r"\b(?P<machine>(?:wall|(?:wall)?clock|cpu|gpu|user|system)(?:\s+|-))?"
     r"time\s*=\s*(?P<number>[-+]?(?:\d+\.?\d*|\.\d+)(?:[de][-+]?\d+)?)(?P<more>\S?\d)?",
     re.IGNORECASE,
 )
 _DAY_OR_HOUR = re.compile(
     r"\d\d?(?:st|nd|rd|th)?(?: of)?[\s./-]*(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?"
-    r"|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]\.?m)(?![a-z]|\s*=)",
+    r"|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|[ap]\.?m(?!\d))(?![a-z]|\s*=)",
     re.IGNORECASE,
 )
 
