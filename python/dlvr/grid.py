@@ -21,9 +21,9 @@ TURNED = "its grid is turned against x, y and z"
 
 _NAMES_BY_ROLE = {
     "t": r"t|.*time.*",
-    "x": r"n?x([cfth]|_.*)?|lon|longitude",
-    "y": r"n?y([cfth]|_.*)?|lat|latitude",
-    "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
+    "x": r"n?x([cfthuvw]|_.*)?|lon|longitude|easting",
+    "y": r"n?y([cfthuvw]|_.*)?|lat|latitude|northing",
+    "z": r"n?z([cfthuvw]|_.*)?|depth|height|alt|altitude|lev|level|upward",
     "angle": r"theta|th|phi|ph|azimuth|colatitude",
 }
 _PARSEC = 3.0856775814913674e16

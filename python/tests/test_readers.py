@@ -962,7 +962,7 @@ def test_an_empty_attribute_names_no_units(tmp_path: Path) -> None:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="names that are not known count as none")
 def test_axes_of_unknown_names_are_put_in_order_or_refused() -> None:
     with contextlib.suppress(BadVolume):
-        assert Volume(xarray.DataArray(RAMP.T, dims=("easting", "northing", "upward"))).shape == RAMP.shape
+        assert Volume(xarray.DataArray(RAMP.T, dims=("east_west", "south_north", "up"))).shape == RAMP.shape
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a staggered field")
@@ -971,3 +971,14 @@ def test_an_array_in_the_order_y_x_z_is_put_in_order_or_refused(tmp_path: Path) 
         file.update(rho=np.ones((4, 5, 8)), x=np.arange(5), y=np.arange(4), z=np.arange(8))
     with contextlib.suppress(BadVolume):
         assert open_volume(tmp_path / "a.h5", "rho").shape == (8, 4, 5)
+
+
+@pytest.mark.parametrize("names", [("easting", "northing", "upward"), ("xu", "y", "zw"), ("a", "b", "c")])
+def test_axes_are_known_by_more_names_and_by_standard_names(names: tuple[str, ...]) -> None:
+    array = xarray.DataArray(RAMP.T, dims=names)
+    if "a" in names:
+        for name, role in zip("ab", "xy", strict=True):
+            array[name] = name, np.arange(array.sizes[name]), {"standard_name": f"projection_{role}_coordinate"}
+        array["c"] = np.arange(array.sizes["c"])
+    for stored in array, array.T:
+        np.testing.assert_array_equal(whole(Volume(stored)), RAMP)

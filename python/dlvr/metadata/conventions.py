@@ -18,6 +18,10 @@ from .described import Described, Sliceable, nothing_is_unwritten
 
 _TIME_NAMES = "time", "Time", "TIME"
 _MERELY_ALIKE = 3  # As walltime and timestep are.
+_ROLES_BY_STANDARD_NAME = {
+    **dict.fromkeys(("projection_x_coordinate", "longitude", "grid_longitude"), "x"),
+    **dict.fromkeys(("projection_y_coordinate", "latitude", "grid_latitude"), "y"),
+}
 
 
 @dataclass
@@ -87,7 +91,9 @@ def _dimension(variable: Variable, number: int) -> Axis:
     if not coordinate or tuple(coordinate.array.shape) != (variable.array.shape[number],):
         return Axis(role_of(name))
     values = coordinate.values()
-    return Axis(role_of(name) or coordinate.role, coordinate.extent(values), values.astype("f8"), coordinate.units)
+    standard_name = text_of(coordinate.attributes.get("standard_name", ""))
+    role = role_of(name) or coordinate.role or _ROLES_BY_STANDARD_NAME.get(standard_name, "")
+    return Axis(role, coordinate.extent(values), values.astype("f8"), coordinate.units)
 
 
 def _auxiliaries(variable: Variable) -> Iterator[Variable]:
