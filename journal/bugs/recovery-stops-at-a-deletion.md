@@ -6,7 +6,7 @@
 
 **Cause.** Recording a deleted dataset's blocks fails, rightly, and that ended the whole run.
 
-**Fix.** The recovery skips those timesteps.
+**Fix.** The recovery skips those timesteps. The tester of the fix, a model, found that it then still warned of their blocks as unreadable, and exited with 3. It no longer does.
 
 **Wrong guess.** Slow holders do not widen the window: they drop the blocks before they have summarized them, and then nothing is written. Many small timesteps do.
 

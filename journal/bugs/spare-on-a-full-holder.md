@@ -8,4 +8,7 @@
 
 **Fix.** A spare copy that fits a place needs no room. One that has failed is tried again if no other holder has room.
 
+**Still open.** The tester of the fix, a model, had the heirs draining too, and all others full. The blocks then stay unreadable until there is room or a drain is cancelled, and the status says that they are stuck.
+Not tried: a drain rests on nothing coming on record on its holder. `TheLastCopyIsNotAdoptedOnADrainingHolderThoughAllOthersAreFull` is an expected failure.
+
 **Tests.** `test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holders_are_full` and `AdoptsASpareCopyOnAFullHolderAndTriesItAgain`.

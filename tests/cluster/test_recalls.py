@@ -66,6 +66,16 @@ def test_a_deletion_holds_at_once_whichever_two_members_stall(start_cluster: Sta
             member.resume()
 
 
+def test_a_gateway_without_the_catalog_denies_no_upload_a_name_that_is_in_use_again(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
+    old = saved(cluster, "noise")
+    cluster.catalog[0].pause()
+    assert delete(cluster, old) < 300
+    assert Noise(cluster, side=2, seed=2).put(0, gateway=1) == 503
+
+
 def test_a_gateway_without_the_catalog_hears_of_recalls_and_serves_the_rest(start_cluster: StartCluster) -> None:
     cluster = cluster_with_one_thread_to_the_catalog(start_cluster)
     doomed, kept = saved(cluster, "doomed"), saved(cluster, "kept")

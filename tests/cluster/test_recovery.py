@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from catalog_records import SUMMARIES, lose_catalog, records
 from harness import Cluster, Json, StartCluster, http_call, wait_for
@@ -180,6 +181,19 @@ def test_the_status_does_not_count_a_recoverys_stand_ins_as_copies(start_cluster
     assert sum(block_bytes_on(holder) > 0 for holder in cluster.holders if holder is not absent) == 3
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the holders are audited only when it has ended")
+def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600")
+    cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 200)
+    max(cluster.holders, key=block_bytes_on).kill()
+    lose_catalog(cluster)
+    wait_for(lambda: status_of(cluster)["repair"]["current"], "the director's report")
+    cluster.call("POST", "/v1/recovery")
+    while (report := cluster.call("GET", "/v1/recovery").json())["state"] == "running":
+        repair = status_of(cluster)["repair"]
+        assert report["blocks"] < 50 or repair["blocks_short"] or not repair["current"]
+
+
 def test_a_recovery_goes_on_if_a_dataset_is_deleted_meanwhile(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     kept = Noise(cluster, side=1, name="kept").put_all()
@@ -194,7 +208,7 @@ def test_a_recovery_goes_on_if_a_dataset_is_deleted_meanwhile(start_cluster: Sta
     wait_for(lambda: (now := report())["blocks"] or now["state"] != "running", "its first block", pause_s=0.01)
     assert cluster.call("DELETE", "/v1/datasets/run").status == 200
     wait_for(lambda: report()["state"] != "running", "it to end")
-    assert report()["state"] == "done", report()
+    assert (report()["state"], report()["warnings"]) == ("done", [])
     kept.assert_reads_back()
 
 

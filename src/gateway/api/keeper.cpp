@@ -320,6 +320,16 @@ Async<size_t> Keeper::transfer_bytes(BlockPath& path) {
   co_return upload_bytes(found, path.block, path.last.value_or(path.block));
 }
 
+Async<size_t> Keeper::expected_upload_bytes(BlockPath& path) {
+  try {
+    co_return co_await transfer_bytes(path);
+  } catch (const Fault& fault) {
+    if (fault.kind != FaultKind::not_found || path.dataset_id) throw;
+  }
+  co_await parts_->context.catalog.catch_up();
+  co_return co_await transfer_bytes(path);
+}
+
 Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit) {
   co_await parts_->context.catalog.catch_up();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);

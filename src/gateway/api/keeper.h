@@ -75,6 +75,8 @@ class Keeper {
 
   // How long the body of this block's upload must be. Ties the path to the dataset that has its name now.
   Async<size_t> transfer_bytes(BlockPath& path);
+  // The same, but only a working catalog can deny the name, since it may be in use again.
+  Async<size_t> expected_upload_bytes(BlockPath& path);
   Async<void> save_block(BlockPath path, std::string upload, Permit permit);
   // After transfer_bytes(), which has caught up with the catalog.
   Async<std::string> read_block(BlockPath path);

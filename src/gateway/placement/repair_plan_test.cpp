@@ -1,6 +1,7 @@
 #include "gateway/placement/repair_plan.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 
@@ -122,6 +123,17 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyOnAFullHolderAndTriesItAgain) {
   EXPECT_THAT(job.blocks, ElementsAre(0));
   view.failed[{kKey, job.cube}] = {false, 4};
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 4);
+}
+
+// A known issue, and so an expected failure.
+TEST_F(RepairPlanTest, TheLastCopyIsNotAdoptedOnADrainingHolderThoughAllOthersAreFull) {
+  start(6, 3, 1, first_three);
+  for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::gone;
+  for (HolderView& holder : view.holders) holder.room_bytes = 0;
+  view.holders[4].draining = true;
+  view.findings.spare = {{kKey, 0, 4}};
+  const size_t jobs = plan_repair(view).jobs.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(jobs, 1), "jobs");
 }
 
 TEST_F(RepairPlanTest, ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain) {

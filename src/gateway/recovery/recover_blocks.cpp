@@ -64,7 +64,7 @@ class TimestepRecovery {
     report_.blocks += std::ranges::count(outcomes, ChangeOutcome::done);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
-    if (after.is_complete()) co_return;
+    if (after.is_complete() || is_deleted()) co_return;
     report_.warnings.push_back(
         fmt::format("{}: {} of its {} blocks are saved", title(), after.saved_count(), geometry_.block_count()));
   }
@@ -122,10 +122,12 @@ class TimestepRecovery {
     if (std::ranges::any_of(blocks, &FoundBlock::has_receipt)) co_await context_.catalog.edit(mark);
   }
 
+  bool is_deleted() const { return context_.catalog.directory().deleted.contains(key_.dataset); }
+
   std::string title() const { return fmt::format("{}, timestep {}", dataset_->description.name, key_.timestep); }
 
   void warn(std::span<const BlockId> blocks, const char* trouble) {
-    if (blocks.empty()) return;
+    if (blocks.empty() || is_deleted()) return;
     report_.warnings.push_back(fmt::format("{}: {} blocks ({}{}) {}. Upload them again", title(), blocks.size(),
                                            fmt::join(blocks.first(std::min(blocks.size(), kBlocksNamed)), ", "),
                                            blocks.size() > kBlocksNamed ? ", ..." : "", trouble));
