@@ -103,10 +103,12 @@ bool AdminToken::do_dates_decide(const Directory& directory) const {
 
 Async<> AdminToken::consult_holders(Context& context, Witnesses present) {
   if (!do_dates_decide(context.catalog.directory())) co_return;
+  // As of `present`, so that a holder that joins meanwhile is still counted.
+  const std::map<std::string, record::Holder> on_record = context.catalog.directory().holders;
   HoldersWord word = co_await ask_for_lost_tokens(context.roster);
   const std::set<std::string> in_use = co_await ask_for_holders_in_use(context.roster, word.heard);
-  const size_t forgotten = std::ranges::count_if(
-      in_use, [&](const std::string& name) { return !context.catalog.directory().holders.contains(name); });
+  const size_t forgotten =
+      std::ranges::count_if(in_use, [&](const std::string& name) { return !on_record.contains(name); });
   const size_t answers = std::ranges::count_if(word.heard, [&](HolderId id) { return present.contains(id); });
   // Half, as AdminProbation counts them. Or three if all others are down, as in LostTokenCopies, since the operator
   // must be able to give those up.
