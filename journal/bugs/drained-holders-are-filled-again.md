@@ -11,6 +11,7 @@
 | rule | why |
 |---|---|
 | Only a holder's word about itself counts. | A stolen one cannot drain others. |
+| Not while a gateway of 0.2.0 is on record. | It does not count its cancels, so the first version undid them, as its tester, a model, showed: `test_a_holders_word_brings_no_drain_back_beside_a_gateway_of_0_2_0`. |
 | The record counts as no change. | Any order that a gateway remembers, or that the operator gives, overrides it. |
 | The holder counts as still emptying. | It may have got a copy since the loss, so a recovery waits for it. |
 

@@ -157,7 +157,9 @@ def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: S
         os.utime(file, (written + 3600,) * 2)
     site.keys("renew", "--hosts", site.hosts)
     site.install(site.host(0))
-    assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime < written + 1
+    installed = (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat()
+    assert installed.st_mtime < written + 1
+    assert installed.st_mtime_ns != (site.secrets / "admin-token").stat().st_ctime_ns
 
 
 def test_an_admin_token_that_is_written_just_after_a_copy_of_the_site_is_new_and_keeps_its_date(site: Site) -> None:

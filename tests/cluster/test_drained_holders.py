@@ -5,9 +5,9 @@ from __future__ import annotations
 import pytest
 
 from catalog_records import lose_catalog
-from harness import StartCluster, wait_for
+from harness import StartCluster, etcdctl, wait_for
 from test_drain import start_from
-from test_forgetful_catalog import restore
+from test_forgetful_catalog import only_these_run, restore
 from test_record_copies import draining
 from test_unheard_holders import NO_REPAIR, notes_as_drained
 from uploads import Noise, block_bytes_on, copies_on
@@ -87,3 +87,23 @@ def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
         holder.wipe()
     for volume in old, new:
         volume.wait_until_whole()
+
+
+def test_a_holders_word_brings_no_drain_back_beside_a_gateway_of_0_2_0(start_cluster: StartCluster) -> None:
+    """The catalog is then just as that gateway's cancel would leave it."""
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    holder = cluster.holders[0]
+    Noise(cluster, side=1).put_all()
+    old_gateway = "put", "dlvr/1/live/directory/gateway/old", "http://127.0.0.1:1"
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("drain", holder.id)
+    wait_for(lambda: notes_as_drained(holder, holder), "its own note")
+    cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders[1:])
+    cluster.gateways[0].kill()
+    wait_for(lambda: etcdctl(cluster.catalog[0], *old_gateway).returncode == 0, "that gateway's record")
+    cluster.gateways[0].restart()
+    only_these_run(cluster, cluster.holders)
+    wait_for(lambda: not notes_as_drained(holder, holder), "its new list")
+    cluster.run("recover", check=False)
+    assert draining(cluster) == []
