@@ -16,8 +16,8 @@
 | The holder counts as still emptying. | It may have got a copy since the loss, so a recovery waits for it. |
 
 **Cost.** One more call on a connection, when the holder's list is out of date. If the catalog forgets a drain and its cancel, and the holder's list has missed the cancel, the drain begins again. The list misses it if the holder was down, if the nodes stopped at once, or if there was no dataset, as the tester of this fix, a model, showed.
-A gateway's memory of the cancel overrides that only after a restore. The drain must be run again to its end, or recoveries wait for the holder.
+A gateway's memory of the cancel overrides that only after a restore. It stops uploads if the other holders of its group are down. The drain must be run again to its end, or recoveries wait for the holder.
 
 **Left.** A holder has no such note if it was down throughout its drain, or has lost its disk. Its word is not taken if the back-up has an earlier drain or cancel for it. So the manual still says to repeat drains.
 
-**Test.** `test_drained_holders.py::test_drained_holders_get_no_blocks_though_all_others_forget_their_drains`
+**Test.** `test_drained_holders.py::test_drained_holders_get_no_blocks_though_all_others_forget_their_drains`. Expected failures: `test_a_drain_is_remembered_though_its_holder_has_lost_its_disk`, `test_a_cancel_that_its_holder_missed_outlasts_a_restore`.
