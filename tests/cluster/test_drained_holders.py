@@ -5,7 +5,7 @@ from __future__ import annotations
 import pytest
 
 from catalog_records import lose_catalog
-from harness import StartCluster, etcdctl, wait_for
+from harness import Cluster, StartCluster, etcdctl, wait_for
 from test_drain import start_from
 from test_forgetful_catalog import only_these_run, restore
 from test_record_copies import draining
@@ -107,3 +107,35 @@ def test_a_holders_word_brings_no_drain_back_beside_a_gateway_of_0_2_0(start_clu
     wait_for(lambda: not notes_as_drained(holder, holder), "its new list")
     cluster.run("recover", check=False)
     assert draining(cluster) == []
+
+
+def restore_after_a_drain(cluster: Cluster, case: str) -> None:
+    holder = cluster.holders[0]
+    Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("drain", holder.id)
+    wait_for(lambda: notes_as_drained(holder, holder), "its own note")
+    if case == "cancelled":
+        holder.kill()
+        cluster.run("drain", "--cancel", holder.id)
+    else:
+        holder.wipe()
+    cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a holder's word about itself is taken")
+def test_a_drain_is_remembered_though_its_holder_has_lost_its_disk(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    restore_after_a_drain(cluster, "wiped")
+    if draining(cluster) != ["h0"]:
+        pytest.fail("the drain is forgotten")
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="its holder tells of the drain")
+def test_a_cancel_that_its_holder_missed_outlasts_a_restore(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=4)
+    restore_after_a_drain(cluster, "cancelled")
+    if draining(cluster):
+        pytest.fail("the drain is back")
