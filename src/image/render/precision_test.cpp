@@ -183,6 +183,20 @@ TEST_P(PrecisionTest, ValuesMayBeAsSmallOrLargeAsFloatsGet) {
   EXPECT_LT(worst(apart, {Scale::linear, 16, {{-3e38, kBlue, 0.1}, {3e38, kRed, 1}}}), 0.3);
 }
 
+TEST_P(PrecisionTest, AnEyeBesideAFaceStaysThereHoweverFarTheOriginIs) {
+  const auto picture = [](double origin) {
+    const WholeVolume volume({{33, 33, 33}, 16, {{origin, 0, 0}}}, wave);
+    const Camera camera{{{origin + 64 + 1.0 / 256, -30, 25}}, {{origin + 16, 16, 16}}, {{0, 0, 1}}};
+    const Transfer layer{Scale::linear, 2, {{0.29, kRed, 0}, {0.3, kGreen, 20}, {0.31, kBlue, 0}}};
+    return draw_picture(volume, {64, 64, camera, layer}, uniform_levels(volume.geometry(), 0), 2);
+  };
+  const std::vector<Light> near = picture(0), far = picture(1e13);
+  double error = 0;
+  for (size_t n = 0; n < near.size(); ++n)
+    error = std::max<double>(error, std::abs(near[n].transmittance - far[n].transmittance));
+  EXPECT_LT(255 * error, 0.3);
+}
+
 TEST_P(PrecisionTest, AMillionStepsAddUp) {
   constexpr double kHeight = 1e-5;
   const WholeVolume slab({{32, 4, 4}, 32, {}, {{1, 1, kHeight}}}, [](const Index3&) { return 1; });

@@ -14,13 +14,16 @@ constexpr double kOutlineSlack = 0.01;
 // Up to this far from the image, rounding stays well within that slack.
 constexpr double kFarOutsidePixels = 1e9;
 
+constexpr double kFurthestSnap = 1e-6;  // In voxels. More would show in a thin layer.
+
 constexpr double kEndless = std::numeric_limits<double>::infinity();
 
 // From the volume's low corner. A point that only rounding keeps from a voxel's face or centre lies on it.
 double in_voxels(const Geometry& geometry, const Vec3& point, int axis) {
   const double origin = geometry.origin[axis], spacing = geometry.spacing[axis];
   const double voxels = (point[axis] - origin) / spacing, face = std::round(2 * voxels) / 2;
-  return std::abs(voxels - face) <= Stage::kRounding * (std::abs(origin) / spacing + std::abs(face)) ? face : voxels;
+  const double rounding = Stage::kRounding * (std::abs(origin) / spacing + std::abs(face));
+  return std::abs(voxels - face) <= std::min(rounding, kFurthestSnap) ? face : voxels;
 }
 
 }  // namespace
