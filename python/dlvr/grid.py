@@ -21,11 +21,13 @@ TURNED = "its grid is turned against x, y and z"
 
 _NAMES_BY_ROLE = {
     "t": r"t|.*time.*",
-    "x": r"n?x([cfthuvw]|_.*)?|lon|longitude|easting",
-    "y": r"n?y([cfthuvw]|_.*)?|lat|latitude|northing",
-    "z": r"n?z([cfthuvw]|_.*)?|depth|height|alt|altitude|lev|level|upward",
+    "x": r"n?x([cfth]|_.*)?|lon|longitude",
+    "y": r"n?y([cfth]|_.*)?|lat|latitude",
+    "z": r"n?z([cfth]|_.*)?|depth|height|alt|altitude|lev|level",
     "angle": r"theta|th|phi|ph|azimuth|colatitude",
 }
+# An array of such a name beside a field may be of another grid, or a survey's place on a map.
+_NAMES_OF_AXES_ONLY = {"x": r"n?x[uvw]|easting", "y": r"n?y[uvw]|northing", "z": r"n?z[uvw]|upward"}
 _PARSEC = 3.0856775814913674e16
 _METRES = {
     **dict.fromkeys(("m", "meter", "meters", "metre", "metres"), 1.0),
@@ -40,9 +42,10 @@ _METRES = {
 }
 
 
-def role_of(name: str) -> str:
+def role_of(name: str, *, is_axis: bool = True) -> str:
     """What an axis of this name is: "x", "y", "z", "t", "angle", or "" if the name does not say."""
-    return next((role for role, names in _NAMES_BY_ROLE.items() if re.fullmatch(names, name.lower())), "")
+    known = [*_NAMES_BY_ROLE.items(), *(_NAMES_OF_AXES_ONLY.items() if is_axis else ())]
+    return next((role for role, names in known if re.fullmatch(names, name.lower())), "")
 
 
 def _joint_roles(names: Sequence[str]) -> list[str]:

@@ -973,6 +973,27 @@ def test_an_array_in_the_order_y_x_z_is_put_in_order_or_refused(tmp_path: Path) 
         assert open_volume(tmp_path / "a.h5", "rho").shape == (8, 4, 5)
 
 
+def test_a_surveys_place_on_a_map_is_not_its_grid() -> None:
+    array = xarray.DataArray(RAMP, dims=("depth", "iline", "xline"))
+    array = array.assign_coords({name: 10.0 * np.arange(size) for name, size in array.sizes.items()})
+    y, x = np.meshgrid(array.iline, array.xline, indexing="ij")
+    for name, values in ("easting", x - y / 3), ("northing", y + x / 3), ("upward", 2 * x):
+        array[name] = ("iline", "xline"), values
+    np.testing.assert_array_equal(whole(Volume(array)), RAMP)
+
+
+@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_an_unwritten_time_does_not_make_a_wall_time_the_others(tmp_path: Path, kind: str) -> None:
+    with netCDF4.Dataset(tmp_path / "a.nc", "w", format=kind) as file:
+        for name, size in zip(("time", *"zyx"), (None, *RAMP.shape), strict=True):
+            file.createDimension(name, size)
+        file.createVariable("time", "f8", ("time",))[:2] = 3, 4
+        file.createVariable("walltime", "f8", ("time",))[:3] = 120, 250, 390
+        field = file.createVariable("rho", "f4", ("time", *"zyx"))
+        field[:3], field.coordinates = [RAMP] * 3, "walltime"
+    assert [open_volume(tmp_path / "a.nc", "rho", at=at).time for at in (0, 1)] == [3, 4]
+
+
 @pytest.mark.parametrize("names", [("easting", "northing", "upward"), ("xu", "y", "zw"), ("a", "b", "c")])
 def test_axes_are_known_by_more_names_and_by_standard_names(names: tuple[str, ...]) -> None:
     array = xarray.DataArray(RAMP.T, dims=names)

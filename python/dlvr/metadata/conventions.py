@@ -51,7 +51,8 @@ class Variable:
     def role(self) -> str:
         stated = text_of(self.attributes.get("axis", "")).lower()
         is_time = " since " in self.units
-        return role_of(self.name) or (stated if stated in ("x", "y", "z", "t") else "t" if is_time else "")
+        named = role_of(self.name, is_axis=False)
+        return named or (stated if stated in ("x", "y", "z", "t") else "t" if is_time else "")
 
     def values(self, key: Any = ...) -> npt.NDArray[Any]:
         return self.encoding().decode(self.array[key])
@@ -146,9 +147,16 @@ def _straight_extent(coordinate: Variable, axis: int, *, are_edges: bool = False
     return extent if drift <= grid.TOLERANCE * abs(extent.step or 0) else None
 
 
+def _completes(other: Variable, times: npt.NDArray[Any] | None) -> bool:
+    """Whether some of the times are unwritten, and the other array has the rest of them too."""
+    if times is None or tuple(other.array.shape) != times.shape or not np.isnan(times).any():
+        return False
+    return bool(np.all(np.isnan(times) | (other.values() == times)))
+
+
 def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
     """CF's `coordinates` attribute, as in lon(j, i). An axis's own coordinate yields only to CF's standard time, or
-    if some of its times are unwritten.
+    to an array that completes its unwritten times.
     """
     for other in sorted(_auxiliaries(variable), key=_doubt_as_time):
         if not other.dimensions or not set(other.dimensions) <= set(variable.dimensions) - {""}:
@@ -159,7 +167,7 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
         is_free = own.role == "" or (own.role == "t" and own.times is None)
         rival = variable.numbers_named(other.dimensions[0]) if own.role == "t" else None
         outranks = rival is not None and _doubt_as_time(other) == 0 < _doubt_as_time(rival)
-        outranks |= own.role == "t" and own.times is not None and bool(np.isnan(own.times).any())
+        outranks |= own.role == "t" and _completes(other, own.times)
         if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and (is_free or outranks):
             times = other.values().astype("f8")
             if (is_free and _doubt_as_time(other) < _MERELY_ALIKE) or np.all(np.diff(times) > 0):
