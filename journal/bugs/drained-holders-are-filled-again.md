@@ -21,3 +21,5 @@ A gateway's memory of the cancel overrides that only after a restore. It stops u
 **Left.** A holder has no such note if it was down throughout its drain, or has lost its disk. Its word is not taken if the back-up has an earlier drain or cancel for it. So the manual still says to repeat drains.
 
 **Test.** `test_drained_holders.py::test_drained_holders_get_no_blocks_though_all_others_forget_their_drains`. Expected failures: `test_a_drain_is_remembered_though_its_holder_has_lost_its_disk`, `test_a_cancel_that_its_holder_missed_outlasts_a_restore`.
+
+**A fault of its test.** It compared the draining holders with a list in the order of their names. The status lists them as they joined, which on a catalog that is founded again was another order in 5 of 24 runs. The test now sorts them.

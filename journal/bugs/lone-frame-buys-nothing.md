@@ -12,3 +12,9 @@ and the floor's error was too small to pay for it. So the first pass was never b
 **Wrong guess.** The first test had 64 blocks on faster holders. One block was then free, so it never met the bug.
 
 **Test.** `ALoneFrameTakesTheDetailThatFitsThoughNoneIsWorthItsPrice`.
+
+**Cost,** by the tester of the fix, a model, in one run each on a gateway link of 30 Mbit/s. A second user who arrives meanwhile had 10 of 36 frames all at level 3, against 2, and 3 of 60 short frames refused, against none.
+The frame also idles for a sixteenth of its limit before it goes on.
+
+**Still open.** If a small first pass is bought, the frame can end when that does, almost all at level 3: 9 of 9 times with holders on 5 Mbit/s, and never in 0.2.0. By the code, its own bytes then still count as the fleet's backlog.
+One small frame of another user ends it too. Not tried: to wait for that backlog would delay every good frame beside other gateways' load. `KnownIssues.ALoneFrameEndsEarlyWithLittleDetail` is an expected failure.

@@ -37,7 +37,7 @@ def takes(cluster: Cluster, token: str) -> bool:
 
 
 def draining(cluster: Cluster) -> list[str]:
-    return [holder["name"] for holder in status_of(cluster)["holders"] if holder["draining"]]
+    return sorted(holder["name"] for holder in status_of(cluster)["holders"] if holder["draining"])
 
 
 def copy_on(cluster: Cluster, holder: Node) -> bytes:

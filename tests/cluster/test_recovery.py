@@ -189,9 +189,15 @@ def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: Sta
     lose_catalog(cluster)
     wait_for(lambda: status_of(cluster)["repair"]["current"], "the director's report")
     cluster.call("POST", "/v1/recovery")
-    while (report := cluster.call("GET", "/v1/recovery").json())["state"] == "running":
-        repair = status_of(cluster)["repair"]
+
+    def has_ended() -> bool:
+        report, repair = cluster.call("GET", "/v1/recovery").json(), status_of(cluster)["repair"]
+        if report["state"] != "running":
+            return True
         assert report["blocks"] < 50 or repair["blocks_short"] or not repair["current"]
+        return False
+
+    wait_for(has_ended, "it to end", pause_s=0.01)
 
 
 def test_a_recovery_goes_on_if_a_dataset_is_deleted_meanwhile(start_cluster: StartCluster) -> None:
