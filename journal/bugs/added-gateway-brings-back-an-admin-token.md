@@ -12,6 +12,6 @@
 as the tester of this fix, a model, showed. Where `install` keeps a token's time, it now keeps its note too, or the lack of one: `test_installing_gives_an_admin_token_that_stays_no_other_date`.
 
 **Left.** A folder that 0.2.0 issued has no note. It dates from its certificate, as before.
-If such a copied site's good token reaches a gateway by `keys issue` and a plain copy, the guessed date stands, and a stale gateway's stolen token wins. Without the note the good one won. The site cannot tell that case from this bug's, which takes fewer steps. It has no test.
+If such a copied site's good token reaches a gateway by `keys issue` and a plain copy, the guessed date stands, and a stale gateway's stolen token wins. Without the note the good one won. The site cannot tell that case from this bug's, which takes fewer steps. `test_a_copy_of_a_site_of_0_2_0_does_not_date_a_later_admin_token_at_its_founding` is an expected failure.
 
 **Test.** `test_deploy.py::test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token`

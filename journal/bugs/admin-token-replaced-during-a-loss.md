@@ -11,7 +11,7 @@
 **Not built.** To revoke it at the start. If the new token is the stolen one, which only the holders know, none would be left.
 
 **Left.** If every gateway is restarted again before half of the holders have cleared the new token, the old one is not revoked. Nor is it on a catalog that 0.2.0 founded, which clears none, if the back-up lacks it.
-A tester, a model, also showed an older fault: after a loss of the catalog and of every gateway's disk, the new catalog does not list the tokens that only holders know to be lost. A gateway that later gets its old folder then revokes the good token, if the holders answer a second late. No fix was tried, and these three have no test.
+A tester, a model, also showed an older fault: after a loss of the catalog and of every gateway's disk, the new catalog does not list the tokens that only holders know to be lost. A gateway that later gets its old folder then revokes the good token, if the holders answer a second late. No fix was tried. The first two have no test. The third is an expected failure: `test_an_old_admin_token_revokes_no_other_after_the_catalog_and_the_gateways_disks_are_lost`.
 
 **What went wrong.** Three expected failures passed. Their stand-in for 0.2.0 had left the gateways' notes, which that release does not make. It now removes them.
 

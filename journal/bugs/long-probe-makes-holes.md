@@ -19,3 +19,4 @@ Later probes come once a minute, and only on an idle gateway.
 
 **Tests.** `test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes`, which waits for a probe, `test_a_stated_limit_of_the_link_does_not_lengthen_its_probes`, and `AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused`.
 The first passed without the fix until it waited for the link to be measured: the early probes are far shorter than they mean to be.
+The refusal is an expected failure: `test_a_short_frame_that_meets_a_long_probe_of_the_link_is_not_refused`.

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -160,6 +161,21 @@ def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: S
     installed = (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat()
     assert installed.st_mtime < written + 1
     assert installed.st_mtime_ns != (site.secrets / "admin-token").stat().st_ctime_ns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the token that the site was founded with")
+def test_a_copy_of_a_site_of_0_2_0_does_not_date_a_later_admin_token_at_its_founding(site: Site) -> None:
+    site.keys("init", "--catalog", site.host(1), "--gateways", site.host(0))
+    (site.secrets / "admin-token.date").unlink(missing_ok=True)  # Release 0.2.0 made none.
+    time.sleep(1)  # Certificates are dated in seconds.
+    (site.secrets / "admin-token").write_text("n" * 43)
+    written = (site.secrets / "admin-token").stat().st_mtime_ns
+    for file in site.secrets.iterdir():
+        os.utime(file, ns=(written + 3600 * 10**9,) * 2)
+    out = site.folder / "issued"
+    site.keys("issue", "--role", "gateway", "--name", "gw0", "--group", "g0", "--host", site.host(0), "-o", out)
+    _, date = (out / "keys/admin-token.date").read_text().split()
+    assert int(date) >= written
 
 
 def test_an_admin_token_that_is_written_just_after_a_copy_of_the_site_is_new_and_keeps_its_date(site: Site) -> None:

@@ -8,6 +8,8 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import Cluster, StartCluster, manifest_of, wait_for
 
 VIEW = {"dataset": "nova", "limit_ms": 2000, "width": 128, "height": 128}
@@ -37,6 +39,19 @@ def test_a_gateway_that_is_far_from_all_holders_measures_its_link(start_cluster:
     wait_for(lambda: 20 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "a wide link to be measured")
 
 
+def wait_until_a_long_probe_begins(cluster: Cluster) -> None:
+    far = cluster.gateways[3]
+
+    def long_probes() -> int:
+        return sum(int(ms) > 300 for ms in re.findall(r"probing the link for (\d+) ms", far.log.read_text()))
+
+    far.restart()  # Its first probes follow each other soon.
+    wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW, gateway=3).status == 200, "a first frame")
+    wait_for(lambda: 15 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "the link to be measured")
+    before = long_probes()
+    wait_for(lambda: long_probes() > before, "a long probe", pause_s=0.005)
+
+
 def test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "log_level=debug", holders=3, gateways=4, groups=4)
     cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
@@ -45,20 +60,26 @@ def test_a_short_frame_that_meets_a_long_probe_of_the_link_has_no_holes(start_cl
     far = cluster.gateways[3]
     assert far.group not in {holder.group for holder in cluster.holders}
 
-    def long_probes() -> int:
-        return sum(int(ms) > 300 for ms in re.findall(r"probing the link for (\d+) ms", far.log.read_text()))
-
     def is_whole_or_refused() -> bool:
-        far.restart()  # Its first probes follow each other soon.
-        wait_for(lambda: cluster.call("POST", "/v1/frames", VIEW, gateway=3).status == 200, "a first frame")
-        wait_for(lambda: 15 < far.metrics()["dlvr_link_bytes_per_second"] / 125e3 < 300, "the link to be measured")
-        before = long_probes()
-        wait_for(lambda: long_probes() > before, "a long probe", pause_s=0.005)
+        wait_until_a_long_probe_begins(cluster)
         answer = cluster.call("POST", "/v1/frames", VIEW | {"limit_ms": 500}, gateway=3)
         return answer.status == 503 or -1 not in manifest_of(answer.body)["blocks"]["level"]
 
     # A gateway that waits for a processor can miss its moment to refuse.
     assert any(is_whole_or_refused() for _ in range(3))
+
+
+@pytest.mark.xfail(strict=False, reason="its floor would have to wait behind the probe's filler")
+def test_a_short_frame_that_meets_a_long_probe_of_the_link_is_not_refused(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "log_level=debug", holders=3, gateways=4, groups=4)
+    cluster.run("synth", "--dataset", "nova", "--shape", 32, "--block", 16)
+    cluster.down()
+    cluster.up("--rtt-ms", 300, "--gateway-mbit", 30)
+    short = VIEW | {"limit_ms": 500}
+    wait_until_a_long_probe_begins(cluster)
+    during = cluster.call("POST", "/v1/frames", short, gateway=3)
+    wait_for(lambda: cluster.call("POST", "/v1/frames", short, gateway=3).status == 200, "the same frame afterwards")
+    assert during.status == 200, during.body
 
 
 def test_a_stated_limit_of_the_link_does_not_lengthen_its_probes(start_cluster: StartCluster) -> None:

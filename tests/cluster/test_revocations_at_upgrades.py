@@ -649,3 +649,31 @@ def test_an_admin_token_that_is_replaced_while_the_catalog_is_lost_cannot_be_put
         file.write_text(token)
         gateway.restart()
         assert wait_for(lambda token=token: status_for(token, gateway), "an answer") == status
+
+
+@pytest.mark.xfail(strict=False, reason="the new catalog does not list the tokens that only holders know to be lost")
+def test_an_old_admin_token_revokes_no_other_after_the_catalog_and_the_gateways_disks_are_lost(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(holders=3, gateways=2)
+    witness, stale = cluster.gateways
+    old_config = stale.config_file.read_text()
+    for gateway in cluster.gateways:
+        restart_with_new_admin_token(cluster, gateway)
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(cluster.token.encode()).hexdigest())
+    for node in *cluster.gateways, *cluster.catalog:
+        node.wipe()
+    for node in *cluster.catalog, *cluster.gateways:
+        node.restart()
+    wait_for(lambda: all(status_for("a-new-secret", one) == 200 for one in cluster.gateways), "the good token")
+    wait_for(lambda: token_is_noted("a-new-secret", stale), "its note of the good token")
+    stale.config_file.write_text(old_config)
+    pause_together(cluster.holders)
+    try:
+        stale.restart()
+        time.sleep(2)  # The holders answer late.
+    finally:
+        for holder in cluster.holders:
+            holder.resume()
+    wait_for(lambda: status_for(cluster.token, stale) == 401, "the old token to be refused")
+    assert wait_for(lambda: status_for("a-new-secret", witness), "an answer") == 200
