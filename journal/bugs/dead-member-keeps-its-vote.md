@@ -28,4 +28,5 @@ The last rule mends a lead of the same tester: an emptied former machine waited 
 **What went wrong.** At first the record was of the address that a member had left. A restore forgot it, and the restored members cannot know their former addresses. Each knows its own.
 
 **What is left.** After a restore, a member's seat has no date until that member has run. A former machine that takes it meanwhile must be switched off, as the member's log says.
+`test_a_former_machine_takes_no_restored_seat_before_its_member_has_run` is an expected failure.
 The founders of a catalog [record their dates too](founders-leave-no-date.md).

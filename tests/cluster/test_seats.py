@@ -185,6 +185,32 @@ def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
     expect_seats(site, [1, 2, 3])
 
 
+@pytest.mark.xfail(strict=False, reason="a restored seat has no date until its member has run")
+def test_a_former_machine_takes_no_restored_seat_before_its_member_has_run(
+    site: Site, capfd: pytest.CaptureFixture[str]
+) -> None:
+    install(site, "init", [0, 1, 2])
+    dlvr("backup", "--config", config_on(site, 0), site.folder / "old.db")
+    switch_off(site, 0)
+    time.sleep(1)  # Certificates are dated in seconds.
+    install(site, "renew", [3, 1, 2])
+    for number in range(4):
+        switch_off(site, number)
+        shutil.rmtree(site.folder / f"data/catalog{number}")
+    for number in 3, 1, 2:
+        dlvr("restore", "--config", config_on(site, number), site.folder / "old.db")
+    wait_until_they_vote(site, [1, 2])
+    expect_seats(site, [1, 2, 3])
+    capfd.readouterr()
+    site.start(config_on(site, 0))
+
+    def has_a_seat() -> bool:
+        return f"https://{site.host(0)}:7421" in urls_in(ask(site, 1, "member", "list"))
+
+    wait_for(lambda: has_a_seat() or "has been moved" in capfd.readouterr().err, "the old machine to act", pause_s=0.5)
+    assert not has_a_seat()
+
+
 def test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again(
     site: Site, capfd: pytest.CaptureFixture[str]
 ) -> None:
