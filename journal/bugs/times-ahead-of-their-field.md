@@ -13,4 +13,4 @@
 - **Limit.** A dataset has a time for every timestep or for none. So all the records of such a file, as the commands load them, still make a dataset without times, as in 0.2.0.
 - **What failed.** The record lost its units with its time, and a partly written `time` hid a whole `valid_time`, as the next tester, a model, found:
   `test_an_unwritten_time_can_be_given_by_hand_or_by_another_coordinate`.
-  That mend let a `walltime` replace the written times, as a third found. Another array now counts only if it has those too: `test_an_unwritten_time_does_not_make_a_wall_time_the_others`.
+  That mend let a `walltime` replace the written times, as a third found. Another array now counts only if it has those too, in single precision: `test_an_unwritten_time_does_not_make_a_wall_time_the_others`.

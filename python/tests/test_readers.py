@@ -973,6 +973,11 @@ def test_an_array_in_the_order_y_x_z_is_put_in_order_or_refused(tmp_path: Path) 
         assert open_volume(tmp_path / "a.h5", "rho").shape == (8, 4, 5)
 
 
+def test_times_in_double_precision_complete_those_in_single() -> None:
+    array = xarray.DataArray(np.stack([RAMP] * 3), {"time": np.float32([0.1, 0.2, np.nan])}, ("time", *"zyx"))
+    assert Volume(array.assign_coords(valid_time=("time", [0.1, 0.2, 0.3])), at=2).time == 0.3
+
+
 def test_a_surveys_place_on_a_map_is_not_its_grid() -> None:
     array = xarray.DataArray(RAMP, dims=("depth", "iline", "xline"))
     array = array.assign_coords({name: 10.0 * np.arange(size) for name, size in array.sizes.items()})

@@ -151,7 +151,7 @@ def _completes(other: Variable, times: npt.NDArray[Any] | None) -> bool:
     """Whether some of the times are unwritten, and the other array has the rest of them too."""
     if times is None or tuple(other.array.shape) != times.shape or not np.isnan(times).any():
         return False
-    return bool(np.all(np.isnan(times) | (other.values() == times)))
+    return bool(np.all(np.isnan(times) | np.isclose(other.values(), times, rtol=1e-7, atol=0)))
 
 
 def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
