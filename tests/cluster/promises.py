@@ -19,8 +19,8 @@ COMEBACK_S = 3.0  # A node that is back needs a moment to be dialled and heard a
 TRANSIT_S = 1.0  # From a client to a holder's log, at most.
 ROUNDING_S = 0.005
 COPIES = 3
-OUT_OF_TIME_MS = 250  # A frame's time may run out this long before its limit, or longer if its delivery needs that.
-BARE_LINK_BYTES_PER_MS = 12_500  # What a gateway may assume of a link that it has not measured.
+GRACE_MS = 200
+STALL_MS = 250  # A frame may keep this long for a send that stalls, besides twice what its delivery takes.
 HOPELESS = 2  # Times the time that was left, for an idle holder at its best.
 
 
@@ -189,11 +189,9 @@ def flaw_of(record: Record, exchange: Exchange, frame: Message, event: Json, log
     if tasks and not hopeful:
         return "it was hopeless when it was sent"
     declined = any(task.answer == "declined" and task.answered_at <= frame.at for task in hopeful)
-    delivery_ms = 1000 * (frame.at - ended_at) + len(frame.body) / BARE_LINK_BYTES_PER_MS
-    reserve_ms = max(
-        OUT_OF_TIME_MS, 2 * min(delivery_ms, OUT_OF_TIME_MS / 2 * (1 + request["width"] * request["height"] / 1e6))
-    )
-    ran_out = frame.status == "final" and event["ended_ms"] >= request["limit_ms"] - reserve_ms
+    delivery_ms = 1000 * (frame.at - ended_at)
+    earliest_ms = request["limit_ms"] + GRACE_MS - STALL_MS - 2 * delivery_ms
+    ran_out = frame.status == "final" and event["ended_ms"] >= earliest_ms
     return "" if ran_out or declined else "there was time left, and its holder did not decline"
 
 

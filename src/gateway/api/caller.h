@@ -64,6 +64,7 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   Duration time_on_link(size_t bytes) const { return from_seconds(bytes / bytes_per_s()); }
   Duration time_to_send(size_t bytes) const override;
   Duration least_time_to_send(size_t bytes) const override;
+  Duration known_time_to_send(size_t bytes) const override;
   Duration time_to_ask() const override { return time_on_link(request_bytes_); }
   Duration time_to_drain() const override;
   Duration time_to_mend() const override;

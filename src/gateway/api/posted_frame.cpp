@@ -34,6 +34,7 @@ class PostedFrame final : public FrameSink {
   }
   void superseded(int64_t) override { stop_on_bug("a POST has no newer request"); }
   Duration time_to_send(size_t bytes) const override { return caller_.time_to_send(bytes); }
+  Duration known_time_to_send(size_t bytes) const override { return caller_.known_time_to_send(bytes); }
   Duration time_to_ask() const override { return caller_.time_to_ask(); }
   Duration time_to_drain() const override { return caller_.time_to_drain(); }
   Duration time_to_mend() const override { return caller_.time_to_mend(); }

@@ -104,6 +104,7 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   }
   Duration time_to_send(size_t bytes) const override { return caller_->time_to_send(bytes); }
   Duration least_time_to_send(size_t bytes) const override { return caller_->least_time_to_send(bytes); }
+  Duration known_time_to_send(size_t bytes) const override { return caller_->known_time_to_send(bytes); }
   Duration time_to_ask() const override { return caller_->time_to_ask(); }
   Duration time_to_drain() const override { return caller_->time_to_drain() + caller_->time_on_link(outbox_.bytes()); }
   Duration time_to_mend() const override { return caller_->time_to_mend(); }

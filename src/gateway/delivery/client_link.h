@@ -16,6 +16,8 @@ class ClientLink {
   virtual Duration time_to_send(size_t bytes) const = 0;
   // Less than that while the link is still being measured. A frame is not refused for the difference.
   virtual Duration least_time_to_send(size_t bytes) const { return time_to_send(bytes); }
+  // Only so much of it as has been measured or stated.
+  virtual Duration known_time_to_send(size_t bytes) const { return time_to_send(bytes); }
   // How long the last request took to cross the link, beyond the round trip.
   virtual Duration time_to_ask() const { return {}; }
   // How long it is until the link is free of what was sent before.

@@ -21,6 +21,9 @@ constexpr Duration kHolesDraftGap = 250ms;
 
 constexpr double kLeastHugePixels = 4e6;
 
+// What a frame may keep for a send that stalls, besides twice what its delivery takes.
+constexpr Duration kStallAllowance = 250ms;
+
 }  // namespace
 
 void Delivery::open(StreamId stream, const std::string& user, const ClientLink& link) {
@@ -184,7 +187,15 @@ bool Delivery::is_worth_drafting(const Frame& frame) const {
   const size_t least_bytes = frame.floor_bytes ? frame.bytes : 0;
   const Duration doubt = latest_start(frame, least_bytes) - latest_start(frame, frame.shot.most_bytes());
   if (frame.seal_time || is_slow_to_compose(frame) || is_crowded_out(frame)) return true;
+  if (deadline_for(frame, frame.shot.most_bytes()) < earliest_timeout(frame.ticket.frame)) return true;
   return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
+}
+
+// It holds if the final picture takes half as long to compose as the frame's last one, and has 3/4 of its bytes.
+Time Delivery::earliest_timeout(FrameId id) const {
+  const Frame& frame = frames_.at(id);
+  return frame.ticket.due - kStallAllowance - std::min(frame.last_compose, compose_time(frame)) -
+         link_of(frame).known_time_to_send(frame.last_png_bytes) * 3 / 2;
 }
 
 Time Delivery::drawing_deadline(FrameId id) const {
@@ -207,7 +218,10 @@ Time Delivery::drawing_deadline(FrameId id) const {
   // lag.
   const Duration for_much_lag = std::max<Duration>(reserve_.margin() - Reserve::kSafety * 5 / 4, 0s);
   const Duration for_loss = std::max<Duration>(link_of(frame).time_to_mend() - for_much_lag, 0s);
-  return deadline - std::min(for_loss, std::max(deadline - frame.arrived, Duration()) / 8);
+  const Time cautious = deadline - std::min(for_loss, std::max(deadline - frame.arrived, Duration()) / 8);
+  // With a draft to fall back on, no guess has to end its drawing.
+  const Time earliest = earliest_timeout(id);
+  return std::max(cautious, frame.made.contains(PngKind::draft) ? earliest : std::min(deadline, earliest));
 }
 
 // One that is being made counts.
@@ -273,6 +287,8 @@ void Delivery::put(Png png, Time now) {
   if (begun && !(frame.seal_time && png.kind == PngKind::final)) {
     reserve_.note_composed(frame.shot.pixels, now - begun.mapped());
   }
+  frame.last_png_bytes = bytes;
+  if (begun) frame.last_compose = now - begun.mapped();
   if (png.kind == PngKind::draft) {
     frame.evidence = frame.drafting;
     if (begun) frame.longest_draft = std::max(frame.longest_draft, now - begun.mapped());

@@ -26,7 +26,7 @@ class Delivery {
     FrameId frame = 0;
     PngKind kind = PngKind::final;
     std::string bytes;
-    bool is_unfinished = false;  // A draft that was taken while its floor was being drawn, and leaves as time runs out.
+    bool is_unfinished = false;  // No whole picture can be in time. This draft of one is not to be shown.
   };
 
   enum class Draft { none, floor, best };
@@ -53,6 +53,9 @@ class Delivery {
 
   // When its picture must be taken. Ask again at every tick: the answer may move later as well as earlier.
   Time drawing_deadline(FrameId frame) const;
+  // From when its time can be said to have run out, by what has been measured of its way out. A drawing deadline before
+  // this rests on a guess.
+  Time earliest_timeout(FrameId frame) const;
   // Ask at every tick, even while its floor has holes, and make that draft at once, even if the frame then ends.
   Draft wants_draft(FrameId frame, bool is_floor_over, Time now);
   // Whether a picture taken `at` that time could be too large, with no draft to fall back on. Then the frame must not
@@ -117,7 +120,9 @@ class Delivery {
     bool has_seq = false;
     size_t bytes = 0;  // Of its last picture, or else what its floor is expected to take.
     double part_bytes = 0;
-    size_t floor_bytes = 0;               // Once that has been composed.
+    size_t floor_bytes = 0;  // Once that has been composed.
+    size_t last_png_bytes = 0;
+    Duration last_compose{};
     Duration longest_draft{};             // To compose.
     std::optional<Duration> most_pushed;  // Once admitted: how much of its time later frames' slots may take.
     bool lacks_time = false;

@@ -8,9 +8,7 @@
 
 #include "common/base/machine.h"
 #include "common/protocol/convert.h"
-#include "common/protocol/frame_json.h"
 #include "image/composite/compose.h"
-#include "image/composite/png.h"
 
 namespace dlvr {
 namespace {
@@ -191,14 +189,6 @@ void FrameService::compose(FrameId frame, Picture picture) {
   };
   if (Blending::is_elsewhere(picture)) return blending_.compose(frame, std::move(picture), done);
   composer_.compose(frame, std::move(picture), done);
-}
-
-std::string FrameService::with_timeouts_ending(std::string png, int ended_ms) {
-  Json manifest = Json::parse(manifest_text_of(png));
-  for (Json& event : manifest["events"]) {
-    if (event["kind"] == "timeout") event["ended_ms"] = ended_ms;
-  }
-  return replace_manifest(std::move(png), dump(manifest));
 }
 
 Async<> FrameService::keep_ticking() {

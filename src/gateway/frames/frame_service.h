@@ -41,7 +41,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   void order(HolderId holder, const Order& order) override;
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
   void compose(FrameId frame, Picture picture) override;
-  std::string with_timeouts_ending(std::string png, int ended_ms) override;
 
   void spread(FrameId frame, const View& view, const RankedView& ranked_view, const ReadyTimestep& timestep);
   void watch_fleet();

@@ -109,18 +109,20 @@ bool Scheduler::survives_its_size(Frame& frame, Time now) {
   return survives(frame, delivery_.floor_lacks(frame.id, now), now - frame.times.arrived, now);
 }
 
-// Work that had no hope excuses no hole. A frame that was drawn only because its refusal would have been late, and has
-// come to that, is refused after all, unless it is outdated and its stream has had another answer meanwhile.
+// A frame that was drawn only because its refusal would have been late had no hope as a whole, whatever its tasks had.
 bool Scheduler::survives_its_holes(Frame& frame, const Picture& final, Time now) {
-  if (!frame.is_forced || !std::ranges::count(final.manifest.levels, kMissing)) return true;
-  if (!final.has_hopeless_hole && !frame.work->was_floor_hopeless(now)) return true;
-  if (is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived) {
-    supersede(frame);
-    return false;
-  }
-  const Duration needed = std::max(frame.work->time_still_needed(now), kTick);
-  refuse(frame, now + needed - frame.times.finish, now + needed - frame.times.arrived, now);
+  const bool was_hopeless =
+      frame.is_forced && !frame.work->is_first_pass_over() && std::ranges::count(final.manifest.levels, kMissing) > 0;
+  if (final.is_excused && !was_hopeless) return true;
+  give_up(frame, now);
   return false;
+}
+
+// Ends a frame that has no true picture to show. Its stream needs a refusal unless it has had another answer meanwhile.
+void Scheduler::give_up(Frame& frame, Time now) {
+  if (is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived) return supersede(frame);
+  const Duration needed = frame.is_drawing() ? std::max(frame.work->time_still_needed(now), kTick) : kTick;
+  refuse(frame, std::max(needed, delivery_.floor_lacks(frame.id, now)), now + needed - frame.times.arrived, now);
 }
 
 // Refuses a frame that lacks time, unless the refusal itself would be late and the frame can still be borne.

@@ -73,8 +73,8 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     task.thrifty &= assigner_.link_share(task.priority) == 1;  // Blenders are shorter of time than of bytes.
     // A first try is due early, so that its holder hands it back while there is time to do something about it.
     const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
-    const Time due =
-        is_early ? std::min(std::max(times_.rescue(), share.finish + Share::kLeastTime), times_.finish) : times_.finish;
+    const Time end = std::max(times_.finish, times_.earliest_timeout);
+    const Time due = is_early ? std::min(std::max(times_.rescue(), share.finish + Share::kLeastTime), end) : end;
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
                          task.effort, task.bytes, is_early});
@@ -247,25 +247,22 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
   return events;
 }
 
-Excuse Dispatcher::excuse(DrawingId id) const {
-  Excuse best = drawings_[id].excuse();
-  for (const TaskId task : drawings_[id].tasks) {
-    if (attempts_[task].owed) best = std::max(best, excuse_of_running(attempts_[task]));
-  }
-  return best;
-}
-
 std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) const {
   const Drawing& drawing = drawings_[id];
   std::vector<TaskFailure> failures = drawing.failures;
   for (const TaskId task : drawing.tasks) {
     const Attempt& attempt = attempts_[task];
-    if (!attempt.owed) continue;
+    if (!attempt.owed || now < times_.earliest_timeout) continue;
     failures.push_back(
         {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
   }
-  std::erase_if(failures, [best = excuse(id)](const TaskFailure& failure) { return failure.excuse < best; });
+  std::erase_if(failures, [&](const TaskFailure& failure) {
+    return failure.excuse == Excuse::hopeless || (failure.ended > now && now < times_.earliest_timeout);
+  });
   if (failures.empty()) return {};
+  const Excuse best =
+      drawing.replicas_failed ? Excuse::full : std::ranges::max(failures, {}, &TaskFailure::excuse).excuse;
+  std::erase_if(failures, [best](const TaskFailure& failure) { return failure.excuse < best; });
   std::array<std::vector<BlockId>, kLevels> blocks;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
     blocks[drawing.estimate.cuts.level(entry.rank)].push_back(ranked_view_.ranking()[entry.rank].id);

@@ -17,11 +17,10 @@ struct PackedPart {
   StripeMask stripes = 0;
 };
 
-// How well a task that did not bring its stripes explains a coarser level. Only a drawing's best become events, so all
-// but the last stand only if a second try had no hope.
+// How well a task that did not bring its stripes explains a coarser level. Only a drawing's best become events.
 enum class Excuse : uint8_t {
   none,
-  hopeless,  // It was sent with too little time.
+  hopeless,  // It was sent with too little time, and is never an event.
   early,     // As in Attempt, or its holder lacked only a region or some of the blocks.
   full,
 };
@@ -117,9 +116,8 @@ class Dispatcher {
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   void blame_replicas(DrawingId id, Time now);
 
-  // As Drawing::excuse, if its open tasks ran out of time now.
-  Excuse excuse(DrawingId id) const;
-  // The true record of why the drawing is not complete, when its frame's time has run out.
+  // The true record of why the drawing is not complete. Work that had no hope, or that is given up on a guess, leaves
+  // none.
   std::vector<Event> events(DrawingId id, Time arrived, Time now) const;
   // The rest of that record, for all these drawings: the failed holders that were not asked.
   std::vector<Event> unsent_events(const std::vector<DrawingId>& ids, Time arrived) const;

@@ -37,14 +37,6 @@ Duration FrameWork::time_needed(const PassPlan& floor, double caution, Time now)
   return with_margin(caution * to_seconds(floor.finish - now), demand, floor.priority, now);
 }
 
-bool FrameWork::was_floor_hopeless(Time now) const {
-  if (is_first_pass_over() || dispatcher_.attempts().empty()) return false;
-  const Time sent = dispatcher_.attempts().front().sent;
-  const double speedup = std::max(fleet_.capacity() / dispatcher_.assigner().capacity(), 1.0);
-  const double needed_s = to_seconds(passes_.plan(0).finish - sent) / speedup;
-  return needed_s > std::pow(fleet_.tuning.hope, 2) * to_seconds(now - sent);
-}
-
 // A holder that is silent may have stalled, which says nothing of the load.
 Duration FrameWork::floor_delay() const {
   Duration delay{};

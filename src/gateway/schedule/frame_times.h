@@ -10,6 +10,7 @@ namespace dlvr {
 struct FrameTimes {
   Time arrived;
   Time finish;               // Whatever has come by this is the picture. It follows the measurements of the way out.
+  Time earliest_timeout;     // Work that is given up before this was cut short on a guess.
   double rescue_factor = 0;  // See Tuning::rescue.
 
   // From here on, no pass begins, and whatever is still out gets a backup.

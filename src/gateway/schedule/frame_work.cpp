@@ -180,16 +180,21 @@ bool FrameWork::is_over() const {
 // A hole looks like physics, so a whole picture always wins. Among others, it takes far more detail to make up for a
 // hole than its error says.
 Picture FrameWork::best_picture(Time now) const {
-  size_t best = 0;
+  std::vector<size_t> ever_better{0};
   PassTable::Error least{HUGE_VAL, HUGE_VAL};
   for (size_t pass = 0; pass < passes_.pass_count(); ++pass) {
     if (now < times_.finish && !passes_.is_over(pass)) continue;
     const PassTable::Error error = passes_.error(pass);
     const double slight = std::max(kUnseenError, (least.all - error.all) / kWeightOfHoles);
-    if (pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(best)) continue;
-    if (error.all <= least.all && error.of_holes <= least.of_holes + slight) best = pass, least = error;
+    if (pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(ever_better.back())) continue;
+    if (error.all > least.all || error.of_holes > least.of_holes + slight) continue;
+    least = error;
+    if (pass > 0) ever_better.push_back(pass);
   }
-  return final_picture(best, now);
+  for (;; ever_better.pop_back()) {
+    Picture picture = final_picture(ever_better.back(), now);
+    if (picture.is_excused || ever_better.size() == 1) return picture;
+  }
 }
 
 Picture FrameWork::final_picture(size_t pass, Time now) const {

@@ -35,8 +35,6 @@ class FrameWork {
   Duration time_needed(const PassPlan& floor, double caution, Time now) const;
   // What the floor that was begun still needs, by what its holders have answered so far.
   Duration time_still_needed(Time now) const;
-  // Whether that floor is still out, and its plan as a whole needed far more than its time, also at the present speeds.
-  bool was_floor_hopeless(Time now) const;
   // Whether that floor, by its holders' answers, takes enough of the fleet to get other frames refused.
   bool has_heavy_floor() const;
 

@@ -387,14 +387,26 @@ TEST_F(HolderFaults, ATinyFirstTryIsNotDueAtOnce) {
   for (const SentTask& task : sent) EXPECT_GE(task.task.time_left, 5ms);
 }
 
-TEST_F(HolderFaults, ATryThatHadNoHopeIsNoEventBesideOneThatHad) {
+TEST_F(HolderFaults, AFrameThatHadNoHopeShowsNoHolesThoughItsSecondTriesHadSome) {
   ask_time = 200ms;  // So a refusal would be late.
   add_test_holders(scheduler.fleet(), 1e3);
   request(std::nullopt);
   run_for(100ms, [](const SentTask&) { return ResultKind::declined; });
   add_test_holders(scheduler.fleet());
-  const Manifest& manifest = run_to_end(none_answers);
-  EXPECT_THAT(manifest.events, AllOf(testing::Not(IsEmpty()), Each(Field(&Event::sent_ms, testing::Ge(100)))));
+  run_for(2050ms, none_answers);
+  EXPECT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
+}
+
+TEST_F(HolderFaults, ATryThatHadNoHopeIsNoEvent) {
+  request(std::nullopt);
+  run_for(200ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest || task.holder > 2; }));
+  add_test_holders(scheduler.fleet(), 1e3);
+  const size_t hopeful = sent.size();
+  const Manifest& manifest = run_to_end(
+      [&](const SentTask& task) { return task.index < hopeful ? std::optional(ResultKind::absent) : std::nullopt; });
+  ASSERT_GT(sent.size(), hopeful);
+  EXPECT_THAT(manifest.events, IsEmpty());
+  EXPECT_THAT(manifest.levels, Each(kCoarsest));
 }
 
 TEST_F(HolderFaults, AFrameWhoseTransferFunctionCannotReachItsHoldersInTimeIsRefused) {

@@ -52,15 +52,16 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatProvesTooLargeAfterItsVerdictIsLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 2200ms), "last_byte");
 }
 
-TEST_F(KnownIssues, ALinkThatNarrowsAfterTheVerdictMakesItsFrameLate) {
+TEST_F(KnownIssues, ALinkThatNarrowsAfterTheVerdictMakesARefusalLate) {
   client_bytes_per_s = 12.5e6;
   png_bytes = 800'000;
   request_on(stream, std::nullopt, 1000, 1000);
   run_for(200ms, none_answers);
   client_bytes_per_s = 625e3;
-  run_to_end(all_draw);
-  const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 1200ms), "last_byte");
+  run_for(1s, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
+  const Time refused_at = delivered[0].at;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
 TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
@@ -136,32 +137,6 @@ TEST_F(KnownIssues, AFloorThatIsALittleLateIsBlackThoughItsMarginsGoUnused) {
   run_for(540ms, none_answers);
   const auto holes = std::ranges::count(run_to_end(all_draw).levels, kMissing);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
-}
-
-// The first keeps time for the other's PNG, at a size that it never reaches.
-TEST_F(KnownIssues, LateFloorsOnANarrowLinkEndEachOtherEarly) {
-  scheduler.fleet().link.set_peak(4.5e6);
-  png_bytes = 200'000;
-  request_on(stream, 1, 2000, 1000);
-  request_on(scheduler.open("", *this, now), 2, 2000, 1000);
-  run_to_end(none_answers);
-  ASSERT_EQ(delivered.at(0).kind, Received::final);
-  const int ended_ms = std::ranges::max(delivered[0].manifest.events, {}, &Event::ended_ms).ended_ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1800), "ended_ms");
-}
-
-// The large one's slot is a guess until its floor has come.
-TEST_F(KnownIssues, ALargeFrameThatIsDueSoonAfterEndsAnothersDetailEarly) {
-  scheduler.fleet().link.set_peak(30e6);
-  png_bytes = 200'000;
-  request_on(stream, 1, 2000, 320);
-  run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
-  request_on(scheduler.open("", *this, now), 2, 2000, 3000);
-  run_to_end(none_answers);
-  const auto small = std::ranges::find(delivered, Received::final, &Received::kind);
-  ASSERT_EQ(small->seq, 1);
-  const int ended_ms = small->manifest.events.at(0).ended_ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ended_ms, 1900), "ended_ms");
 }
 
 TEST_F(KnownIssues, AnOutdatedViewWhoseFloorIsLateComesBlack) {

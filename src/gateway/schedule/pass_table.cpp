@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace dlvr {
+namespace {
+
+// Whether any of these blocks is missing, or coarser than a later one.
+bool needs_event(const std::vector<Level>& levels, const std::vector<Rank>& ranks) {
+  if (ranks.empty()) return false;
+  std::array<Rank, kLevels> last_finer{};
+  for (Rank rank = 0; rank < levels.size(); ++rank) {
+    if (levels[rank] != kMissing) std::fill(last_finer.begin() + levels[rank] + 1, last_finer.end(), rank);
+  }
+  return std::ranges::any_of(ranks,
+                             [&](Rank rank) { return levels[rank] == kMissing || rank < last_finer[levels[rank]]; });
+}
+
+}  // namespace
 
 std::vector<SlotId> PassTable::slots_of(size_t pass) const {
   std::vector<SlotId> ids = passes_[pass].slots;
@@ -131,13 +145,18 @@ Picture PassTable::picture(size_t pass, Time arrived, Time now) const {
   manifest.levels.assign(manifest.ids.size(), kMissing);
   std::vector<const Drawing*> drawn;
   std::vector<DrawingId> undone;
+  std::vector<Rank> without_event;
   for (const SlotId id : slots_of(pass)) {
     const Drawing* drawing = best(id);
     if (drawing) drawn.push_back(drawing);
     if (drawing == &planned(id)) continue;
     undone.push_back(slots_[id].drawings.front());
-    picture.has_hopeless_hole |= !drawing && dispatcher_.excuse(undone.back()) == Excuse::hopeless;
-    std::ranges::move(dispatcher_.events(undone.back(), arrived, now), std::back_inserter(manifest.events));
+    std::vector<Event> events = dispatcher_.events(undone.back(), arrived, now);
+    if (events.empty() && !planned(id).replicas_failed) {
+      for (const RankedView::Entry& entry : ranked_view_.entries(planned(id).estimate.piece))
+        without_event.push_back(entry.rank);
+    }
+    std::ranges::move(events, std::back_inserter(manifest.events));
   }
   std::ranges::move(dispatcher_.unsent_events(undone, arrived), std::back_inserter(manifest.events));
   std::ranges::sort(drawn, {}, [](const Drawing* drawing) { return drawing->estimate.piece.begin; });
@@ -147,6 +166,7 @@ Picture PassTable::picture(size_t pass, Time arrived, Time now) const {
       manifest.levels[entry.rank] = drawing->estimate.cuts.level(entry.rank);
     }
   }
+  picture.is_excused = !needs_event(manifest.levels, without_event);
   return picture;
 }
 

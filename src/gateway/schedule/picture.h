@@ -17,9 +17,9 @@ struct TaskFigures {
 struct Picture {
   Manifest manifest;
   PngKind kind = PngKind::final;
-  Time due;                        // At the client.
-  std::vector<PackedPart> parts;   // The nearest first.
-  bool has_hopeless_hole = false;  // Its events name only work that was sent with too little time.
+  Time due;                       // At the client.
+  std::vector<PackedPart> parts;  // The nearest first.
+  bool is_excused = true;         // Events cover its holes, and every block that is coarser than a less important one.
 
   // For the log.
   int drawn_ms = 0;  // From the request's arrival.

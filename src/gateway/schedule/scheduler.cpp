@@ -43,7 +43,8 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   Frame& frame = frames_[stream.newest = ++last_id_];
   frame = {last_id_, stream_id, std::move(request), std::move(timestep), seq};
   delivery_.add(frame.id, stream_id, frame.request, seq.has_value(), arrived, now);
-  frame.times = {arrived, delivery_.drawing_deadline(frame.id), fleet_.tuning.rescue};
+  frame.times = {.arrived = arrived, .rescue_factor = fleet_.tuning.rescue};
+  update_times(frame);
   frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived, fleet_.tuning);
   stream.frames.push_back(frame.id);
   if (survives_overload(frame, now)) start_if_due(frame, now);
@@ -133,7 +134,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
       delivery_.note_blended(id, offer->seal_time);
     }
   }
-  frame->times.finish = delivery_.drawing_deadline(id);
+  update_times(*frame);
   frame->work->begin(std::move(floor), now);
   frame->state = State::on_trial;
   send_orders(*frame);
@@ -165,11 +166,16 @@ void Scheduler::tick(Time now) {
       continue;
     }
     if (frame.state == State::waiting) start_if_due(frame, now);
-    if (frame.state != State::composing) frame.times.finish = delivery_.drawing_deadline(frame.id);
+    if (frame.state != State::composing) update_times(frame);
     if (!survives_verdict(frame, now) || !frame.is_drawing()) continue;
     if (now < frame.times.finish) frame.work->tick(now);
     advance(frame, now);
   }
+}
+
+void Scheduler::update_times(Frame& frame) {
+  frame.times.finish = delivery_.drawing_deadline(frame.id);
+  frame.times.earliest_timeout = delivery_.earliest_timeout(frame.id);
 }
 
 void Scheduler::advance(Frame& frame, Time now) {
@@ -183,7 +189,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     compose(frame, draft == Delivery::Draft::floor ? work.floor_picture(now) : work.best_picture(now), PngKind::draft,
             now);
 
-  frame.times.finish = delivery_.drawing_deadline(frame.id);
+  update_times(frame);
   if (!survives_its_deadline(frame, now)) return;
   const bool only_owes_floor = is_outdated(frame);
   if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
@@ -228,13 +234,14 @@ void Scheduler::deliver(Time now) {
       supersede(frame);
       continue;
     }
+    if (png->is_unfinished) {
+      give_up(frame, now);
+      continue;
+    }
     const bool final = png->kind == PngKind::final;
     Stream& stream = streams_.at(frame.stream);
     while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
     frame.preview = Preview::shown;
-    // Its frame went on drawing after it was taken.
-    if (png->is_unfinished)
-      png->bytes = host_.with_timeouts_ending(std::move(png->bytes), (now - frame.times.arrived) / 1ms);
     stream.answered = now;
     stream.sink->frame(frame.seq, final, std::move(png->bytes));
     if (final) {

@@ -34,8 +34,6 @@ class SchedulerHost {
   virtual void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) = 0;
   // Answer with Scheduler::composed.
   virtual void compose(FrameId frame, Picture picture) = 0;
-  // The same PNG, but with all the timeouts in its manifest ending at this time.
-  virtual std::string with_timeouts_ending(std::string png, int /*ended_ms*/) { return png; }
 };
 
 class Scheduler {
@@ -113,6 +111,7 @@ class Scheduler {
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   FrameWork::Wishes wishes_of(const Frame& frame, Time now);
+  void update_times(Frame& frame);
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, PngKind kind, Time now);
   void deliver(Time now);
@@ -134,6 +133,7 @@ class Scheduler {
   bool survives_its_size(Frame& frame, Time now);
   bool survives_its_holes(Frame& frame, const Picture& final, Time now);
   bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
+  void give_up(Frame& frame, Time now);
   void refuse(Frame& frame, Duration lacking, Duration needed, Time now);
 
   SchedulerHost& host_;

@@ -67,18 +67,40 @@ TEST_F(Endings, ATinyPicturesManifestDoesNotCutShortTheNextLargeOne) {
   EXPECT_NEAR(to_seconds(delivered.back().at - asked), 2.05, 0.05);
 }
 
-TEST_F(Endings, AFloorThatIsTooLargeForItsLinkGivesWayToHolesOnlyWhenItsTimeIsUp) {
+TEST_F(Endings, AFloorThatIsTooLargeForItsLinkIsNotBlamedOnHoldersThatDrewIt) {
   client_bytes_per_s = 625e3;
   request_on(stream, std::nullopt, 2000, 1024);
   run_for(600ms, none_answers);
   png_bytes = 3'000'000;
-  const Manifest& manifest = run_to_end(all_draw);
-  ASSERT_THAT(manifest.levels, Each(kMissing));
-  ASSERT_THAT(manifest.events, testing::Not(IsEmpty()));
-  for (const Event& event : manifest.events) {
-    EXPECT_GE(event.ended_ms, 2000);
-    EXPECT_LE(kTestStart + event.ended_ms * 1ms, delivered.back().at);
-  }
+  run_for(1550ms, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), ElementsAre(Received::refusal));
+  EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
+}
+
+// The first keeps time for the other's PNG, at a size that it never reaches.
+TEST_F(Endings, AFloorThatIsCutShortForAnothersPngBlamesNoHolder) {
+  scheduler.fleet().link.set_peak(4.5e6);
+  png_bytes = 200'000;
+  request_on(stream, 1, 2000, 1000);
+  request_on(scheduler.open("", *this, now), 2, 2000, 1000);
+  const Manifest& second = run_to_end(none_answers);
+  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
+  EXPECT_THAT(second.events,
+              testing::AllOf(testing::Not(IsEmpty()), Each(testing::Field(&Event::ended_ms, testing::Ge(1950)))));
+}
+
+// The large one's slot is a guess until its floor has come.
+TEST_F(Endings, DetailThatIsCutShortForAnothersPngIsDroppedAndBlamesNoHolder) {
+  scheduler.fleet().link.set_peak(30e6);
+  png_bytes = 200'000;
+  request_on(stream, 1, 2000, 320);
+  run_for(50ms, only_draw([](const SentTask& task) { return is_floor(task) || task.holder > 2; }));
+  request_on(scheduler.open("", *this, now), 2, 2000, 3000);
+  run_to_end(none_answers);
+  const auto small = std::ranges::find(delivered, Received::final, &Received::kind);
+  ASSERT_EQ(small->seq, 1);
+  EXPECT_THAT(small->manifest.levels, Each(kCoarsest));
+  EXPECT_THAT(small->manifest.events, IsEmpty());
 }
 
 TEST_F(Endings, AFloorThatLeavesInPlaceOfALargerPictureSaysWhatLimitedIt) {

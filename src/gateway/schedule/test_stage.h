@@ -16,7 +16,7 @@ struct SentTask {
   FrameId frame = 0;
   Task task;
   size_t index = 0;  // Among all that were sent. It stands for the packed stripes.
-  bool answered = false, cancelled = false;
+  bool answered = false, declined = false, cancelled = false;
 
   bool is_open() const { return !answered && !cancelled; }
   Level finest() const {
@@ -56,6 +56,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
 
   void answer(const SentTask& task, ResultKind kind = ResultKind::drawn) {
     sent[task.index].answered = true;
+    sent[task.index].declined = kind == ResultKind::declined;
     TaskResult result{task.frame, task.task.id, kind};
     if (kind == ResultKind::drawn) {
       result.stripes = task.task.stripes;
@@ -149,22 +150,15 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
 
   void compose(FrameId frame, Picture picture) override {
     for (Rank rank = 0; rank < picture.manifest.ids.size(); ++rank) expect_drawn_as_listed(frame, picture, rank);
-    Violations violations;
-    check_order_rule(picture.manifest, violations);
-    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
     if (!composes) return;
-    pending_.emplace_back([this, frame, kind = picture.kind, manifest = std::move(picture.manifest)] {
+    const Time arrived = now - std::chrono::milliseconds(picture.drawn_ms);
+    pending_.emplace_back([this, frame, arrived, kind = picture.kind, manifest = std::move(picture.manifest)] {
       std::string png = std::to_string(composed_.size());
       png.resize(std::max(png.size(), png_bytes));
-      composed_.push_back(manifest);
+      composed_.emplace_back(manifest, arrived);
       now += std::exchange(next_compose_time, {});
       scheduler.composed(frame, kind, std::move(png), now);
     });
-  }
-
-  std::string with_timeouts_ending(std::string png, int ended_ms) override {
-    for (Event& event : composed_[std::stoul(png)].events) event.ended_ms = ended_ms;
-    return png;
   }
 
   // Each stripe of a drawn block is blended once, from this frame's work at the listed level.
@@ -183,9 +177,25 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
     }
   }
 
+  // Unless its holder gave up, only 250 ms and twice the time that the delivery took may be left.
+  void expect_no_early_timeout(const Event& event, const FrameRequest& request, Time arrived) const {
+    const auto is_handed_back = [&](const SentTask& task) {
+      return task.declined && "h" + std::to_string(task.holder) == event.holder &&
+             level_in(task, event.blocks.front()) == event.level;
+    };
+    if (event.kind != EventKind::timeout || std::ranges::any_of(sent, is_handed_back)) return;
+    const double delivery_ms = 1000 * to_seconds(drained + send_time - arrived) - event.ended_ms;
+    EXPECT_GE(event.ended_ms, request.limit_ms + kGraceMs - 250 - 2 * delivery_ms);
+  }
+
   void frame(std::optional<int64_t> seq, bool final, std::string png) override {
     drained = std::max(drained, now) + from_seconds(png.size() / client_bytes_per_s);
-    delivered.push_back({final ? Received::final : Received::preview, seq, now, composed_[std::stoul(png)]});
+    const auto& [manifest, arrived] = composed_[std::stoul(png)];
+    Violations violations;
+    check_order_rule(manifest, violations);
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+    for (const Event& event : manifest.events) expect_no_early_timeout(event, manifest.request, arrived);
+    delivered.push_back({final ? Received::final : Received::preview, seq, now, manifest});
   }
   void refused(std::optional<int64_t> seq, int retry_limit_ms) override {
     delivered.push_back({Received::refusal, seq, now, {}, retry_limit_ms});
@@ -197,7 +207,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Duration time_to_mend() const override { return mend_time; }
 
   std::deque<std::function<void()>> pending_;
-  std::vector<Manifest> composed_;  // Each PNG begins with its index here.
+  std::vector<std::pair<Manifest, Time>> composed_;  // With its request's arrival. Each PNG begins with its index here.
 };
 
 }  // namespace dlvr

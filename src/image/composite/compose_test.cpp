@@ -158,13 +158,6 @@ TEST(Frames, OfASupernovaMatchFromOutsideAndInside) {
   }
 }
 
-TEST(Png, KeepsItsPixelsUnderAnotherManifest) {
-  const std::string png = compose_png({.width = 5, .height = 33, .background = {0, 0.5, 1}}, {}, "[1]", in_reverse);
-  const std::string other = replace_manifest(png, "[22, 333]");
-  EXPECT_EQ(manifest_text_of(other), "[22, 333]");
-  EXPECT_EQ(decode_png(other).pixels, decode_png(png).pixels);
-}
-
 TEST(Png, KeepsEveryByteOfFlatSmoothAndNoisyBands) {
   std::mt19937 random(1);
   for (int round = 0; round < 200; ++round) {

@@ -125,12 +125,4 @@ std::string assemble_png(int width, int height, std::string_view manifest_chunk,
   return png;
 }
 
-std::string replace_manifest(std::string png, std::string_view json) {
-  constexpr size_t kStart = 33, kChunkOverhead = 12;  // After the signature and IHDR.
-  size_t length = 0;
-  for (const char byte : png.substr(kStart, 4)) length = length << 8 | static_cast<uint8_t>(byte);
-  png.replace(kStart, length + kChunkOverhead, encode_manifest(json));
-  return png;
-}
-
 }  // namespace dlvr

@@ -22,7 +22,4 @@ std::string encode_manifest(std::string_view json);
 
 std::string assemble_png(int width, int height, std::string_view manifest_chunk, std::span<const PngBand> bands);
 
-// `png` must be from assemble_png.
-std::string replace_manifest(std::string png, std::string_view json);
-
 }  // namespace dlvr

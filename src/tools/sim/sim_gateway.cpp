@@ -129,7 +129,10 @@ void SimGateway::compose(FrameId frame, Picture picture) {
   check_parts(frame, picture, truth);
   for (const Event& event : manifest.events) check_truth_of(event, manifest.request.timestep, truth);
 
-  SimFrame seen{.excused = check_order_rule(manifest, world_.violations)};
+  // A draft may be made only to learn its size.
+  Violations inversions;
+  SimFrame seen{.excused = check_order_rule(manifest, picture.kind == PngKind::draft ? inversions : world_.violations)};
+  seen.breaks_order = !inversions.empty();
   for (Rank rank = 0; rank < manifest.levels.size(); ++rank) {
     const Level level = manifest.levels[rank];
     ++(level == kMissing ? seen.missing : seen.blocks[level]);
