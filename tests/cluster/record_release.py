@@ -18,6 +18,7 @@ from uploads import block_bytes_on
 
 BLOCK = 16
 GRID = (2, 3, 9)  # z, y, x. Long enough for all three tiers of regions.
+DRAINED, DRAINING = "h5", "h4"  # In the archives from 0.3.0 on.
 
 
 def fill(cluster: Cluster, kept: Path) -> None:
@@ -38,6 +39,9 @@ def fill(cluster: Cluster, kept: Path) -> None:
     for user in "kept", "revoked":
         (kept / f"{user}.token").write_text(cluster.run("token create", user).stdout.strip())
     cluster.run("token revoke", "revoked")
+    cluster.run("drain", DRAINED)
+    cluster.run("drain", "--no-wait", DRAINING)
+    wait_for(lambda: block_bytes_on(cluster.node(DRAINING)) == 0, "the copies to move")
     cluster.back_up(kept / "catalog.db")
 
 

@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 
 from harness import Cluster, StartCluster, manifest_of, wait_for
-from record_release import BLOCK, GRID
+from record_release import BLOCK, DRAINED, DRAINING, GRID
 from uploads import Noise, status_of
 
 RELEASES = Path(__file__).with_name("releases")
+WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
 
 
 def adopt(cluster: Cluster, stored: Path) -> None:
@@ -48,7 +49,7 @@ def expect_all_blocks(cluster: Cluster, values: np.ndarray) -> None:
             assert len(cluster.call("GET", f"{path}/holders").json()) == 3, path
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
     shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
     values, token = np.load(tmp_path / "values.npy"), (tmp_path / "kept.token").read_text()
@@ -62,18 +63,22 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
 
     cluster.down()
     cluster.up("--set", "schedule=level:3")
+    leavers = [] if release in WITHOUT_DRAINS else [cluster.node(DRAINED), cluster.node(DRAINING)]
+    for holder in leavers:
+        holder.kill()
+    cluster.gateways[0].restart()  # Or their regions would count as surplus.
+    cluster.wait_until_serving()
     wait_for(lambda: regions_are_whole(cluster), "the regions")
     expect_true_frame(cluster, token, level=3)
     Noise(cluster).put_all().wait_until_whole()
-    for holder in cluster.holders:
+    for holder in set(cluster.holders).difference(leavers):
         assert holder.metrics()["dlvr_damaged_copies"] == 0
         identity, released = ((folder / "identity").read_bytes() for folder in (holder.dir, tmp_path / holder.id))
         assert identity[:16] == b"DLVS\2\0\0\0" + released[8:16], "the same store, in a version that 0.2.0 refuses"
 
-    raw_packs = [
-        holder.dir / path.name for holder in cluster.holders for path in (tmp_path / holder.id).glob("*.blocks")
-    ]
-    wait_for(lambda: not any(path.exists() for path in raw_packs), "the packs to be converted")
+    if release in WITH_RAW_PACKS:
+        packs = [node.dir / path.name for node in cluster.holders for path in (tmp_path / node.id).glob("*.blocks")]
+        wait_for(lambda: not any(path.exists() for path in packs), "the packs to be converted")
     cluster.down()
     cluster.up("--set", "schedule=level:0")
     expect_all_blocks(cluster, values)
