@@ -5,9 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import random
-import shutil
 import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -35,10 +33,24 @@ class Site:
     def line(self, number: int, role: str) -> str:
         return f"{self.host(number)} g{number} {role} data_dir={self.folder}/data/{role}{number} status_listen=\n"
 
+    def config(self, number: int, role: str) -> Path:
+        """Once it is installed."""
+        return self.folder / self.host(number) / "etc/dlvr" / role / "node.toml"
+
+    def ask(self, number: int, *arguments: str) -> subprocess.CompletedProcess[str]:
+        """Calls that machine's catalog member."""
+        keys = self.config(number, "catalog").with_name("keys")
+        access = f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"
+        command = "etcdctl", f"--endpoints=https://{self.host(number)}:7420", *access, "--write-out=json", *arguments
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def stop(self, config: Path) -> None:
+        if process := self.running.get(config):
+            process.kill()
+            process.wait()
+
     def start(self, config: Path) -> None:
-        if old := self.running.get(config):
-            old.kill()
-            old.wait()
+        self.stop(config)
         role = tomllib.loads(config.read_text())["role"]
         self.running[config] = self._stack.enter_context(subprocess.Popen([DLVR, role, "--config", config]))
         self._stack.callback(self.running[config].kill)
@@ -117,134 +129,6 @@ def test_installing_replaces_no_admin_token_that_was_changed_by_hand(site: Site)
         site.keys("renew", "--hosts", site.hosts)
         site.install(site.host(0))
         assert installed.read_text() == token
-
-    written = installed.stat().st_mtime_ns  # It tells gateways which of two tokens is newer.
-    site.install(site.host(0))
-    assert installed.stat().st_mtime_ns == written
-
-
-def test_a_new_machines_admin_token_is_as_old_as_the_sites(site: Site) -> None:
-    """Or it would replace a later one, which the other gateways were given by hand."""
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    (site.secrets / "admin-token").write_text("s" * 43)
-    os.utime(site.secrets / "admin-token", (10**9, 10**9))  # As when a spare one is moved there.
-    site.keys("renew", "--hosts", site.hosts)
-    site.install(site.host(0))
-    installed = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token"
-    assert installed.stat().st_mtime_ns == (site.secrets / "admin-token").stat().st_ctime_ns
-
-
-def test_a_chmod_does_not_make_the_sites_first_admin_token_seem_new(site: Site) -> None:
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    (site.secrets / "admin-token.date").unlink()  # Release 0.2.0 made none.
-    for file in site.secrets.iterdir():
-        os.utime(file, (10**9, 10**9))
-        file.chmod(0o700)
-    site.keys("renew", "--hosts", site.hosts)
-    site.install(site.host(0))
-    assert (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat().st_mtime == 10**9
-
-
-@pytest.mark.parametrize("release", ["0.2.0", "this"])
-def test_a_copy_of_the_site_does_not_make_its_first_admin_token_seem_new(site: Site, release: str) -> None:
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    if release == "0.2.0":
-        (site.secrets / "admin-token.date").unlink()
-    written = (site.secrets / "admin-token").stat().st_mtime
-    for file in site.secrets.iterdir():
-        os.utime(file, (written + 3600,) * 2)
-    site.keys("renew", "--hosts", site.hosts)
-    site.install(site.host(0))
-    installed = (site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token").stat()
-    assert installed.st_mtime < written + 1
-    assert installed.st_mtime_ns != (site.secrets / "admin-token").stat().st_ctime_ns
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the token that the site was founded with")
-def test_a_copy_of_a_site_of_0_2_0_does_not_date_a_later_admin_token_at_its_founding(site: Site) -> None:
-    site.keys("init", "--catalog", site.host(1), "--gateways", site.host(0))
-    (site.secrets / "admin-token.date").unlink(missing_ok=True)  # Release 0.2.0 made none.
-    time.sleep(1)  # Certificates are dated in seconds.
-    (site.secrets / "admin-token").write_text("n" * 43)
-    written = (site.secrets / "admin-token").stat().st_mtime_ns
-    for file in site.secrets.iterdir():
-        os.utime(file, ns=(written + 3600 * 10**9,) * 2)
-    out = site.folder / "issued"
-    site.keys("issue", "--role", "gateway", "--name", "gw0", "--group", "g0", "--host", site.host(0), "-o", out)
-    _, date = (out / "keys/admin-token.date").read_text().split()
-    assert int(date) >= written
-
-
-def test_an_admin_token_that_is_written_just_after_a_copy_of_the_site_is_new_and_keeps_its_date(site: Site) -> None:
-    def date_after_renewal() -> int:
-        site.keys("renew", "--hosts", site.hosts)
-        return (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").stat().st_mtime_ns
-
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    site.secrets = shutil.copytree(site.secrets, site.folder / "copy", copy_function=shutil.copy)
-    (site.secrets / "admin-token").write_text("n" * 43)
-    written = (site.secrets / "admin-token").stat().st_ctime_ns
-    assert date_after_renewal() == written
-    site.secrets = shutil.copytree(site.secrets, site.folder / "another", copy_function=shutil.copy)
-    assert date_after_renewal() == written
-
-
-def test_an_added_gateway_whose_folder_has_lost_its_times_keeps_the_admin_token(site: Site) -> None:
-    """The first gateway's token is not the site's, and no node has seen that one, as if 0.2.0 had replaced it."""
-
-    def call(number: int, token: Path) -> subprocess.CompletedProcess[str]:
-        access = "--url", f"https://{site.host(number)}:7443", "--ca-file", site.secrets / "cluster-ca.pem"
-        return dlvr("token", "list", *access, "--token-file", token, check=False)
-
-    lines = [site.line(0, "gateway"), *(site.line(n, role) for n in range(3) for role in ("catalog", "holder"))]
-    site.hosts.write_text("".join(lines))
-    site.keys("init", "--hosts", site.hosts)
-    (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").write_text("instead-of-the-stolen-one")
-    for number in range(3):
-        site.install(site.host(number))
-    good = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token"
-    wait_for(lambda: call(0, good).returncode == 0, "the first gateway")
-
-    site.hosts.write_text("".join([*lines, site.line(3, "gateway")]))
-    site.keys("renew", "--hosts", site.hosts)
-    for file in (site.secrets / "machines" / site.host(3)).rglob("*"):
-        file.touch()
-    site.install(site.host(3))
-    stolen = site.secrets / "admin-token"
-    wait_for(lambda: (done := call(3, stolen)).returncode == 0 or "replaced" in done.stderr, "the added gateway")
-    assert call(3, stolen).returncode != 0
-    wait_for(lambda: call(0, good).returncode == 0, "the first gateway to take the good token")
-
-
-def test_installing_gives_an_admin_token_that_stays_no_other_date(site: Site) -> None:
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    site.install(site.host(0))
-    note = site.folder / site.host(0) / "etc/dlvr/gateway/keys/admin-token.date"
-    issued = note.read_text()
-    site.install(site.host(0))
-    assert note.read_text() == issued
-    note.unlink()  # Release 0.2.0 made none.
-    site.install(site.host(0))
-    assert note.read_text() == "none\n"
-
-
-def test_a_back_up_of_0_2_0_that_is_put_over_the_site_has_no_new_admin_token(site: Site) -> None:
-    site.hosts.write_text("".join([site.line(0, "gateway"), site.line(1, "catalog"), site.line(2, "holder")]))
-    site.keys("init", "--hosts", site.hosts)
-    token = site.secrets / "admin-token"
-    stolen = token.read_text()
-    token.write_text("n" * 43)
-    site.keys("renew", "--hosts", site.hosts)
-    token.write_text(stolen)
-    for file in token, site.secrets / "catalog-ca.key":
-        os.utime(file, (10**9, 10**9))
-    site.keys("renew", "--hosts", site.hosts)
-    assert (site.secrets / "machines" / site.host(0) / "gateway/keys/admin-token").stat().st_mtime == 10**9
 
 
 def test_members_keep_their_names_in_any_order_of_the_list(site: Site) -> None:

@@ -7,9 +7,9 @@ import time
 from catalog_records import HOMES, records
 from harness import Cluster, StartCluster, wait_for
 from test_forgetful_catalog import FORGETFUL, UNSURE, only_these_run
-from test_revocations_at_upgrades import DIRECTORY, ask_etcd, make_catalog_as_of_0_2_0, start
+from test_revocations_at_upgrades import ask_etcd, make_catalog_as_of_0_2_0, start
 from test_sessions import revoke, status_for, token_known_everywhere
-from uploads import Noise, status_of
+from uploads import Noise
 
 
 def restore_members(cluster: Cluster) -> None:
@@ -17,22 +17,6 @@ def restore_members(cluster: Cluster) -> None:
     for member in cluster.catalog:
         member.restart()
     wait_for(lambda: records(cluster.catalog[0], FORGETFUL), "the members' mark")
-
-
-def test_an_upgraded_gateway_takes_repair_over_from_one_of_0_2_0(start_cluster: StartCluster) -> None:
-    """A key with no lease stands in for the one that the old gateway would keep renewing."""
-    cluster = start_cluster(holders=3, gateways=2)
-    upgraded, old = cluster.gateways
-    noise = Noise(cluster, side=2).put_all()
-    make_catalog_as_of_0_2_0(cluster)
-    ask_etcd(cluster, "del", DIRECTORY + "repair")
-    ask_etcd(cluster, "put", DIRECTORY + "director", old.id)
-    cluster.holders[0].wipe()
-    cluster.holders[0].restart()
-    start(cluster, upgraded)
-    wait_for(lambda: status_of(cluster)["repair"]["director"] == upgraded.id, "the take-over")
-    wait_for(lambda: list(cluster.holders[0].dir.glob("*.blocks")), "repair")
-    noise.wait_until_whole()
 
 
 def test_other_bytes_are_refused_after_a_restore_that_no_gateway_can_notice(start_cluster: StartCluster) -> None:

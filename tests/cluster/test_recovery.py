@@ -229,26 +229,12 @@ def test_the_losers_of_races_do_not_come_back(start_cluster: StartCluster) -> No
         rivals[is_saved(statuses[1])].assert_reads_back([block])
 
 
-def replace_admin_token(cluster: Cluster) -> None:
-    directory = wait_for(lambda: records(cluster.catalog[0], "dlvr/1/live/directory/origin"), "the catalog's origin")
-    origin = next(iter(directory.values()))[:12]
-    for gateway in cluster.gateways:
-        wait_for(lambda file=gateway.dir / "seen-1/records/records": origin in file.read_bytes(), "it to be noted")
-    for file in cluster.dir / "keys/admin-token", cluster.dir / "cluster.json":
-        file.write_text(file.read_text().replace(cluster.token, "a-new-secret"))
-    cluster.token = "a-new-secret"
-    for gateway in cluster.gateways:
-        gateway.restart()
-    cluster.wait_until_serving()
-
-
 def lose_catalog_and_take_name(old: Noise) -> Noise:
     """It can be taken only while no holder tells of its bearer. Once one does, nothing is saved under it."""
     cluster = old.cluster
     for holder in cluster.holders:
         holder.kill()
     lose_catalog(cluster)
-    replace_admin_token(cluster)  # The old one would wait for the holders.
     new = Noise(cluster, side=old.side, seed=2)
     for holder in cluster.holders:
         holder.restart()

@@ -6,7 +6,6 @@ import json
 import shutil
 import socket
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -81,24 +80,13 @@ def test_a_member_starts_though_it_cannot_note_its_certificate(start_cluster: St
     assert note.is_dir()
 
 
-def config_on(site: Site, number: int) -> Path:
-    return site.folder / site.host(number) / "etc/dlvr/catalog/node.toml"
-
-
-def ask(site: Site, number: int, *arguments: str) -> subprocess.CompletedProcess[str]:
-    keys = config_on(site, number).with_name("keys")
-    access = f"--cacert={keys}/catalog-ca.pem", f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key"
-    command = "etcdctl", f"--endpoints=https://{site.host(number)}:7420", *access, "--write-out=json", *arguments
-    return subprocess.run(command, capture_output=True, text=True, check=False)
-
-
 def wait_until_they_vote(site: Site, members: list[int]) -> None:
     def votes(number: int) -> bool:
-        config = config_on(site, number)
+        config = site.config(number, "catalog")
         if site.running[config].poll() is not None:
             site.start(config)  # As systemd would.
         is_etcd = Path(f"/proc/{site.running[config].pid}/comm").read_text() == "etcd\n"
-        return is_etcd and ask(site, number, "get", "x").returncode == 0
+        return is_etcd and site.ask(number, "get", "x").returncode == 0
 
     wait_for(lambda: sum(map(votes, members)) == len(members), f"machines {members} to vote")
 
@@ -112,17 +100,20 @@ def install(site: Site, verb: str, members: list[int]) -> None:
 
 
 def switch_off(site: Site, number: int) -> None:
-    site.running[config_on(site, number)].kill()
-    site.running[config_on(site, number)].wait()
+    site.stop(site.config(number, "catalog"))
 
 
-def wait_until_dated(site: Site, number: int) -> None:
-    key = f"dlvr/1/stored/seated/{site.host(number)}:7421"
-    wait_for(lambda: "kvs" in ask(site, number, "get", key).stdout, "the seat's date")
+def start_in_vain(site: Site, capfd: pytest.CaptureFixture[str], number: int) -> None:
+    capfd.readouterr()
+    site.start(site.config(number, "catalog"))
+    wait_for(lambda: "another authority" in capfd.readouterr().err, "the old machine to be turned away", pause_s=0.5)
+    keys = site.config(number, "catalog").with_name("keys")
+    as_it = f"--cert={keys}/catalog.pem", f"--key={keys}/catalog.key", "--command-timeout=2s"
+    assert site.ask(1, *as_it, "member", "list").returncode != 0
 
 
 def expect_seats(site: Site, members: list[int]) -> None:
-    seats = wait_for(lambda: urls_in(ask(site, members[0], "member", "list")), "the seats")
+    seats = wait_for(lambda: urls_in(site.ask(members[0], "member", "list")), "the seats")
     assert seats == {f"https://{site.host(number)}:7421" for number in members}
 
 
@@ -130,7 +121,7 @@ def test_new_keys_that_rename_the_members_leave_no_seat_behind(site: Site) -> No
     install(site, "init", [0, 1, 2])
     switch_off(site, 2)
     site.secrets = site.folder / "new-site"
-    config_on(site, 0).unlink()  # Or `install` would refuse the new name.
+    site.config(0, "catalog").unlink()  # Or `install` would refuse the new name.
     install(site, "init", [3, 1, 0])
     expect_seats(site, [3, 1, 0])
 
@@ -146,88 +137,45 @@ def test_a_former_machine_does_not_take_the_seat_of_its_restarting_successor(
     else:
         site.keys("renew", "--hosts", site.hosts)
         shutil.copytree(
-            site.secrets / "machines" / site.host(0) / "catalog", config_on(site, 0).parent, dirs_exist_ok=True
+            site.secrets / "machines" / site.host(0) / "catalog", site.config(0, "catalog").parent, dirs_exist_ok=True
         )
-    time.sleep(1)  # Certificates are dated in seconds.
     install(site, "renew", [3, 1, 2])
     switch_off(site, 3)
-    capfd.readouterr()
-    site.start(config_on(site, 0))
-    wait_for(lambda: "has been moved" in capfd.readouterr().err, "the old machine to give way", pause_s=0.5)
-    site.start(config_on(site, 3))
+    start_in_vain(site, capfd, 0)
+    site.start(site.config(3, "catalog"))
     wait_until_they_vote(site, [3, 1, 2])
     expect_seats(site, [3, 1, 2])
     assert not (site.folder / "data/catalog3/set-aside").exists()
-
-
-@pytest.mark.parametrize("restored", [[3, 1, 2], [1, 2]], ids=["restored too", "joins afresh"])
-def test_a_former_machine_takes_no_seat_after_a_restore_from_before_the_move(
-    site: Site, capfd: pytest.CaptureFixture[str], restored: list[int]
-) -> None:
-    install(site, "init", [0, 1, 2])
-    dlvr("backup", "--config", config_on(site, 0), site.folder / "old.db")
-    switch_off(site, 0)
-    time.sleep(1)  # Certificates are dated in seconds.
-    install(site, "renew", [3, 1, 2])
-    for number in range(4):
-        switch_off(site, number)
-        shutil.rmtree(site.folder / f"data/catalog{number}")
-    for number in restored:
-        dlvr("restore", "--config", config_on(site, number), site.folder / "old.db")
-    for number in 3, 1, 2:
-        site.start(config_on(site, number))
-    wait_until_they_vote(site, [3, 1, 2])
-    wait_until_dated(site, 3)
-    switch_off(site, 3)
-    capfd.readouterr()
-    site.start(config_on(site, 0))
-    wait_for(lambda: "has been moved" in capfd.readouterr().err, "the old machine to give way", pause_s=0.5)
-    expect_seats(site, [1, 2, 3])
-
-
-@pytest.mark.xfail(strict=False, reason="a restored seat has no date until its member has run")
-def test_a_former_machine_takes_no_restored_seat_before_its_member_has_run(
-    site: Site, capfd: pytest.CaptureFixture[str]
-) -> None:
-    install(site, "init", [0, 1, 2])
-    dlvr("backup", "--config", config_on(site, 0), site.folder / "old.db")
-    switch_off(site, 0)
-    time.sleep(1)  # Certificates are dated in seconds.
-    install(site, "renew", [3, 1, 2])
-    for number in range(4):
-        switch_off(site, number)
-        shutil.rmtree(site.folder / f"data/catalog{number}")
-    for number in 3, 1, 2:
-        dlvr("restore", "--config", config_on(site, number), site.folder / "old.db")
-    wait_until_they_vote(site, [1, 2])
-    expect_seats(site, [1, 2, 3])
-    capfd.readouterr()
-    site.start(config_on(site, 0))
-
-    def has_a_seat() -> bool:
-        return f"https://{site.host(0)}:7421" in urls_in(ask(site, 1, "member", "list"))
-
-    wait_for(lambda: has_a_seat() or "has been moved" in capfd.readouterr().err, "the old machine to act", pause_s=0.5)
-    assert not has_a_seat()
 
 
 def test_a_former_machine_takes_no_seat_in_a_catalog_that_was_founded_again(
     site: Site, capfd: pytest.CaptureFixture[str]
 ) -> None:
     install(site, "init", [0, 1, 2])
-    time.sleep(1)  # Certificates are dated in seconds.
     for number in range(3):
         switch_off(site, number)
         shutil.rmtree(site.folder / f"data/catalog{number}")
     install(site, "renew", [3, 1, 2])
-    wait_until_dated(site, 3)
     switch_off(site, 3)
-    capfd.readouterr()
-    site.start(config_on(site, 0))
+    start_in_vain(site, capfd, 0)
+    expect_seats(site, [1, 2, 3])
 
-    def has_a_seat() -> bool:
-        return f"https://{site.host(0)}:7421" in urls_in(ask(site, 1, "member", "list"))
 
-    wait_for(lambda: has_a_seat() or "has been moved" in capfd.readouterr().err, "the old machine to act", pause_s=0.5)
-    if has_a_seat():
-        pytest.fail("the former machine has taken the seat")
+@pytest.mark.parametrize("restored", [[3, 1, 2], [1, 2]], ids=["restored too", "joins afresh"])
+def test_a_former_machine_takes_no_restored_seat_before_or_after_its_member_has_run(
+    site: Site, capfd: pytest.CaptureFixture[str], restored: list[int]
+) -> None:
+    install(site, "init", [0, 1, 2])
+    dlvr("backup", "--config", site.config(0, "catalog"), site.folder / "old.db")
+    switch_off(site, 0)
+    install(site, "renew", [3, 1, 2])
+    for number in range(4):
+        switch_off(site, number)
+        shutil.rmtree(site.folder / f"data/catalog{number}")
+    for number in restored:
+        dlvr("restore", "--config", site.config(number, "catalog"), site.folder / "old.db")
+    for running in [1, 2], [3, 1, 2]:
+        wait_until_they_vote(site, running)
+        switch_off(site, 3)
+        start_in_vain(site, capfd, 0)
+        expect_seats(site, [1, 2, 3])

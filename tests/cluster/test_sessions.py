@@ -16,7 +16,6 @@ import pytest
 
 import node_protocol
 from harness import DLVR, Cluster, Node, StartCluster, etcdctl, http_call, wait_for
-from recording import User
 from uploads import Noise, is_saved, status_of
 
 
@@ -66,14 +65,6 @@ def restart_after_restore(cluster: Cluster, members: list[Node]) -> None:
     for node in *members, cluster.gateways[0]:
         node.restart()
     wait_until_started(cluster, cluster.gateways[0])
-
-
-def restart_with_new_admin_token(cluster: Cluster, gateway: Node) -> None:
-    (cluster.dir / "new-token").write_text("a-new-secret\n")
-    setting = f"admin_token_file = '{cluster.dir / 'new-token'}'"
-    gateway.config_file.write_text(re.sub(r"(?m)^admin_token_file = .*", setting, gateway.config_file.read_text()))
-    gateway.restart()
-    wait_for(lambda: status_for("a-new-secret", gateway) == 200, "the new token")
 
 
 def sessions_on_record(cluster: Cluster) -> list[str]:
@@ -220,36 +211,6 @@ def test_revoking_a_holder_never_shuts_out_a_gateway_of_that_name(start_cluster:
     wait_for(lambda: noise.get(0, gateway=1).status == 200, "a read through it", timeout_s=30)
 
 
-def test_an_admin_token_that_one_gateway_has_replaced_is_refused_by_all(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    first, second = cluster.gateways
-    restart_with_new_admin_token(cluster, first)
-    second.restart()
-    assert wait_for(lambda: status_for(cluster.token, second), "the gateway with the old file") == 401
-    assert status_for("a-new-secret", first) == 200
-
-
-def test_an_admin_token_is_replaced_by_a_gateway_that_was_off_the_record(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    first, second = cluster.gateways
-    cluster.run("retire", second.id)
-    restart_with_new_admin_token(cluster, second)
-    first.restart()
-    assert wait_for(lambda: status_for(cluster.token, first), "the gateway with the old file") == 401
-
-
-def test_a_replaced_admin_token_loses_its_streams_on_other_gateways(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    first, second = cluster.gateways
-    noise, thief = Noise(cluster, side=1).put_all(), User(first, cluster.token)
-    restart_with_new_admin_token(cluster, second)
-    wait_for(lambda: status_for(cluster.token, first) == 401, "the other gateway to hear of it")
-    exchange = thief.send(noise.request())
-    thief.close()
-    assert exchange.ending is not None
-    assert exchange.ending.fields.get("reason") == "bad_token"
-
-
 def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_restore(
     start_cluster: StartCluster,
 ) -> None:
@@ -321,18 +282,6 @@ def test_a_majority_of_todays_holders_settles_a_revocation_without_a_dead_gatewa
     assert revoke(cluster, "ada") == 200
 
 
-def test_a_gateway_without_the_catalog_hears_of_a_replaced_admin_token(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    first, cut_off = cluster.gateways
-    cut_off.keep_first("endpoints")
-    cut_off.restart()
-    token_known_everywhere(cluster, "ada")
-    cluster.catalog[0].kill()
-    restart_with_new_admin_token(cluster, first)
-    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret")  # A later revocation holds.
-    assert status_for(cluster.token, cut_off) == 401
-
-
 def test_a_gateway_that_has_moved_does_not_wait_for_its_own_old_session(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=4)
     gateway = cluster.gateways[0]
@@ -372,23 +321,6 @@ def test_gateways_on_ports_of_the_systems_choice_keep_each_others_sessions(start
     wait_for(lambda: len(set(sessions_on_record(cluster)) - before) == 2, "a session for each", timeout_s=30)
 
 
-def test_a_stalled_gateway_shows_nothing_to_an_admin_token_that_was_replaced(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    first, stalled = cluster.gateways
-    stalled.keep_first("endpoints")
-    stalled.restart()
-    token_known_everywhere(cluster, "ada")
-    stalled.pause()
-    cluster.catalog[0].kill()
-    restart_with_new_admin_token(cluster, first)
-    settle(cluster, "DELETE", "/v1/tokens/ada", token="a-new-secret")
-    with contextlib.closing(http.client.HTTPConnection(stalled.url.removeprefix("http://"), timeout=60)) as connection:
-        connection.request("GET", "/v1/datasets", headers={"Authorization": f"Bearer {cluster.token}"})
-        stalled.resume()
-        with contextlib.suppress(ConnectionError):
-            assert connection.getresponse().status == 401
-
-
 def test_revoked_tokens_stay_out_after_a_restore_under_new_keys(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     gateway, lost = cluster.gateways[0], token_known_everywhere(cluster, "ada")
@@ -399,19 +331,3 @@ def test_revoked_tokens_stay_out_after_a_restore_under_new_keys(start_cluster: S
     notes[0].rename(notes[0].with_name("0123456789abcdef"))  # They are named after the authority.
     restart_after_restore(cluster, cluster.catalog)
     assert status_for(lost, gateway) == 401
-
-
-def test_revocations_wait_for_a_gateway_that_is_not_upgraded_yet(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=4, gateways=2)
-    upgraded, old = cluster.gateways
-    token_known_everywhere(cluster, "ada")
-    for node in *cluster.gateways, *cluster.holders[:2]:
-        node.kill()
-    tables = "dlvr/1/live/directory/session/", "dlvr/1/live/directory/admin/"  # 0.2.0 has neither.
-    wait_for(lambda: all(etcdctl(cluster.catalog[0], "del", "--prefix", t).returncode == 0 for t in tables), "etcd")
-    upgraded.restart()
-    wait_for(lambda: status_for(cluster.token, upgraded) == 200, "the gateway")
-    assert cluster.call("DELETE", "/v1/tokens/ada").json().get("reason") == "unsettled"
-    old.restart()
-    wait_for(lambda: status_for(cluster.token, old) == 200, "the other's upgrade")
-    assert revoke(cluster, "ada") == 404

@@ -21,7 +21,7 @@ def test_a_member_moves_back_to_a_machine_that_still_has_its_old_disk(site: Site
     def install(verb: str, members: list[int]) -> None:
         site.hosts.write_text("".join(site.line(n, "catalog") for n in members) + site.line(9, "gateway"))
         site.keys(verb, "--hosts", site.hosts)
-        for number in members if verb == "init" else members[:1]:
+        for number in members:
             site.install(site.host(number))
         for number in members:
             wait_for(lambda number=number: votes(number), f"machine {number} to vote")

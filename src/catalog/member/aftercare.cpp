@@ -10,7 +10,6 @@
 #include "catalog/member/etcd.h"
 #include "catalog/member/member_records.h"
 #include "catalog/member/rejoin.h"
-#include "catalog/member/seats.h"
 #include "catalog/member/wal.h"
 #include "catalog/records/keys.h"
 #include "common/base/fault.h"
@@ -50,8 +49,7 @@ void care_for_started_member(const NodeConfig& config) {
         commit_through_member(config, address, {.puts = {{keys::kUnsure}}});
       std::filesystem::remove(unsure_mark(config));
       if (!promote_if_learner(config, address)) continue;
-      update_seats(config, address);
-      return Seats(config, address).note_date();
+      return update_seats(config, address);
     } catch (const Fault& fault) {
       if (fault.kind == FaultKind::conflict) return;  // Its old address may be another name of this machine.
     }

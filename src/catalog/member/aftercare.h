@@ -5,7 +5,7 @@
 
 namespace dlvr {
 
-// Waits for a quorum. Then has the member promoted if it is a learner, dates its seat, and asks the gateways for a
+// Waits for a quorum. Then has the member promoted if it is a learner, and asks the gateways for a
 // recovery if its start was unsure (catalog/member/disk.h). It tells them of a restore that they cannot see. It runs as
 // etcd's child, and stops etcd if the quorum is of another catalog.
 void care_for_started_member(const NodeConfig& config);

@@ -133,6 +133,15 @@ Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {
   }
 }
 
+Async<bool> has_other_authority(const NodeConfig& config, std::string peer_address) {
+  try {
+    co_await ask(config, peer_address, "/version", nullptr);
+    co_return false;
+  } catch (const Fault& refusal) {
+    co_return std::string_view(refusal.what()).ends_with(MemberClient::kOtherAuthority);
+  }
+}
+
 Async<std::optional<SelfReport>> ask_self_report(const NodeConfig& config, EtcdMember member) {
   std::string answer, cluster;
   try {

@@ -50,6 +50,9 @@ Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
 // Whether etcd has read its files, after which it answers on its peer port.
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address);
 
+// Whether whatever listens there shows a certificate that this node's authority did not issue.
+Async<bool> has_other_authority(const NodeConfig& config, std::string peer_address);
+
 // What a running etcd says of itself on its peer port, with or without a quorum.
 struct SelfReport {
   uint64_t cluster = 0;

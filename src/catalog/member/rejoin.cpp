@@ -27,7 +27,6 @@ class Rejoin {
       : config_(config), seats_(config, std::move(address)), own_url_(own_member(config).peer_url()) {}
 
   void run() {
-    seats_.note_date();
     leave();
     set_disk_aside(config_);
     std::filesystem::remove_all(learner_dir(config_));
@@ -50,7 +49,6 @@ class Rejoin {
     if (own == all.end()) return;
     require_stopped(*own);
     spdlog::info("this member has moved from {}", own->peer_address());
-    seats_.note_date();
     seats_.call("update", {{"ID", own->id}, {"peerURLs", json::array({own_url_})}});
   }
 
@@ -86,11 +84,6 @@ class Rejoin {
   // The machine that a member has moved from may be switched on again, and the two would evict each other for ever.
   void require_no_namesake(const Seat& seat) const {
     if (seat.peer_url == own_url_) return;
-    if (seats_.is_newer(seat)) {
-      throw Fault(FaultKind::conflict, "moved_away",
-                  "this machine's member has been moved to another since this config was made. Switch it off, or to "
-                  "move the member back, renew and install");
-    }
     require_stopped(seat);
     if (inspect_disk(etcd_dir(config_)).kind == MemberDisk::intact && !is_issued_anew(config_)) {
       throw name_in_use(seat, "renew and install, or empty this data_dir");
@@ -169,7 +162,6 @@ void rejoin_afresh(const NodeConfig& config, const std::string& client_address) 
 
 void update_seats(const NodeConfig& config, const std::string& client_address) {
   Rejoin(config, client_address).update_address();
-  if (is_from_snapshot(etcd_dir(config))) Seats(config, client_address).note_date();  // It may have moved since.
   Seats(config, client_address).reduce_to(config.catalog.peers.size());
 }
 

@@ -5,22 +5,8 @@
 #include <algorithm>
 
 #include "catalog/member/etcd.h"
-#include "catalog/member/member_records.h"
-#include "catalog/records/keys.h"
-#include "common/base/fault.h"
-#include "common/net/credentials.h"
-#include "common/net/openssl.h"
 
 namespace dlvr {
-namespace {
-
-// A config is written together with its certificate, and all of a site's on one machine.
-int64_t date_of(const NodeConfig& config) {
-  return openssl::start_of(
-      *openssl::parse_certificate(CredentialFiles::of_catalog(config.keys_dir).load().certificate));
-}
-
-}  // namespace
 
 void Seats::ask_another_member() {
   const std::vector<std::string>& addresses = config_.catalog.endpoints;
@@ -46,7 +32,7 @@ bool Seats::is_unlisted(const Seat& seat) const {
 
 bool Seats::reduce_to(size_t most) const {
   const auto is_spare = [this](const Seat& seat) {
-    return is_unlisted(seat) && !is_newer(seat) && !wait_for(is_listening(seat.peer_address()));
+    return is_unlisted(seat) && !wait_for(is_listening(seat.peer_address()));
   };
   for (std::vector<Seat> all = list(); all.size() > most; all = list()) {
     // First those that have no data to lose.
@@ -58,19 +44,6 @@ bool Seats::reduce_to(size_t most) const {
     call("remove", {{"ID", spare->id}});
   }
   return true;
-}
-
-void Seats::note_date() const {
-  const std::string own = own_member(config_).peer_address;
-  const int64_t date = date_of(config_);
-  if (date_at(own) >= date) return;
-  commit_through_member(config_, address_, {.puts = {{keys::kSeated + own, std::to_string(date)}}});
-}
-
-bool Seats::is_newer(const Seat& seat) const { return date_at(seat.peer_address()) > date_of(config_); }
-
-int64_t Seats::date_at(const std::string& peer_address) const {
-  return std::stoll(read_through_member(config_, address_, keys::kSeated + peer_address).value_or("0"));
 }
 
 }  // namespace dlvr

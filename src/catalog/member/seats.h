@@ -32,18 +32,10 @@ class Seats {
   // Whether this member's config has nobody at its address.
   bool is_unlisted(const Seat& seat) const;
 
-  // Removes unlisted seats that are silent and not newer, until at most so many are left. Gives whether that was
-  // enough.
+  // Removes unlisted seats that are silent, until at most so many are left. Gives whether that was enough.
   bool reduce_to(size_t most) const;
 
-  // Records the date of this member's config, so that no machine with an older one takes its seat.
-  void note_date() const;
-  // Whether that seat's member has recorded a later date than this member's.
-  bool is_newer(const Seat& seat) const;
-
  private:
-  int64_t date_at(const std::string& peer_address) const;  // 0 if there is none.
-
   const NodeConfig& config_;
   std::string address_;
   size_t failures_ = 0;

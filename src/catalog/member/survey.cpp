@@ -8,6 +8,7 @@
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/wal.h"
+#include "catalog/records/member_client.h"
 #include "common/base/fault.h"
 #include "common/base/secret.h"
 #include "common/net/endpoint.h"
@@ -82,6 +83,7 @@ class Survey {
       has_judged_.push_back(own_id_ == 0);
       spawn(endpoint.loop(), keep_asking(member, others_.size() - 1));
       spawn(endpoint.loop(), keep_asking_etcd(member, others_.size() - 1));
+      spawn(endpoint.loop(), keep_checking_authority(member));
     }
   }
 
@@ -209,6 +211,13 @@ class Survey {
         has_judged_[index] = true;
       }
       co_await sleep_for(kSelfReportPause);
+    }
+  }
+
+  Async<> keep_checking_authority(EtcdMember member) const {
+    for (;; co_await sleep_for(kReportEvery)) {
+      const bool is_foreign = co_await has_other_authority(config_, member.peer_address);
+      if (is_foreign) spdlog::warn("{} {}", member.name, MemberClient::kOtherAuthority);
     }
   }
 

@@ -39,11 +39,9 @@ inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
 inline const std::string kSecret = kDirectory + "secret";  // Random. It hides records that holders keep.
-inline const std::string kAdminWritten = kDirectory + "admin-written";  // See gateway/access/admin_token.h.
-inline const std::string kAdminCleared = kDirectory + "admin-cleared";  // See gateway/access/admin_probation.h.
-inline const std::string kFence = kDirectory + "fence";                 // record::Fence
-inline const std::string kDirector = kDirectory + "director";           // A gateway's name, under a lease.
-inline const std::string kRepair = kDirectory + "repair";               // record::Repair
+inline const std::string kFence = kDirectory + "fence";    // record::Fence
+inline const std::string kDirector = kDirectory + "director";  // A gateway's name, under a lease.
+inline const std::string kRepair = kDirectory + "repair";      // record::Repair
 
 // Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
 inline const std::string kReplicas = kLive + "homes/";             // record::HomesPage
@@ -53,8 +51,6 @@ inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::La
 // Empty. A user's change puts it under a short lease: see gateway/access/timely_edit.h.
 inline const std::string kInTime = "dlvr/1/stored/in-time";
 
-// Only members use these. + a peer address: the date of its member's config. See catalog/member/seats.h.
-inline const std::string kSeated = "dlvr/1/stored/seated/";
 // + etcd's id of a catalog: empty. Its members have made it from a back-up, and have set kForgetful.
 inline const std::string kRestored = "dlvr/1/stored/restored/";
 

@@ -51,7 +51,12 @@ struct MemberClient::State {
     channel->tcp().expires_at(deadline);
     co_await channel->tcp().async_connect(endpoints, use_awaitable);
     channel->tcp().socket().set_option(asio::ip::tcp::no_delay(true));
-    co_await channel->tls.async_handshake(asio::ssl::stream_base::client, use_awaitable);
+    try {
+      co_await channel->tls.async_handshake(asio::ssl::stream_base::client, use_awaitable);
+    } catch (const boost::system::system_error&) {
+      if (SSL_get_verify_result(channel->tls.native_handle()) != X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) throw;
+      throw fault(kOtherAuthority);
+    }
     certificate_expiry = openssl::expiry_of(*SSL_get0_peer_certificate(channel->tls.native_handle()));
     co_return channel;
   }

@@ -14,6 +14,10 @@ namespace dlvr {
 // HTTPS to one etcd member, over connections that are kept for reuse. Every failure is an unavailable Fault.
 class MemberClient {
  public:
+  // What a Fault says of such a member.
+  static constexpr const char* kOtherAuthority =
+      "has keys of another authority: install the latest `dlvr keys renew` on every catalog member and gateway";
+
   using Headers = std::map<std::string, std::string>;
   // Every request bears `headers`.
   MemberClient(const std::string& address, const CredentialFiles& files, Link& link, Headers headers = {});

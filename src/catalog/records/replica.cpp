@@ -122,10 +122,6 @@ void Directory::apply(const KeyValue& change) {
     secret = change.value;
   } else if (change.key == keys::kOrigin) {
     origin = change.value;
-  } else if (change.key == keys::kAdminWritten) {
-    admin_written = std::strtoll(change.value.c_str(), nullptr, 10);
-  } else if (change.key == keys::kAdminCleared) {
-    cleared_admin_token = change.value;
   } else if (change.key == keys::kFence) {
     fence = parsed<record::Fence>(change);
     fence_revision = revision;
@@ -160,14 +156,6 @@ DatasetPtr Directory::find(DatasetId id) const {
     if (dataset->id == id) return dataset;
   }
   return nullptr;
-}
-
-bool Directory::has_admin_token(const std::string& hash) const {
-  return std::ranges::any_of(admin_tokens, [&](const auto& entry) { return entry.second == hash; });
-}
-
-bool Directory::are_all_gateways_upgraded() const {
-  return std::ranges::all_of(gateway_urls, [&](const auto& gateway) { return admin_tokens.contains(gateway.first); });
 }
 
 Revision Directory::last_change_of(const std::string& key) const {
@@ -224,11 +212,9 @@ bool Replica::is_continued_by(const std::vector<KeyValue>& records) const {
   const auto is_token_known = [&](const auto& user) {
     return later.users.contains(user.first) || later.lost_tokens.contains(user.first);
   };
-  const bool must_know_tokens =
-      later.edition > directory_.edition && directory_.are_all_gateways_upgraded() && later.are_all_gateways_upgraded();
   return later.edition >= directory_.edition && std::ranges::all_of(directory_.holders, is_holder_kept) &&
          std::ranges::includes(later.lost_tokens, directory_.lost_tokens) &&
-         (!must_know_tokens || std::ranges::all_of(directory_.users, is_token_known));
+         (later.edition == directory_.edition || std::ranges::all_of(directory_.users, is_token_known));
 }
 
 // etcd 3.4.23 can skip a slow watcher's events without notice (its issue 17529).

@@ -31,9 +31,6 @@ using DatasetPtr = std::shared_ptr<const DatasetEntry>;
 struct Directory {
   void apply(const KeyValue& change);
   DatasetPtr find(DatasetId id) const;
-  bool has_admin_token(const std::string& hash) const;
-  // A gateway of 0.2.0 records no admin token, and revokes a token without recording it as lost.
-  bool are_all_gateways_upgraded() const;
   // Of a dataset, holder, token or gateway, present or not. It may be too high. A dataset's growth need not count.
   Revision last_change_of(const std::string& key) const;
 
@@ -62,8 +59,6 @@ struct Directory {
   record::Unheard unheard;
   Revision unheard_revision = 0;
   std::string identity, origin, secret;
-  int64_t admin_written = 0;
-  std::string cleared_admin_token;  // Its hash.
 };
 
 class Replica {

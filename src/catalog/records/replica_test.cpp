@@ -109,7 +109,6 @@ TEST(Replica, IsNotContinuedByACatalogThatHasLostAToken) {
   EXPECT_FALSE(replica.is_continued_by({edition(4)}));
   EXPECT_FALSE(replica.is_continued_by({edition(9)}));
   EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kLostTokens + "ada", "", 9}}));
-  EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kGateways + "of-0.2.0", "", 8}}));
 }
 
 TEST(Replica, KeepsServingAfterAResetButMustLoadAgain) {

@@ -66,11 +66,12 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
 
 }  // namespace
 
-Authority Authority::create(const std::string& name) {
+Authority Authority::create(const std::string& name, const std::string& comment) {
   const Key key = make_key();
   const Certificate own = begin_certificate({.name = name}, *key, kAuthorityValidS);
   add_extension(*own, *own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*own, *own, NID_key_usage, "critical,keyCertSign");
+  if (!comment.empty()) add_extension(*own, *own, NID_netscape_comment, comment);
   return {sign(*own, *own, *key), to_pem(*key)};
 }
 
@@ -86,8 +87,10 @@ Credentials Authority::issue(const Identity& identity, const std::vector<std::st
   return {certificate, sign(*issued, *issuer, *parse_key(key)), to_pem(*new_key)};
 }
 
-std::chrono::seconds issue_time(const std::string& pem) {
-  return std::chrono::seconds(start_of(*parse_certificate(pem)) + kDayS);
+std::string comment_in(const std::string& pem) {
+  const Owned<ASN1_STRING, ASN1_STRING_free> comment(static_cast<ASN1_STRING*>(
+      X509_get_ext_d2i(parse_certificate(pem).get(), NID_netscape_comment, nullptr, nullptr)));
+  return comment ? std::string(comment->data, comment->data + comment->length) : "";
 }
 
 }  // namespace dlvr

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <string>
 #include <vector>
 
@@ -10,7 +9,7 @@ namespace dlvr {
 
 // A certificate authority, as PEM text.
 struct Authority {
-  static Authority create(const std::string& name);
+  static Authority create(const std::string& name, const std::string& comment = "");
 
   // Makes a fresh key and its certificate. `hosts` (names or IP addresses) matter only to etcd and HTTPS clients:
   // our own connections check the peer's Identity instead. It lasts under 825 days, and no longer than the authority.
@@ -20,7 +19,7 @@ struct Authority {
   std::string key;
 };
 
-// When the first certificate in this PEM text was issued, since 1970, by the clock of the machine that issued it.
-std::chrono::seconds issue_time(const std::string& pem);
+// What the authority with this certificate was created with.
+std::string comment_in(const std::string& pem);
 
 }  // namespace dlvr

@@ -29,9 +29,9 @@ CredentialFiles CredentialFiles::of_catalog(const std::filesystem::path& keys_di
 Credentials CredentialFiles::load() const { return {read_text(authority), read_text(certificate), read_text(key)}; }
 
 void CredentialFiles::save(const Credentials& credentials) const {
-  write_private_text(authority, credentials.authority);
   write_private_text(certificate, credentials.certificate);
   write_private_text(key, credentials.key);
+  write_private_text(authority, credentials.authority);  // Last, since it tells whose keys these are.
 }
 
 }  // namespace dlvr

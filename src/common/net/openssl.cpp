@@ -41,12 +41,6 @@ void add_subject_field(X509& certificate, int field, std::string_view text) {
           "naming a certificate");
 }
 
-int64_t seconds_of(const ASN1_TIME* date) {
-  std::tm time{};
-  require(ASN1_TIME_to_tm(date, &time) == 1, "reading a certificate's dates");
-  return timegm(&time);
-}
-
 }  // namespace
 
 void require(bool succeeded, const char* doing) {
@@ -78,9 +72,11 @@ std::string to_pem(const EVP_PKEY& key) {
       [&](BIO* bio) { return PEM_write_bio_PrivateKey(bio, &key, nullptr, nullptr, 0, nullptr, nullptr); });
 }
 
-int64_t start_of(const X509& certificate) { return seconds_of(X509_get0_notBefore(&certificate)); }
-
-int64_t expiry_of(const X509& certificate) { return seconds_of(X509_get0_notAfter(&certificate)); }
+int64_t expiry_of(const X509& certificate) {
+  std::tm time{};
+  require(ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1, "reading a certificate's dates");
+  return timegm(&time);
+}
 
 Identity identity_of(const X509& certificate) {
   return {subject_field(certificate, NID_commonName),

@@ -25,7 +25,6 @@ std::string to_pem(const X509& certificate);
 std::string to_pem(const EVP_PKEY& key);
 
 // In seconds since 1970.
-int64_t start_of(const X509& certificate);
 int64_t expiry_of(const X509& certificate);
 
 // An Identity lives in a certificate's subject: CN is the name, OU the role and O the group.

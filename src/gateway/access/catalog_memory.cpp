@@ -6,10 +6,10 @@
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
+#include "common/node/token_hash.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/holders_word.h"
 #include "gateway/access/retiring.h"
-#include "gateway/access/token_hash.h"
 
 namespace dlvr {
 namespace {
@@ -232,7 +232,7 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
 Async<> CatalogMemory::learn(record::SeenRecords other) {
   if (other.catalog() != catalog_ || other.origin() != context_.catalog.directory().origin) co_return;
   co_await record_drains_again(context_.catalog, other, true);  // This also catches up.
-  if (context_.catalog.directory().are_all_gateways_upgraded()) owe_tokens_of(other);
+  owe_tokens_of(other);
   co_await record_tokens_again();
 }
 
@@ -249,9 +249,7 @@ record::SeenRecords CatalogMemory::records() const {
   seen.set_recovered_revision(directory.recovered_revision);
   if (!owed_.empty()) seen.set_recovered_revision(-1);  // So that the next run owes them too.
   for (const record::SeenRecords::Token& token : forgotten_tokens()) *seen.add_tokens() = token;
-  const bool are_all_upgraded = directory.are_all_gateways_upgraded();
   for (const auto& [hash, user] : directory.users) {
-    if (!are_all_upgraded) break;
     record::SeenRecords::Token& token = *seen.add_tokens();
     token.set_hash(hash);
     token.set_revocations(revocations_of(directory, user.name));

@@ -53,11 +53,6 @@ void LostKeys::read(const std::filesystem::path& file) {
 
 void LostKeys::follow_directory() {
   const Directory& directory = context_.catalog.directory();
-  // A gateway of 0.2.0 revokes a token without recording it as lost.
-  for (const std::string& hash : std::exchange(tokens_, {})) {
-    if (!directory.users.contains(hash)) entries_.emplace(kToken, hash);
-  }
-  for (const auto& [hash, user] : directory.users) tokens_.insert(hash);
   for (const std::string& hash : directory.lost_tokens) entries_.emplace(kToken, hash);
   for (const auto& [name, holder] : directory.holders) {
     if (holder.revoked()) entries_.emplace(kHolder, name);

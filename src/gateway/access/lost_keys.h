@@ -36,7 +36,6 @@ class LostKeys {
   Context& context_;
   KeptFile file_;
   std::set<Entry> entries_;
-  std::set<std::string> tokens_;  // Those that the replica showed last.
   size_t written_entries_ = 0;
 };
 

@@ -22,8 +22,8 @@ Fault unheard(const std::string& reason) {
 
 }  // namespace
 
-LostTokenCopies::LostTokenCopies(Context& context, const Session& session, std::string admin_hash)
-    : context_(context), session_(session), admin_hash_(std::move(admin_hash)), grants_(context.node.endpoint()) {
+LostTokenCopies::LostTokenCopies(Context& context, const Session& session)
+    : context_(context), session_(session), grants_(context.node.endpoint()) {
   context.catalog.on_edition([this] { follow_directory(); });
   context.node.fleet().on_connect(
       [this](const FleetMember& member) { spawn(context_.node.loop(), keep_told(member.id, member.connection)); });
@@ -58,6 +58,12 @@ bool LostTokenCopies::may_have_missed_some() const {
          !is_half_of(session_.present_holders(), heard_);
 }
 
+Async<> LostTokenCopies::require_heard() {
+  const std::function are_enough = [this] { return !may_have_missed_some(); };
+  const bool has_heard = co_await await_answers(are_enough);
+  if (!has_heard) throw unheard(kCutOff);
+}
+
 bool LostTokenCopies::has_heard_all_that_are_up() const {
   const auto is_awaited = [this](HolderId id) {
     return !heard_.contains(id) && !context_.roster.find(id)->has_failed();
@@ -65,19 +71,12 @@ bool LostTokenCopies::has_heard_all_that_are_up() const {
   return heard_.size() >= kCopies && std::ranges::none_of(session_.present_holders(), is_awaited);
 }
 
-Async<> LostTokenCopies::require_heard() {
-  const std::function are_enough = [this] { return !may_have_missed_some(); };
-  const bool has_heard = co_await await_answers(are_enough);
-  if (!has_heard) throw unheard(kCutOff);
-}
-
-Async<> LostTokenCopies::require_heard_for_admin(CallKind kind) {
-  if (has_heard_for_admin_ || kind == CallKind::diagnosis) co_return;
-  if (kind == CallKind::loading && context_.roster.members().empty()) co_return;  // It can reach no voxel.
+Async<> LostTokenCopies::require_heard_for_loading() {
+  if (has_heard_for_loading_ || context_.roster.members().empty()) co_return;
   const std::function are_enough = [this] { return !may_have_missed_some() || has_heard_all_that_are_up(); };
   const bool has_heard = co_await await_answers(are_enough);
-  if (!has_heard) throw unheard(kind == CallKind::loading ? "too_few_holders" : kCutOff);
-  has_heard_for_admin_ = true;
+  if (!has_heard) throw unheard("too_few_holders");
+  has_heard_for_loading_ = true;
 }
 
 Async<bool> LostTokenCopies::await_answers(std::function<bool()> are_enough) {
@@ -120,8 +119,7 @@ Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr
   const auto reply = co_await connection->call<wire::LostTokens>(question, Lane::control, kCallTimeout);
   const Directory& directory = context_.catalog.directory();
   for (const std::string& hash : reply.message.hashes()) {
-    const bool is_own = !hash.empty() && hash == admin_hash_;  // It may not be on record yet.
-    if (!is_own && !directory.users.contains(hash) && !directory.has_admin_token(hash)) continue;
+    if (!directory.users.contains(hash)) continue;
     if (reported_.insert(hash).second) context_.catalog.changed().notify_all();
   }
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {

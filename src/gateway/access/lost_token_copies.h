@@ -16,18 +16,16 @@ namespace dlvr {
 // and the catalog would let in. So after a restore, even a gateway that has been down since a revocation knows of it.
 class LostTokenCopies {
  public:
-  LostTokenCopies(Context& context, const Session& session, std::string admin_hash);
+  LostTokenCopies(Context& context, const Session& session);
 
-  // Whether a holder has said so, of a token that the catalog had, or of this gateway's admin token.
+  // Whether a holder has said so, of a token that the catalog had.
   bool is_lost(const std::string& hash) const { return reported_.contains(hash); }
-  // The holders that have said what they know to be lost.
-  const std::set<HolderId>& heard() const { return heard_; }
 
   // Waits only just after a restore, until half of the holders have answered. Throws an unavailable Fault, kCutOff, if
   // they do not.
   Async<> require_heard();
-  // The same, but three holders do if all others are down: the operator must be able to drain those, and recover.
-  Async<> require_heard_for_admin(CallKind kind);
+  // The same, but three holders do if all others are down, and the Fault is "too_few_holders".
+  Async<> require_heard_for_loading();
 
   // Returns once the live holders have all that the replica shows, or have had a moment for it.
   Async<> spread();
@@ -50,7 +48,6 @@ class LostTokenCopies {
 
   Context& context_;
   const Session& session_;
-  const std::string admin_hash_;
   std::set<std::string> known_;
   std::vector<std::string> in_order_;  // The same, as they became known.
   uint64_t digest_ = 0;
@@ -59,7 +56,7 @@ class LostTokenCopies {
   GrantChecker grants_;
   std::map<HolderId, Told> told_;
   std::set<HolderId> heard_;
-  bool has_heard_for_admin_ = false;  // For good, since a recovery puts absent holders on record.
+  bool has_heard_for_loading_ = false;  // For good, since a recovery puts absent holders on record.
   std::set<std::string> reported_, reported_holders_;
   Signal grew_, answered_;
 };

@@ -17,10 +17,9 @@ struct Outdated : Fault {
   Revision revision;  // The catalog's, now.
 };
 
-// What a token is shown for. It matters to the admin token, while a gateway whose catalog has forgotten cannot yet
-// tell whether that was replaced: a diagnosis goes ahead, loading is refused, and other calls are hung up on.
-// A frame differs from those others in that its unknown token waits for no silent catalog.
-enum class CallKind { diagnosis, loading, frame, other };
+// What a token is shown for. After a restore, loading waits until the holders have said which of them are revoked. A
+// frame's unknown token waits for no silent catalog.
+enum class CallKind { loading, frame, other };
 
 // How a caller narrows a call that changes what a name stands for.
 struct Terms {

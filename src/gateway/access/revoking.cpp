@@ -31,8 +31,15 @@ record::Revocation remove_token(const std::string& hash, Txn& txn) {
   return revocation;
 }
 
-void replace_admin_token(const std::string& hash, Txn& txn) {
-  put_revocation("admin/" + hash, remove_token(hash, txn), txn);
+void record_admin_token(const Directory& directory, const std::string& gateway, const std::string& hash, Txn& txn) {
+  const auto last = directory.admin_tokens.find(gateway);
+  if (directory.lost_tokens.contains(hash)) return;  // It was put back, and is refused.
+  if (last == directory.admin_tokens.end() || last->second != hash) txn.puts.push_back({keys::kAdmins + gateway, hash});
+  std::set<std::string> replaced;
+  for (const auto& [name, other] : directory.admin_tokens) {
+    if (!other.empty() && other != hash && !directory.lost_tokens.contains(other)) replaced.insert(other);
+  }
+  for (const std::string& other : replaced) put_revocation("admin/" + other, remove_token(other, txn), txn);
 }
 
 void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn) {
@@ -41,7 +48,6 @@ void revoke_token_again(const Directory& directory, const std::string& hash, Txn
     return put_revocation("user/" + user->second.name, remove_token(hash, txn), txn);
   }
   if (directory.lost_tokens.contains(hash)) return;
-  if (directory.has_admin_token(hash)) return replace_admin_token(hash, txn);
   txn.puts.push_back({keys::kLostTokens + hash});
 }
 

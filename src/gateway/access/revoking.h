@@ -11,8 +11,9 @@ namespace dlvr {
 record::Revocation shut_out_holder(const Directory& directory, const std::string& name, Txn& txn);
 record::Revocation remove_token(const std::string& hash, Txn& txn);
 
-// Adds the change and its revocation.
-void replace_admin_token(const std::string& hash, Txn& txn);
+// For a gateway that has reached the catalog, and whose admin token is therefore the present one
+// (common/node/catalog_terms.h). Revokes every other: a gateway with old keys may still run on its holders' lease.
+void record_admin_token(const Directory& directory, const std::string& gateway, const std::string& hash, Txn& txn);
 
 // For a lost token that the catalog may have forgotten. Adds whatever it lacks, revocations included.
 void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn);

@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/node/catalog_terms.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/revoking.h"
 
@@ -22,8 +23,6 @@ bool is_ending(const Directory& directory, const std::string& id) {
                              [&](const auto& entry) { return std::ranges::count(entry.second.ends(), id) > 0; });
 }
 
-bool is_stand_in(const std::string& id, const record::Session& session) { return id == session.gateway(); }
-
 template <class Test>
 void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
   record::Revocation revocation;
@@ -40,7 +39,7 @@ Session::Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory)
       lost_keys_(lost_keys),
       memory_(memory),
       place_(context.node),
-      admin_token_(context.node),
+      admin_hash_(admin_token_hash(context.node.config())),
       id_(new_id()) {
   context.catalog.on_edition([this] { follow_directory(); });
   spawn(context.node.loop(), keep());
@@ -69,9 +68,7 @@ void Session::follow_directory() {
   if (has_begun_ && !directory.gateway_urls.contains(context_.node.config().name)) is_retired_ = true;
   for (const auto& [key, revocation] : directory.revocations) heed(revocation);
   if (directory.sessions.contains(id_)) {
-    if (!has_begun_) spawn(context_.node.loop(), admin_token_.revoke_former(context_.catalog));
     has_begun_ = is_on_record_ = true;
-    admin_token_.note_recorded();
   } else if (is_on_record_) {
     begin_anew();
   }
@@ -115,7 +112,6 @@ Async<> Session::keep() {
         catalog_id_ = snapshot.cluster;
         co_await memory_.remind(catalog_id_);
         context_.has_reminded_catalog = true;
-        co_await admin_token_.consult_holders(context_, present_holders());
       }
       const Time began = Clock::now();
       co_await catalog.edit(edit);
@@ -177,7 +173,10 @@ void Session::plan(const Directory& directory, Txn& txn) {
   const Witnesses before = is_on_record_ ? witnesses_of(directory.sessions.at(id_)) : Witnesses();
   if (is_roll_call_due()) plan_roll_call(directory, txn);
   if (is_on_record_ && in_doubt_.empty() && witnesses == before) return;
-  record::Session session = record_of(context_.node.config().name, witnesses);
+  record::Session session;
+  session.set_gateway(context_.node.config().name);
+  session.set_catalog(catalog_id_);
+  session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
   session.mutable_marks()->Add(place_.marks().begin(), place_.marks().end());
   txn.puts.push_back({keys::kSessions + id_, session.SerializeAsString()});
   in_doubt_.insert(witnesses);
@@ -191,34 +190,10 @@ void Session::plan_start(const Directory& directory, Txn& txn) const {
   if (known == directory.gateway_urls.end() || known->second != config.gateway.url) {
     txn.puts.push_back({keys::kGateways + config.name, config.gateway.url});
   }
-  end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
-    if (id == config.name) return false;
-    if (is_stand_in(id, session) && !directory.gateway_urls.contains(id)) return true;  // Retired through 0.2.0.
+  end_sessions(directory, txn, [&](const std::string& /*id*/, const record::Session& session) {
     return session.catalog() != catalog_id_ || (session.gateway() == config.name && !place_.has_had(session));
   });
-  admin_token_.plan(directory, !has_changed_catalog() && !memory_.has_gone_back(catalog_id_), txn);
-  plan_stand_ins(directory, txn);
-}
-
-// A gateway of 0.2.0 records no session and no admin token, and acknowledges revocations by its name. So a session with
-// that name as its id stands in for it, until it is upgraded or retired.
-void Session::plan_stand_ins(const Directory& directory, Txn& txn) const {
-  const std::string& own_name = context_.node.config().name;
-  if (directory.sessions.contains(own_name)) txn.deletes.push_back({keys::kSessions + own_name});
-  const Witnesses witnesses = present_holders();
-  for (const auto& [name, url] : directory.gateway_urls) {
-    if (name == own_name || directory.admin_tokens.contains(name) || directory.sessions.contains(name)) continue;
-    if (txn.puts.size() >= kMaxTxnOperations / 2) return;
-    txn.puts.push_back({keys::kSessions + name, record_of(name, witnesses).SerializeAsString()});
-  }
-}
-
-record::Session Session::record_of(const std::string& gateway, const Witnesses& witnesses) const {
-  record::Session session;
-  session.set_gateway(gateway);
-  session.set_catalog(catalog_id_);
-  session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
-  return session;
+  record_admin_token(directory, config.name, admin_hash_, txn);
 }
 
 void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
@@ -226,8 +201,6 @@ void Session::plan_roll_call(const Directory& directory, Txn& txn) const {
   Witnesses up = present;
   std::erase_if(up, [this](HolderId id) { return context_.roster.find(id)->has_failed(); });
   end_sessions(directory, txn, [&](const std::string& id, const record::Session& session) {
-    // A gateway of 0.2.0 would begin no other session, and may still reach holders that this one counts as absent.
-    if (is_stand_in(id, session)) return false;
     if (is_from_this_place(session) || !roll_call_.is_due(id, Clock::now())) return false;
     const Witnesses listed = witnesses_of(session);
     return !std::ranges::includes(present, listed) || !std::ranges::includes(listed, up);

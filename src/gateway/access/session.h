@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "gateway/access/admin_token.h"
 #include "gateway/access/catalog_memory.h"
 #include "gateway/access/lost_keys.h"
 #include "gateway/access/place.h"
@@ -26,6 +25,8 @@ class Session {
   Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory);
 
   const std::string& id() const { return id_; }
+  // Of the admin token that the catalog's authority was made for.
+  const std::string& admin_hash() const { return admin_hash_; }
   // Known once it has begun.
   ClusterId catalog_id() const { return catalog_id_; }
 
@@ -59,8 +60,6 @@ class Session {
   bool is_as_wanted() const;
   void plan(const Directory& directory, Txn& txn);
   void plan_start(const Directory& directory, Txn& txn) const;
-  void plan_stand_ins(const Directory& directory, Txn& txn) const;
-  record::Session record_of(const std::string& gateway, const Witnesses& witnesses) const;
   void plan_roll_call(const Directory& directory, Txn& txn) const;
   bool is_from_this_place(const record::Session& session) const;
 
@@ -68,7 +67,7 @@ class Session {
   LostKeys& lost_keys_;
   CatalogMemory& memory_;
   const Place place_;
-  AdminToken admin_token_;
+  const std::string admin_hash_;
   std::string id_;
   ClusterId catalog_id_ = 0;
   bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;

@@ -4,9 +4,9 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/node/token_hash.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
-#include "gateway/access/token_hash.h"
 
 namespace dlvr {
 namespace {
@@ -44,9 +44,8 @@ Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
     : catalog_(context.catalog),
       lease_(lease),
       revocations_(revocations),
-      admin_hash_(hash_of_admin_token(context.node.config())),
-      copies_(context, lease.session(), admin_hash_),
-      probation_(context, lease.session(), copies_, admin_hash_) {}
+      admin_hash_(context.node.config().gateway.admin_token_file.empty() ? "" : lease.session().admin_hash()),
+      copies_(context, lease.session()) {}
 
 Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   const std::string hash = hash_of_token(token);
@@ -54,12 +53,9 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
-    const auto is_valid = [&] { return !permit.is_revoked() && !copies_.is_lost(hash); };
-    if (is_valid()) co_await copies_.require_heard_for_admin(kind);
-    if (is_valid() && kind != CallKind::diagnosis) co_await probation_.require_ended();
-    if (is_valid()) co_return permit;
-    throw Fault(FaultKind::unauthenticated, "bad_token",
-                "this admin token has been replaced on another gateway: write the new one to this gateway's file");
+    if (!permit.is_revoked() && kind == CallKind::loading) co_await copies_.require_heard_for_loading();
+    if (!permit.is_revoked()) co_return permit;
+    throw Fault(FaultKind::unauthenticated, "bad_token", "this admin token has been replaced, and cannot be put back");
   }
   co_await lease_.require();
   const bool is_known = catalog_.directory().users.contains(hash) || catalog_.directory().lost_tokens.contains(hash);
@@ -81,12 +77,6 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
 
 Async<std::string> Tokens::create(User user, Permit permit) {
   validate_name(user.name);
-  // The admin token may be let in before half of the holders have answered, but must not leave a token that outlasts
-  // it.
-  co_await copies_.require_heard();
-  if (copies_.is_lost(permit.hash())) {
-    throw Fault(FaultKind::unauthenticated, "bad_token", "the token has been revoked");
-  }
   const std::string token = fmt::format("dlvr_{:016x}{:016x}{:016x}", random_id(), random_id(), random_id());
   record::Token record;
   record.set_user(user.name);

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "gateway/access/admin_probation.h"
 #include "gateway/access/lease.h"
 #include "gateway/access/lost_token_copies.h"
 #include "gateway/access/permit.h"
@@ -30,7 +29,6 @@ class Tokens {
   Revocations& revocations_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
   LostTokenCopies copies_;
-  AdminProbation probation_;
 };
 
 }  // namespace dlvr

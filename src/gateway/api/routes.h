@@ -9,7 +9,6 @@ enum class Body { none, request, other, block };
 
 struct Route {
   CallKind kind() const {
-    if (path == "/v1/status" || path == "/v1/gateways") return CallKind::diagnosis;
     if (path == "/v1/frames") return CallKind::frame;
     return rights == Rights::write ? CallKind::loading : CallKind::other;
   }

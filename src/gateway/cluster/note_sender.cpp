@@ -25,9 +25,7 @@ Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, Datase
   return values.contains(dataset) ? values.at(dataset) : 0;
 }
 
-// A gateway of 0.2.0 does not count its cancels, so they look like a loss.
 bool knows_no_drain_of(const Directory& directory, const std::string& holder) {
-  if (!directory.are_all_gateways_upgraded()) return false;
   const auto found = directory.holders.find(holder);
   return found != directory.holders.end() && !found->second.draining() && found->second.drain_changes() == 0;
 }

@@ -22,10 +22,22 @@ CLI::Option* add_fleet_options(CLI::App& command, FleetOptions& options) {
   return hosts;
 }
 
+void add_release_flag(CLI::App& command, bool& is_made_by_0_3_0) {
+  command.add_flag("--made-by-0.3.0", is_made_by_0_3_0,
+                   "Once, at the upgrade: `keys init` was run with release 0.3.0, and not with an earlier one");
+}
+
+void report_new_authority() {
+  fmt::print(
+      "The catalog has a new authority, since the admin token, the members, `revoked` or the release have changed.\n"
+      "Give new keys to EVERY catalog member, and then to every gateway. Their old keys do not work with the new.\n");
+}
+
 void report(const IssuedFleet& issued) {
   fmt::print("Issued {} nodes on {} machines. Their certificates last until {:%F}.\n", issued.nodes, issued.machines,
              fmt::gmtime(static_cast<std::time_t>(issued.expires_s)));
   fmt::print("Copy each folder of {} to its machine, and run there: sudo FOLDER/install\n", issued.folder.string());
+  if (issued.has_new_authority) report_new_authority();
 }
 
 void add_init(CLI::App& keys) {
@@ -62,6 +74,7 @@ void add_renew(CLI::App& keys) {
       *keys.add_subcommand("renew", "Make each machine's folder again, with new certificates. Also for a changed list");
   command.add_option("--site", *site, "The folder of `dlvr keys init`")->required();
   add_fleet_options(command, *options)->required();
+  add_release_flag(command, options->is_made_by_0_3_0);
   command.callback([site, options] { report(issue_fleet(*site, *options)); });
 }
 
@@ -69,6 +82,7 @@ void add_issue(CLI::App& keys) {
   struct Options : MachineOptions {
     std::filesystem::path site, out;
     std::string role;
+    bool is_made_by_0_3_0 = false;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command =
@@ -80,11 +94,13 @@ void add_issue(CLI::App& keys) {
   command.add_option("--host", options->host, "The name or IP address at which other nodes reach it")->required();
   command.add_option("--set", options->settings, "Sets a config key")->type_name("KEY=VALUE");
   command.add_option("-o,--out", options->out, "The folder to make")->required();
+  add_release_flag(command, options->is_made_by_0_3_0);
   command.callback([options] {
     options->identity.role = parse_role(options->role);
-    issue_node(options->site, *options, options->out);
+    const bool has_new_authority = issue_node(options->site, *options, options->out, options->is_made_by_0_3_0);
     fmt::print("Copy {} to {}, and run there: dlvr {} --config FOLDER/node.toml\n", options->out.string(),
                options->host, options->role);
+    if (has_new_authority) report_new_authority();
   });
 }
 

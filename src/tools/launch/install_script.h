@@ -32,9 +32,9 @@ for role in $roles; do
   # Lists, such as those of revoked names and of addresses, rightly change with the keys.
   dropped=$(grep -E '^\s*[a-z_.]+\s*=\s*[^[ ]' "$target/node.toml" | grep -vxFf "$role/node.toml" || true)
   if [ -n "$dropped" ] && [ "$(cat "$target"/keys/*-ca.pem)" != "$(cat "$role"/keys/*-ca.pem)" ]; then
-    printf 'Nothing is installed: these keys are of a new site, which lacks settings of this %s:\n%s\n' \
+    printf 'Nothing is installed: these keys are of a new authority, and lack settings of this %s:\n%s\n' \
       "$role" "$dropped" >&2
-    echo "Make the site in a folder that has the old one's shared.toml. $on_purpose" >&2
+    echo "Put them in the site's shared.toml or the list of hosts, and renew. $on_purpose" >&2
     exit 1
   fi
   old=$(data_dir_in "$target") new=$(data_dir_in "$role")
@@ -58,13 +58,6 @@ if has gateway && [ -f "$token" ] && [ "$(cat "$token")" != "$(cat gateway/keys/
   echo "to the site's admin-token, and renew. To replace it for good, delete it. Then install again." >&2
   exit 1
 fi
-# Of two admin tokens, gateways keep the one whose file is newer. So each keeps its time.
-kept_note=
-if has gateway; then written=$(stat -L -c %y gateway/keys/admin-token); fi
-if has gateway && [ -f "$token" ] && [ "$(cat "$token")" = "$(cat gateway/keys/admin-token)" ]; then
-  written=$(stat -L -c %y "$token")
-  kept_note=$(cat "$token.date" 2>/dev/null || echo none) # The site may only have guessed the date.
-fi
 if [ -f dlvr.deb ]; then
   apt-get update
   apt-get install -y ./dlvr.deb
@@ -79,8 +72,6 @@ for role in catalog gateway holder; do
   mkdir -p "$target"
   cp -R "$role/." "$target"
   [ "$role" != gateway ] || cp "$token" "$token.installed"
-  [ "$role" != gateway ] || touch -d "$written" "$token"
-  [ "$role" != gateway ] || [ -z "$kept_note" ] || echo "$kept_note" >"$token.date"
   chown -R dlvr: "$target"
   chmod -R go= "$target"
   # A node that started before its disk was mounted would write under the mount.

@@ -8,11 +8,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Authority create_authority(const fs::path& dir, const std::string& name) {
-  if (fs::exists(dir / (name + ".key"))) throw Fault(FaultKind::conflict, "exists", dir.string() + " has keys already");
-  Authority authority = Authority::create("dlvr " + name);
-  write_private_text(dir / (name + ".pem"), authority.certificate);
+Authority create_authority(const fs::path& dir, const std::string& name, const std::string& comment = "") {
+  Authority authority = Authority::create("dlvr " + name, comment);
   write_private_text(dir / (name + ".key"), authority.key);
+  write_private_text(dir / (name + ".pem"), authority.certificate);  // Last, so that an interrupted run is repeated.
   return authority;
 }
 
@@ -23,17 +22,27 @@ Authority open_authority(const fs::path& dir, const std::string& name) {
 }  // namespace
 
 Keyring Keyring::create(const fs::path& dir) {
-  Keyring keyring;
-  keyring.cluster_ = create_authority(dir, "cluster-ca");
-  keyring.catalog_ = create_authority(dir, "catalog-ca");
-  return keyring;
+  if (fs::exists(dir / "cluster-ca.key") || fs::exists(dir / "catalog-ca.key")) {
+    throw Fault(FaultKind::conflict, "exists", dir.string() + " has keys already");
+  }
+  create_authority(dir, "cluster-ca");
+  create_authority(dir, "catalog-ca");
+  return Keyring(dir);
 }
 
-Keyring Keyring::open(const fs::path& dir) {
-  Keyring keyring;
-  keyring.cluster_ = open_authority(dir, "cluster-ca");
-  keyring.catalog_ = open_authority(dir, "catalog-ca");
-  return keyring;
+Keyring::Keyring(fs::path dir)
+    : dir_(std::move(dir)),
+      cluster_(open_authority(dir_, "cluster-ca")),
+      catalog_(open_authority(dir_, "catalog-ca")) {}
+
+void Keyring::replace_catalog_authority(const std::string& terms) {
+  catalog_ = create_authority(dir_, "catalog-ca", terms);
+  sync_folder(dir_);
+}
+
+bool Keyring::has_replaced(const fs::path& keys_dir) const {
+  const fs::path authority = CredentialFiles::of_catalog(keys_dir).authority;
+  return fs::exists(authority) && read_text(authority) != catalog_.certificate;
 }
 
 int64_t Keyring::expiry_of(const fs::path& keys_dir) {

@@ -11,7 +11,8 @@
 #include "common/base/machine.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
-#include "common/node/last_admin_token.h"
+#include "common/node/catalog_terms.h"
+#include "common/node/process.h"
 #include "tools/launch/keyring.h"
 
 namespace dlvr {
@@ -73,19 +74,34 @@ std::vector<NodeConfig> plan_nodes(const UpOptions& options, PortPicker& ports) 
   return nodes;
 }
 
-// To new nodes, and to those whose certificates will soon expire.
-void issue_keys(const ClusterFolder& folder, const std::vector<NodeConfig>& nodes, bool is_new) {
-  const Keyring keyring =
-      fs::exists(folder.authorities()) ? Keyring::open(folder.authorities()) : Keyring::create(folder.authorities());
+// Nodes that run would keep the old authority.
+void require_stopped(const ClusterFolder& folder, const std::vector<NodeConfig>& nodes) {
   for (const NodeConfig& node : nodes) {
-    const bool has_keys = !is_new && fs::exists(folder.config(node.name));
-    if (has_keys && !is_due_for_renewal(Keyring::expiry_of(folder.keys(node.name)))) continue;
-    keyring.issue({node.name, node.role, node.group}, {"127.0.0.1"}, folder.keys(node.name));
+    if (node.role == Role::holder || !running_pid(node.pid_file)) continue;
+    throw Fault(FaultKind::conflict, "still_running",
+                fmt::format("this cluster still runs an earlier release, or with another admin token. Stop it with "
+                            "`dlvr down --dir {}`, which keeps its data, and try again",
+                            folder.root().string()));
   }
-  if (!is_new) return;
-  write_private_text(folder.admin_token(), random_secret());
-  for (const NodeConfig& node : nodes) {  // So they know that nobody can have replaced it yet.
-    if (node.role == Role::gateway) write_private_text(last_admin_token_file(node), note_of_admin_token(""));
+}
+
+// To new nodes, and to those whose certificates will soon expire, or are of a replaced authority.
+void issue_keys(const ClusterFolder& folder, const std::vector<NodeConfig>& nodes, bool is_new) {
+  Keyring keyring =
+      fs::exists(folder.authorities()) ? Keyring(folder.authorities()) : Keyring::create(folder.authorities());
+  if (is_new) write_private_text(folder.admin_token(), random_secret());
+  const fs::path& token = std::ranges::find(nodes, Role::gateway, &NodeConfig::role)->gateway.admin_token_file;
+  const std::string terms =
+      catalog_terms(token.empty() ? folder.admin_token() : token, {});  // No machine is left behind.
+  if (keyring.catalog_terms() != terms) {
+    require_stopped(folder, nodes);
+    keyring.replace_catalog_authority(terms);
+  }
+  for (const NodeConfig& node : nodes) {
+    const fs::path keys = folder.keys(node.name);
+    const bool has_keys = !is_new && fs::exists(folder.config(node.name));
+    if (has_keys && !keyring.has_replaced(keys) && !is_due_for_renewal(Keyring::expiry_of(keys))) continue;
+    keyring.issue({node.name, node.role, node.group}, {"127.0.0.1"}, keys);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <regex>
@@ -12,7 +11,7 @@
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
 #include "common/net/address.h"
-#include "common/node/admin_token_date.h"
+#include "common/node/catalog_terms.h"
 #include "common/node/config.h"
 #include "tools/launch/install_script.h"
 #include "tools/launch/keyring.h"
@@ -34,7 +33,6 @@ constexpr uint16_t kCatalogPeerPort = 7421;
 constexpr const char* kSharedConfig = "shared.toml";
 constexpr const char* kPackage = "dlvr.deb";
 constexpr const char* kAdminToken = "admin-token";
-constexpr std::chrono::seconds kCreationTime{5};  // From a site's last key to its admin token.
 
 // Each node is given its own.
 constexpr std::string_view kOwnKeys[] = {"name",
@@ -158,37 +156,34 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
   return node;
 }
 
-// A token keeps the date that was noted for it, through chmod and copies of the folder. One that is moved or copied
-// there can keep an older time of writing, so a new one dates from its file's last change. Unless a note of
-// another came with the keys, one that is as old as they are came with them, and is no newer than their authority.
-std::chrono::nanoseconds date_of_admin_token(const fs::path& site) {
-  const fs::path file = site / kAdminToken;
-  if (const auto noted = noted_date_of(file)) return *noted;
-  const fs::file_time_type written = fs::last_write_time(file), keys = fs::last_write_time(site / "catalog-ca.key");
-  const auto came_with_keys = [&](const fs::path& other) {
-    return fs::exists(other) && std::chrono::abs(fs::last_write_time(other) - keys) < kCreationTime;
-  };
-  if (came_with_keys(file) && !came_with_keys(date_note_of(file))) {
-    return std::min<std::chrono::nanoseconds>(std::chrono::file_clock::to_sys(written).time_since_epoch(),
-                                              issue_time(read_text(site / "catalog-ca.pem")));
-  }
-  struct stat status{};
-  if (stat(file.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category(), file.string());
-  return std::chrono::seconds(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+// Up to 0.2.0 a holder's certificate named no host, so some HTTPS clients took it for a server of the holder's name.
+// Only a new site ends those. Once 0.3.0 has renewed such a site, it looks just like one that 0.3.0 made.
+void require_no_hostless_holders(const fs::path& site, const Keyring& keyring, bool is_made_by_0_3_0) {
+  const bool has_met_0_3_0 = fs::exists(site / "admin-token.date");
+  if (!keyring.catalog_terms().empty() || (has_met_0_3_0 && is_made_by_0_3_0)) return;
+  throw Fault(FaultKind::conflict, "old_site",
+              fmt::format("{}its holders' certificates can pass as servers, so make a new site, which keeps all data "
+                          "and users' tokens: copy {} into a new folder, run `dlvr keys init` there, install on every "
+                          "machine, and give users the new cluster-ca.pem",
+                          has_met_0_3_0 ? "an earlier release made this site. If `dlvr keys init` was run with 0.3.0, "
+                                          "add --made-by-0.3.0. Otherwise "
+                                        : "release 0.2.0 or earlier made this site, and ",
+                          (site / kSharedConfig).string()));
+}
+
+// Gives whether they have changed.
+bool follow_terms(const fs::path& site, const NodeConfig& shared, Keyring& keyring) {
+  const std::string terms = catalog_terms(site / kAdminToken, shared);
+  if (keyring.catalog_terms() == terms) return false;
+  keyring.replace_catalog_authority(terms);
+  return true;
 }
 
 void write_node(const fs::path& site, const Keyring& keyring, const NodeConfig& node, const std::string& host,
                 const fs::path& out) {
   // etcd calls itself over loopback, and checks a peer's source address against its certificate.
   keyring.issue({node.name, node.role, node.group}, {host, "127.0.0.1"}, out / "keys");
-  if (node.role == Role::gateway) {
-    const fs::path token = out / "keys" / kAdminToken;
-    write_private_text(token, read_text(site / kAdminToken));
-    // Of two admin tokens, gateways keep the newer.
-    const std::chrono::nanoseconds date = date_of_admin_token(site);
-    fs::last_write_time(token, std::chrono::file_clock::from_sys(std::chrono::system_clock::time_point(date)));
-    note_date_of(token, date);
-  }
+  if (node.role == Role::gateway) write_private_text(out / "keys" / kAdminToken, read_text(site / kAdminToken));
   node.save(out / "node.toml");
 }
 
@@ -258,19 +253,22 @@ std::vector<NodeConfig> node_configs(const NodeConfig& shared, const std::vector
 
 void create_site(const fs::path& dir, const SiteOptions& options) {
   const NodeConfig shared = shared_config(dir, options);
-  Keyring::create(dir);
+  Keyring keyring = Keyring::create(dir);
   write_private_text(dir / kAdminToken, random_secret());
-  fs::remove(date_note_of(dir / kAdminToken));
-  note_date_of(dir / kAdminToken, date_of_admin_token(dir));
+  follow_terms(dir, shared, keyring);
   shared.save(dir / kSharedConfig);
   sync_folder(dir);
 }
 
-void issue_node(const fs::path& site, const MachineOptions& options, const fs::path& out) {
+bool issue_node(const fs::path& site, const MachineOptions& options, const fs::path& out, bool is_made_by_0_3_0) {
   if (fs::exists(out)) throw Fault(FaultKind::conflict, "exists", out.string() + " exists already");
-  const NodeConfig node = node_config(NodeConfig::load_partial(site / kSharedConfig), options);
-  write_node(site, Keyring::open(site), node, options.host, out);
+  const NodeConfig shared = NodeConfig::load_partial(site / kSharedConfig), node = node_config(shared, options);
+  Keyring keyring(site);
+  require_no_hostless_holders(site, keyring, is_made_by_0_3_0);
+  const bool has_new_authority = follow_terms(site, shared, keyring);
+  write_node(site, keyring, node, options.host, out);
   sync_folder(out);
+  return has_new_authority;
 }
 
 IssuedFleet create_fleet(const fs::path& site, const FleetOptions& options, const std::vector<std::string>& settings) {
@@ -292,12 +290,13 @@ IssuedFleet issue_fleet(const fs::path& site, const FleetOptions& options) {
   hosts.catalog_hosts = keep_members_names(shared, nodes);
   set_addresses(shared, hosts);
   const std::vector<NodeConfig> configs = node_configs(shared, nodes);
-  const Keyring keyring = Keyring::open(site);
-  note_date_of(site / kAdminToken, date_of_admin_token(site));
+  Keyring keyring(site);
+  require_no_hostless_holders(site, keyring, options.is_made_by_0_3_0);
 
   const fs::path package = site / kPackage;  // Kept, so that the machines' folders can share one file.
   if (!options.package.empty()) write_private_text(package, read_text(options.package));
-  IssuedFleet issued{.folder = site / "machines", .nodes = nodes.size()};
+  IssuedFleet issued{
+      .folder = site / "machines", .has_new_authority = follow_terms(site, shared, keyring), .nodes = nodes.size()};
   fs::remove_all(issued.folder);
   for (size_t n = 0; n < nodes.size(); ++n) {
     const fs::path machine = issued.folder / nodes[n].host, out = machine / to_string(configs[n].role);

@@ -21,15 +21,19 @@ struct SiteOptions {
 void create_site(const std::filesystem::path& dir, const SiteOptions& options);
 
 // Writes all that a node needs into the new folder `out`: node.toml and keys/. It can be moved anywhere.
-void issue_node(const std::filesystem::path& site, const MachineOptions& options, const std::filesystem::path& out);
+// Gives whether the catalog has got a new authority (common/node/catalog_terms.h).
+bool issue_node(const std::filesystem::path& site, const MachineOptions& options, const std::filesystem::path& out,
+                bool is_made_by_0_3_0);
 
 struct FleetOptions {
   std::filesystem::path host_list;
   std::filesystem::path package;  // The .deb to give to every machine. May be empty.
+  bool is_made_by_0_3_0 = false;  // The operator's word on a site of an earlier release.
 };
 
 struct IssuedFleet {
-  std::filesystem::path folder;  // It has a folder for each host.
+  std::filesystem::path folder;    // It has a folder for each host.
+  bool has_new_authority = false;  // The catalog's.
   size_t machines = 0, nodes = 0;
   int64_t expires_s = 0;
 };
@@ -39,7 +43,8 @@ IssuedFleet create_fleet(const std::filesystem::path& site, const FleetOptions& 
                          const std::vector<std::string>& settings);
 
 // Makes every listed machine's folder anew, with fresh keys for each of its nodes and the script that installs them.
-// Keys that were issued earlier stay valid. A list with a mistake changes nothing.
+// Keys that were issued earlier stay valid, unless the catalog gets a new authority. A list with a mistake changes
+// nothing.
 IssuedFleet issue_fleet(const std::filesystem::path& site, const FleetOptions& options);
 
 }  // namespace dlvr

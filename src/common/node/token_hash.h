@@ -1,15 +1,14 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
-
-#include "common/node/config.h"
 
 namespace dlvr {
 
 // Tokens are random and long, so a plain hash is enough, and comparing hashes leaks nothing through its timing.
 std::string hash_of_token(const std::string& token);
 
-// Empty if this gateway has no admin token. Throws a Fault if its file has none.
-std::string hash_of_admin_token(const NodeConfig& config);
+// Of the file's first word. Throws a Fault if it has none.
+std::string hash_of_token_in(const std::filesystem::path& file);
 
 }  // namespace dlvr

@@ -1,13 +1,14 @@
-#include "gateway/access/token_hash.h"
+#include "common/node/token_hash.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
 
 #include <array>
-#include <fstream>
+#include <sstream>
 
 #include "common/base/fault.h"
+#include "common/base/text_file.h"
 
 namespace dlvr {
 
@@ -17,13 +18,10 @@ std::string hash_of_token(const std::string& token) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
-std::string hash_of_admin_token(const NodeConfig& config) {
-  const std::filesystem::path& file = config.gateway.admin_token_file;
-  if (file.empty()) return "";
+std::string hash_of_token_in(const std::filesystem::path& file) {
   std::string token;
-  if (!(std::ifstream(file) >> token)) {
-    throw Fault(FaultKind::bad_input, "bad_config", "gateway.admin_token_file: no token in " + file.string());
-  }
+  std::istringstream(read_text(file)) >> token;
+  if (token.empty()) throw Fault(FaultKind::bad_input, "bad_config", "there is no token in " + file.string());
   return hash_of_token(token);
 }
 
