@@ -16,12 +16,3 @@ pkg_check_modules(deflate REQUIRED IMPORTED_TARGET GLOBAL libdeflate)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
-
-# HDF5 is linked statically. Debian's shared library loads curl and thirty more into every node, for a driver that
-# nothing here uses.
-pkg_check_modules(hdf5 REQUIRED hdf5)
-find_library(hdf5_archive libhdf5.a HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
-find_library(hdf5_scales_archive libhdf5_hl.a HINTS ${hdf5_LIBRARY_DIRS} REQUIRED)
-add_library(static_hdf5 INTERFACE)
-target_include_directories(static_hdf5 SYSTEM INTERFACE ${hdf5_INCLUDE_DIRS})
-target_link_libraries(static_hdf5 INTERFACE ${hdf5_scales_archive} ${hdf5_archive} sz z ${CMAKE_DL_LIBS})

@@ -11,6 +11,7 @@ set(CPACK_PACKAGE_DESCRIPTION "The best picture of a huge remote volume that a t
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS python3-h5py)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/postinst ${PROJECT_SOURCE_DIR}/deploy/prerm)
 include(CPack)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from . import Client, DlvrError, Refused, Volume, open_volume
+from .grid import ORDERS
 from .readers import open_timesteps
 
 _EXAMPLES = """examples:
@@ -94,9 +95,9 @@ def _add_ingest(commands: Any) -> None:
     add("files", nargs="+", type=Path, metavar="FILE", help="one file a timestep, in order")
     add("--array", help="which of the file's arrays to load")
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")
-    add("--axes", choices=["zyx", "xyz"], help="the array's axes in order (default: as they are named, or zyx)")
+    add("--axes", choices=ORDERS, help="the array's axes in order (default: as they are named, or zyx)")
     add("--fill", type=float, action="append", default=[], help="a stored value that means no data")
-    add("--sparse", action="store_true", help="HDF5 and Zarr: what was never written holds the array's fill value")
+    add("--sparse", action="store_true", help="parts that seem never to have been written are a true background")
     add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")

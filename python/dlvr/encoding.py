@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -25,10 +25,6 @@ def text_of(value: object) -> str:
     if isinstance(value, np.ndarray) and value.size == 1:
         value = value.item()
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).rstrip(" ")
-
-
-def epsilon_of(dtype: np.dtype[Any]) -> float:
-    return float(np.finfo(dtype).eps) if dtype.kind == "f" else 0
 
 
 def _numbers(attributes: Mapping[str, Any], name: str, count: int | None = None) -> npt.NDArray[Any]:
@@ -61,58 +57,6 @@ def netcdf_default_fill(attributes: Mapping[str, Any], dtype: np.dtype[Any]) -> 
 
 
 @dataclass(frozen=True)
-class Packing:
-    """The integers that an array's values are said to have been unpacked from.
-
-    xarray still says so after a change in place, and says of joined files what was true of the first.
-    """
-
-    scale: float
-    offset: float
-    least: int
-    greatest: int
-    unwritten: float | None  # The one that means no data.
-    epsilon: float = 0  # Of a narrower type that they may have been cast through.
-    has_unwritten: Callable[[], bool] | None = None  # Whether its file has any, if that must be asked.
-
-    def _epsilon_of(self, values: npt.NDArray[Any]) -> float:
-        return max(self.epsilon, epsilon_of(values.dtype))
-
-    def _may_have_unwritten(self) -> bool:
-        return not self.has_unwritten or self.has_unwritten()
-
-    def fits(self, values: npt.NDArray[Any]) -> bool:
-        """Whether unpacking could have given all that are finite."""
-        epsilon = self._epsilon_of(values)
-        values = values[np.isfinite(values)].astype(np.float64)
-        nearest = np.clip(np.rint((values - self.offset) / self.scale), self.least, self.greatest)
-        misses = np.abs(nearest * self.scale + self.offset - values)
-        return bool(np.all(misses <= 4 * epsilon * (np.abs(values) + abs(self.offset))))
-
-    def require_none_like_unwritten(self, values: npt.NDArray[Any]) -> None:
-        """Among values that do not all fit, one that unpacking would give for no data may be that, or a true one."""
-        if self.unwritten is None:
-            return
-        epsilon, scaled = self._epsilon_of(values), self.unwritten * self.scale
-        misses = np.abs(values.astype(np.float64) - (scaled + self.offset))
-        alike = values[misses <= 2 * epsilon * (abs(scaled) + abs(self.offset))]
-        if alike.size and self._may_have_unwritten():
-            raise BadVolume(
-                f"the array was changed or joined, and holds {float(alike[0])}, which its first file has where nothing "
-                f"was written. If that means no data, give a.where(a != {float(alike[0])}), or else "
-                + ("give the array another name." if self.has_unwritten else "a.encoding.clear().")
-            )
-
-    def is_unwritten(self, values: npt.NDArray[Any]) -> npt.NDArray[np.bool_]:
-        if self.unwritten is None:
-            return np.zeros(values.shape, bool)
-        matches = np.asarray(np.rint((values.astype(np.float64) - self.offset) / self.scale) == self.unwritten)
-        if values.dtype.kind == "f" and values.dtype.itemsize >= 4:  # A cast may have rounded it by many steps.
-            matches |= values == values.dtype.type(self.unwritten * self.scale + self.offset)
-        return matches if matches.any() and self._may_have_unwritten() else np.zeros(values.shape, bool)
-
-
-@dataclass(frozen=True)
 class Encoding:
     """A stored number means `stored * scale + offset`, unless it is a fill value or outside `low` to `high`."""
 
@@ -122,10 +66,8 @@ class Encoding:
     scale: float = 1.0
     offset: float = 0.0
     is_unsigned: bool = False  # Signed integers stand for unsigned ones.
-    is_range_inherited: bool = False  # From the array that this one was computed from, and so perhaps not meant for it.
-    are_foreign: Callable[[Any], bool] | None = None  # Whether some values outside the range are not its file's.
-    packing: Packing | None = None  # Of values that come unpacked.
-    broken_packing: Packing | None = None  # The same, once some value has not fitted it.
+    # What may mean no data or be a true value, and the refusal of an array that holds any such.
+    doubt: tuple[Encoding, str] | None = None
 
     @classmethod
     def of(cls, attributes: Mapping[str, Any], dtype: np.dtype[Any], more_fills: Iterable[float] = ()) -> Encoding:
@@ -155,30 +97,9 @@ class Encoding:
     def without_range(self) -> Encoding:
         return replace(self, low=-math.inf, high=math.inf)
 
-    def fits_packing(self, stored: Any) -> bool:
-        return not self.packing or self.packing.fits(np.asarray(stored))
-
-    def without_packing(self) -> Encoding:
-        """For values that do not fit it. Their range came from the same place."""
-        return replace(self, packing=None, broken_packing=self.packing, is_range_inherited=True)
-
-    def outside_range(self, stored: Any) -> npt.NDArray[Any]:
-        """The stored numbers that only the range makes no data."""
-        is_outside = np.isnan(self.decode(stored)) & np.isfinite(self.without_range().decode(stored))
-        return np.asarray(np.asarray(stored)[is_outside])
-
-    def require_marks_meant(self, stored: Any) -> None:
-        if self.broken_packing:
-            self.broken_packing.require_none_like_unwritten(np.asarray(stored))
-        if not (self.is_range_inherited or self.are_foreign):
-            return
-        outside = self.outside_range(stored)
-        if outside.size and (self.is_range_inherited or (self.are_foreign and self.are_foreign(outside))):
-            raise BadVolume(
-                "the array may have been computed or joined, and has values outside a valid_range, valid_min or "
-                "valid_max that may be left from its source. Give each file by itself to dlvr.open_volume. Or remove "
-                "those from its attrs, and use where() on any values that are no data."
-            )
+    def require_no_doubt(self, stored: Any) -> None:
+        if self.doubt and np.any(np.isnan(self.doubt[0].decode(stored)) & np.isfinite(self.decode(stored))):
+            raise BadVolume(self.doubt[1])
 
     def decode(self, stored: Any) -> npt.NDArray[Any]:
         """The values, with NaN for no data. A masked array's mask counts too."""
@@ -193,8 +114,6 @@ class Encoding:
         gaps = [values == fill for fill in markers[2:]]
         if np.isfinite(markers[:2]).any():
             gaps.append((values < markers[0]) | (values > markers[1]))
-        if self.packing:
-            gaps.append(self.packing.is_unwritten(values))
         if isinstance(stored, np.ma.MaskedArray):
             gaps.append(stored.mask)
         if self.is_scaled:
@@ -217,11 +136,13 @@ class ValueRange:
         return self.low > self.high
 
     def add(self, values: npt.NDArray[Any]) -> None:
-        values = values.astype(np.float64, copy=False)
-        is_finite = np.isfinite(values)
-        self.low = min(self.low, float(values.min(where=is_finite, initial=math.inf)))
-        self.high = max(self.high, float(values.max(where=is_finite, initial=-math.inf)))
-        self.underflows = self.underflows or bool(np.any((np.abs(values) < _TINY) & (values != 0)))
+        low, high = float(values.min()), float(values.max())
+        if not math.isfinite(high - low):
+            values = values[np.isfinite(values)]
+            low, high = float(values.min(initial=math.inf)), float(values.max(initial=-math.inf))
+        self.low, self.high = min(self.low, low), max(self.high, high)
+        if max(-self.low, self.high) < _TINY * _RANGE_TO_KEEP:
+            self.underflows |= bool(np.any((np.abs(values) < _TINY) & (values != 0)))
 
     def require_size_fits_float32(self, scale: float) -> None:
         """Values twelve decades below the largest may vanish. `scale` is what the user has already multiplied by."""

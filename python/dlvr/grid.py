@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 import warnings
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 import numpy.typing as npt
@@ -14,6 +14,9 @@ from .errors import BadVolume
 
 # How far a coordinate may lie from an even grid, in steps.
 TOLERANCE = 0.01
+
+ORDERS = "zyx", "xyz", "yxz", "yzx", "xzy", "zxy"
+DISPUTED = "disputed"  # The role of an axis whose signs disagree.
 
 STRETCHED = "its grid is stretched"
 CURVED = "its grid is curved"
@@ -48,6 +51,12 @@ def role_of(name: str, *, is_axis: bool = True) -> str:
     return next((role for role, names in known if re.fullmatch(names, name.lower())), "")
 
 
+def agreed(*roles: str) -> str:
+    """The role that these signs of one axis give it."""
+    said = set(roles) - {""}
+    return DISPUTED if len(said) > 1 else "".join(said)
+
+
 def _joint_roles(names: Sequence[str]) -> list[str]:
     """Of three names that differ only in x, y and z, as xdim, ydim and zdim do, or that are x1, x2 and x3."""
     numbered = (re.fullmatch(r"n?x([123])[cfv]?", name.lower()) for name in names)
@@ -69,6 +78,12 @@ class Extent:
     step: float | None  # Negative if the coordinates descend. Unknown for a single point.
     units: str = ""
     is_even: bool = True
+    is_implied_depth: bool = False  # It counts downwards, as pressure does, though its file does not say so.
+
+    @property
+    def is_counter(self) -> bool:
+        """Whether it may only number the cells, as a model's levels do."""
+        return self.step in (1, -1) and not self.units
 
     @classmethod
     def of(cls, coordinates: npt.ArrayLike, units: str = "", *, are_edges: bool = False) -> Extent:
@@ -93,17 +108,18 @@ class Axis:
     extent: Extent | None = None
     times: npt.NDArray[np.float64] | None = None  # The coordinates, for an axis that may be taken as time.
     time_units: str = ""
+    name: str = ""
 
     @property
     def descends(self) -> bool:
         return self.extent is not None and (self.extent.step or 0) < 0
 
 
-def with_joint_roles(axes: list[Axis], names: Sequence[str]) -> list[Axis]:
-    """Gives an array's axes the roles of names that tell them only together, unless any is known already."""
-    if any(axis.role in ("x", "y", "z") for axis in axes):
-        return axes
-    return [replace(axis, role=axis.role or role) for axis, role in zip(axes, _joint_roles(names), strict=True)]
+def name_axes(axes: Sequence[Axis], names: Sequence[str]) -> None:
+    """Adds what the names tell, each alone and all together. Those that libraries make up count as none."""
+    for axis, name, joint in zip(axes, names, _joint_roles(names), strict=True):
+        axis.name = "" if re.fullmatch(r"(phony_|fake)?dim_?\d+", name.lower()) else name
+        axis.role = agreed(axis.role, joint or role_of(name))
 
 
 def axes_along(start: npt.ArrayLike, steps: npt.ArrayLike, units: Sequence[str] = ("", "", "")) -> list[Axis] | None:
@@ -120,13 +136,15 @@ def axes_along(start: npt.ArrayLike, steps: npt.ArrayLike, units: Sequence[str] 
     return axes
 
 
-def order_by_roles(roles: Sequence[str]) -> list[int]:
-    """The positions of z, y and x among three axes. Those with no role take what is left, in that order."""
-    named = [role for role in roles if role in ("x", "y", "z")]
-    if len(set(named)) < len(named):
-        raise BadVolume(f'its axes are named as {", ".join(named)}. State their order with --axes, or axes="zyx".')
-    others = (position for position, role in enumerate(roles) if role not in named)
-    return [roles.index(role) if role in named else next(others) for role in "zyx"]
+def order_of(axes: Sequence[Axis], sizes: Sequence[int]) -> str | None:
+    """That of three axes, if nothing is said of any, or if all are identified. One of length 1 need not be."""
+    if not any(axis.role or axis.name for axis in axes):
+        return "zyx"
+    for order in ORDERS:
+        along = zip(axes, sizes, order, strict=True)
+        if all(axis.role == role or (size == 1 and axis.role not in tuple("xyz")) for axis, size, role in along):
+            return order
+    return None
 
 
 def require_stated_directions(axes: Sequence[Axis], spacing: Sequence[float]) -> None:
@@ -152,7 +170,8 @@ def place(axes: Sequence[Axis], sizes: Sequence[int]) -> tuple[list[float], list
     extents = [axis.extent or (Extent(0, None) if n == 1 else None) for axis, n in zip(axes, sizes, strict=True)]
     known = [extent for extent in extents if extent is not None]
     factors = _unit_factors([extent.units for extent in known])
-    if len(known) < len(axes) or factors is None:
+    has_counter = any(extent.is_counter for extent in known)
+    if len(known) < len(axes) or factors is None or (has_counter and any(extent.units for extent in known)):
         return None
     steps = [abs(extent.step) * factor for extent, factor in zip(known, factors, strict=True) if extent.step]
     origin, spacing = [], []

@@ -8,16 +8,23 @@ import re
 import warnings
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import TYPE_CHECKING
 
 from .errors import BadVolume
-from .frame import Json
 from .kinship import Kinship, kinship_of
+from .quantities import in_units, units_of
 from .volume import Sliceable, Volume
+
+if TYPE_CHECKING:
+    from .frame import Json
 
 _BLOCKS = 16, 32, 64, 128, 256
 _USUAL_MOST_BLOCKS = 32768
 _LONGEST_LABEL = 256
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?)")
+_PART = re.compile(
+    r"(?<![a-z])(?:cpu|rank|proc|processor|(?<=\.)grid|block|tile|patch|piece)[-_.=]?(\d+)", re.IGNORECASE
+)
 _SINCE_A_DATE = re.compile(
     r"([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?)"
     r"(?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?",
@@ -27,10 +34,22 @@ _SINCE_A_DATE = re.compile(
 
 def _respelled(time_units: str) -> str:
     """One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z", by the gateways' rule."""
-    if not (parts := _SINCE_A_DATE.fullmatch(time_units)):
+    date, _, calendar = time_units.partition(" (")
+    if not (parts := _SINCE_A_DATE.fullmatch(date)):
         return time_units
     unit, *numbers = parts.groups("0")
-    return "{}s since {}-{}-{} {}:{}:{}".format(unit.lower(), *map(int, numbers))
+    return "{}s since {}-{}-{} {}:{}:{}".format(unit.lower(), *map(int, numbers)) + calendar
+
+
+def _bare(stated: Json, volumes: Sequence[Volume]) -> Json:
+    """With its lengths and times in the dataset's units. Where none are named, the spacing and the times name them."""
+    stated = dict(stated)
+    for key, of_units in ("spacing", "length_units"), ("origin", "length_units"), ("times", "time_units"):
+        if own := units_of(stated.get(key)):
+            named = stated.get(of_units) or (volumes[0].length_units if volumes and key != "times" else "")
+            stated[of_units] = named or ("" if key == "origin" else own)
+            stated[key] = in_units(stated[key], stated[of_units], f"the {key}", BadVolume)
+    return stated
 
 
 def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Volume]:
@@ -41,6 +60,8 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     units = {_respelled(volume.time_units): volume.time_units for volume in volumes}.values()
     if len(times) == len(volumes) and len(units) > 1 and "times" not in stated:
         raise BadVolume(f"the arrays count time differently, in {sorted(units)}. Give --times, or times=.")
+    if "times" not in stated:
+        _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
         _require_numbered_in_order([volume.path for volume in volumes])
         return volumes
@@ -53,11 +74,31 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     return volumes
 
 
+def _require_other_moments(volumes: Sequence[Volume]) -> None:
+    """Parallel codes write a file for each part of a moment. A time that one file's arrays all share is the file's."""
+    cure = (
+        "If they are parts of one volume, put them together first, as yt does for dlvr.from_yt. If they are timesteps, "
+        "give --times, or times=."
+    )
+    moments = {(volume.path, volume.time) for volume in volumes}
+    if len(moments) > 1 or not all(volume.path for volume in volumes):
+        firsts: dict[float, Volume] = {}
+        for volume in volumes:
+            if volume.time is not None and (first := firsts.setdefault(volume.time, volume)) is not volume:
+                raise BadVolume(f"{first.name} and {volume.name} both state the time {volume.time:g}. {cure}")
+        if len(firsts) == len(volumes):
+            return
+    for earlier, later in itertools.pairwise(volume.path for volume in volumes):
+        ours, theirs = _PART.split(earlier), _PART.split(later)
+        if ours != theirs and ours[::2] == theirs[::2]:
+            raise BadVolume(f"{earlier} and {later} are named like parts of one moment. {cure}")
+
+
 def _placed(volume: Volume, place: Json) -> Volume:
     """The file's unit of length is that of its own spacing."""
     if place and volume.has_files_length_units and volume.length_units:
         return replace(volume, **place, length_units="")
-    return replace(volume, **place) if min(place.get("spacing", [1])) < 0 else volume
+    return replace(volume, **place) if any(step < 0 for step in place.get("spacing", [])) else volume
 
 
 def _as_version(number: str) -> list[int]:
@@ -120,7 +161,10 @@ def _require_one_quantity(volumes: Sequence[Volume], stated: Json) -> None:
         is_scaled_alike = (volume.scale, volume.offset or 0) == (first.scale, first.offset or 0)
         in_other_units = volume.stored_units and first.stored_units and volume.stored_units != first.stored_units
         if is_scaled_alike and in_other_units:
-            raise BadVolume(f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}")
+            raise BadVolume(
+                f"array {number} is in {volume.stored_units}, but the first is in {first.stored_units}. Append it by "
+                "itself, with the --scale that converts it and the dataset's --units."
+            )
         if not is_scaled_alike and not (in_other_units and stated.get("units", volume.units)):
             raise BadVolume(f"array {number} has another scale or offset than the first, but a dataset has one unit")
 
@@ -163,7 +207,10 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
 
     for number, volume in enumerate(volumes):
         if facts(volume) != facts(volumes[0]):
-            raise BadVolume(f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}")
+            raise BadVolume(
+                f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}. Load it as a dataset of "
+                "its own, or state what holds for all, as with --origin and --spacing."
+            )
     _require_one_quantity(volumes, stated)
     return facts(volumes[0]) | {"conversion": _conversion(volumes)}
 
@@ -178,6 +225,7 @@ def _own_times(volumes: Sequence[Volume]) -> Json:
 
 def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: Json) -> Json:
     """The dataset that these timesteps belong to. What is `stated` overrides what they say themselves."""
+    stated = _bare(stated, volumes)
     facts, first = _shared_facts(volumes, stated), volumes[0]
 
     def fits(block: int) -> bool:
@@ -197,6 +245,7 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
 
 def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:
     """The request that makes room for these timesteps. It has only what they or the user say of the dataset."""
+    stated = _bare(stated, volumes)
     facts = _shared_facts(volumes, stated)
     if "field" in stated:
         facts["conversion"].pop("field", None)

@@ -17,12 +17,12 @@ class Snapshot:
 
     def __init__(self, volume: Volume, block: int) -> None:
         """Raises BadVolume for one that cannot be read, or that float32 would lose."""
-        self._volume, self.block = volume, block
+        self.volume, self.block = volume, block
         self._checksums = volume.survey(piece.voxels for piece in pieces_of(volume.shape, block))
 
     def read(self, number: int, voxels: tuple[slice, ...]) -> npt.NDArray[np.float32]:
         """The piece with this number, which has these voxels."""
-        values = self._volume.read(voxels)
+        values = self.volume.read(voxels)
         if zlib.crc32(values.data) != self._checksums[number]:
-            raise BadVolume(f"{self._volume.name} has changed since the upload began. Load a copy that stays as it is.")
+            raise BadVolume(f"{self.volume.name} has changed since the upload began. Load a copy that stays as it is.")
         return values

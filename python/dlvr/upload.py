@@ -5,11 +5,12 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
+import sys
 import threading
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
@@ -21,6 +22,7 @@ from .frame import Json
 from .gateways import USUAL_TIMEOUT_S, Gateways, dataset_path
 from .pieces import most_piece_bytes, pieces_of
 from .snapshot import Snapshot
+from .volume import Volume
 
 Progress = Callable[[int, int], None]
 _Answer = TypeVar("_Answer")
@@ -66,7 +68,7 @@ def find_dataset(gateways: Gateways, name: str, *, may_be_new: bool) -> Json | N
     try:
         return call_patiently(gateways, "GET", dataset_path(name))
     except Refused as refusal:
-        if refusal.reason != "no_such_dataset" or not may_be_new:
+        if refusal.reason not in ("no_such_dataset", "not_recovered", "from_memory") or not may_be_new:
             raise
     return None
 
@@ -91,6 +93,23 @@ def _in_turns(unsaved: Set[int], is_untouched: bool) -> list[Set[int]]:
     rising = sorted(unsaved)
     first, last = {rising[len(rising) // 2]} if is_untouched else set(), set(rising[-1:])
     return [first - last, unsaved - first - last, last]
+
+
+def _understood(dataset: Json, volume: Volume, timesteps: Sequence[int]) -> str:
+    """As `dlvr ingest` says it."""
+
+    def lengths(key: str, default: int) -> str:
+        is_default = getattr(volume, key) is None and dataset[key] == [default] * 3
+        shown = f"{key} {','.join(f'{x:g}' for x in dataset[key])} {dataset['length_units']}"
+        return shown.rstrip() + " (default)" * is_default
+
+    ends = dict.fromkeys(f"{dataset['times'][timesteps[n]]:g}" for n in (0, -1) if dataset["times"])
+    times = f"time {' to '.join(ends)} {dataset['time_units']}".rstrip() if ends else "no times"
+    voxels = f"{' x '.join(map(str, dataset['shape']))} voxels of {dataset['field'] or 'an unnamed field'}"
+    return (
+        f"{dataset['name']}: {voxels}, in {dataset['units'] or 'no units'}; axes {volume.orientation}; "
+        f"{lengths('origin', 0)}; {lengths('spacing', 1)}; {times}"
+    )
 
 
 class _Rota:
@@ -145,6 +164,8 @@ class Upload:
 
     def run(self, snapshots: Mapping[int, Snapshot], compare_all: bool) -> Json:
         """Gives the dataset's description, once every block is saved in it."""
+        if self._progress is True:
+            print(_understood(self._dataset, next(iter(snapshots.values())).volume, list(snapshots)), file=sys.stderr)
         blocks = range(self._pieces[0].ids.size)
         with self._counter(len(blocks) * len(snapshots)) as count:
             saved = {number: self._compare(number, snapshots[number], compare_all, count) for number in snapshots}

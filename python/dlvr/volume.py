@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import warnings
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, Literal
+from typing import Any
 
 import numpy as np
 import numpy.typing as npt
@@ -15,12 +16,18 @@ import numpy.typing as npt
 from . import grid
 from .encoding import ValueRange
 from .errors import BadVolume
-from .metadata import INCOMPLETE, Described, Sliceable, described
+from .metadata import Described, Sliceable, described
 from .pieces import Box, boxes
+from .quantities import in_units, units_of
 
 __all__ = ["Sliceable", "Volume"]
 
 _PIECE_SHAPE = (64, 128, 512)
+
+_INCOMPLETE = (
+    "it is incomplete: all or part of its array was never written, or not copied. If what it holds there is a true "
+    "background, give --sparse, or sparse=True."
+)
 
 
 def _as_numpy(stored: Any) -> Any:
@@ -38,6 +45,11 @@ def _as_float32(values: npt.NDArray[Any]) -> npt.NDArray[np.float32]:
         return np.ascontiguousarray(values, dtype="<f4")
 
 
+def require_order(axes: str | None) -> None:
+    if axes not in (None, *grid.ORDERS):
+        raise BadVolume(f'axes must be x, y and z in the order of the array, such as "zyx", not {axes!r}')
+
+
 def _lengths(spacing: Sequence[float] | None) -> list[float]:
     return [] if spacing is None else [abs(step) for step in spacing]
 
@@ -51,7 +63,7 @@ class Volume:
     """
 
     array: Sliceable | Described
-    axes: Literal["zyx", "xyz"] | None = None  # By default as they are named, or else "zyx".
+    axes: str | None = None  # Such as "xyz" or "yxz". By default as they are named, or with no names "zyx".
     at: int | None = None  # Takes this index along the axis of time: the one so named, or else the first.
     fill_values: Sequence[float] = ()
     scale: float = 1.0
@@ -63,21 +75,24 @@ class Volume:
     time: float | None = None
     length_units: str = ""
     time_units: str = ""
-    sparse: bool = False  # What an HDF5 or Zarr array lacks is its fill value, and no sign of an unfinished file.
+    sparse: bool = False  # Parts that hold only the fill value are a background, and no sign of an unfinished file.
 
     def __post_init__(self) -> None:
         if isinstance(self.array, Volume):
             raise BadVolume("it is a Volume already. Set its scale or offset instead, as in volume.scale = 1e3.")
-        if self.axes not in (None, "zyx", "xyz"):
-            raise BadVolume(f'axes must be "zyx" or "xyz", not {self.axes!r}. For another order, transpose the array.')
-        self._source = source = described(self.array, self.axes, is_sparse=self.sparse)
+        require_order(self.axes)
+        self._source = source = described(self.array, self.axes)
         if np.dtype(source.array.dtype).kind not in "fiub":
-            raise BadVolume(f"the array holds {source.array.dtype}, but a dataset is one real field")
+            raise BadVolume(
+                f"the array holds {source.array.dtype}, but a dataset is one real field. Upload one part of it."
+            )
         self.path = source.path  # Of its file, if that is known.
         self.name = source.path or source.field or "the array"
         self._kept_axes = self._find_axes()
+        self.spacing = self._bare("spacing", self.spacing)
         self._find_place()
-        self._own_time, own_units = source.time_at(self.at, self._kept_axes)
+        self.origin, self.time = self._bare("origin", self.origin), self._bare("time", self.time)
+        self._own_time, own_units = source.time_at(self.at)
         if self.time is None:
             self.time, self.time_units = self._own_time, self.time_units or own_units
         self.stored_units = source.units
@@ -97,11 +112,19 @@ class Volume:
                 self.units = ""
         elif is_made and name in ("spacing", "length_units") and self.has_files_length_units:
             # The file's unit of length is that of its own spacing.
-            if name == "length_units" or _lengths(value) != _lengths(self.spacing):
+            if name == "length_units" or units_of(value) or _lengths(value) != _lengths(self.spacing):
                 vars(self).update(has_files_length_units=False, length_units="")
-            super().__setattr__(name, value)
+            super().__setattr__(name, self._bare(name, value))
         else:
-            super().__setattr__(name, value)
+            super().__setattr__(name, self._bare(name, value) if is_made else value)
+
+    def _bare(self, name: str, value: Any) -> Any:
+        """A spacing or a time that carries its units also names the volume's, if it has none."""
+        if name not in ("spacing", "origin", "time") or not units_of(value):
+            return value
+        key = "time_units" if name == "time" else "length_units"
+        vars(self)[key] = getattr(self, key) or ("" if name == "origin" else units_of(value))
+        return in_units(value, getattr(self, key), f"the {name}", BadVolume)
 
     def _convert(self, fill_values: Sequence[float], scale: float, offset: float | None) -> None:
         if not (math.isfinite(scale) and scale and math.isfinite(offset or 0)):
@@ -112,9 +135,9 @@ class Volume:
             fill_values=(*own.fill_values, *fill_values),
             scale=own.scale * scale,
             offset=own.offset * scale + (offset or 0),
+            doubt=None if any(map(math.isnan, fill_values)) else own.doubt,
         )
-        filling = self._encoding.decode(np.full(1, self._source.filling, self._source.array.dtype))
-        self._must_be_written = not self.sparse and bool(np.isfinite(filling[0]))
+        self._is_known_whole = self.sparse
         vars(self).update(fill_values=tuple(fill_values), scale=scale, offset=offset)  # A list could change unseen.
 
     @property
@@ -123,9 +146,20 @@ class Volume:
 
     @property
     def flipped(self) -> str:
-        """The axes that the user has turned, beyond what it says of itself."""
+        """The axes that are turned beyond what its file says in so many words, as a dataset records them."""
+        return "".join(name for name in "xyz" if (name in self._turned) != (name in self._said_to_descend))
+
+    @property
+    def orientation(self) -> str:
+        """How its axes are taken, for people to read."""
+        order = "".join("zyx"[self._kept_axes.index(axis)] for axis in sorted(self._kept_axes))
+        is_default = self.axes is None and not any(self._source.axes[axis].role for axis in self._kept_axes)
+        return order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
+
+    @property
+    def _turned(self) -> str:
         steps = zip("xyz", [1.0] * 3 if self.spacing is None else self.spacing, strict=True)
-        return "".join(name for name, step in steps if step < 0 and name not in self._descending)
+        return "".join(name for name, step in steps if step < 0 or name in self._descending)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -136,33 +170,39 @@ class Volume:
         with np.errstate(over="ignore"):
             return _as_float32(self._encoding.decode(self._stored(box)))
 
-    def survey(self, pieces: Iterable[Box]) -> list[int]:
-        """Reads boxes that cover it, and gives the CRC-32 of each.
+    def survey(self, pieces: Iterable[Box] | None = None) -> list[int]:
+        """Reads boxes that cover it, and gives the CRC-32 of each. With none, it reads only what its checks need.
 
         Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
         is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
-        found, checksums, pieces = ValueRange(), [], list(pieces)
-        for box in pieces:
+        found, checksums = ValueRange(), []
+        for box in pieces or boxes(self.shape, _PIECE_SHAPE):
             stored = self._stored(box)
-            if not self._encoding.fits_packing(stored):
-                self._encoding = self._encoding.without_packing()
-                return self.survey(pieces)
-            self._encoding.require_marks_meant(stored)
+            with self._named_in_refusals():
+                self._encoding.require_no_doubt(stored)
             values = self._encoding.decode(stored)
-            checksums.append(zlib.crc32(_as_float32(values).data))
             if found.is_empty or not is_exact:
                 found.add(values)
-        try:
+            if pieces:
+                checksums.append(zlib.crc32(_as_float32(values).data))
+            elif is_exact and not found.is_empty and not self._encoding.doubt:
+                break
+        with self._named_in_refusals():
             if found.is_empty:
                 self._report_no_data()
             elif not is_exact:
                 found.require_size_fits_float32(self.scale)
                 if self.offset is None:
                     found.require_variation_fits_float32()
+        return checksums
+
+    @contextlib.contextmanager
+    def _named_in_refusals(self) -> Iterator[None]:
+        try:
+            yield
         except BadVolume as error:
             raise BadVolume(f"{self.name}: {error}") from None
-        return checksums
 
     def holds_any(self, fill_values: Sequence[float]) -> bool:
         """Whether these further fill values would change it."""
@@ -192,41 +232,65 @@ class Volume:
         axes = [axis for axis in axes if axis not in singles[: max(len(axes) - 3, 0)]]
         if len(axes) != 3 or 0 in shape:
             which = "one axis" if "t" in roles[1:] else "its first axis"
-            hint = f". If {which} is time, give Volume(array, at=t) or --first-axis-is-time" * (len(axes) == 4)
-            raise BadVolume(f"an array of shape {tuple(shape)} is no volume, which has the shape (nz, ny, nx){hint}")
-        if self.axes is None:
-            return [axes[position] for position in grid.order_by_roles([roles[axis] for axis in axes])]
-        return axes[::-1] if self.axes == "xyz" else axes
+            hint = f" If {which} is time, give Volume(array, at=t) or --first-axis-is-time." * (len(axes) == 4)
+            raise BadVolume(
+                f"an array of shape {tuple(shape)} is no volume, which has the shape (nz, ny, nx). Cut or reshape it "
+                f"in Python, and upload that.{hint}"
+            )
+        own = [self._source.axes[axis] for axis in axes]
+        order = self.axes or grid.order_of(own, [shape[axis] for axis in axes])
+        self._require_settled(own, order is not None)
+        return [axes[str(order).index(role)] for role in "zyx"]
+
+    def _require_settled(self, axes: Sequence[grid.Axis], has_order: bool) -> None:
+        """Asks at once for all that only the user can say."""
+        source, causes, cures = self._source, [], []
+        self._irregularity = grid.CURVED if any(axis.role == "angle" for axis in axes) else source.irregularity
+        if any(axis.extent and not axis.extent.is_even for axis in axes):
+            self._irregularity = self._irregularity or grid.STRETCHED
+        if self._irregularity and self.spacing is None:
+            causes.append(
+                f"{self._irregularity}: unless its cells are to be drawn as equal boxes, resample it evenly, as "
+                "ParaView's Resample To Image or xarray's interp does"
+            )
+        if not has_order:
+            names = ", ".join(axis.name or axis.role or "unnamed" for axis in axes)
+            causes.append(f"its axes ({names}) are not clearly one each of x, y and z")
+        elif source.doubt_of_order and self.axes is None:
+            causes.append(source.doubt_of_order)
+        if source.unread:
+            causes.append(f"its file may place it in a way that dlvr does not read ({'; '.join(source.unread[:8])})")
+        is_default_unsafe = source.unread and not any(axis.role for axis in axes)
+        if self.axes is None and (not has_order or source.doubt_of_order or is_default_unsafe):
+            cures.append("its axes in the array's order, such as zyx or xyz, with --axes, or axes=")
+        if self.spacing is None and (self._irregularity or source.unread):
+            cures.append("a cell's size, negative along an axis that descends, with --spacing X,Y,Z, or spacing=")
+        if cures:
+            cure = f"Give {', and '.join(cures)} (to open_volume or Volume)."
+            cure += " --origin gives its low corner." * bool(source.unread)
+            raise BadVolume(f"{'. Also, '.join(causes)}. Its shape is {source.shape}. {cure}")
 
     def _find_place(self) -> None:
         axes = [self._source.axes[axis] for axis in reversed(self._kept_axes)]
+        axes = [grid.Axis() if axis.role == "t" else axis for axis in axes]
         stated = [1.0] * 3 if self.spacing is None else self.spacing
         if len(stated) != 3:
             raise BadVolume("the spacing is three numbers: x, y, z")
-        irregularity = self._source.irregularity
-        if self.axes is None and any(axis.role == "angle" for axis in axes):
-            irregularity = grid.CURVED
-        if any(axis.extent and not axis.extent.is_even for axis in axes):
-            irregularity = irregularity or grid.STRETCHED
-        if irregularity and self.spacing is None:
-            raise BadVolume(
-                f"{irregularity}. Resample it evenly first, as ParaView's Resample To Image or xarray's interp does. "
-                "To draw its cells as equal boxes instead, give --spacing, or spacing= (to open_volume or Volume, if "
-                "you call one)."
-            )
         is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
         self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor
-        if irregularity and self._source.grid_may_be_fields:
+        if self._irregularity and self._source.grid_may_be_fields:
             grid.require_stated_directions(axes, stated)
             axes = [grid.Axis(axis.role) for axis in axes]
 
-        self._descending = "".join(name for name, axis in zip("xyz", axes, strict=True) if axis.descends)
+        self._descending = {name for name, axis in zip("xyz", axes, strict=True) if axis.descends}
+        extents = zip("xyz", (axis.extent for axis in axes), strict=True)
+        self._said_to_descend = self._descending ^ {name for name, it in extents if it and it.is_implied_depth}
         roles = self._source.own_roles or [axis.role for axis in self._source.axes]
-        is_named_xyz = [roles[axis] for axis in sorted(self._kept_axes)] == list("xyz")
-        self.transposed = self.axes is not None and (self.axes == "xyz") != is_named_xyz
+        named = "".join(roles[axis] for axis in sorted(self._kept_axes))
+        self.transposed = self.axes not in (None, named if named in grid.ORDERS else "zyx")
 
         self.has_files_length_units = False
-        found = None if irregularity else grid.place(axes, self.shape[::-1])
+        found = None if self._irregularity else grid.place(axes, self.shape[::-1])
         if found:
             if self.spacing is None:
                 self.has_files_length_units = not self.length_units
@@ -236,20 +300,25 @@ class Volume:
         elif self.spacing is None and any(axis.extent for axis in axes):
             grid.warn_of_no_scale()
 
+    def _is_data(self, stored: Any) -> bool:
+        return bool(np.isfinite(self._encoding.decode(np.full(1, stored, self._source.array.dtype))[0]))
+
     def _stored(self, box: Box) -> Any:
         array = self._source.array
-        flips = [name in self._descending + self.flipped for name in "zyx"]
+        flips = [name in self._turned for name in "zyx"]
         key: list[int | slice] = [0] * len(array.shape)
         if self.at is not None:
             time_axis = self._source.time_axis()
             is_from_end = -array.shape[time_axis] <= self.at < 0
             key[time_axis] = self.at + is_from_end * array.shape[time_axis]
+        whole = tuple(slice(0, n) if axis in self._kept_axes else key[axis] for axis, n in enumerate(array.shape))
         for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, flips, strict=True):
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
-            if self._must_be_written and self._source.is_unwritten(tuple(key)):
-                raise BadVolume(INCOMPLETE)
+            if not self._is_known_whole and self._source.is_unwritten(whole, self._is_data):
+                raise BadVolume(_INCOMPLETE)
+            self._is_known_whole = True
             stored = _as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.
             raise BadVolume(f"{self.name} cannot be read: {error}") from error

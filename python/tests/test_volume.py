@@ -137,7 +137,7 @@ def test_the_key_of_a_dask_graph_is_no_field() -> None:
     assert Volume(xarray.DataArray(RAMP, name="rho-06")).field == "rho-06"
 
 
-@pytest.mark.parametrize("axes", ["XYZ", ("x", "y", "z"), "yxz", ""])
+@pytest.mark.parametrize("axes", ["XYZ", ("x", "y", "z"), "xxz", ""])
 def test_an_unknown_order_of_axes_is_refused(axes: Any) -> None:
     with pytest.raises(BadVolume, match="axes must be"):
         Volume(RAMP, axes=axes)

@@ -210,7 +210,7 @@ def test_the_files_of_one_call_may_spell_their_dates_otherwise(cluster, client, 
         files = paths[0], write_records(tmp_path / "3.nc", STEPS[:1], [3], other)
         with pytest.raises(dlvr.BadVolume, match="count time differently"):
             client.upload("other-units", *map(dlvr.open_volume, files))
-        assert "counts time in" in cluster.run("ingest", "--dataset", "other-units", *files, check=False).stderr
+        assert "count time differently" in cluster.run("ingest", "--dataset", "other-units", *files, check=False).stderr
 
 
 def test_units_of_dates_may_be_spelled_otherwise(cluster, client, tmp_path):

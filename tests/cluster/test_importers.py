@@ -24,7 +24,6 @@ from dlvr.__main__ import main
 from read_back import read_back
 
 RAMP = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3), dtype="f4")
-PYTHON = "python3 -m dlvr"
 NAMES = (f"d{n}" for n in itertools.count())
 
 
@@ -113,7 +112,7 @@ class Routes:
         return results + [self.python("--array", "rho", path) for path in ("no_suffix", "classic", "store")]
 
     def every(self, field):
-        return [*self.python_routes(field), *self.commands("a.nc")]
+        return [*self.python_routes(field), *self.commands("--array", "rho", "a.nc")]
 
 
 @pytest.fixture(scope="module")
@@ -146,10 +145,9 @@ def test_named_axes_count_by_every_route(routes):
 
 
 @pytest.mark.parametrize("dims", [("y", "x", "z"), ("lat", "lon", "level")])
-def test_other_orders_and_names_are_left_to_python(routes, dims):
-    for result in routes.python_routes(field(RAMP.transpose(1, 2, 0), dims)):
+def test_other_orders_and_names_count_too(routes, dims):
+    for result in routes.every(field(RAMP.transpose(1, 2, 0), dims)):
         result.check(RAMP)
-    routes.native("a.nc").check_refused(", ".join(dims), PYTHON)
 
 
 def test_coordinates_give_the_place_and_descending_ones_are_flipped(routes):
@@ -173,9 +171,8 @@ def test_a_negative_spacing_flips_an_array_of_many_blocks(routes):
 def test_depth_runs_down_and_lengths_are_brought_to_one_unit(routes):
     x, y = ("x", [0.0, 1, 2], {"units": "km"}), ("y", [0.0, 1, 2, 3], {"units": "km"})
     depth = "z", [50.0, 150, 250, 350, 450], {"units": "m", "positive": "down"}
-    for result in routes.python_routes(field(x=x, y=y, z=depth)):
+    for result in routes.every(field(x=x, y=y, z=depth)):
         result.check(RAMP[::-1], origin=[-0.5, -0.5, -0.5], spacing=[1, 1, 0.1])
-    routes.native("a.nc").check_refused("different units", PYTHON)
     for result in routes.commands("--origin", "0,0,0", "--spacing", "1,1,2", "a.nc"):
         result.check(RAMP[::-1], spacing=[1, 1, 2])
 
@@ -195,9 +192,8 @@ def test_curved_grids_are_refused(routes):
         field(dims=("k", "j", "i"), lon=(("j", "i"), i + 0.5 * j), lat=(("j", "i"), j - 0.5 * i)),
         field(dims=("phi", "theta", "r")),
     ):
-        for result in routes.python_routes(curved):
+        for result in routes.every(curved):
             result.check_refused("curved")
-        routes.native("--array", "rho", "a.nc").check_refused(PYTHON)
 
 
 def test_plutos_coordinates_and_time(routes):
@@ -233,12 +229,11 @@ def test_arrays_named_x_y_and_z_beside_the_field(routes):
     ],
     ids=["Carpet", "openPMD"],
 )
-def test_a_grid_in_attributes_is_left_to_python(routes, attributes):
+def test_a_grid_in_attributes_places_the_array(routes, attributes):
     with h5py.File(hdf5("a.h5", {"rho": RAMP}), "a") as file:
         file["rho"].attrs.update(attributes)
-    native, python = routes.commands("a.h5")
-    native.check_refused(PYTHON)
-    python.check(RAMP, origin=[0, 0, 0], spacing=[2, 1, 4])
+    for result in routes.commands("a.h5"):
+        result.check(RAMP, origin=[0, 0, 0], spacing=[2, 1, 4])
 
 
 def test_lists_of_mesh_blocks_point_to_yt(routes):
@@ -302,9 +297,8 @@ def test_values_in_other_files_must_all_be_there(routes):
     with h5py.File("virtual.h5", "w") as file:
         file.create_virtual_dataset("rho", layout)
     for path in "external.h5", "virtual.h5":
-        native, python = routes.commands(path)
-        native.check_refused(PYTHON)
-        python.check(RAMP)
+        for result in routes.commands(path):
+            result.check(RAMP)
 
     Path("values.raw").write_bytes(Path("values.raw").read_bytes()[:-1])
     Path("part.h5").unlink()
@@ -343,10 +337,9 @@ def test_an_axis_of_time_gives_the_times(routes):
     series = field(np.stack([RAMP, -RAMP]), ("t", *"zyx"), t=[0.5, 2])
     series.to_netcdf("first.nc")
     series.transpose("x", "y", "z", "t").to_netcdf("last.nc")
-    native, python = routes.commands("--first-axis-is-time", "last.nc")
-    native.check_refused(PYTHON)
-    for result in python, *routes.commands("--first-axis-is-time", "first.nc"):
-        result.check(RAMP, -RAMP, times=[0.5, 2])
+    for path in "first.nc", "last.nc":
+        for result in routes.commands("--first-axis-is-time", path):
+            result.check(RAMP, -RAMP, times=[0.5, 2])
 
 
 def test_files_with_no_times_must_not_be_sorted_as_text(routes):
@@ -433,7 +426,7 @@ def test_a_series_is_of_one_field_in_one_unit(routes):
         result.check(RAMP, -RAMP)
     for result in routes.commands(hdf5("a.h5", {"rho_9": RAMP}), hdf5("b.h5", {"rho_10": -RAMP})):
         result.check(RAMP, -RAMP)
-    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}, time=2), hdf5("b.h5", {"B2": -RAMP}, time=2)):
+    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}, time=2), hdf5("b.h5", {"B2": -RAMP}, time=3)):
         result.check_refused("B1", "B2")
 
     for path, units in ("a.nc", "g/cm^3"), ("b.nc", "kg/m^3"):
@@ -472,9 +465,11 @@ def test_a_profile_named_like_time_leaves_its_axis_in_space(routes):
         result.check(RAMP, spacing=[1, 1, 2])
 
 
-def test_a_staggered_field_lies_on_the_faces(routes):
+def test_a_staggered_field_is_placed_by_the_user(routes):
     hdf5("a.h5", {"vx": RAMP[::-1], "x": [1, 3], "y": [0, 1, 2, 3], "z": [4, 3, 2, 1, 0]})
     for result in routes.commands("a.h5"):
+        result.check_refused("--axes", "--spacing", "--origin")
+    for result in routes.commands("--axes", "zyx", "--spacing", "2,1,-1", "--origin=-1,-.5,-.5", "a.h5"):
         result.check(RAMP, origin=[-1, -0.5, -0.5], spacing=[2, 1, 1])
 
 
@@ -548,11 +543,6 @@ def test_a_contiguous_array_with_holes_is_refused(routes):
         routes.upload(dlvr.Volume(file["run"], at=1)).check_refused("never written")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="with no hole in it, the file is that of a whole array that ends in zeros",
-)
 def test_a_contiguous_array_that_was_only_begun_is_refused(routes):
     with h5py.File("a.h5", "w") as file:
         file.create_dataset("rho", RAMP.shape, "f4")[:2] = RAMP[:2]
@@ -574,10 +564,11 @@ def test_a_dense_zarr_array_needs_every_chunk_and_a_background_does_not(routes):
 
     run = np.stack([0 * RAMP, np.where(RAMP > 310, RAMP, 0), RAMP + 1])
     zarr_without_empty_chunks(run, (1, 2, 4, 3))
-    routes.python("--first-axis-is-time", "store").check(*run)
+    routes.upload(*(dlvr.open_volume("store", at=at) for at in (1, 2))).check(*run[1:])
+    routes.python("--first-axis-is-time", "store").check_refused("--sparse")
+    routes.python("--first-axis-is-time", "--sparse", "store").check(*run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the store is that of a whole array with more background")
 def test_a_zarr_array_with_a_background_that_has_lost_a_chunk_is_refused(routes):
     zarr_without_empty_chunks(np.where(RAMP > 10, RAMP, 0), (2, 4, 3))
     Path("store/1.0.0").unlink()
@@ -624,29 +615,26 @@ def test_times_make_a_series_only_of_names_that_may_count_them(routes):
 def test_three_numbered_dimensions_are_x_y_and_z(routes, dims):
     for order in (0, 1, 2), (2, 1, 0), (1, 0, 2):
         numbered = field(RAMP.T, dims, **{dims[0]: [0, 2, 4], dims[1]: np.arange(4), dims[2]: np.arange(5)})
-        for result in routes.python_routes(numbered.transpose(*(dims[axis] for axis in order))):
+        for result in routes.every(numbered.transpose(*(dims[axis] for axis in order))):
             result.check(RAMP, spacing=[2, 1, 1])
-        routes.native("a.nc").check_refused(PYTHON)
 
 
 @pytest.mark.parametrize("dims", [("x0", "x1", "x2"), ("k", "j", "x2"), ("x1", "x2", "k")])
-def test_fewer_numbered_dimensions_turn_nothing(routes, dims):
+def test_fewer_numbered_dimensions_need_the_users_order(routes, dims):
     for result in routes.python_routes(field(RAMP, dims)):
-        result.check(RAMP)
+        result.check_refused("--axes")
+    routes.python("--axes", "zyx", "a.nc").check(RAMP)
 
 
 @pytest.mark.parametrize("place", ["attribute", "array"])
-def test_a_files_own_time_counts_through_xarray_too(routes, place):
+def test_an_array_of_xarray_has_only_the_time_of_its_coordinates(routes, place):
     for time in 2, 1:
         file = field(RAMP + time, z=np.arange(5.0)).to_dataset()
         (file.assign_attrs if place == "attribute" else file.assign)(time=time).to_netcdf(f"{time}.nc")
-    for result in routes.libraries("2.nc"):
-        result.check(RAMP + 2, times=[2])
-    with xarray.open_dataset("2.nc") as late, xarray.open_dataset("1.nc") as early:
-        routes.upload(late.rho, early.rho.load().T).check(RAMP + 1, RAMP + 2, times=[1, 2])
-        routes.upload(late.rho[1:4]).check(RAMP[1:4] + 2, times=[2])
-        joined = xarray.concat([early.rho, late.rho], "step")
-        routes.upload(joined[1]).check(RAMP + 2, times=[])
+    routes.python("2.nc", "1.nc").check(RAMP + 1, RAMP + 2, times=[1, 2])
+    with xarray.open_dataset("2.nc") as file:
+        routes.upload(file.rho).check(RAMP + 2, times=[])
+        routes.upload(file.rho.assign_coords(time=file.time)).check(RAMP + 2, times=[2])
 
 
 def test_a_vectors_components_are_no_coordinates(routes):
@@ -664,14 +652,9 @@ def test_a_vectors_components_are_no_coordinates(routes):
 @pytest.mark.parametrize("indexing", ["ij", "xy"])
 def test_a_mesh_of_coordinates_shows_the_order_of_the_axes(routes, indexing):
     x, y, z = np.meshgrid([0, 2, 4], np.arange(4), np.arange(5), indexing=indexing)
-    native, python = routes.commands(
-        "--array", "rho", hdf5("a.h5", {"rho": x // 2 + 10 * y + 100 * z, "X": x, "Y": y, "Z": z})
-    )
-    python.check(RAMP, spacing=[2, 1, 1])
-    if indexing == "ij":
-        native.check(RAMP, spacing=[2, 1, 1])
-    else:
-        native.check_refused("yxz", PYTHON)
+    hdf5("a.h5", {"rho": x // 2 + 10 * y + 100 * z, "X": x, "Y": y, "Z": z})
+    for result in routes.commands("--array", "rho", "a.h5"):
+        result.check(RAMP, spacing=[2, 1, 1])
 
 
 def test_coordinates_that_wrap_do_not_descend(routes):
@@ -698,9 +681,8 @@ def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
 
 @pytest.mark.parametrize("pattern", ["{}dim", "dim_{}", "{}s", "index_{}"])
 def test_names_that_differ_only_in_x_y_and_z(routes, pattern):
-    for result in routes.python_routes(field(RAMP.T, tuple(map(pattern.format, "xyz")))):
+    for result in routes.every(field(RAMP.T, tuple(map(pattern.format, "xyz")))):
         result.check(RAMP)
-    routes.native("a.nc").check_refused(PYTHON)
 
 
 def test_short_names_of_angles_are_refused_too(routes):
@@ -874,28 +856,26 @@ def test_an_edit_does_not_turn_the_default_fill_of_a_packed_file_into_values(rou
     edited = xarray.load_dataarray("a.nc")
     edited[0, 0, 0] = 0
     fill = float(edited[-1, 0, 0])
-    routes.upload(edited).check_refused(f"a.where(a != {fill})")
+    routes.upload(edited).check_refused("never written", "where()")
     routes.upload(edited.where(edited != fill)).check(np.where(RAMP < 300, edited, np.nan))
     edited.encoding.clear()
     routes.upload(edited).check(edited)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="xarray keeps only the first file's packing")
-def test_joined_packed_files_with_a_valid_range_load(routes):
+def test_joined_packed_files_with_a_valid_range_load_once_the_user_vouches_for_them(routes):
     limits = {"valid_range": np.int16([-32500, 32500])}
     files = [packed_like_its_values(f"{n}.nc", n * RAMP.astype("f8"), **limits) for n in (1, 2)]
-    routes.upload(*xarray.concat(files, "time")).check(*files)
+    routes.upload(*(dlvr.Volume(step, fill_values=[np.nan]) for step in xarray.concat(files, "time"))).check(*files)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="xarray unpacks the default fill, and then forgets the packing"
-)
-def test_the_default_fill_of_a_packed_file_is_no_data_after_arithmetic(routes):
+def test_a_computed_array_is_its_values(routes):
     packed_like_its_values("a.nc", RAMP.astype("f8"))
     with netCDF4.Dataset("a.nc", "a") as file:
         file["rho"][3:] = np.ma.masked
     read = xarray.load_dataarray("a.nc")
-    routes.upload(2 * read).check(np.where(RAMP < 300, 2 * read, np.nan))
+    for computed in 2 * read, read.astype("f4"), read.where(read < 400):
+        routes.upload(computed).check(computed)
+    assert np.isnan(routes.python("a.nc").timesteps[0][3:]).all()
 
 
 def with_spacing(routes, spacing):
@@ -945,9 +925,9 @@ def test_the_first_files_valid_range_takes_no_values_of_a_joined_one(routes, pac
     narrow, wide = xarray.load_dataarray("1.nc"), xarray.load_dataarray("2.nc")
     values = np.where(stored < 0, np.nan, stored * scale)
     routes.upload(*xarray.concat([narrow, wide], "time")).check_refused("joined", "valid_range")
-    routes.upload(narrow, wide).check(values, 2 * values)
-    routes.upload(narrow[:2]).check(values[:2])
-    routes.upload(xarray.load_dataarray("1.nc", mask_and_scale=False)).check(values)
+    with xarray.open_dataarray("1.nc") as narrow, xarray.open_dataarray("2.nc", mask_and_scale=False) as wide:
+        routes.upload(narrow, wide).check(values, 2 * values)
+        routes.upload(narrow[:2]).check(values[:2])
 
 
 def test_the_default_fill_is_no_data_after_where_or_astype(routes):
@@ -965,15 +945,6 @@ def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
         field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc")
     joined = xarray.concat([xarray.load_dataarray(f"{n}.nc") for n in (1, 2)], "time")
     routes.upload(*joined.rename("density")).check_refused("joined")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no coordinates, nothing names the file")
-def test_the_default_fill_of_a_file_of_integers_is_no_data_after_a_cast(routes):
-    with netCDF4.Dataset("a.nc", "w") as file:
-        for name, size in zip("zyx", RAMP.shape, strict=True):
-            file.createDimension(name, size)
-        file.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
-    routes.upload(xarray.load_dataarray("a.nc").astype("f4")).check(np.where(RAMP < 300, RAMP, np.nan))
 
 
 def test_the_first_files_valid_range_takes_no_values_of_a_join_in_groups(routes):
@@ -1017,39 +988,8 @@ def test_curved_coordinates_within_the_unit_cube_are_no_mass_fractions(routes, k
         result.check(RAMP[::-1])
 
 
-@pytest.mark.parametrize("precision", [None, np.float32, np.float64])
-@pytest.mark.parametrize("group", ["/", "fine"])
-def test_coordinates_lead_to_the_default_fill_of_integers_after_where_or_astype(routes, precision, group):
-    with netCDF4.Dataset("a.nc", "w") as file:
-        inner = file.createGroup(group) if group != "/" else file
-        for name, size in zip("zyx", RAMP.shape, strict=True):
-            inner.createDimension(name, size)
-            inner.createVariable(name, "f8", (name,))[:] = np.arange(size)
-        inner.createVariable("rho", "i2", tuple("zyx"))[:3] = RAMP[:3]
-        inner.createVariable("whole", "i2", tuple("zyx"))[:] = RAMP - 32766
-        if precision:
-            inner["rho"].setncatts({"scale_factor": precision(0.37), "add_offset": precision(100)})
-    file = xarray.load_dataset("a.nc", group=group)
-    read, expected = file.rho, np.where(RAMP < 300, file.rho, np.nan)
-    for computed in read.astype("f4"), read.astype("f8"), read.where(read < 1e4), read.astype("f4").T:
-        routes.upload(computed).check(expected)
-    routes.upload(read.astype("f4").astype("f8")).check(expected)
-    edited = read.astype("f8").where(read != read[0, 0, 1], 0.125)
-    routes.upload(edited).check_refused("nothing was written", "another name")
-    routes.upload(edited.rename("density")).check(edited)
-    routes.upload(file.whole - 1.0).check(RAMP - 32767)
-
-
 def with_a_mark(scale=1, mark=-999):
     return field(np.where(RAMP == 11, mark, scale * RAMP)).assign_attrs(valid_range=np.float32([0, 500 * scale]))
-
-
-def test_a_variable_keeps_its_valid_range_in_a_group_or_under_another_name(routes):
-    field().to_netcdf("a.nc")
-    with_a_mark().to_netcdf("a.nc", "a", group="run/fine")
-    read = xarray.load_dataarray("a.nc", group="run/fine")
-    for array in read, read.rename("density"), read[:2]:
-        routes.upload(array).check(np.where(RAMP == 11, np.nan, RAMP)[: len(array)])
 
 
 @pytest.mark.parametrize("first", ["deleted", "in Zarr", "with wild values"])
@@ -1076,38 +1016,25 @@ def test_a_zarr_array_that_stores_its_background_needs_every_chunk(routes):
 
 
 def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
-    run = np.stack([np.where((RAMP > 210) & (RAMP < 400), RAMP, 0), np.where((RAMP > 10) & (RAMP < 400), RAMP, 0)])
+    run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
     zarr_without_empty_chunks(run, (2, 2, 4, 3))
     routes.python("--first-axis-is-time", "store").check(*run)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the store is that of a dense array that has lost a chunk"
-)
-def test_a_zarr_array_whose_background_ends_at_the_faces_of_chunks_needs_no_option(routes):
+def test_a_zarr_array_that_ends_abruptly_at_the_faces_of_chunks_needs_the_users_word(routes):
     values = np.where(RAMP < 200, RAMP + 1, 0)
     zarr_without_empty_chunks(values, (2, 4, 3))
-    routes.python("store").check(values)
+    routes.python("store").check_refused("--sparse")
+    routes.python("--sparse", "store").check(values)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the same as a part of a join")
-def test_zarr_that_xarray_has_loaded_keeps_its_valid_range(routes):
+def test_values_outside_the_valid_range_of_a_loaded_array_are_refused_with_cures_that_work(routes):
     with_a_mark().to_dataset().to_zarr("store")
-    routes.upload(xarray.load_dataarray("store", engine="zarr")).check(np.where(RAMP == 11, np.nan, RAMP))
-
-
-@pytest.mark.parametrize("dtype", ["i2", "i4", "u4", "i8"])
-@pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5, "add_offset": 3.0}], ids=["plain", "packed"])
-def test_a_cast_that_rounds_the_default_fill_leaves_it_no_data(routes, dtype, packing):
-    with netCDF4.Dataset("a.nc", "w") as file:
-        for name, size in zip("zyx", RAMP.shape, strict=True):
-            file.createDimension(name, size)
-            file.createVariable(name, "f8", (name,))[:] = np.arange(size)
-        file.createVariable("rho", dtype, tuple("zyx"))[:3] = RAMP[:3]
-        file["rho"].setncatts(packing)
-    values = np.where(RAMP < 300, RAMP / 2 + 3 if packing else RAMP, np.nan)
-    for is_decoded in True, False:
-        routes.upload(xarray.load_dataarray("a.nc", mask_and_scale=is_decoded).astype("f4")).check(values)
+    loaded = xarray.load_dataarray("store", engine="zarr")
+    routes.upload(loaded).check_refused("open_volume", "where()", "fill_values=[math.nan]")
+    for cured in dlvr.open_volume("store"), loaded.where(loaded >= 0):
+        routes.upload(cured).check(np.where(RAMP == 11, np.nan, RAMP))
+    routes.upload(dlvr.Volume(loaded, fill_values=[np.nan])).check(loaded)
 
 
 @pytest.mark.parametrize("is_layered", [True, False])
@@ -1121,7 +1048,7 @@ def test_other_fields_named_x_y_and_z_flip_nothing(routes, is_layered):
         routes.upload(file["rho"][...]).check(RAMP)
     with h5py.File("a.h5", "a") as file:
         file.move("Z", "metals")
-    for result in with_spacing(routes, "1,1,1"):
+    for result in routes.commands("--array", "rho", "--axes", "zyx", "--spacing", "1,1,1", "a.h5"):
         result.check(RAMP)
 
 
@@ -1157,11 +1084,9 @@ def test_files_may_count_down_in_an_order_that_no_shell_gives(routes):
             result.check_refused("order of time")
 
 
-def test_a_time_that_all_timesteps_share_is_not_theirs(routes):
-    paths = [hdf5(f"{n}.h5", {"rho": RAMP + n}, time=9.0) for n in (0, 1)]
+def test_a_time_that_all_arrays_of_a_file_share_is_not_theirs(routes):
     with h5py.File(hdf5("run.h5", {"t0/rho": RAMP, "t1/rho": RAMP + 1}, time=9.0)) as file:
-        for result in *routes.commands(*paths), routes.upload(file["t0/rho"], file["t1/rho"]):
-            result.check(RAMP, RAMP + 1, times=[])
+        routes.upload(file["t0/rho"], file["t1/rho"]).check(RAMP, RAMP + 1, times=[])
 
 
 def test_volumes_that_are_given_falling_times_keep_their_order(routes):
@@ -1185,4 +1110,61 @@ def test_an_array_in_a_newer_format_of_hdf5_is_no_broken_link(routes):
         layout = b"\1" + file["rho"].id.get_offset().to_bytes(8, "little")
     Path("a.h5").write_bytes(Path("a.h5").read_bytes().replace(b"\3" + layout, b"\5" + layout))  # Its version.
     for choice in [], ["--array", "rho"]:
-        routes.native(*choice, "a.h5").check_refused("newer HDF5", PYTHON)
+        routes.native(*choice, "a.h5").check_refused("newer HDF5")
+
+
+@pytest.mark.parametrize("order", ["zyx", "xyz", "yxz", "yzx", "xzy", "zxy"])
+def test_axes_may_be_stated_in_any_order(routes, order):
+    values = np.random.default_rng(1).random((35, 18, 21), "f4")
+    stored = values.transpose(["zyx".index(axis) for axis in order])
+    np.save("c.npy", stored.copy("C"))
+    np.save("f.npy", stored.copy("F"))
+    stored.tofile("raw")
+    for file in ["c.npy"], ["f.npy"], ["--shape", "21,18,35", "--type", "f4", "raw"], [hdf5("a.h5", {"rho": stored})]:
+        routes.native("--block", 16, "--axes", order, "--spacing", "1,-2,3", *file).check(values[:, ::-1])
+
+
+def test_the_files_of_one_moments_ranks_are_no_series(routes):
+    for rank in 0, 1:
+        hdf5(f"7.h5.{rank}", {"density": RAMP + rank}, t=[7.0])
+        hdf5(f"DD0007.cpu000{rank}", {f"Grid0000000{rank + 1}/Density": RAMP + rank})
+        np.save(f"rho_rank{rank}.npy", RAMP + rank)
+    for pattern in "7.h5.{}", "DD0007.cpu000{}", "rho_rank{}.npy":
+        files = pattern.format(0), pattern.format(1)
+        for result in routes.commands(*files):
+            result.check_refused("parts of one volume", "--times")
+        routes.native("--times", "1,2", *files).check(RAMP, RAMP + 1, times=[1, 2])
+
+
+def test_both_commands_say_what_they_understood(routes):
+    np.save("a.npy", RAMP)
+    lines = {name: (name, -2.0 * np.arange(n), {"units": "km"}) for name, n in zip("xyz", RAMP.shape, strict=True)}
+    run = field(np.stack([RAMP, RAMP]), tuple("txyz"), t=("t", [3, 4.5], {"units": "s"}), **lines)
+    run.assign_attrs(units="K").to_netcdf("a.nc")
+    for result in routes.commands("a.npy"):
+        assert "axes zyx (default); origin 0,0,0 (default); spacing 1,1,1 (default); no times\n" in result.said
+    for result in routes.commands("--first-axis-is-time", "a.nc"):
+        assert (
+            ": 5 x 4 x 3 voxels of rho, in K; axes xyz, flipped along xyz; origin -9,-7,-5 km; spacing 2,2,2 km; "
+            "time 3 to 4.5 s\n"
+        ) in result.said
+
+
+def test_what_is_no_volume_file_is_refused_with_its_cure(routes):
+    Path("plt00010/Level_0").mkdir(parents=True)
+    Path("rho.dbl").write_bytes(RAMP.tobytes())
+    Path("run.pvd").write_text(
+        '<VTKFile type="Collection"><Collection><DataSet timestep="0.5" file="a.vti"/></Collection></VTKFile>'
+    )
+    for path, cure in {"plt00010": "from_yt", "rho.dbl": "--shape", "run.pvd": "--times 0.5"}.items():
+        for result in routes.commands(path):
+            result.check_refused(cure)
+
+
+def test_only_files_that_describe_themselves_need_python(routes, monkeypatch):
+    np.save("a.npy", RAMP)
+    Path("numpy.py").write_text("raise SystemExit('the current folder is not for imports')")
+    routes.native(hdf5("a.h5", {"rho": RAMP})).check(RAMP)
+    monkeypatch.setenv("DLVR_PYTHON", "/absent")
+    routes.native("a.npy").check(RAMP)
+    routes.native("a.h5").check_refused("/absent", "python3-h5py")

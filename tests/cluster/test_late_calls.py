@@ -117,7 +117,7 @@ def test_a_late_copy_of_an_append_spares_a_new_dataset(cluster: Cluster, tmp_pat
     series = {"shape": [16, 16, 16], "block": 16, "timesteps": 1, "times": [0]}
     assert cluster.call("PUT", "/v1/datasets/series", series).status < 300
     np.save(tmp_path / "t.npy", np.ones((16, 16, 16), np.float32))
-    append = "ingest", "--dataset", "series", "--wait", "0", "--append", "--time", "5", str(tmp_path / "t.npy")
+    append = "ingest", "--dataset", "series", "--wait=0", "--append", "--time=5", "--fill=nan", str(tmp_path / "t.npy")
     calls = [call for call in run_and_record(cluster, *append) if "/timesteps" in call[1] and call[0] == "POST"]
     assert calls and cluster.call("DELETE", "/v1/datasets/series").status == 200
     assert cluster.call("PUT", "/v1/datasets/series", series).status < 300

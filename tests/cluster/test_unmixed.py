@@ -271,8 +271,10 @@ def netcdf(path, array="rho", dims="zyx", z=(0.5, 1.5, 2.5, 3.5)):
 @pytest.mark.usefixtures("unrecorded")
 def test_an_unrecorded_dataset_takes_files_with_a_unit_of_length(cluster, name, ingest, tmp_path):
     assert ingest(netcdf(tmp_path / "a.nc")).returncode == 0
-    assert ingest("--append", "--first-timestep", 1, tmp_path / "a.nc").returncode == 0
-    assert ready(cluster, name) == [0, 1]
+    assert "--fill nan" in ingest("--append", "--first-timestep", 1, tmp_path / "a.nc").stderr
+    assert ingest("--append", "--first-timestep", 1, "--fill", "nan", tmp_path / "a.nc").returncode == 0
+    assert ingest("--append", "--first-timestep", 1, *[tmp_path / "a.nc"] * 2).returncode == 0
+    assert ready(cluster, name) == [0, 1, 2]
 
 
 @pytest.mark.usefixtures("unrecorded")
@@ -285,7 +287,7 @@ def test_an_unrecorded_dataset_refuses_what_may_have_been_read_otherwise(cluster
     assert "the dataset holds 'rho'" in append(array="pressure").stderr
     assert "records no scale" in append("--scale", 1000).stderr
     assert ready(cluster, name) == [0]
-    assert append("--axes", "zyx", dims="xyz").returncode == 0
+    assert append("--axes", "zyx", "--fill", "nan", dims="xyz").returncode == 0
     np.testing.assert_array_equal(read_back(cluster, name, 1), read_back(cluster, name, 0))
 
 
@@ -299,16 +301,12 @@ def test_an_unrecorded_dataset_refuses_openpmds_factor(client, name, tmp_path):
             client.append(name, file["rho"], first_timestep=1, progress=False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 kept no trace of the scale that it was given"
-)
 @pytest.mark.usefixtures("unrecorded")
 def test_an_unrecorded_dataset_refuses_another_scale(client, name):
     with pytest.raises(dlvr.Refused):
         client.append(name, dlvr.Volume(noise(4, 4, 4), scale=10), first_timestep=1, units="g", progress=False)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 kept no trace of fill values")
 def test_an_unrecorded_dataset_refuses_a_forgotten_fill(cluster, client, name):
     marked = np.where(noise(4, 4, 4) > np.median(noise(4, 4, 4)), np.float32(-999), noise(4, 4, 4))
     assert cluster.call("PUT", f"/v1/datasets/{name}", {"shape": [4, 4, 4], "block": 16, "timesteps": 1}).status == 200

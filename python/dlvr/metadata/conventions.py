@@ -2,99 +2,52 @@
 
 from __future__ import annotations
 
-import itertools
 import math
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 import numpy.typing as npt
 
 from .. import grid
-from ..encoding import Encoding, text_of
+from ..encoding import text_of
 from ..grid import Axis, Extent, role_of
-from .described import Described, Sliceable, nothing_is_unwritten
+from .described import Described
+from .surroundings import note_what_is_unread, time_in_header
+from .variable import Variable
 
-_TIME_NAMES = "time", "Time", "TIME"
+_TIME_NAMES = "time", "Time", "TIME", "t", "current_time", "sim_time", "simulation_time"
 _MERELY_ALIKE = 3  # As walltime and timestep are.
-_ROLES_BY_STANDARD_NAME = {
-    **dict.fromkeys(("projection_x_coordinate", "longitude", "grid_longitude"), "x"),
-    **dict.fromkeys(("projection_y_coordinate", "latitude", "grid_latitude"), "y"),
-}
-
-
-@dataclass
-class Variable:
-    """An array as one of these libraries holds it, with the ways to what lies around it."""
-
-    array: Sliceable  # Gives the stored numbers.
-    name: str
-    dimensions: Sequence[str]  # "" for one with no name.
-    attributes: Mapping[str, Any]
-    encoding: Callable[[], Encoding]
-    find: Callable[[str], Variable | None]  # Another array, in its group or in one above.
-    group_attributes: Sequence[Mapping[str, Any]] = ()  # Innermost first.
-    path: str = ""
-    group: str = ""
-    is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # This and the next are those of Described.
-    filling: Any = 0
-    find_above: Callable[[str], Variable | None] = lambda name: None  # As `find`, but not in its own group.
-    # With its units, for an array that its library has cut off from what lies around it.
-    time_in_its_file: Callable[[], tuple[float | None, str]] = lambda: (None, "")
-
-    @property
-    def units(self) -> str:
-        return text_of(self.attributes.get("units", ""))
-
-    @property
-    def role(self) -> str:
-        stated = text_of(self.attributes.get("axis", "")).lower()
-        is_time = " since " in self.units
-        named = role_of(self.name, is_axis=False)
-        return named or (stated if stated in ("x", "y", "z", "t") else "t" if is_time else "")
-
-    def values(self, key: Any = ...) -> npt.NDArray[Any]:
-        return self.encoding().decode(self.array[key])
-
-    def extent(self, coordinates: npt.NDArray[Any], *, are_edges: bool = False) -> Extent:
-        is_depth = text_of(self.attributes.get("positive", "")).lower() == "down"
-        return Extent.of(coordinates * -1.0 if is_depth else coordinates, self.units, are_edges=are_edges)
-
-    def numbers_named(self, name: str) -> Variable | None:
-        found = self.find(name) if name else None
-        return found if found and np.dtype(found.array.dtype).kind in "fiu" and 0 not in found.array.shape else None
-
-    def inherited(self, name: str) -> Any:
-        return next((found[name] for found in (self.attributes, *self.group_attributes) if name in found), None)
 
 
 def interpret(variable: Variable, order: str | None) -> Described:
     axes = [_dimension(variable, number) for number in range(len(variable.dimensions))]
-    found = Described(
-        variable.array, variable.encoding(), axes, field=variable.name, units=variable.units, path=variable.path
-    )
-    found.is_unwritten, found.filling, found.group = variable.is_unwritten, variable.filling, variable.group.strip("/")
-    found.time, found.time_units = next(times_of(variable), None) or variable.time_in_its_file()
+    found = Described(variable.array, variable.encoding(), axes, units=variable.units, path=variable.path)
+    found.is_unwritten, found.other_files = variable.is_unwritten, variable.other_files
+    found.group, found.field = variable.group.strip("/"), variable.name
+    outer, _, vector = found.group.rpartition("/")
+    if variable.name in ("x", "y", "z") and vector and not vector[-1].isdigit():
+        found.group, found.field = outer, f"{vector}/{variable.name}"
+    found.time, found.time_units = next(_times_of(variable), None) or (time_in_header(variable, _TIME_NAMES), "")
+    grid.name_axes(axes, variable.dimensions)
     if len(axes) >= 3:
         for convention in _auxiliary_coordinates, _array_of_times, _open_pmd, _carpet, _ome:
             convention(variable, found)
-        found.axes = grid.with_joint_roles(found.axes, variable.dimensions)
+        fields = []
         if not any(axis.extent for axis in found.axes[-3:]):
             found.own_roles = [axis.role for axis in found.axes]
-            _coordinate_arrays(variable, found, order)
+            fields = _coordinate_arrays(variable, found, order)
+        note_what_is_unread(variable, found, fields)
     return found
 
 
 def _dimension(variable: Variable, number: int) -> Axis:
-    name = variable.dimensions[number]
-    coordinate = variable.numbers_named(name)
+    coordinate = variable.numbers_named(variable.dimensions[number])
     if not coordinate or tuple(coordinate.array.shape) != (variable.array.shape[number],):
-        return Axis(role_of(name))
+        return Axis()
     values = coordinate.values()
-    standard_name = text_of(coordinate.attributes.get("standard_name", ""))
-    role = role_of(name) or coordinate.role or _ROLES_BY_STANDARD_NAME.get(standard_name, "")
-    return Axis(role, coordinate.extent(values), values.astype("f8"), coordinate.units)
+    return Axis(coordinate.role, coordinate.extent(values), values.astype("f8"), coordinate.time_units)
 
 
 def _auxiliaries(variable: Variable) -> Iterator[Variable]:
@@ -118,7 +71,7 @@ def _times_in(attributes_of_each: Sequence[Mapping[str, Any]]) -> Iterator[float
                 yield float(value[0])
 
 
-def times_of(variable: Variable) -> Iterator[tuple[float, str]]:
+def _times_of(variable: Variable) -> Iterator[tuple[float, str]]:
     """What a nearer group says comes before an array that may be the whole file's."""
     arrays = [other for other in _auxiliaries(variable) if other.role == "t"]
     stated = list(_times_in([variable.attributes, *variable.group_attributes]))
@@ -128,7 +81,7 @@ def times_of(variable: Variable) -> Iterator[tuple[float, str]]:
         time = float(array.values().item()) if math.prod(array.array.shape) == 1 else math.nan
         nearer = variable.group_attributes[: -max(len(array.group_attributes), 1)]
         if math.isfinite(time) and next(_times_in(nearer), time) == time:
-            yield time, array.units
+            yield time, array.time_units
     yield from ((time, "") for time in stated)
 
 
@@ -171,13 +124,14 @@ def _auxiliary_coordinates(variable: Variable, found: Described) -> None:
         if other.role == "t" and len(found.axes) > 3 and len(numbers) == 1 and (is_free or outranks):
             times = other.values().astype("f8")
             if (is_free and _doubt_as_time(other) < _MERELY_ALIKE) or np.all(np.diff(times) > 0):
-                found.axes[numbers[0]] = Axis("t", times=times, time_units=other.units)
+                found.axes[numbers[0]] = Axis("t", times=times, time_units=other.time_units)
         is_placed = any(axis.role == other.role and axis.extent for axis in found.axes)
         if other.role not in ("x", "y", "z") or is_placed or math.prod(other.array.shape) == 1:
             continue
         along = max(range(len(numbers)), key=lambda axis: float(np.ptp(_lines(other, axis), axis=1).max()))
         if extent := _straight_extent(other, along):
-            found.axes[numbers[along]] = Axis(other.role, extent)
+            own = found.axes[numbers[along]]
+            found.axes[numbers[along]] = Axis(grid.agreed(own.role, other.role), extent, name=own.name)
         else:
             found.irregularity = grid.CURVED
 
@@ -191,7 +145,7 @@ def _array_of_times(variable: Variable, found: Described) -> None:
         if tuple(array.array.shape) == found.shape[:1]:
             times = array.values().astype("f8")
             if np.all(np.isfinite(times)) and np.all(np.diff(times) > 0):
-                found.axes[0] = replace(first, times=times, time_units=array.units)
+                found.axes[0] = replace(first, times=times, time_units=array.time_units)
                 return
 
 
@@ -208,49 +162,46 @@ def _fill_no_volume(arrays: Sequence[Variable]) -> bool:
     return points.size > 0 and bool(np.ptp(points.sum(axis=0)) <= grid.TOLERANCE * np.ptp(points, axis=1).max())
 
 
-def _axes_by_arrays(arrays: Sequence[Variable], roles: str, sizes: Sequence[int], least_surplus: int) -> list[Axis]:
-    """Empty if the arrays do not fit. An axis has no extent if it is curved."""
-    shapes = [array.array.shape for array in arrays]
-    if len(arrays) < 3 or any(len(shape) not in (1, 3) for shape in shapes):
-        return []
-    surplus = [shape[axis % len(shape)] - sizes[axis] for axis, shape in enumerate(shapes)]
-    if not least_surplus <= min(surplus) <= max(surplus) <= 1:
-        return []
-    axes = []
-    for axis, array in enumerate(arrays):
-        extent = _straight_extent(array, axis % len(shapes[axis]), are_edges=surplus[axis] == 1)
-        if extent and extent.step and surplus[axis] < 0:  # A staggered field lies on the cells' faces.
-            extent = replace(extent, start=extent.start - extent.step / 2)
-        axes.append(Axis(roles[axis], extent))
+def _axes_by_arrays(by_role: Mapping[str, Variable], order: str, found: Described) -> list[Axis]:
+    """The last three, in that order. Empty if the arrays do not fit it. An axis has no extent if it is curved."""
+    axes, names = [], {axis.name for axis in found.axes} - {""}
+    for number, (role, own, size) in enumerate(zip(order, found.axes[-3:], found.shape[-3:], strict=True)):
+        array, shape = by_role[role], by_role[role].array.shape
+        along = number if len(shape) == 3 else int(np.argmax(shape))  # MATLAB's vectors have two axes.
+        is_of_another = array.dimensions[along] in names - {own.name} or own.role not in ("", role)
+        if shape[along] - size not in (0, 1) or (len(shape) != 3 and math.prod(shape) > shape[along]) or is_of_another:
+            return []
+        axes.append(Axis(role, _straight_extent(array, along, are_edges=shape[along] > size), name=own.name))
     return axes
 
 
-def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> None:
-    """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges."""
-    sizes, named = found.shape[-3:], "".join(axis.role for axis in found.axes[-3:])
-    stated = order or (named if sorted(named) == list("xyz") else None)
-    spellings = ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper)
-    for least_surplus, (prefix, spell) in itertools.product((0, -1), spellings):
+def _coordinate_arrays(variable: Variable, found: Described, order: str | None) -> list[str]:
+    """Arrays named x, y and z beside the field, or PLUTO's, of the cells' centres or of their edges.
+
+    Gives the names of those that have turned out to be other fields.
+    """
+    fields: list[str] = []
+    for prefix, spell in ("node_coords/", str.upper), ("cell_coords/", str.upper), ("", str.lower), ("", str.upper):
         names = {role: prefix + spell(role) for role in "xyz"}
         # If the field is one of the three, they are a vector's components.
         around = replace(variable, find=variable.find_above) if variable.name in names.values() else variable
-        by_role = {role: array for role, name in names.items() if (array := around.numbers_named(name))}
-        orders = [stated] if stated else ["zyx", "xyz"]
-        is_mesh = all(len(array.array.shape) == 3 for array in by_role.values())
-        if is_mesh and not stated:  # Such arrays show by themselves which way they run.
-            orders += ["yxz", "yzx", "xzy", "zxy"]
-        tries = ([by_role[role] for role in roles if role in by_role] for roles in orders)
-        fits = [
-            axes
-            for arrays, roles in zip(tries, orders, strict=True)
-            if (axes := _axes_by_arrays(arrays, roles, sizes, least_surplus))
-        ]
-        if fits and not _fill_no_volume(list(by_role.values())):
-            straight = next((axes for axes in fits if all(axis.extent for axis in axes)), None)
-            found.axes[-3:] = straight or fits[0]
-            found.irregularity = found.irregularity if straight else grid.CURVED
-            found.grid_may_be_fields = is_mesh and not prefix
-            return
+        by_role = {role: it for role, name in names.items() if (it := around.numbers_named(name)) and it.array.shape}
+        if len(by_role) < 3 or _fill_no_volume(list(by_role.values())):
+            fields += names.values() if len(by_role) == 3 or around is not variable else ()
+            continue
+        tries = {tried: _axes_by_arrays(by_role, tried, found) for tried in ([order] if order else grid.ORDERS)}
+        if not (fits := [axes for axes in tries.values() if axes]):
+            continue
+        straight = [axes for axes in fits if all(axis.extent for axis in axes)]
+        # Equal arrays say no more of the order than none would.
+        places = {tuple(axis.extent for axis in axes) for axes in straight}
+        if len(straight) > 1 and (len(places) > 1 or straight[0] is not tries["zyx"]):
+            found.doubt_of_order = "the arrays x, y and z beside it fit its axes in several orders"
+        found.axes[-3:] = (straight or fits)[0]
+        found.irregularity = found.irregularity if straight else grid.CURVED
+        found.grid_may_be_fields = not prefix and all(len(array.array.shape) == 3 for array in by_role.values())
+        break
+    return fields
 
 
 def _open_pmd(variable: Variable, found: Described) -> None:
@@ -262,9 +213,11 @@ def _open_pmd(variable: Variable, found: Described) -> None:
     offsets, steps = (np.asarray(fact, "f8") * (1 if metres is None else metres) for fact in facts[1:])
     starts, units = offsets + (np.asarray(positions) - 0.5) * steps, "" if metres is None else "m"
     axes = [
-        Axis(role_of(text_of(label)), Extent(float(start), float(step), units))
+        Axis(role_of(text_of(label)), Extent(float(start), float(step), units), name=text_of(label))
         for label, start, step in zip(facts[0], starts, steps, strict=True)
     ]
+    if found.time is not None and (delay := variable.inherited("timeOffset")) is not None:
+        found.time += float(np.ravel(delay)[0])
     if found.time is not None and seconds is not None:
         found.time, found.time_units = found.time * float(seconds), "s"
     factor = float(variable.attributes.get("unitSI", 1))
@@ -296,4 +249,4 @@ def _ome(variable: Variable, found: Described) -> None:
         for number, stated in enumerate(image["axes"]):
             name, units = (stated, "") if isinstance(stated, str) else (stated["name"], stated.get("unit", ""))
             extent = Extent(float(first[number] - step[number] / 2), float(step[number]), units)
-            found.axes[number] = replace(found.axes[number], role=role_of(name), extent=extent)
+            found.axes[number] = replace(found.axes[number], role=role_of(name), extent=extent, name=name)

@@ -12,10 +12,8 @@ from ..encoding import Encoding
 from ..errors import BadVolume
 from ..grid import Axis
 
-INCOMPLETE = (
-    "it is incomplete: all or part of its array was never written, or not copied. If the writer left that out on "
-    "purpose, or this is a sparse copy, give --sparse, or sparse=True."
-)
+# Whether some of array[key] was never written, and reads as a stored number that the function takes for data.
+FinderOfUnwritten = Callable[[Any, Callable[[Any], bool]], bool]
 
 
 class Sliceable(Protocol):
@@ -44,7 +42,7 @@ def as_slices(key: Any) -> list[slice]:
     return [cut if isinstance(cut, slice) else slice(cut, cut + 1) for cut in key]
 
 
-def nothing_is_unwritten(key: Any) -> bool:
+def nothing_is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
     return False
 
 
@@ -61,6 +59,8 @@ class Described:
     axes: list[Axis] = dataclasses.field(default_factory=list)  # In the array's order.
     irregularity: str = ""  # Why the grid is no box of equal cells, where the axes alone do not show it.
     grid_may_be_fields: bool = False  # It is from arrays with three axes, which only their names make coordinates.
+    doubt_of_order: str = ""  # Why only the user can say which axis is which, though the axes alone would tell.
+    unread: Sequence[str] = ()  # What lies beside it and may place it, but was not understood.
     field: str = ""
     group: str = ""  # The path to the field in its file.
     units: str = ""
@@ -69,8 +69,8 @@ class Described:
     path: str = ""
     has_new_factor: bool = False  # Its encoding has one that release 0.2.0 did not apply.
     own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
-    is_unwritten: Callable[[Any], bool] = nothing_is_unwritten  # Whether some of array[key] has no storage.
-    filling: Any = 0  # The stored number that such parts read as.
+    is_unwritten: FinderOfUnwritten = nothing_is_unwritten
+    other_files: Sequence[str] = ()  # That hold some of its values.
 
     def __post_init__(self) -> None:
         self.axes = self.axes or [Axis() for _ in self.array.shape]
@@ -83,16 +83,19 @@ class Described:
         """For an array that the user says holds several timesteps."""
         roles = [axis.role for axis in self.axes]
         if len(roles) < 4:
-            raise BadVolume(f"the array has the shape {self.shape}, not (timesteps, nz, ny, nx)")
+            raise BadVolume(
+                f"the array has the shape {self.shape}, not (timesteps, nz, ny, nx). Leave out --first-axis-is-time, "
+                "or at=."
+            )
         if "t" not in roles and roles[0]:
             raise BadVolume(f"its first axis is {roles[0]}, not time. Upload one slice of its fourth axis from Python.")
         return roles.index("t") if "t" in roles else 0
 
-    def time_at(self, at: int | None, volume_axes: Sequence[int]) -> tuple[float | None, str]:
+    def time_at(self, at: int | None) -> tuple[float | None, str]:
         """The time of one volume in the array, and its units."""
         if at is not None:
             return _time_on(self.axes[self.time_axis()], at)
         for number, axis in enumerate(self.axes):
-            if axis.role == "t" and axis.times is not None and number not in volume_axes:
+            if axis.role == "t" and axis.times is not None and self.shape[number] == 1:
                 return _time_on(axis, 0)
         return self.time, self.time_units

@@ -2,21 +2,23 @@
 
 from __future__ import annotations
 
-import functools
 import itertools
 import math
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, netcdf_default_fill, text_of
+from ..encoding import Encoding, netcdf_default_fill
 from ..errors import BadVolume
-from .conventions import Variable
 from .described import as_slices
+from .surroundings import is_bare_dimension
+from .unwritten import breaks_off, has_empty_part
+from .variable import Variable
 
 # Objects or attributes at a file's root that show it to be FLASH's, Athena++'s, Parthenon's, GAMER's, Chombo's or GDF.
 _MESH_BLOCK_MARKS = "refine level", "NumMeshBlocks", "LogicalLocations", "GridData", "Chombo_global", "grid_left_index"
@@ -37,8 +39,8 @@ def hdf5_variable(array: Any) -> Variable:
     require_no_mesh_blocks(array.file)
     if "VTKHDF" in array.file:
         raise BadVolume("it is part of a VTKHDF file. Open that with dlvr.open_volume(FILE).")
-    _require_whole(array)
-    return replace(_variable(array), is_unwritten=_finder_of_unwritten(array), filling=_filling(array))
+    files = sorted(set(_whole_files(array)))
+    return replace(_variable(array), root=array.file, is_unwritten=partial(_is_unwritten, array), other_files=files)
 
 
 def h5netcdf_variable(array: Any) -> Variable:
@@ -57,32 +59,42 @@ def _filling(array: Any) -> Any:
     return array.fillvalue if is_filled and properties.fill_value_defined() == h5py.h5d.FILL_VALUE_USER_DEFINED else 0
 
 
-def _finder_of_unwritten(array: Any) -> Callable[[Any], bool]:
-    """HDF5 gives an array, or a chunk of it, storage when it is first written."""
-    if array.is_virtual:
-        return _finder_of_unmapped(array)
-    if array.chunks is None:
-        return lambda key: not array.external and (array.id.get_storage_size() == 0 or _has_hole(array, key))
-    if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
-        return lambda key: False
+def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """HDF5 gives an array, or a chunk of it, storage when it is first written, unless it was asked to do so early."""
+    import h5py
 
-    @functools.cache
-    def is_absent(corner: tuple[int, ...]) -> bool:
-        try:
-            array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
-        except (OSError, RuntimeError, ValueError):
-            return True
+    box, fill = as_slices(key), _filling(array)
+    if array.is_virtual:  # It is judged as a whole.
+        for part in array.virtual_sources():
+            with h5py.File(_file_of(array, part), "r") as file:
+                if _is_unwritten(source := file[part.dset_name], [slice(0, n) for n in source.shape], is_data):
+                    return True
+        return is_data(fill) and _mapped_count(array) < array.size
+    if not is_data(fill):
         return False
+    if _lacks_chunk(array, box) if array.chunks else not array.external and _has_hole(array, box):
+        return True
+    properties = array.id.get_create_plist()
+    is_early = properties.get_alloc_time() == h5py.h5d.ALLOC_TIME_EARLY and properties.get_layout() != h5py.h5d.COMPACT
+    return has_empty_part(array, box, fill, array.chunks) if is_early or fill != 0 else breaks_off(array, box, fill)
 
-    def is_unwritten(key: Any) -> bool:
-        cuts = zip(as_slices(key), array.chunks, strict=True)
-        return any(map(is_absent, itertools.product(*(range(c.start // n * n, c.stop, n) for c, n in cuts))))
 
-    return is_unwritten
+def _lacks_chunk(array: Any, box: list[slice]) -> bool:
+    if array.id.get_num_chunks() == math.prod(-(-n // side) for n, side in zip(array.shape, array.chunks, strict=True)):
+        return False
+    cuts = zip(box, array.chunks, strict=True)
+    try:
+        for corner in itertools.product(*(range(cut.start // n * n, cut.stop, n) for cut, n in cuts)):
+            array.id.read_direct_chunk(corner)  # Asking for its address searches all the others.
+    except (OSError, RuntimeError, ValueError):
+        return True
+    return False
 
 
-def _has_hole(array: Any, key: Any) -> bool:
+def _has_hole(array: Any, box: list[slice]) -> bool:
     """What a writer never reached of a contiguous array is a hole in the file."""
+    if array.id.get_storage_size() == 0:
+        return True
     start = array.id.get_offset()
     if start is None or array.file.driver != "sec2" or not hasattr(os, "SEEK_HOLE"):
         return False
@@ -91,7 +103,7 @@ def _has_hole(array: Any, key: Any) -> bool:
         return False
     if array.file.mode != "r":
         array.file.flush()
-    corners = [(cut.start, cut.stop - 1) for cut in as_slices(key)]
+    corners = [(cut.start, cut.stop - 1) for cut in box]
     first, last = start + np.ravel_multi_index(corners, array.shape) * array.id.get_type().get_size()
     position = os.lseek(file, 0, os.SEEK_CUR)  # HDF5 may count on it.
     try:
@@ -100,22 +112,18 @@ def _has_hole(array: Any, key: Any) -> bool:
         os.lseek(file, position, os.SEEK_SET)
 
 
-def _finder_of_unmapped(array: Any) -> Callable[[Any], bool]:
-    """Judges a virtual array as a whole."""
-    import h5py
+def _mapped_count(array: Any) -> int:
+    """How many of a virtual array's values have a source. Sources may overlap."""
+    from h5py import h5s
 
-    @functools.cache
-    def has_gaps() -> bool:
-        if sum(part.vspace.get_select_npoints() for part in array.virtual_sources()) < array.size:
-            return True
-        for part in array.virtual_sources():
-            with h5py.File(_file_of(array, part), "r") as file:
-                source = file[part.dset_name]
-                if _finder_of_unwritten(source)([slice(0, n) for n in source.shape]):
-                    return True
-        return False
-
-    return lambda key: has_gaps()
+    union = h5s.create_simple(array.shape)
+    union.select_none()
+    for space in (part.vspace for part in array.virtual_sources()):
+        if space.get_select_type() == h5s.SEL_ALL:
+            return int(array.size)
+        for first, last in space.get_select_hyper_blocklist():
+            union.select_hyperslab(tuple(first), tuple(last - first + 1), op=h5s.SELECT_OR)
+    return int(union.get_select_npoints())
 
 
 def _file_of(array: Any, part: Any) -> Path:
@@ -123,7 +131,7 @@ def _file_of(array: Any, part: Any) -> Path:
     places = [own] if part.file_name == "." else [own.parent / part.file_name, Path(part.file_name)]
     if found := next((place for place in places if place.exists()), None):
         return found
-    raise BadVolume(f"it is incomplete: a part of it is in {part.file_name}, which is not there")
+    raise BadVolume(f"it is incomplete: a part of it is in {part.file_name}, which is not there. Copy that too.")
 
 
 def _last_part(array: Any) -> str:
@@ -151,7 +159,7 @@ def _variable(array: Any) -> Variable:
         attached = [scale for scale, its_name in zip(scales, names, strict=True) if its_name == name]
         for other in (*attached, *(group.get(name) for group in groups[skipped:])):
             if isinstance(other, h5py.Dataset) and other.shape is not None:
-                is_bare = text_of(other.attrs.get("NAME", "")).startswith("This is a netCDF dimension but not")
+                is_bare = is_bare_dimension(other)
                 if not is_bare and len(scales) > 3 and other is scales[0] and other.maxshape == (None,):
                     return _with_records(_variable(other), len(array))
                 return None if is_bare else _variable(other)
@@ -167,10 +175,11 @@ def _variable(array: Any) -> Variable:
     return replace(variable, find_above=lambda name: find(name, 1), group=groups[0].name if groups else "")
 
 
-def _require_whole(array: Any) -> None:
-    """HDF5 silently fills in whatever is missing from the other files that hold an array's values."""
+def _whole_files(array: Any) -> Iterator[str]:
+    """Those that hold its values. Raises BadVolume if any lacks its part, which HDF5 would silently fill in."""
     import h5py
 
+    yield os.path.abspath(array.file.filename)
     left = math.prod(array.shape) * array.dtype.itemsize
     for name, offset, size in array.external or []:
         path = Path(os.fsdecode(array.id.get_access_plist().get_efile_prefix()), name)
@@ -179,9 +188,10 @@ def _require_whole(array: Any) -> None:
             raise BadVolume(f"its values are in {path}, which is not there. Run from the folder that has that file.")
         if needed and path.stat().st_size < offset + needed:
             raise BadVolume(f"it is incomplete: {path} needs {offset + needed} bytes. Copy that file again.")
+        yield from [os.path.abspath(path)] * bool(needed)
 
     for part in array.virtual_sources() if array.is_virtual else []:
         with h5py.File(found := _file_of(array, part), "r") as file:
             if part.dset_name not in file or file[part.dset_name].size < part.vspace.get_select_npoints():
-                raise BadVolume(f"it is incomplete: {found} lacks all or some of {part.dset_name}")
-            _require_whole(file[part.dset_name])
+                raise BadVolume(f"it is incomplete: {found} lacks all or some of {part.dset_name}. Copy it again.")
+            yield from _whole_files(file[part.dset_name])

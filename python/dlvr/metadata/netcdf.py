@@ -2,30 +2,43 @@
 
 from __future__ import annotations
 
-import contextlib
-import functools
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
-from ..encoding import Encoding, Packing, epsilon_of, marks_of_no_data, netcdf_default_fill
-from ..pieces import boxes
+from ..encoding import Encoding, marks_of_no_data, netcdf_default_fill
 from .classic_netcdf import require_whole
-from .conventions import Variable, times_of
-from .described import LazyArray
-from .xarray_files import SourceFile
+from .described import LazyArray, as_slices
+from .surroundings import Group
+from .unwritten import breaks_off
+from .variable import Variable
 
 _PACKING = "scale_factor", "add_offset", "_Unsigned"
 _LIMITS = "valid_range", "valid_min", "valid_max"
-_PIECE_SHAPE = 64, 128, 512
+
+_MARKS_OR_VALUES = (
+    "the array may have been computed or joined, and has values that would mean no data in its first file: outside its "
+    "valid_range, valid_min or valid_max, or never written. Give each file by itself to dlvr.open_volume, or drop such "
+    "values with where(). If they are true values, give dlvr.Volume(array, fill_values=[math.nan])."
+)
 
 
 def netcdf_variable(array: Any) -> Variable:
+    def contents(group: Any) -> Group:
+        return Group(group.variables | {name: contents(it) for name, it in group.groups.items()}, group.__dict__)
+
+    def is_unwritten(key: Any, is_data: Callable[[Any], bool]) -> bool:
+        """Writers may switch the filling off, which leaves zeros."""
+        return is_data(0) and breaks_off(variable.array, as_slices(key), 0)
+
     require_whole(Path(array.group().filepath()))
-    return _netcdf_variable(array)
+    variable, root = _netcdf_variable(array), array.group()
+    while root.parent is not None:
+        root = root.parent
+    return replace(variable, root=contents(root), is_unwritten=is_unwritten)
 
 
 def _netcdf_variable(array: Any) -> Variable:
@@ -56,6 +69,7 @@ def _netcdf_variable(array: Any) -> Variable:
 
 
 def xarray_variable(array: Any) -> Variable:
+    """It is its values, with what its own attributes, encoding and coordinates say."""
     require_whole(Path(array.encoding.get("source", "")))
     coordinates = getattr(array, "coords", {})
 
@@ -68,120 +82,8 @@ def xarray_variable(array: Any) -> Variable:
     variable = _xarray_variable(array, str(getattr(array, "name", None) or ""))
     auxiliary = " ".join(str(name) for name in coordinates if name not in array.dims)
     attributes = {**array.attrs, "coordinates": auxiliary}
-    variable = replace(variable, attributes=attributes, find=find, encoding=lambda: _held_to_its_file(array))
-    return replace(variable, time_in_its_file=lambda: _time_in_its_file(array))
-
-
-def _held_to_its_file(array: Any) -> Encoding:
-    """xarray keeps the first file's valid range when it joins several, and after a change in place."""
-    from .xarray_backends import is_cut_from_one_source, is_unread
-
-    encoding = _what_is_left(array)
-    if "dtype" not in array.encoding:
-        return replace(encoding, packing=encoding.packing or _packing_before_computing(array))
-    if is_unread(array) or not (limits := _limits_of(array)):
-        return encoding
-    if not (file := SourceFile.of(array)):
-        return replace(encoding, is_range_inherited=not is_cut_from_one_source(array))
-    is_decoded = not any(name in array.attrs for name in (*_PACKING, "_FillValue", "missing_value"))
-    source = file, str(getattr(array, "name", None)), limits, is_decoded, encoding
-    return replace(encoding, are_foreign=functools.partial(_are_foreign, source))
-
-
-def _limits_of(array: Any) -> str:
-    return "; ".join(f"{name} {np.ravel(array.attrs[name]).tolist()}" for name in _LIMITS if name in array.attrs)
-
-
-def _pieces_of(whole: Any) -> Iterator[Any]:
-    sides = ((1,) * whole.ndim + _PIECE_SHAPE)[len(_PIECE_SHAPE) :]
-    return (whole[box].values for box in boxes(whole.shape, sides))
-
-
-def _are_foreign(source: tuple[Any, ...], values: Any) -> bool:
-    values = np.unique(values)
-    sets = (own for own in _outside_range(*source) if own.size)
-    return not any(np.array_equal(own.take(own.searchsorted(values), mode="clip"), values) for own in sets)
-
-
-@functools.lru_cache(4)
-def _outside_range(file: SourceFile, name: str, limits: str, is_decoded: bool, encoding: Encoding) -> list[Any]:
-    """The distinct values that the range takes, of each variable that the array may have been read from."""
-
-    def distinct(variables: Iterable[Any]) -> list[Any]:
-        return [
-            np.unique(np.concatenate([np.unique(encoding.outside_range(piece)) for piece in _pieces_of(whole)]))
-            for whole in variables
-            if whole.size and whole.dtype.kind in "fiu"
-        ]
-
-    with file.groups(name, is_decoded) as groups:
-        if groups:
-            return distinct(group.variables[name] for group in groups)
-    with file.groups(None, is_decoded) as groups:
-        return distinct(whole for group in groups for whole in group.variables.values() if _limits_of(whole) == limits)
-
-
-def _packing_before_computing(array: Any) -> Packing | None:
-    """where() and astype() keep what was never written, but only the coordinates still name the file."""
-    files = filter(None, map(SourceFile.of, getattr(array, "coords", {}).values()))
-    packing = next(filter(None, (_packing_in(file, str(array.name)) for file in dict.fromkeys(files))), None)
-    is_packed = any(name in array.attrs for name in _PACKING)
-    return replace(packing, scale=1, offset=0, epsilon=0) if packing and is_packed else packing
-
-
-@functools.lru_cache(64)
-def _packing_in(file: SourceFile, name: str) -> Packing | None:
-    with file.groups(name) as groups:
-        for number, whole in enumerate(group.variables[name] for group in groups):
-            if packing := _packing_of(whole):
-                has_unwritten = functools.partial(_has_unwritten, file, name, number, packing)
-                return replace(packing, epsilon=epsilon_of(np.dtype("f4")), has_unwritten=has_unwritten)
-    return None
-
-
-def _packing_of(whole: Any) -> Packing | None:
-    """If it is stored as integers, with NetCDF's default fill."""
-    stored_type, marks = np.dtype(whole.encoding.get("dtype", whole.dtype)), {**whole.attrs, **whole.encoding}
-    if stored_type.kind not in "iu" or not (unwritten := netcdf_default_fill(marks, stored_type)):
-        return None
-    integers, packed = np.iinfo(stored_type), Encoding.of(marks, stored_type)
-    return Packing(packed.scale, packed.offset, integers.min, integers.max, unwritten[0]) if packed.scale else None
-
-
-@functools.lru_cache(64)
-def _has_unwritten(file: SourceFile, name: str, number: int, packing: Packing) -> bool:
-    with file.groups(name) as groups:
-        pieces = (piece for group in groups[number : number + 1] for piece in _pieces_of(group.variables[name]))
-        return any(packing.is_unwritten(piece).any() for piece in pieces)
-
-
-def _time_in_its_file(array: Any) -> tuple[float | None, str]:
-    """xarray keeps the first file's name when it joins several, so only the same values show that it is its own."""
-    file, name = SourceFile.of(array), str(getattr(array, "name", None))
-    if not file or sum(n > 1 for n in array.shape) > 3:
-        return None, ""
-    with file.groups(name, is_root_only=True) as groups, contextlib.suppress(OSError, ValueError):
-
-        def find(name: str) -> Variable | None:
-            return _xarray_variable(groups[0].variables[name], name) if name in groups[0].variables else None
-
-        if groups and (variable := find(name)):
-            time = next(times_of(replace(variable, find=find, group_attributes=[groups[0].attrs])), None)
-            if time and _is_cut_from(array, groups[0][name]):
-                return time
-    return None, ""
-
-
-def _is_cut_from(array: Any, whole: Any) -> bool:
-    """A part is found by its coordinates."""
-    ours = array.squeeze(drop=True)
-    cuts = {name: ours[name].values for name in ours.dims if name in ours.indexes}
-    try:
-        theirs = whole.sel(cuts).squeeze(drop=True).transpose(*ours.dims).variable
-    except (KeyError, IndexError):
-        return False
-    pieces = boxes(ours.shape, _PIECE_SHAPE[: ours.ndim])
-    return ours.shape == theirs.shape and all(ours.variable[box].equals(theirs[box]) for box in pieces)
+    root = Group({str(name): other.variable for name, other in coordinates.items()}, {})
+    return replace(variable, attributes=attributes, find=find, root=root)
 
 
 def _as_numbers(times: Any) -> Any:
@@ -211,23 +113,25 @@ def _what_is_left(array: Any) -> Encoding:
     unwritten = netcdf_default_fill({**array.attrs, **array.encoding}, stored_type)
     unwritten = unwritten if is_netcdf or is_computed else []  # where() and astype() keep it, but not the source.
     undone = {name: array.encoding[name] for name in _PACKING if name in array.encoding}
-    if not undone:
+    if undone:
+        certain, inherited = Encoding(), _unpacked_marks({**array.attrs, **undone}, stored_type, unwritten)
+    else:
         # Arithmetic drops the record of the packing, and may keep limits that only packed values can be held against.
         packed = [name for name in _LIMITS if is_computed and np.asarray(array.attrs.get(name)).itemsize <= 2]
         applied = {key: mark for key, mark in array.encoding.items() if isinstance(mark, np.float32)}
         marks = set(marks_of_no_data(applied)).difference(map(float, applied.values())) if stored_type == "f8" else ()
         attributes = {key: array.attrs[key] for key in array.attrs if key not in packed}
-        is_inherited = is_computed and any(name in attributes for name in _LIMITS)
-        return replace(Encoding.of(attributes, array.dtype, [*unwritten, *marks]), is_range_inherited=is_inherited)
+        inherited = Encoding.of(attributes, array.dtype, [*unwritten, *marks])
+        certain = inherited.without_range()
+    is_its_files = not array._in_memory and array.chunks is None  # It has not been read, so nothing has changed it.
+    return inherited if is_its_files or inherited == certain else replace(certain, doubt=(inherited, _MARKS_OR_VALUES))
 
-    packing = Encoding.of({**array.attrs, **undone}, stored_type, unwritten)
-    slack = 0.5 if stored_type.kind in "iu" else 0
-    low, high = packing.low - slack, packing.high + slack
-    if unwritten and not slack and packing.is_scaled:  # Unpacking has rounded it.
-        high = min(high, 0.999 * unwritten[0])
-    low, high = sorted(limit * packing.scale + packing.offset for limit in (low, high))
-    if not (slack and packing.scale):
-        return Encoding(() if packing.is_scaled else packing.fill_values, low, high)
-    integers = np.iinfo(f"u{stored_type.itemsize}" if packing.is_unsigned else stored_type)
-    claimed = Packing(packing.scale, packing.offset, integers.min, integers.max, next(iter(unwritten), None))
-    return Encoding(() if packing.is_scaled else packing.fill_values, low, high, packing=claimed)
+
+def _unpacked_marks(attributes: dict[str, Any], stored_type: np.dtype[Any], unwritten: list[float]) -> Encoding:
+    import xarray
+
+    packed, slack = Encoding.of(attributes, stored_type), 0.5 if stored_type.kind in "iu" else 0
+    low, high = sorted(limit * packed.scale + packed.offset for limit in (packed.low - slack, packed.high + slack))
+    packing = {name: attributes[name] for name in _PACKING if name in attributes}
+    fills = xarray.decode_cf(xarray.Dataset({"fills": ("n", np.array(unwritten).astype(stored_type), packing)}))
+    return Encoding(tuple(fills["fills"].values.tolist()), low, high)

@@ -18,13 +18,18 @@ import numpy.typing as npt
 
 from ..encoding import Encoding
 from ..errors import BadVolume
-from ..pieces import Box
-from .conventions import Variable
-from .described import INCOMPLETE, LazyArray, as_slices
+from ..pieces import Box, boxes
+from .described import LazyArray, as_slices
+from .unwritten import breaks_off
+from .variable import Variable
 
-# How much further a chunk of nothing but the fill value is looked for.
-_CHUNKS_AFTER_BACKGROUND = 512
+# A field is cut off at a face if it has this many values there, and this share of those that it has two layers within.
+_LEAST_CUT_VALUES, _LEAST_CUT_SHARE = 12, 0.8
 
+_ZERO_OR_NO_DATA = (
+    "its fill value is 0, which is Zarr's default, but which xarray takes for no data. If its zeros mean no data, give "
+    "--fill 0, and if they are values, --fill nan (or fill_values=)."
+)
 _NO_FILL_VALUE = (
     "it is incomplete: some of its chunks are absent, and it has no fill value. Copy it again, or if zarr 3 wrote it, "
     "load it with zarr 3 and --sparse."
@@ -148,100 +153,58 @@ def _guarded(array: Any) -> LazyArray:
     return LazyArray(array.shape, array.dtype, read)
 
 
-def _finder_of_lost_chunks(array: Any) -> Callable[[Any], bool]:
-    """Writers may leave out chunks that hold only the fill value. They then store none such, and that background shows
-    in others too.
-    """
-    is_stored, values = _finder_of_chunks(array), _guarded(array)
-
-    def is_only_fill(index: tuple[int, ...]) -> bool:
-        chunk = tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))
-        stored = values[chunk]
-        return bool(stored.tobytes() == np.full_like(stored, array.fill_value).tobytes())  # -0.0 is not 0.
-
-    def needs_every_chunk(box: list[slice], timestep: list[slice]) -> bool:
-        chunks = itertools.chain(_chunks_meeting(array, box), _chunks_meeting(array, timestep))
-        is_any_stored, last = False, math.inf
-        for number, (index, _) in enumerate(chunks):
-            if number > last:
-                break
-            if is_stored(index):
-                cuts = zip(index, array.chunks, timestep, strict=True)
-                part = tuple(slice(max(n * side, cut.start), min(n * side + side, cut.stop)) for n, side, cut in cuts)
-                is_any_stored, share_of_fill = True, np.mean(values[part] == array.fill_value)
-                if share_of_fill == 1 and is_only_fill(index):
-                    return True
-                if 0 < share_of_fill < 1:
-                    last = min(last, number + _CHUNKS_AFTER_BACKGROUND)
-        return is_any_stored and last == math.inf
-
-    verdicts: dict[tuple[int | None, ...], bool] = {}
-
-    def is_lost(key: Any) -> bool:
-        if all(is_stored(index) for index, _ in _chunks_meeting(array, as_slices(key))):
-            return False
-        if (at := tuple(None if isinstance(cut, slice) else cut for cut in key)) not in verdicts:
-            timestep = as_slices([slice(0, size) if n is None else n for n, size in zip(at, array.shape, strict=True)])
-            verdicts[at] = array.fill_value is None or needs_every_chunk(as_slices(key), timestep)
-        return verdicts[at]
-
-    return is_lost
+def _is_cut_off(values: LazyArray, stored: Box, axis: int, side: int) -> bool:
+    """Whether the field meets one face of a chunk without thinning out, as it would before a background."""
+    face = stored[axis].start if side < 0 else stored[axis].stop - 1
+    layers = face, min(max(face - 2 * side, 0), values.shape[axis] - 1)
+    outer, inner = (values[(*stored[:axis], slice(at, at + 1), *stored[axis + 1 :])] for at in layers)
+    return bool(outer.sum() >= max(_LEAST_CUT_VALUES, _LEAST_CUT_SHARE * inner.sum()))
 
 
-def _reads_unset_memory(array: Any) -> bool:
-    """For an absent chunk. With no fill value, zarr 3 gives zeros instead, and leaves out chunks of those."""
-    return _has_library_2(array) and array.fill_value is None
+def _hidden_chunks(array: Any) -> Sequence[int] | None:
+    """The shape of the innermost, if its shards are nested or transposed, so that their index does not show them."""
+    codecs, order, found = list(getattr(getattr(array, "metadata", None), "codecs", ())), np.arange(array.ndim), []
+    while codecs:
+        if hasattr(codec := codecs.pop(0), "chunk_shape"):
+            found.append(np.array(codec.chunk_shape)[np.argsort(order)].tolist())
+            codecs = list(codec.codecs)
+        elif type(codec).__name__ == "TransposeCodec":
+            order = order[list(codec.order)]
+    return found[-1] if len(found) > bool(getattr(array, "shards", None)) else None
 
 
-def checker_of_reads(array: Any, is_sparse: bool, *, is_decoded: bool) -> Callable[[Sequence[Any]], None]:
-    """For an array that another library reads, and may decode. It raises what reading that box as a Volume would."""
-    if array.dtype.kind not in "fiub":
-        return lambda cuts: None
-    require_whole, is_lost = _checker_of_chunks(array), _finder_of_lost_chunks(array)
-    filling = np.full(1, array.fill_value or 0, array.dtype)
-    with contextlib.suppress(BadVolume):  # The user may have mended its attributes since.
-        filling = _encoding(array).decode(filling) if is_decoded else filling
-    must_be_written = not is_sparse and np.isfinite(filling[0])
-
-    def check(cuts: Sequence[Any]) -> None:
-        key: list[int | slice] = []
-        for axis, size in enumerate(array.shape):
-            indices = np.arange(size)[cuts[axis] if axis < len(cuts) else ...]
-            if not indices.size:
-                return
-            first, last = int(indices.min()), int(indices.max())
-            is_timestep = first == last and axis < len(array.shape) - 3
-            key.append(first if is_timestep else slice(first, last + 1))
-        if _reads_unset_memory(array) and is_lost(key):
-            raise BadVolume(_NO_FILL_VALUE)
-        if must_be_written and is_lost(key):
-            raise BadVolume(f"of the Zarr array {array.name}, {INCOMPLETE}")
-        require_whole(key)
-
-    return check
-
-
-class CheckedArray:
-    """Stands in for a Zarr array in Dask's graph."""
-
-    def __init__(self, array: Any, is_sparse: bool) -> None:
-        self._array, self._is_sparse = array, is_sparse
-        self.shape, self.dtype = array.shape, array.dtype
-        self._check = checker_of_reads(array, is_sparse, is_decoded=False)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return CheckedArray, (self._array, self._is_sparse)
-
-    def __getitem__(self, key: Any) -> Any:
-        self._check(key if isinstance(key, tuple) else [key])
-        return self._array[key]
+def _is_unwritten(array: Any, key: Any, is_data: Callable[[Any], bool]) -> bool:
+    """Writers may leave out chunks of only the fill value. They then store none such, and the field ends before."""
+    box, fill, values, is_stored = as_slices(key), array.fill_value or 0, _guarded(array), _finder_of_chunks(array)
+    if not is_data(fill):
+        return False
+    chunks = dict(_chunks_meeting(array, box))
+    if hidden := _hidden_chunks(array):
+        parts = (values[part] == fill for part in chunks.values())
+        return any(part[inner].all() for part in parts for inner in boxes(part.shape, hidden))
+    if all(map(is_stored, chunks)):
+        return breaks_off(values, box, fill)
+    if array.fill_value is None or not any(fill in values[chunks[index]] for index in filter(is_stored, chunks)):
+        return True
+    is_field = LazyArray(array.shape, bool, lambda key: values[key] != fill)
+    for index in filter(is_stored, chunks):
+        stored = values[tuple(slice(n * side, n * side + side) for n, side in zip(index, array.chunks, strict=True))]
+        if stored.tobytes() == np.full_like(stored, fill).tobytes():  # -0.0 is not 0.
+            return True
+        for axis, side in itertools.product(range(len(index)), (-1, 1)):
+            other = (*index[:axis], index[axis] + side, *index[axis + 1 :])
+            if other in chunks and not is_stored(other) and _is_cut_off(is_field, chunks[index], axis, side):
+                return True
+    return False
 
 
 def zarr_variable(array: Any) -> Variable:
-    is_lost = _finder_of_lost_chunks(array)
-    if _reads_unset_memory(array) and is_lost([slice(0, n) for n in array.shape]):
-        raise BadVolume(_NO_FILL_VALUE)
-    return replace(_variable(array), is_unwritten=is_lost, filling=0 if array.fill_value is None else array.fill_value)
+    # For an absent chunk, zarr 2 then gives unset memory. zarr 3 gives zeros, and leaves out chunks of those.
+    if _has_library_2(array) and array.fill_value is None:
+        chunks = _chunks_meeting(array, [slice(0, n) for n in array.shape])
+        if not all(any(_keys_in_library_2(array, index)) for index, _ in chunks):
+            raise BadVolume(_NO_FILL_VALUE)
+    return replace(_variable(array), is_unwritten=functools.partial(_is_unwritten, array))
 
 
 def _encoding(array: Any) -> Encoding:
@@ -250,6 +213,8 @@ def _encoding(array: Any) -> Encoding:
         marks["_FillValue"] = struct.unpack("<d", base64.b64decode(marks["_FillValue"]))
     # Zarr's fill value is an ordinary one, but in version 2 xarray keeps its mark for missing data there.
     marks_missing = "_ARRAY_DIMENSIONS" in marks and array.fill_value is not None
+    if marks_missing and array.fill_value == 0:
+        return replace(Encoding.of(marks, array.dtype), doubt=(Encoding((0,)), _ZERO_OR_NO_DATA))
     return Encoding.of(marks, array.dtype, [array.fill_value] if marks_missing else [])
 
 
@@ -267,4 +232,5 @@ def _variable(array: Any) -> Variable:
     encoding = functools.partial(_encoding, array)
     above = [dict(group.attrs) for group in groups]
     variable = Variable(_guarded(array), array.path.rpartition("/")[2], dimensions, attributes, encoding, find, above)
+    variable.root = groups[-1] if groups else None
     return replace(variable, find_above=lambda name: find(name, 1), group=array.path.rpartition("/")[0])

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import sys
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
@@ -13,8 +14,8 @@ from typing import Any
 
 from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
-from ..volume import Volume
-from .arrays import OpenArrays, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from ..volume import Volume, require_order
+from .arrays import OTHER_FORMATS, OpenArrays, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
 from .reopening import FileArray
@@ -40,14 +41,17 @@ def _reader_of(path: Path, wanted: str | None) -> _Reader:
     with path.open("rb") as file:
         start = file.read(4096)
     if not start:
-        raise BadVolume("it is empty")
+        raise BadVolume("it is empty. Copy it again.")
     if reader := next((reader for magic, reader in _BY_FIRST_BYTES.items() if start.startswith(magic)), None):
         return reader
     if b"<VTKFile" in start:
         return read_xml_vtk
     if is_hdf5(path):
         return partial(read_hdf5, wanted=wanted)
-    raise BadVolume("it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For raw and BOV, use `dlvr ingest`.")
+    raise BadVolume(
+        "it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For a series of BOV headers, or for raw values with "
+        f"--shape NX,NY,NZ and --type, use `dlvr ingest`. {OTHER_FORMATS}"
+    )
 
 
 def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> Sliceable | Described:
@@ -59,7 +63,7 @@ def _choose(arrays: Mapping[str, Sliceable | Described], wanted: str | None) -> 
     if len({id(array) for array in matches}) == 1:
         return matches[0]
     if not volumes:
-        raise BadVolume("it holds no array with three axes")
+        raise BadVolume(f"it holds no array with three axes. {OTHER_FORMATS}")
     listing = [f"\n  {name}  {tuple(array.shape)}" for name, array in volumes.items()]
     raise BadVolume(
         (f"{wanted!r} is not the name of just one array; " if wanted else "")
@@ -79,10 +83,12 @@ def _open_array(wanted: str | None, order: str | None, path: Path) -> Described:
 def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
     """Whatever goes wrong within is a BadVolume that names the file."""
     try:
+        require_order(order)
         yield replace(FileArray(Path(path), partial(_open_array, array, order)).described(), path=str(path))
     except ImportError as error:
         raise BadVolume(
-            f"{path}: reading it needs a library ({error}). `pip install 'dlvr[files]'` adds it."
+            f"{path}: reading it needs a library ({error}). `{sys.executable} -m pip install 'dlvr[files]'` adds it, "
+            "as does the system's package of that name."
         ) from error
     except Exception as error:  # Each library has errors of its own for a damaged file.
         raise BadVolume(f"{path}: {error}") from error

@@ -15,6 +15,14 @@ from ..metadata.hdf5 import require_no_mesh_blocks
 from .raw_array import RawArray
 from .vtk_grids import read_hdf5_vtk
 
+OTHER_FORMATS = (
+    "If yt reads it, upload dlvr.from_yt(yt.load(FILE), FIELD) from Python. Any other library's array can be uploaded "
+    "there too."
+)
+
+# Blocks are read with margins, so most chunks are wanted several times. The cache is filled only as it is used.
+_CHUNK_CACHE = {"rdcc_nbytes": 1 << 30, "rdcc_nslots": 100_003, "rdcc_w0": 0}
+
 
 def read_npy(path: Path) -> dict[str, Any]:
     array = np.load(path, mmap_mode="r")
@@ -33,7 +41,7 @@ def _broken_link(name: str) -> Described:
     """It may have been meant to lead to a volume, so no other array is taken in its place."""
 
     def fail(key: Any) -> None:
-        raise BadVolume(f"{name} is a link to a file or an array that is not there")
+        raise BadVolume(f"{name} is a link to a file or an array that is not there, or that a newer HDF5 wrote")
 
     return Described(LazyArray((1, 1, 1), np.dtype("f4"), fail))
 
@@ -64,7 +72,7 @@ def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
     """NetCDF-4 too. An array with several names is the same object under each."""
     import h5py
 
-    file = h5py.File(path, "r")
+    file = h5py.File(path, "r", **_CHUNK_CACHE)
     if "VTKHDF" in file:
         with file:
             if "VTKHDF/Steps" in file and (steps := np.max(file["VTKHDF/Steps"].attrs.get("NSteps", 1))) > 1:
@@ -96,7 +104,7 @@ def read_zarr(path: Path) -> dict[str, Any]:
     if (path / "zarr.json").exists() and zarr.__version__.startswith("2."):
         raise BadVolume(f"it is Zarr v3, which needs zarr 3 or later, not {zarr.__version__}")
     if not any((path / name).exists() for name in ("zarr.json", ".zarray", ".zgroup")):
-        raise BadVolume("it is a folder, but not a Zarr store")
+        raise BadVolume(f"it is a folder, but not a Zarr store. Name the files in it. {OTHER_FORMATS}")
     # An array's coordinates are in the groups above it.
     root = path = path.resolve()
     while any((root.parent / name).exists() for name in ("zarr.json", ".zgroup")) and root != root.parent:

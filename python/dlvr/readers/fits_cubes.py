@@ -108,6 +108,18 @@ def _place(found: Described, header: Any) -> None:
         found.axes[count - 1 - number] = axis
 
 
+def _find_time(found: Described, header: Any) -> None:
+    found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
+    for n in range(1, len(found.shape) + 1):
+        if str(header.get(f"CTYPE{n}", "")).strip().upper() == "TIME":
+            step = header.get(f"CD{n}_{n}", header.get(f"CDELT{n}", 1) * header.get(f"PC{n}_{n}", 1))
+            pixels = np.arange(found.shape[-n]) + 1.0 - header.get(f"CRPIX{n}", 0)
+            starts = [f" since {key} {header[key]}" for key in header if key.startswith(("MJDREF", "JDREF", "DATEREF"))]
+            units = header.get(f"CUNIT{n}", header.get("TIMEUNIT", "s")) + "".join(starts)
+            times = header[f"CRVAL{n}"] + step * pixels if f"CRVAL{n}" in header else None
+            found.axes[-n] = Axis("t", times=times, time_units=units)
+
+
 def read_fits(path: Path) -> dict[str, Described]:
     from astropy.io import fits
 
@@ -134,7 +146,7 @@ def read_fits(path: Path) -> dict[str, Described]:
                 found = _values(stored, header)
                 _place(found, header)
                 found.field, found.units = header.get("BTYPE", ""), header.get("BUNIT", "")
-                found.time = float(time) if isinstance(time := header.get("TIME"), int | float) else None
+                _find_time(found, header)
                 cubes[number] = str(header.get("EXTNAME", number)), found
     names = [name for name, _ in cubes.values()]
     return {name if names.count(name) == 1 else str(number): found for number, (name, found) in cubes.items()}

@@ -28,8 +28,9 @@ class FileArray(ForkSafe):
     def __init__(self, path: Path, open_file: Callable[[Path], Described]) -> None:
         super().__init__()
         self._path, self._open_file = path.absolute(), open_file
-        self._stamp = _stamp(path)
+        self._stamps = {self._path: _stamp(path)}
         found = self._opened()
+        self._stamps = {other: _stamp(other) for other in map(Path, found.other_files)} | self._stamps
         self.shape, self.dtype = found.shape, found.array.dtype
 
     def described(self) -> Described:
@@ -46,8 +47,8 @@ class FileArray(ForkSafe):
     def _start_afresh(self) -> None:
         self._found: Described | None = None
 
-    def _is_unwritten(self, key: Any) -> bool:
-        return self._opened().is_unwritten(key)
+    def _is_unwritten(self, key: Any, is_data: Callable[[Any], bool]) -> bool:
+        return self._opened().is_unwritten(key, is_data)
 
     def _opened(self) -> Described:
         self._require_unchanged()
@@ -58,5 +59,5 @@ class FileArray(ForkSafe):
         return found
 
     def _require_unchanged(self) -> None:
-        if _stamp(self._path) != self._stamp:
+        if any(_stamp(path) != stamp for path, stamp in self._stamps.items()):
             raise BadVolume("it has changed since it was opened. Load a copy that stays as it is.")

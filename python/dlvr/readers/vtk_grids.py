@@ -44,15 +44,10 @@ def _time_in_title(title: str) -> float | None:
     return None
 
 
-def _is_last_number_cut(text: bytes) -> bool:
-    """Only the way in which those before it are written can show that."""
-    *_, line_before, _ = b"", *text.splitlines()
-    if _NUMBER.match(line_before.lstrip()) and line_before.endswith(b" "):
-        return True  # A space follows every number, as in VTK's own files.
-    *others, last = (word.lstrip(b"-+") for word in text.split()[1:] or [b""])
-    numbers = list(itertools.takewhile(_NUMBER.match, reversed(others)))
-    tails = {len(number.partition(b".")[2]) for number in numbers}
-    return len(last) < min(map(len, numbers), default=0) or len(last.partition(b".")[2]) < min(tails, default=0)
+def _is_last_number_whole(text: bytes) -> bool:
+    """Only a layout that it shares with all those before it shows that: as many digits after the point, or in all."""
+    numbers = list(itertools.takewhile(_NUMBER.match, reversed(text.split()[1:])))
+    return len({(b"." in number, len(number.lstrip(b"-+").split(b".")[-1])) for number in numbers}) == 1
 
 
 @contextlib.contextmanager
@@ -69,10 +64,10 @@ def _checked_text(path: Path) -> Iterator[Path]:
         with (ended := Path(folder, path.name)).open("wb") as file:
             file.writelines([*head, text, b"\n"])
         yield ended
-    if _is_last_number_cut(text[-_COMPARED_BYTES:]):
+    if not _is_last_number_whole(text[-_COMPARED_BYTES:]):
         raise BadVolume(
-            "it seems cut short: no newline follows its last number, which does not end as those before it do. Copy it "
-            "again, or if it is whole, add the newline."
+            "it may be cut short: no newline follows its last number. Copy it again, or if it is whole, add the "
+            "newline."
         )
 
 

@@ -65,6 +65,13 @@ def _arrays(root: ElementTree.Element, prefix: str) -> dict[tuple[str, str], tup
 def require_whole_xml(path: Path) -> None:
     """With the pieces that it lists, if it is a .pvti or a .pvtr."""
     root = _checked_structure(path)
+    if root.get("type") == "Collection":
+        entries = root.findall(".//DataSet")
+        times, files = (" ".join(entry.get(key, "") for entry in entries).split() for key in ("timestep", "file"))
+        raise BadVolume(
+            f"it is a list of other files. Give those, with their times: {', '.join(files[:3])} and any others, "
+            f"with --times {','.join(times)}."
+        )
     if root.get("type") not in ("PImageData", "PRectilinearGrid"):
         return
     for piece in (path.parent / entry.attrib["Source"] for entry in root.findall(".//Piece[@Source]")):

@@ -40,18 +40,19 @@ void require_same_fields(const Json& has, const Json& wanted) {
 
 // One spelling for "hours since 2020-01-01" and "hour since 2020-1-1T00:00:00Z". Other units stay as they are.
 std::string respelled(const std::string& time_units) {
-  static const std::regex since(R"(([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?))"
-                                R"((?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?)",
-                                std::regex::icase);
+  static const std::regex since(
+      R"(([a-z]*(?:second|minute|hour|day))s? since (\d{1,4})-(\d\d?)-(\d\d?))"
+      R"((?:[ T](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.0*)?)?)?)? ?(?:Z|UTC|\+00:?00)?( \(\w+\))?)",
+      std::regex::icase);
   std::smatch parts;
   if (!std::regex_match(time_units, parts, since)) return time_units;
   const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
-  return fmt::format("{}s since {}-{}-{} {}:{}:{}", boost::to_lower_copy(parts.str(1)), number(2), number(3), number(4),
-                     number(5), number(6), number(7));
+  return fmt::format("{}s since {}-{}-{} {}:{}:{}{}", boost::to_lower_copy(parts.str(1)), number(2), number(3),
+                     number(4), number(5), number(6), number(7), parts.str(8));
 }
 
 void require_same_fields(const Dataset& dataset, Dataset wanted) {
-  if (are_same_time_units(wanted.time_units, dataset.time_units)) wanted.time_units = dataset.time_units;
+  if (respelled(wanted.time_units) == respelled(dataset.time_units)) wanted.time_units = dataset.time_units;
   // Release 0.2.0 kept no unit of length, whatever a file said.
   if (!dataset.conversion && wanted.conversion && dataset.length_units.empty()) wanted.length_units.clear();
   require_same_fields(plain_fields(dataset), plain_fields(std::move(wanted)));
@@ -90,12 +91,13 @@ void require_same_conversion(const Dataset& dataset, const std::optional<Convers
   require_every_fill(has, *wanted);
   if (has.flipped != wanted->flipped) {
     clash(fmt::format(
-        "conversion: the dataset was loaded with a negative spacing along {}, and this with one along {}. "
-        "Give the same spacing for every timestep.",
+        "conversion: the dataset was loaded flipped along {}, and this would be along {}. Give the same signs of "
+        "spacing for every timestep. If a pressure or a depth flips this one, load them all under a new name.",
         has.flipped.empty() ? "no axis" : has.flipped, wanted->flipped.empty() ? "no axis" : wanted->flipped));
   }
   // Otherwise the shape tells.
-  if (has.transposed != wanted->transposed && dataset.geometry.shape[0] == dataset.geometry.shape[2]) {
+  const auto [nx, ny, nz] = dataset.geometry.shape;
+  if (has.transposed != wanted->transposed && (nx == ny || ny == nz || nz == nx)) {
     clash("conversion: the dataset was loaded with its axes in another order. State the same for every timestep.");
   }
   const bool in_other_units = !has.units.empty() && !wanted->units.empty() && has.units != wanted->units;
@@ -132,8 +134,6 @@ void require_same_quantity(const Dataset& dataset, const std::optional<Conversio
 
 }  // namespace
 
-bool are_same_time_units(const std::string& a, const std::string& b) { return a == b || respelled(a) == respelled(b); }
-
 Appendix::Appendix(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
@@ -167,6 +167,14 @@ uint32_t Appendix::add_to(Dataset& dataset) const {
   const uint32_t first = times_.empty() ? first_ : add_times_to(dataset.times);
   if (first > dataset.timesteps) {
     clash(fmt::format("first_timestep: the dataset's next is {}, not {}", dataset.timesteps, first));
+  }
+  // One that starts at a saved timestep is compared with that, which shows another scale or fill value.
+  if (!dataset.conversion && first == dataset.timesteps && described.conversion &&
+      described.conversion->fills == std::vector<double>{}) {
+    clash(
+        "conversion: the dataset does not record how its files were read. Give the scale, offset and fill values of "
+        "its "
+        "first load, with the fill value nan (--fill nan) if that had none.");
   }
   dataset.timesteps = times_.empty() ? std::max(dataset.timesteps, first + count_) : dataset.times.size();
   validate(dataset);

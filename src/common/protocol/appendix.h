@@ -26,9 +26,6 @@ class Appendix {
   Json stated_;                     // Of the description.
 };
 
-// A date in UTC may be spelled otherwise.
-bool are_same_time_units(const std::string& a, const std::string& b);
-
 // Throws a conflict that names the field, unless `wanted` describes the dataset as it is, or as it was before some of
 // its last `appended` timesteps.
 void require_same_description(Dataset dataset, uint32_t appended, const Dataset& wanted);

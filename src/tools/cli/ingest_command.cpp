@@ -1,6 +1,3 @@
-#include <fmt/core.h>
-
-#include "common/base/fault.h"
 #include "tools/cli/command.h"
 #include "tools/cli/upload_options.h"
 #include "tools/formats/series.h"
@@ -21,7 +18,7 @@ struct IngestOptions {
   UploadOptions upload;
   ReadOptions read;
   std::vector<int32_t> shape;
-  std::string type, axes;
+  std::string type;
   std::vector<std::filesystem::path> files;
 };
 
@@ -35,18 +32,17 @@ std::string check_scale(const std::string& text) {
 
 void add_read_options(CLI::App& command, IngestOptions& options) {
   ReadOptions& read = options.read;
-  command.add_option("--array", read.array, "HDF5 and NetCDF-4: which array to load");
-  command.add_flag("--first-axis-is-time", read.first_axis_is_time, "HDF5 and NetCDF-4: the array is (t, z, y, x)");
-  command.add_flag("--sparse", read.is_sparse, "HDF5: what was never written holds the array's fill value");
+  command.add_option("--array", read.array, "Which of the file's arrays to load");
+  command.add_flag("--first-axis-is-time", read.first_axis_is_time, "The array is (t, z, y, x)");
+  command.add_flag("--sparse", read.is_sparse, "Parts that seem never to have been written are a true background");
   auto* shape = add_triple(command, "--shape", options.shape, "Raw: the number of voxels along x, y and z");
   auto* type =
       command.add_option("--type", options.type, "Raw: float32, float64, int16, uint8...; '>f4' is big-endian");
   shape->needs(type->check(check_type)->needs(shape));
   command.add_option("--header-bytes", read.header_bytes, "Raw: bytes before the values")->needs(shape);
   command.add_option("--trailer-bytes", read.trailer_bytes, "Raw: bytes after the values")->needs(shape);
-  command
-      .add_option("--axes", options.axes, "The array's axes in order (default: as they are named, or zyx: x fastest)")
-      ->check(CLI::IsMember({"zyx", "xyz"}));
+  command.add_option("--axes", read.axes, "The array's axes in order (default: as they are named, or zyx: x fastest)")
+      ->check(CLI::IsMember({"zyx", "xyz", "yxz", "yzx", "xzy", "zxy"}));
   command.add_option("--fill", read.fill_values, "A stored value that means no data")->allow_extra_args(false);
   command.add_option("--scale", read.scale, "Multiply the values by this, to bring them into float32's range")
       ->check(check_scale);
@@ -55,37 +51,18 @@ void add_read_options(CLI::App& command, IngestOptions& options) {
 }
 
 void ingest(IngestOptions& options) {
-  if (!options.axes.empty()) options.read.x_is_first_axis = options.axes == "xyz";
   options.upload.hand_over_place(options.read.origin, options.read.spacing);
   if (!options.shape.empty()) {
     options.read.raw_shape = {options.shape[0], options.shape[1], options.shape[2]};
     options.read.raw_type = *parse_number_type(options.type);
   }
-  const FileSeries series(options.files, options.read, options.upload.threads(),
-                          {.times = options.upload.has_times(), .field = options.upload.has_field()});
-  for (const std::string& warning : series.warnings()) fmt::print(stderr, "dlvr: warning: {}\n", warning);
-  const VolumeFile& first = series.first();
-  Dataset found{.geometry = {.shape = series.shape()}, .field = first.field, .times = series.times()};
-  found.length_units = first.length_units;
-  if (options.read.scale == 1) found.units = first.units;
-  const auto if_short = [](const std::string& label) { return label.size() <= kMaxLabelLength ? label : ""; };
-  const std::string path = first.group.empty() ? first.field : first.group + "/" + first.field;
-  found.conversion = {if_short(path), if_short(first.units), options.read.scale,  options.read.offset.value_or(0),
-                      first.flipped,  first.transposed,      first.turned_by_file};
-  const std::vector<double>& fills = options.read.fill_values;
-  if (std::ranges::all_of(fills, [](double fill) { return std::isfinite(fill); })) found.conversion->fills = fills;
-  found.geometry.origin = first.origin.value_or(found.geometry.origin);
-  found.geometry.spacing = first.spacing.value_or(found.geometry.spacing);
-  if (!found.times.empty()) found.time_units = first.time_units;
-  std::vector<std::string> known;
-  if (first.origin) known.emplace_back("origin");
-  if (first.spacing) known.emplace_back("spacing");
-  const auto open = [&](size_t timestep) { return series.open(timestep); };
-  options.upload.upload(found, series.size(), open, known);
+  const Series series = open_series(options.files, options.read, options.upload.threads(), options.upload.stated());
+  options.upload.upload(series.found, series.found.timesteps, series.open, series.known, series.axes);
 }
 
 const Command kIngest(Topic::data, [](CLI::App& program) {
-  CLI::App& command = *program.add_subcommand("ingest", "Load volume files: .npy, HDF5, NetCDF-4, BOV or raw");
+  CLI::App& command =
+      *program.add_subcommand("ingest", "Load volume files: .npy, raw, BOV, HDF5, NetCDF, FITS, VTK or NRRD");
   const auto options = std::make_shared<IngestOptions>();
   options->upload.add_to(command);
   options->upload.allow_appending(command);

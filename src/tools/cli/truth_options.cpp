@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/fault.h"
-#include "tools/formats/volume_file.h"
+#include "tools/formats/series.h"
 #include "tools/source/synthetic.h"
 #include "tools/verify/cluster_source.h"
 
@@ -33,7 +33,9 @@ void TruthOptions::add_to(CLI::App& command) {
 std::unique_ptr<VolumeSource> TruthOptions::open_file(uint32_t timestep) const {
   if (files_.size() > 1 && timestep >= files_.size())
     refuse(fmt::format("no --volume is given for timestep {}", timestep));
-  return open_volume_file(files_[files_.size() > 1 ? timestep : 0], {}).array;
+  const std::filesystem::path path = files_[files_.size() > 1 ? timestep : 0];
+  if (needs_python(path, {})) return open_series({path}, {.is_sparse = true, .offset = 0}, 1).open(0);
+  return open_volume_file(path, {}).array;
 }
 
 std::optional<Index3> TruthOptions::shape_of_file(uint32_t timestep) const {

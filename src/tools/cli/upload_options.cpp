@@ -1,6 +1,6 @@
 #include "tools/cli/upload_options.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <malloc.h>
 
 #include "common/base/machine.h"
@@ -20,6 +20,28 @@ int usual_block(Geometry geometry) {
   return geometry.block;
 }
 
+// As the Python package says it.
+std::string understood(const Dataset& dataset, const std::vector<std::string>& known, const std::string& axes,
+                       size_t first, size_t last) {
+  const auto with_units = [](const std::string& text, const std::string& units) {
+    return units.empty() ? text : text + " " + units;
+  };
+  const auto lengths = [&](const std::string& key, const Vec3& v, double usual) {
+    const bool is_default = std::ranges::count(known, key) == 0 && v == Vec3{{usual, usual, usual}};
+    return with_units(fmt::format("{} {:g},{:g},{:g}", key, v[0], v[1], v[2]), dataset.length_units) +
+           (is_default ? " (default)" : "");
+  };
+  std::string times = "no times";
+  if (!dataset.times.empty()) {
+    const std::string end = first < last ? fmt::format(" to {:g}", dataset.times.at(last)) : "";
+    times = with_units(fmt::format("time {:g}{}", dataset.times.at(first), end), dataset.time_units);
+  }
+  return fmt::format(
+      "{}: {} voxels of {}, in {}; axes {}; {}; {}; {}", dataset.name, fmt::join(dataset.geometry.shape, " x "),
+      dataset.field.empty() ? "an unnamed field" : dataset.field, dataset.units.empty() ? "no units" : dataset.units,
+      axes, lengths("origin", dataset.geometry.origin, 0), lengths("spacing", dataset.geometry.spacing, 1), times);
+}
+
 }  // namespace
 
 UploadOptions::UploadOptions()
@@ -32,8 +54,11 @@ void UploadOptions::add_to(CLI::App& command) {
   command.add_option("--dataset", name_, "The dataset's name")->required();
   command.add_option("--block", block_, "Block edge in voxels (default: the least from 32 that gives at most 32,768)")
       ->check(CLI::IsMember({16, 32, 64, 128, 256}));
-  add_triple(command, "--origin", origin_, "The volume's low corner (default: the file's, or 0,0,0)");
-  add_triple(command, "--spacing", spacing_, "A voxel's size (default: the file's, or 1,1,1)");
+  const auto finite = CLI::Validator(
+      [](const std::string& text) { return std::isfinite(std::strtod(text.c_str(), nullptr)) ? "" : "not finite"; },
+      "");
+  add_triple(command, "--origin", origin_, "The volume's low corner (default: the file's, or 0,0,0)")->check(finite);
+  add_triple(command, "--spacing", spacing_, "A voxel's size (default: the file's, or 1,1,1)")->check(finite);
   command.add_option("--field", field_, "What the values measure, such as density");
   command.add_option("--units", units_, "The values' units, such as g/cm^3");
   command.add_option("--length-units", length_units_, "Those of the origin and the spacing, such as km");
@@ -70,6 +95,15 @@ void UploadOptions::hand_over_place(std::optional<Vec3>& origin, std::optional<V
   if (!spacing_.empty()) spacing = Vec3{{spacing_[0], spacing_[1], spacing_[2]}};
   origin_.clear();
   spacing_.clear();
+}
+
+Json UploadOptions::stated() const {
+  Json stated = Json::object();
+  if (!times_.empty()) stated["times"] = times_;
+  if (field_) stated["field"] = *field_;
+  if (units_) stated["units"] = *units_;
+  if (length_units_) stated["length_units"] = *length_units_;
+  return stated;
 }
 
 Dataset UploadOptions::describe(Dataset found, size_t count) const {
@@ -120,14 +154,15 @@ Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::strin
 
 void UploadOptions::upload(Dataset found, size_t count,
                            const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
-                           std::vector<std::string> known) const {
+                           const std::vector<std::string>& known, const std::string& axes) const {
   const Time started = Clock::now();
   const JobShare share = parse_share(part_);
   GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
   if (!append_) gateway.create_dataset();
-  const uint32_t first = append_ ? gateway.append(appendix_for(gateway.dataset(), std::move(known))) : first_timestep();
+  const uint32_t first = append_ ? gateway.append(appendix_for(gateway.dataset(), known)) : first_timestep();
 
   ProgressLine line(gateway.dataset().geometry);
+  if (!axes.empty()) line.say(understood(gateway.dataset(), known, axes, first, first + count - 1));
   size_t saved = 0, saved_earlier = 0;
   const auto finish = [&](const UploadProgress& done) {
     line.finish(done);

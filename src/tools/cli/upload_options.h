@@ -40,14 +40,15 @@ class UploadOptions {
   // Creates the dataset, and saves `count` timesteps. `open` gives them, counted
   // from 0. `found` is what the source says of itself, which options override.
   // With --append, the dataset must agree with the options, and with those keys of `found` that are `known`.
+  // A source that says how it takes its `axes` has all that was understood of it shown first.
   void upload(Dataset found, size_t count, const std::function<std::unique_ptr<VolumeSource>(size_t)>& open,
-              std::vector<std::string> known = {}) const;
+              const std::vector<std::string>& known = {}, const std::string& axes = "") const;
 
   // For a source that applies --origin and --spacing by itself. After this they no longer override what it says.
   void hand_over_place(std::optional<Vec3>& origin, std::optional<Vec3>& spacing);
 
-  bool has_times() const { return !times_.empty(); }
-  bool has_field() const { return field_.has_value(); }
+  // Those labels and times that the options give.
+  Json stated() const;
   uint32_t first_timestep() const { return first_timestep_.value_or(0); }
   std::optional<uint32_t> timesteps() const { return timesteps_; }
 

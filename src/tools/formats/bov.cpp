@@ -18,9 +18,25 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Any other key might change what the bytes mean, or be one of these mistyped.
-const std::set<std::string> kKeys{"BRICK_ORIGIN",   "BRICK_SIZE",      "BYTE_OFFSET", "CENTERING", "CYCLE",
-                                  "DATA_BRICKLETS", "DATA_COMPONENTS", "DATA_ENDIAN", "DATA_FILE", "DATA_FORMAT",
-                                  "DATA_SIZE",      "DIVIDE_BRICK",    "TIME",        "VARIABLE"};
+const std::set<std::string> kKeys{"BRICK_ORIGIN",
+                                  "BRICK_SIZE",
+                                  "BYTE_OFFSET",
+                                  "CENTERING",
+                                  "CYCLE",
+                                  "DATA_BRICKLETS",
+                                  "DATA_COMPONENTS",
+                                  "DATA_ENDIAN",
+                                  "DATA_FILE",
+                                  "DATA_FORMAT",
+                                  "DATA_SIZE",
+                                  "DIVIDE_BRICK",
+                                  "TIME",
+                                  "VARIABLE",
+                                  "BRICK_X_AXIS",
+                                  "BRICK_Y_AXIS",
+                                  "BRICK_Z_AXIS",
+                                  "VARIABLE_PALETTE_MIN",
+                                  "VARIABLE_PALETTE_MAX"};
 
 // Lines of "KEY: value". A '#' at the start of a word begins a comment.
 class Header {
@@ -106,6 +122,11 @@ ArrayLayout layout_of(const Header& header) {
     type.order =
         header.choice<std::endian>("DATA_ENDIAN", {{"LITTLE", std::endian::little}, {"BIG", std::endian::big}});
   }
+  if (type.bytes == 1 && (header.has("VARIABLE_PALETTE_MIN") || header.has("VARIABLE_PALETTE_MAX"))) {
+    header.refuse("DATA_FORMAT",
+                  "without VARIABLE PALETTE lines, which may or may not scale bytes. Remove them, and if they do, give "
+                  "--scale (MAX - MIN) / 255 and --offset MIN.");
+  }
   if (header.has("DATA_COMPONENTS") && header.text("DATA_COMPONENTS") != "1") {
     header.refuse("DATA_COMPONENTS", "1, as a dataset is one scalar field");
   }
@@ -120,6 +141,13 @@ ArrayLayout layout_of(const Header& header) {
 
 // Nodal values, which are VisIt's default, lie on the brick's faces. Their voxels reach half a step beyond.
 void place(const Header& header, VolumeFile& file) {
+  for (int axis = 0; axis < 3; ++axis) {
+    const std::string key = fmt::format("BRICK_{}_AXIS", "XYZ"[axis]);
+    std::array<double, 3> along{};
+    along[axis] = 1;
+    if (!header.has(key) || header.numbers<double, 3>(key) == along) continue;
+    header.refuse(key, fmt::format("{}. To load the brick unturned, remove that line.", fmt::join(along, " ")));
+  }
   if (header.has("BRICK_ORIGIN")) file.origin = Vec3{header.numbers<double, 3>("BRICK_ORIGIN")};
   if (!header.has("BRICK_SIZE")) return;
   const bool nodal = !header.has("CENTERING") || header.choice<bool>("CENTERING", {{"NODAL", true}, {"ZONAL", false}});
@@ -140,6 +168,7 @@ VolumeFile open_bov(const std::filesystem::path& path) {
   const Header header(path);
   const std::filesystem::path values = path.parent_path() / header.text("DATA_FILE");
   const ArrayLayout layout = layout_of(header);
+  if (values.extension() == ".gz") header.refuse("DATA_FILE", "unpacked: gunzip it, and name the result");
   const uint64_t offset = header.has("BYTE_OFFSET") ? header.numbers<uint64_t, 1>("BYTE_OFFSET")[0] : 0;
 
   // An unformatted Fortran record has its length both before and after it.

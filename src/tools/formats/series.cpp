@@ -3,13 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
-#include <map>
 #include <regex>
 #include <set>
 
-#include "common/protocol/appendix.h"
-#include "tools/source/raw.h"
+#include "tools/formats/python_reader.h"
 
 namespace dlvr {
 namespace {
@@ -70,90 +67,123 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
   if (!refusals.empty() && !counts_down) throw Fault(refusals.front());
 }
 
-Fault other_field(const std::filesystem::path& path, const std::string& field, const std::string& first) {
-  return bad_file(path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If they are "
-                                    "the same, name it with --field.",
-                                    field, first));
+struct Timestep {
+  std::filesystem::path path;
+  std::string field;
+  std::optional<double> time;
+  std::vector<FileStamp> files;  // As they were when they were checked.
+};
+
+Fault parts_of_a_moment(const Timestep& one, const Timestep& other, std::string_view sign) {
+  return bad_file(one.path, fmt::format("it and {} {}. If they are parts of one volume, put them together first. If "
+                                        "they are timesteps, give --times.",
+                                        other.path.string(), sign));
+}
+
+void require_other_times(std::vector<Timestep> timesteps) {
+  std::erase_if(timesteps, [](const Timestep& timestep) { return !timestep.time; });
+  std::ranges::stable_sort(timesteps, {}, &Timestep::time);
+  const auto twin = std::ranges::adjacent_find(timesteps, {}, &Timestep::time);
+  if (twin != timesteps.end()) throw parts_of_a_moment(twin[0], twin[1], "state the same time");
+}
+
+void require_not_named_as_parts(const std::vector<Timestep>& timesteps) {
+  static const std::regex part(R"((^|[^a-z])(cpu|rank|proc|processor|block|tile|patch|piece)[-_.=]?\d+)",
+                               std::regex::icase);
+  const auto whole = [](const Timestep& timestep) { return std::regex_replace(timestep.path.native(), part, "$1$2"); };
+  const auto twin = std::ranges::adjacent_find(
+      timesteps, [&](const Timestep& a, const Timestep& b) { return a.path != b.path && whole(a) == whole(b); });
+  if (twin != timesteps.end()) throw parts_of_a_moment(twin[0], twin[1], "are named like parts of one moment");
+}
+
+// Names may count timesteps, as rho_0001 and rho_0002 do.
+void require_one_field(const std::vector<Timestep>& timesteps, const std::string& first, bool has_times) {
+  const auto kinship = [&](const Timestep& timestep) { return kinship_of(timestep.field, first); };
+  const bool may_be_unclear = has_times || std::ranges::count(timesteps, Kinship::counted, kinship) > 0;
+  const Timestep& furthest = *std::ranges::max_element(timesteps, {}, kinship);
+  if (kinship(furthest) > (may_be_unclear ? Kinship::unclear : Kinship::counted)) {
+    throw bad_file(furthest.path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If "
+                                              "they are the same, name it with --field.",
+                                              furthest.field, first));
+  }
+  if (kinship(furthest) == Kinship::same) return;
+  fmt::print(stderr, "dlvr: warning: '{}' and '{}' are taken for timesteps of one field\n", first, furthest.field);
+}
+
+// Gives their times.
+std::vector<double> put_in_order(std::vector<Timestep>& timesteps, bool times_are_stated) {
+  if (!times_are_stated) std::ranges::stable_sort(timesteps, {}, &Timestep::time);
+  std::vector<double> times(timesteps.size());
+  std::ranges::transform(timesteps, times.begin(), [](const Timestep& timestep) { return timestep.time.value_or(0); });
+  if (std::ranges::is_sorted(times) || std::ranges::is_sorted(times, std::greater{})) return times;
+  throw bad_file(timesteps[0].path,
+                 fmt::format("the files' own times, {}, are out of order. List the files in the order of time.",
+                             fmt::join(times, ", ")));
+}
+
+Series described(const VolumeFile& first, const ReadOptions& options) {
+  Series series{.found = {.geometry = {.shape = first.array->shape()}, .field = first.field},
+                .axes = (options.axes.empty() ? "zyx (default)" : options.axes) +
+                        (first.flipped.empty() ? "" : ", flipped along " + first.flipped)};
+  Geometry& geometry = series.found.geometry;
+  geometry.origin = first.origin.value_or(geometry.origin);
+  geometry.spacing = first.spacing.value_or(geometry.spacing);
+  if (first.origin) series.known.emplace_back("origin");
+  if (first.spacing) series.known.emplace_back("spacing");
+  Conversion conversion{.field = first.field.size() <= kMaxLabelLength ? first.field : "",
+                        .scale = options.scale,
+                        .offset = options.offset.value_or(0),
+                        .flipped = first.flipped,
+                        .transposed = options.is_transposed()};
+  const std::vector<double>& fills = options.fill_values;
+  if (std::ranges::all_of(fills, [](double fill) { return std::isfinite(fill); })) conversion.fills = fills;
+  series.found.conversion = conversion;
+  return series;
 }
 
 }  // namespace
 
-FileSeries::FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads,
-                       StatedByUser stated)
-    : options_(std::move(options)), first_(open_volume_file(paths.front(), options_)) {
-  shape_ = first_.array->shape();
-  first_.array.reset();
-  std::map<Kinship, std::pair<std::filesystem::path, std::string>> kin;  // A file of each kind, with its field.
+Series open_series(const std::vector<std::filesystem::path>& paths, const ReadOptions& options, unsigned threads,
+                   const Json& stated) {
+  if (std::ranges::count_if(paths, [&](const auto& path) { return needs_python(path, options); }) > 0) {
+    return open_series_in_python(paths, options, stated);
+  }
+  VolumeFile first = open_volume_file(paths.front(), options);
+  std::vector<Timestep> timesteps;
   for (const std::filesystem::path& path : paths) {
-    const VolumeFile file = open_volume_file(path, options_);
-    if (file.array->shape() != shape_) {
-      throw bad_file(path, fmt::format("it has {} voxels, but {} has {}", fmt::join(file.array->shape(), " x "),
-                                       paths.front().string(), fmt::join(shape_, " x ")));
+    const VolumeFile file = open_volume_file(path, options);
+    if (file.array->shape() != first.array->shape()) {
+      throw bad_file(path, fmt::format("it has {} voxels, but {} has {}. Load it as a dataset of its own.",
+                                       fmt::join(file.array->shape(), " x "), paths.front().string(),
+                                       fmt::join(first.array->shape(), " x ")));
     }
-    if (file.origin != first_.origin || file.spacing != first_.spacing || file.units != first_.units ||
-        file.length_units != first_.length_units) {
-      throw bad_file(path, fmt::format("its origin, spacing or units are not those of {}", paths.front().string()));
+    if (file.origin != first.origin || file.spacing != first.spacing) {
+      throw bad_file(path, fmt::format("its origin or spacing is not that of {}. Load it as a dataset of its own, or "
+                                       "give --origin and --spacing.",
+                                       paths.front().string()));
     }
-    if (!stated.field) kin.try_emplace(require_one_field(path, file), path, file.field);
-    timesteps_.push_back({path, 0, file.time, file.time_units, file.array->files()});
-    for (uint32_t timestep = 1; timestep < file.timesteps; ++timestep) {
-      timesteps_.push_back(
-          {path, timestep, open_volume_file(path, options_, timestep).time, file.time_units, file.array->files()});
-    }
+    if (first.field.empty()) first.field = file.field;
+    timesteps.push_back({path, file.field, file.time, file.array->files()});
   }
-  put_in_order(paths, stated.times);
-  if (kin.contains(Kinship::unclear) && !kin.contains(Kinship::counted) && !stated.times && times_.empty()) {
-    const auto& [path, field] = kin.at(Kinship::unclear);
-    throw other_field(path, field, first_.field);
+  Series series = described(first, options);
+  series.found.timesteps = timesteps.size();
+  const bool are_timed = std::ranges::all_of(timesteps, [](const Timestep& one) { return one.time.has_value(); });
+  const bool times_are_stated = stated.contains("times");
+  if (!stated.contains("field")) require_one_field(timesteps, first.field, are_timed || times_are_stated);
+  if (!times_are_stated) require_other_times(timesteps);
+  if (!times_are_stated && !are_timed) require_not_named_as_parts(timesteps);
+  if (are_timed) series.found.times = put_in_order(timesteps, times_are_stated);
+  if (!are_timed || timesteps.front().time == timesteps.back().time) require_numbered_in_order(paths);
+  for (const std::filesystem::path& path : paths) {
+    if (check_values(*open_volume_file(path, options).array, path, options, threads)) continue;
+    fmt::print(stderr, "dlvr: warning: {} has no data at all\n", path.string());
   }
-  for (const Place& place : timesteps_) {
-    if (check_values(*open_volume_file(place.path, options_, place.timestep).array, place.path, options_, threads))
-      continue;
-    warnings_.push_back(fmt::format("{}{} has no data at all", place.path.string(),
-                                    options_.first_axis_is_time ? fmt::format(" at {}", place.timestep) : ""));
-  }
-}
-
-Kinship FileSeries::require_one_field(const std::filesystem::path& path, const VolumeFile& file) {
-  if (first_.field.empty()) first_.field = file.field;
-  if (file.field.empty() || file.field == first_.field) return Kinship::same;
-  const Kinship kinship = kinship_of(file.field, first_.field);
-  if ((file.time && file.time == first_.time) || kinship == Kinship::other)
-    throw other_field(path, file.field, first_.field);
-  if (warnings_.empty()) {
-    warnings_.push_back(fmt::format("'{}' and '{}' are taken for timesteps of one field", first_.field, file.field));
-  }
-  return kinship;
-}
-
-void FileSeries::put_in_order(const std::vector<std::filesystem::path>& paths, bool times_are_stated) {
-  if (!std::ranges::all_of(timesteps_, [](const Place& place) { return place.time.has_value(); })) {
-    return require_numbered_in_order(paths);
-  }
-  const auto odd = std::ranges::adjacent_find(timesteps_, std::not_fn(are_same_time_units), &Place::time_units);
-  if (odd != timesteps_.end()) {
-    if (times_are_stated) return require_numbered_in_order(paths);
-    throw bad_file(odd[1].path, fmt::format("it counts time in '{}', but {} in '{}'. Give --times.", odd[1].time_units,
-                                            odd[0].path.string(), odd[0].time_units));
-  }
-  if (std::ranges::adjacent_find(timesteps_, std::not_equal_to{}, &Place::time) == timesteps_.end()) {
-    require_numbered_in_order(paths);
-    if (timesteps_.size() > 1 && !times_are_stated) return;  // A time that they all share is none's own.
-  }
-  if (!times_are_stated) std::ranges::stable_sort(timesteps_, {}, &Place::time);
-  for (const Place& place : timesteps_) times_.push_back(place.time.value_or(0));
-  if (!std::ranges::is_sorted(times_) && !std::ranges::is_sorted(times_, std::greater{})) {
-    throw bad_file(paths.front(),
-                   fmt::format("the files' own times, {}, are out of order. List the files in the order of time.",
-                               fmt::join(times_, ", ")));
-  }
-}
-
-std::unique_ptr<VolumeSource> FileSeries::open(size_t timestep) const {
-  const Place& place = timesteps_.at(timestep);
-  auto array = open_volume_file(place.path, options_, place.timestep).array;
-  for (const FileStamp& file : place.files) file.require_unchanged();
-  return array;
+  series.open = [timesteps, options](size_t number) {
+    auto array = open_volume_file(timesteps.at(number).path, options).array;
+    for (const FileStamp& file : timesteps[number].files) file.require_unchanged();
+    return array;
+  };
+  return series;
 }
 
 }  // namespace dlvr

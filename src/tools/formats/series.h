@@ -1,51 +1,26 @@
 #pragma once
 
-#include "common/protocol/conversion.h"
+#include <functional>
+
+#include "common/protocol/dataset.h"
+#include "common/protocol/json.h"
 #include "tools/formats/volume_file.h"
 
 namespace dlvr {
 
-struct StatedByUser {
-  bool times = false;  // Which ties each file to its place in the list.
-  bool field = false;  // Which says that whatever names the files have mean the same.
-};
-
 // Files that make up consecutive timesteps. Only the timesteps in use are open, however many there are.
-class FileSeries {
- public:
-  // Checks every file, since a saved block cannot be taken back: each can be read, has the first one's shape, position,
-  // field and units, and fits float32. If all state their times, they are put in that order.
-  FileSeries(const std::vector<std::filesystem::path>& paths, ReadOptions options, unsigned threads,
-             StatedByUser stated = {});
-
-  size_t size() const { return timesteps_.size(); }
-  std::unique_ptr<VolumeSource> open(size_t timestep) const;
-
-  const Index3& shape() const { return shape_; }
-  // Without its array.
-  const VolumeFile& first() const { return first_; }
-  // Empty unless every file states its time.
-  const std::vector<double>& times() const { return times_; }
-  const std::vector<std::string>& warnings() const { return warnings_; }
-
- private:
-  struct Place {
-    std::filesystem::path path;
-    uint32_t timestep = 0;  // Within the file.
-    std::optional<double> time;
-    std::string time_units;
-    std::vector<FileStamp> files;  // As they were when they were checked.
-  };
-
-  Kinship require_one_field(const std::filesystem::path& path, const VolumeFile& file);
-  void put_in_order(const std::vector<std::filesystem::path>& paths, bool times_are_stated);
-
-  ReadOptions options_;
-  std::vector<Place> timesteps_;
-  Index3 shape_{};
-  VolumeFile first_;
-  std::vector<double> times_;
-  std::vector<std::string> warnings_;
+struct Series {
+  Dataset found;                   // What the files say. It has times only if they all state theirs.
+  std::vector<std::string> known;  // Those of "origin" and "spacing" that are no defaults.
+  std::string axes;                // How they are taken, for people to read.
+  std::function<std::unique_ptr<VolumeSource>(size_t)> open;
 };
+
+// Checks every file, since a saved block cannot be taken back: each can be read, has the first one's shape, position,
+// field and units, and fits float32. If all state their times, they are put in that order.
+// `stated` is what the user says of the dataset. Its "times" tie each file to its place in the list, and its "field"
+// says that whatever names the files have mean the same.
+Series open_series(const std::vector<std::filesystem::path>& paths, const ReadOptions& options, unsigned threads,
+                   const Json& stated = Json::object());
 
 }  // namespace dlvr

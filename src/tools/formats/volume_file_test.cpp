@@ -9,13 +9,13 @@ using testing::IsNan;
 
 class RawFileTest : public VolumeFileTest {
  protected:
-  FileSeries open(const std::vector<double>& values, double scale = 1, std::vector<double> fills = {}) const {
-    return {{write("a.dbl", bytes_of(values))},
-            {.raw_shape = Index3{static_cast<int32_t>(values.size()), 1, 1},
-             .raw_type = *parse_number_type("float64"),
-             .fill_values = std::move(fills),
-             .scale = scale},
-            /*threads=*/2};
+  Series open(const std::vector<double>& values, double scale = 1, std::vector<double> fills = {}) const {
+    return open_series({write("a.dbl", bytes_of(values))},
+                       {.raw_shape = Index3{static_cast<int32_t>(values.size()), 1, 1},
+                        .raw_type = *parse_number_type("float64"),
+                        .fill_values = std::move(fills),
+                        .scale = scale},
+                       /*threads=*/2);
   }
 };
 
@@ -41,9 +41,9 @@ TEST_F(RawFileTest, AFillValueIsComparedInTheFilesOwnPrecision) {
 
 TEST_F(RawFileTest, ReadsZFastestAndSkipsHeaderAndTrailer) {
   const auto path = write("a.raw", "head" + bytes_of(ramp<float>(FastestAxis::z)) + "tail");
-  const ReadOptions options{.raw_shape = kShape, .header_bytes = 4, .trailer_bytes = 4, .x_is_first_axis = true};
+  const ReadOptions options{.raw_shape = kShape, .header_bytes = 4, .trailer_bytes = 4, .axes = "xyz"};
   expect_ramp(*open_volume_file(path, options).array);
-  EXPECT_THAT([&] { open_volume_file(path, {}); }, refused_with("give --shape"));
+  EXPECT_FALSE(needs_python(path, options));
 }
 
 class BovTest : public VolumeFileTest {
@@ -73,7 +73,7 @@ TEST_F(BovTest, AHeaderIsKnownByItsContent) {
   write("the values", bytes_of(ramp<float>()));
   const auto path = write("header.txt", kLeast);
   expect_ramp(*open_volume_file(path, {}).array);
-  EXPECT_THAT([&] { open_volume_file(path, {.x_is_first_axis = true}); }, refused_with("Leave out --axes"));
+  EXPECT_THAT([&] { open_volume_file(path, {.axes = "xyz"}); }, refused_with("Leave out --axes"));
 }
 
 TEST_F(BovTest, NodalValuesLieOnTheBricksFaces) {
@@ -82,7 +82,26 @@ TEST_F(BovTest, NodalValuesLieOnTheBricksFaces) {
   EXPECT_EQ(file.spacing, (Vec3{{1, 1, 2}}));
 }
 
+TEST_F(BovTest, ReadsWhatVisItExports) {
+  const std::string exported =
+      "#BOV version: 1.0\nDATA_FILE: the values\nDATA SIZE: 3 4 5\nVARIABLE: \"rho\"\nVARIABLE PALETTE MIN: 0\n"
+      "VARIABLE PALETTE MAX: 432\nBRICK X_AXIS: 1.000 0.000 0.000\nBRICK Y_AXIS: 0.000 1.000 0.000\n"
+      "BRICK Z_AXIS: 0.000 0.000 1.000\n";
+  expect_ramp(*open(exported + "DATA FORMAT: FLOATS").array);
+  EXPECT_THAT([&] { open(exported + "DATA FORMAT: BYTE"); }, refused_with("--scale"));
+  EXPECT_THAT([&] { open(kLeast + std::string("BRICK X_AXIS: 0 1 0")); }, refused_with("unturned"));
+}
+
+TEST_F(BovTest, FilesThatStateOneTimeAreNoSeries) {
+  write("the values", bytes_of(ramp<float>()));
+  const std::string header = kLeast + std::string("TIME: 1");
+  const std::vector paths{write("0.bov", header), write("1.bov", header + "0"), write("2.bov", header + "0")};
+  EXPECT_THAT([&] { open_series(paths, {}, 1); }, refused_with("the same time"));
+  EXPECT_EQ(open_series(paths, {}, 1, {{"times", {1, 2, 3}}}).found.timesteps, 3);
+}
+
 TEST_F(BovTest, ReadsAFortranRecord) {
+  EXPECT_THAT([&] { open(kLeast, "size" + bytes_of(ramp<float>()) + "size"); }, refused_with("BYTE_OFFSET: 4"));
   expect_ramp(*open(kLeast + std::string("BYTE_OFFSET: 4\n"), "size" + bytes_of(ramp<float>()) + "size").array);
 }
 
@@ -101,11 +120,11 @@ TEST_F(BovTest, ASeriesHasOneShapeAndCollectsItsTimes) {
   write("the values", bytes_of(ramp<float>()));
   const auto early = write("0.bov", kLeast + std::string("TIME: 1")),
              late = write("1.bov", kLeast + std::string("TIME: 2"));
-  EXPECT_THAT(FileSeries({early, late}, {}, 1).times(), ElementsAre(1, 2));
-  const FileSeries sorted({late, early}, {}, 1);
-  EXPECT_THAT(sorted.times(), ElementsAre(1, 2));
+  EXPECT_THAT(open_series({early, late}, {}, 1).found.times, ElementsAre(1, 2));
+  const Series sorted = open_series({late, early}, {}, 1);
+  EXPECT_THAT(sorted.found.times, ElementsAre(1, 2));
   const auto turned = write("2.bov", "DATA_FILE: the values\nDATA_SIZE: 5 4 3\nDATA_FORMAT: FLOAT\n");
-  EXPECT_THAT([&] { FileSeries({early, turned}, {}, 1); }, refused_with("2.bov: it has 5 x 4 x 3 voxels"));
+  EXPECT_THAT([&] { open_series({early, turned}, {}, 1); }, refused_with("2.bov: it has 5 x 4 x 3 voxels"));
 }
 
 TEST_F(RawFileTest, AFileThatChangesAfterItsCheckIsRefused) {
@@ -113,7 +132,7 @@ TEST_F(RawFileTest, AFileThatChangesAfterItsCheckIsRefused) {
   const auto header = write("a.bov", "DATA_FILE: values\nDATA_SIZE: 3 4 5\nDATA_FORMAT: FLOAT\n");
   const auto long_ago = std::filesystem::last_write_time(values) - std::chrono::hours(1);
   std::filesystem::last_write_time(values, long_ago);
-  const FileSeries series({header}, {}, 1);
+  const Series series = open_series({header}, {}, 1);
   const auto source = series.open(0);
   expect_ramp(*source);
   write("values", bytes_of(ramp<float>(FastestAxis::z)));

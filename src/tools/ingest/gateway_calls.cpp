@@ -56,7 +56,8 @@ uint32_t GatewayCalls::append(const Json& request) {
   try {
     look_up();
   } catch (const Fault& absent) {
-    if (absent.reason != "no_such_dataset" || request.value("first_timestep", 0) > 0) throw;
+    const bool may_be_new = absent.kind == FaultKind::not_found || absent.reason == "not_recovered";
+    if (!may_be_new || request.value("first_timestep", 0) > 0) throw;
     try {
       create_dataset();
     } catch (const Fault& clash) {

@@ -60,15 +60,14 @@ Number load(const std::byte* at, std::endian order) {
   return std::bit_cast<Number>(bytes);
 }
 
-bool has_gaps(const Encoding& encoding) { return !encoding.fill_values.empty() || encoding.has_valid_range(); }
+bool has_gaps(const Encoding& encoding) { return !encoding.fill_values.empty(); }
 
 // Markers are compared in the array's own precision, since 1e20 typed as a double is not the 1e20 in a float32 file.
 template <typename Number>
 bool is_gap(const Encoding& encoding, Number stored) {
   using Marker = std::conditional_t<std::is_integral_v<Number>, double, Number>;
   const auto value = static_cast<Marker>(stored);
-  return value < static_cast<Marker>(encoding.valid_min) || value > static_cast<Marker>(encoding.valid_max) ||
-         std::ranges::any_of(encoding.fill_values, [&](double fill) { return value == static_cast<Marker>(fill); });
+  return std::ranges::any_of(encoding.fill_values, [&](double fill) { return value == static_cast<Marker>(fill); });
 }
 
 // Calls take(index, meaning) for each stored number.
@@ -100,8 +99,6 @@ std::optional<NumberType> parse_number_type(std::string_view text) {
   return std::nullopt;
 }
 
-bool Encoding::has_valid_range() const { return std::isfinite(valid_min) || std::isfinite(valid_max); }
-
 bool Encoding::is_exact_in_float32() const {
   return !is_scaled() && type.bytes <= (type.kind == Kind::floating ? 4 : 2);
 }
@@ -115,12 +112,6 @@ void decode(const Encoding& encoding, std::span<const std::byte> stored, std::sp
     return;
   }
   for_each_value(encoding, stored, [&](size_t index, double value) { values[index] = static_cast<float>(value); });
-}
-
-std::vector<double> decode_exactly(const Encoding& encoding, std::span<const std::byte> stored) {
-  std::vector<double> values(stored.size() / encoding.type.bytes);
-  for_each_value(encoding, stored, [&](size_t index, double value) { values[index] = value; });
-  return values;
 }
 
 FiniteRange& FiniteRange::operator+=(const FiniteRange& other) {

@@ -22,21 +22,18 @@ struct NumberType {
 // Reads NumPy's spellings: ">f8", "u1", "float32", "int16". Nothing if it is none of the types that can be decoded.
 std::optional<NumberType> parse_number_type(std::string_view text);
 
-// A stored number means `stored * scale + offset`, unless it is a fill value or outside the valid range: then no data.
+// A stored number means `stored * scale + offset`, unless it is a fill value: then no data.
 struct Encoding {
   NumberType type;
   std::vector<double> fill_values;
-  double valid_min = -std::numeric_limits<double>::infinity(), valid_max = std::numeric_limits<double>::infinity();
   double scale = 1, offset = 0;
 
   bool is_scaled() const { return scale != 1 || offset != 0; }
-  bool has_valid_range() const;
   // Whether float32 holds every value that a stored number could mean.
   bool is_exact_in_float32() const;
 };
 
 void decode(const Encoding& encoding, std::span<const std::byte> stored, std::span<float> values);
-std::vector<double> decode_exactly(const Encoding& encoding, std::span<const std::byte> stored);
 
 // A field's finite values, before they are rounded to float32.
 struct FiniteRange {

@@ -52,16 +52,19 @@ std::vector<uint64_t> parse_shape(std::string_view value) {
   return {std::istream_iterator<uint64_t>(numbers), {}};
 }
 
-}  // namespace
-
+// nx, ny and nz of an array whose sizes are given slowest axis first. Further axes of length 1 are dropped.
 Index3 volume_shape(const std::filesystem::path& path, std::vector<uint64_t> sizes) {
   const std::string shown = fmt::format("({})", fmt::join(sizes, ", "));
   while (sizes.size() > 3 && std::ranges::count(sizes, 1U) > 0) sizes.erase(std::ranges::find(sizes, 1U));
   if (sizes.size() != 3 || std::ranges::min(sizes) == 0 || std::ranges::max(sizes) > INT32_MAX) {
-    throw bad_file(path, fmt::format("an array of shape {} is no volume, which has the shape (nz, ny, nx)", shown));
+    throw bad_file(
+        path, fmt::format("an array of shape {} is no volume, which has the shape (nz, ny, nx). Cut or reshape it{}.",
+                          shown, sizes.size() == 4 ? ", or if its first axis is time, give --first-axis-is-time" : ""));
   }
   return {static_cast<int32_t>(sizes[2]), static_cast<int32_t>(sizes[1]), static_cast<int32_t>(sizes[0])};
 }
+
+}  // namespace
 
 std::unique_ptr<StoredArray> open_npy(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);

@@ -60,9 +60,12 @@ std::unique_ptr<StoredArray> open_raw(const std::filesystem::path& path, const A
   if (error) throw bad_file(path, error.message());
   const double needed = static_cast<double>(header_bytes + trailer_bytes) + layout.bytes();
   if (static_cast<double>(length) != needed) {
+    const char* hint = static_cast<double>(length) == layout.bytes() + 8
+                           ? " A Fortran record takes --header-bytes 4 --trailer-bytes 4, or in BOV, BYTE_OFFSET: 4."
+                           : "";
     throw bad_file(path, fmt::format("it has {} bytes, but a header of {} and {} x {} x {} values of {} bytes make "
-                                     "{:.0f}. Either the file is incomplete, or its shape or type is another.",
-                                     length, header_bytes, nx, ny, nz, layout.encoding.type.bytes, needed));
+                                     "{:.0f}. Either the file is incomplete, or its shape or type is another.{}",
+                                     length, header_bytes, nx, ny, nz, layout.encoding.type.bytes, needed, hint));
   }
   return std::make_unique<RawArray>(path, layout, header_bytes);
 }

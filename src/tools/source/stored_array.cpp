@@ -7,11 +7,14 @@
 namespace dlvr {
 namespace {
 
-void transpose_from_z_fastest(const IndexBox& box, std::span<const float> from, std::span<float> to) {
+// `strides` lead to the next voxel of `from` along x, y and z.
+void transpose(const IndexBox& box, const std::array<int64_t, 3>& strides, std::span<const float> from,
+               std::span<float> to) {
   const int64_t nx = box.size(0), ny = box.size(1), nz = box.size(2);
   for (int64_t y = 0; y < ny; ++y) {
     for (int64_t z = 0; z < nz; ++z) {
-      for (int64_t x = 0; x < nx; ++x) to[x + nx * (y + ny * z)] = from[z + nz * (y + ny * x)];
+      for (int64_t x = 0; x < nx; ++x)
+        to[x + nx * (y + ny * z)] = from[x * strides[0] + y * strides[1] + z * strides[2]];
     }
   }
 }
@@ -36,16 +39,20 @@ IndexBox StoredArray::in_file_order(IndexBox box) const {
     box.low[axis] = layout_.shape[axis] - box.high[axis];
     box.high[axis] = box.low[axis] + size;
   }
-  if (layout_.fastest == FastestAxis::z) {
-    std::ranges::reverse(box.low);
-    std::ranges::reverse(box.high);
+  IndexBox stored;
+  for (int axis = 0; axis < 3; ++axis) {
+    stored.low[in_file_[axis]] = box.low[axis];
+    stored.high[in_file_[axis]] = box.high[axis];
   }
-  return box;
+  return stored;
 }
 
-void StoredArray::swap_x_and_z() {
-  std::ranges::reverse(layout_.shape);
-  layout_.fastest = layout_.fastest == FastestAxis::x ? FastestAxis::z : FastestAxis::x;
+void StoredArray::take_axes_as(std::string_view order) {
+  const Index3 shape = layout_.shape, in_file = in_file_;
+  for (int n = 0; n < 3; ++n) {
+    layout_.shape[order[n] - 'x'] = shape[2 - n];
+    in_file_[order[n] - 'x'] = in_file[2 - n];
+  }
 }
 
 std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
@@ -58,20 +65,20 @@ std::vector<std::byte> StoredArray::stored_bytes_of(const IndexBox& box) const {
 void StoredArray::read(const IndexBox& box, std::span<float> values) const {
   DLVR_CHECK(IndexBox({}, shape()).contains(box) && std::ssize(values) == box.count());
   const std::vector<std::byte> stored = stored_bytes_of(box);
-  if (layout_.fastest == FastestAxis::x) {
+  if (std::ranges::is_sorted(in_file_)) {
     decode(encoding(), stored, values);
   } else {
     std::vector<float> turned(values.size());
     decode(encoding(), stored, turned);
-    transpose_from_z_fastest(box, turned, values);
+    const IndexBox from = in_file_order(box);
+    const std::array<int64_t, 3> strides{1, from.size(0), int64_t{from.size(0)} * from.size(1)};
+    transpose(box, {strides[in_file_[0]], strides[in_file_[1]], strides[in_file_[2]]}, turned, values);
   }
   for (int axis = 0; axis < 3; ++axis) {
     if (flipped_[axis] && !values.empty()) reverse_along(axis, box, values);
   }
 }
 
-FiniteRange StoredArray::measure(const IndexBox& box, const Encoding& encoding) const {
-  return dlvr::measure(encoding, stored_bytes_of(box));
-}
+FiniteRange StoredArray::measure(const IndexBox& box) const { return dlvr::measure(encoding(), stored_bytes_of(box)); }
 
 }  // namespace dlvr

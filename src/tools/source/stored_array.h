@@ -21,16 +21,17 @@ struct ArrayLayout {
 // An array in a file. A format supplies the stored bytes of a box, and this class gives them their meaning.
 class StoredArray : public VolumeSource {
  public:
-  explicit StoredArray(ArrayLayout layout) : layout_(std::move(layout)) {}
+  explicit StoredArray(ArrayLayout layout) : layout_(std::move(layout)) {
+    if (layout_.fastest == FastestAxis::z) in_file_ = {2, 1, 0};
+  }
 
   Index3 shape() const final { return layout_.shape; }
   void read(const IndexBox& box, std::span<float> values) const final;
-  // With the stored numbers taken as `encoding` says, which has this array's type.
-  FiniteRange measure(const IndexBox& box, const Encoding& encoding) const;
+  FiniteRange measure(const IndexBox& box) const;
 
   // These change how the array is understood, so they come before any reading.
-  void swap_x_and_z();
-  void flip(int axis) { flipped_[axis] = !flipped_[axis]; }  // After any swap.
+  void take_axes_as(std::string_view order);                 // What was taken for "zyx" is in truth this.
+  void flip(int axis) { flipped_[axis] = !flipped_[axis]; }  // After that.
   Encoding& encoding() { return layout_.encoding; }
   const Encoding& encoding() const { return layout_.encoding; }
 
@@ -50,6 +51,7 @@ class StoredArray : public VolumeSource {
   std::vector<std::byte> stored_bytes_of(const IndexBox& box) const;
 
   ArrayLayout layout_;
+  Index3 in_file_{0, 1, 2};  // The places of x, y and z among the file's axes, fastest first.
   std::vector<FileStamp> files_;
   std::array<bool, 3> flipped_{};
 };

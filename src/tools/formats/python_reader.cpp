@@ -1,0 +1,128 @@
+#include "tools/formats/python_reader.h"
+
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+#include <mutex>
+
+#include "common/base/fault.h"
+#include "common/protocol/dataset_json.h"
+
+namespace dlvr {
+namespace {
+
+int checked(ssize_t result) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), "cannot start Python");
+  return static_cast<int>(result);
+}
+
+class PythonReader {
+ public:
+  explicit PythonReader(const std::vector<std::filesystem::path>& paths) {
+    const int archive = checked(memfd_create("dlvr", 0));
+    checked(::write(archive, reader_zip().data(), reader_zip().size()));
+    const char* chosen = std::getenv("DLVR_PYTHON");
+    std::vector<std::string> words{chosen ? chosen : "/usr/bin/python3", fmt::format("/proc/self/fd/{}", archive)};
+    words.insert(words.end(), paths.begin(), paths.end());
+    std::vector<char*> argv(words.size() + 1);
+    std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+
+    std::array<int, 2> ends{};
+    checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()));
+    link_.reset(fdopen(ends[0], "r"));
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, ends[1], STDIN_FILENO);
+    posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+    const int error = posix_spawnp(&pid_, argv[0], &actions, nullptr, argv.data(), environ);
+    posix_spawn_file_actions_destroy(&actions);
+    ::close(ends[1]);
+    ::close(archive);
+    if (error == 0) return;
+    throw bad_file(paths[0], fmt::format("it is neither .npy nor BOV, so it takes Python, and {} cannot be run ({}). "
+                                         "Install python3-h5py, or set DLVR_PYTHON. For raw values, give --shape "
+                                         "NX,NY,NZ and --type.",
+                                         words[0], std::strerror(error)));
+  }
+  PythonReader(const PythonReader&) = delete;
+  PythonReader& operator=(const PythonReader&) = delete;
+  ~PythonReader() {
+    link_.reset();
+    waitpid(pid_, nullptr, 0);
+  }
+
+  // Fills `values` with those that follow the answer.
+  Json ask(const Json& request, std::span<float> values = {}) {
+    const std::scoped_lock lock(asking_);
+    const std::string text = dump(request) + "\n";
+    if (::send(fileno(link_.get()), text.data(), text.size(), MSG_NOSIGNAL) != std::ssize(text)) throw ended();
+    std::string line;
+    for (int letter = 0; (letter = std::fgetc(link_.get())) != '\n'; line += static_cast<char>(letter)) {
+      if (letter == EOF) throw ended();
+    }
+    Json answer = parse_json(line, "what the files say");
+    if (answer.contains("refusal")) throw Fault(FaultKind::bad_input, "bad_file", answer["refusal"]);
+    if (!values.empty() && std::fread(values.data(), values.size_bytes(), 1, link_.get()) != 1) throw ended();
+    return answer;
+  }
+
+ private:
+  static Fault ended() {
+    return {FaultKind::unavailable, "reader_ended",
+            "the Python that reads the files has ended. If it lacks NumPy, install python3-h5py, or set DLVR_PYTHON."};
+  }
+
+  std::mutex asking_;
+  std::unique_ptr<FILE, int (*)(FILE*)> link_{nullptr, std::fclose};
+  pid_t pid_ = 0;
+};
+
+class PythonVolume final : public VolumeSource {
+ public:
+  PythonVolume(std::shared_ptr<PythonReader> reader, size_t timestep, const Index3& shape)
+      : reader_(std::move(reader)), timestep_(timestep), shape_(shape) {}
+
+  Index3 shape() const override { return shape_; }
+  void read(const IndexBox& box, std::span<float> values) const override {
+    if (!values.empty()) reader_->ask({timestep_, box.low, box.high}, values);
+  }
+
+ private:
+  std::shared_ptr<PythonReader> reader_;
+  size_t timestep_;
+  Index3 shape_;
+};
+
+}  // namespace
+
+Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
+                             const Json& stated) {
+  Json given{{"scale", options.scale}, {"sparse", options.is_sparse}}, fills = Json::array();
+  if (!options.array.empty()) given["array"] = options.array;
+  if (!options.axes.empty()) given["axes"] = options.axes;
+  if (options.origin) given["origin"] = to_json(*options.origin);
+  if (options.spacing) given["spacing"] = to_json(*options.spacing);
+  if (options.offset) given["offset"] = *options.offset;
+  for (const double fill : options.fill_values) fills.push_back(fmt::format("{}", fill));  // JSON has no NaN.
+
+  const auto reader = std::make_shared<PythonReader>(paths);
+  const Json answer = reader->ask(
+      {{"options", given}, {"fills", fills}, {"first_axis_is_time", options.first_axis_is_time}, {"stated", stated}});
+  const Json& found = answer.at("dataset");
+  Series series{.found = dataset_from_json(found.at("name"), found), .axes = answer.at("axes")};
+  for (const char* key : {"origin", "spacing"}) {
+    if (found.contains(key)) series.known.emplace_back(key);
+  }
+  series.open = [reader, shape = series.found.geometry.shape](size_t timestep) {
+    return std::make_unique<PythonVolume>(reader, timestep, shape);
+  };
+  return series;
+}
+
+}  // namespace dlvr
