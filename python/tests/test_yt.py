@@ -56,6 +56,139 @@ def test_a_gradient_is_that_of_the_meshs_own_cells_and_unknown_at_open_faces():
     np.testing.assert_allclose(values[5:11, 8, 8], 2 * (np.arange(5, 11) + 0.5) / 16, rtol=1e-6)
 
 
+def patch(level, low, high, refine_by=2, edges=(-1, 1)):
+    """Of an outflow in 8³ root cells. `low` and `high` count those."""
+    counts = np.rint(np.subtract(high, low) * refine_by**level).astype(int)
+    left, right = (np.interp(corner, (0, 8), edges) for corner in (low, high))
+    x, y, z = np.meshgrid(*(np.linspace(left[n], right[n], 2 * counts[n] + 1)[1::2] for n in range(3)), indexing="ij")
+    place = {"left_edge": left, "right_edge": right, "level": level, "dimensions": counts}
+    flow = {f"velocity_{axis}": (10 * at, "cm/s") for axis, at in zip("xyz", (x, y, z), strict=True)}
+    return place | flow | {"density": (1 + RANDOM.random(counts), "g/cm**3"), "temperature": (9 + x + 2 * y, "K")}
+
+
+def mesh(patches, refine_by=2, is_periodic=False, edges=(-1, 1)):
+    grids = [patch(*where, refine_by, edges) for where in patches]
+    bounds = np.array([edges] * 3, float)
+    return yt.load_amr_grids(grids, [8] * 3, bbox=bounds, refine_by=refine_by, periodicity=(is_periodic,) * 3)
+
+
+NESTED = [(0, (0, 0, 0), (8, 8, 8)), (1, (0, 2, 3), (4, 6, 6)), (2, (0, 3, 4), (2, 4, 5))]
+ONLY_FINEST = [(0, (0, 0, 0), (5, 8, 8)), (1, (5, 0, 0), (7, 8, 8)), (2, (7, 0, 0), (8, 8, 8))]
+
+
+def own_cells(cells, field, level):
+    """Paints each cell on the grid of level 2, and takes means of that."""
+    dataset, finest = cells.ds, cells.ds.domain_dimensions * cells.ds.refine_by**2
+    painted = np.full(finest, np.nan)
+    for at, side, value in zip(cells.icoords, dataset.refine_by ** (2 - cells.ires), cells[field].d, strict=True):
+        painted[tuple(map(slice, at * side, (at + 1) * side))] = value
+    side = dataset.refine_by ** (2 - level)
+    return painted.reshape(-1, side, finest[1] // side, side, finest[2] // side, side).mean(axis=(1, 3, 5))
+
+
+@pytest.mark.parametrize("level", [0, 1, 2])
+@pytest.mark.parametrize(("patches", "refine_by"), [(NESTED, 2), (NESTED, 4), (ONLY_FINEST, 2)])
+def test_a_voxel_is_the_mean_of_the_meshs_own_cells(patches, refine_by, level):
+    dataset, field = mesh(patches, refine_by), ("gas", "density")
+    values = in_pieces(from_yt(dataset, field, level), side=4 * refine_by**level + 1)
+    np.testing.assert_allclose(values, own_cells(dataset.all_data(), field, level), rtol=1e-6)
+
+
+@pytest.mark.parametrize("level", [0, 2])
+def test_an_octree(level):
+    refined = np.uint8([8, 0, 0, 8, *[0] * 8, 0, 0, 0, 0, 0])
+    dataset = yt.load_octree(refined, {("gas", "density"): 1 + RANDOM.random((15, 1))}, num_zones=1, partial_coverage=0)
+    values = in_pieces(from_yt(dataset, ("gas", "density"), level), side=3)
+    np.testing.assert_allclose(values, own_cells(dataset.all_data(), ("gas", "density"), level), rtol=1e-6)
+
+
+@pytest.mark.parametrize("is_periodic", [False, True])
+@pytest.mark.parametrize("field", ["radial_velocity", "radius", "velocity_cylindrical_theta"])
+def test_all_pieces_have_the_same_field_parameters(field, is_periodic):
+    dataset, field = mesh(NESTED, is_periodic=is_periodic), ("index" if field == "radius" else "gas", field)
+    own = {
+        "center": dataset.arr([0.3, -0.2, 0.1], "code_length"),
+        "bulk_velocity": dataset.arr([1, 2, 3], "cm/s"),
+        "normal": dataset.arr([1, 0, 0], ""),
+    }
+    for parameters in {}, own:
+        cells = dataset.all_data()
+        for name, value in parameters.items():
+            cells.set_field_parameter(name, value)
+        values = in_pieces(from_yt(dataset, field, 1, field_parameters=parameters), side=9)
+        np.testing.assert_allclose(values, own_cells(cells, field, 1), atol=1e-5)
+
+
+def test_a_mesh_with_a_gap_is_refused_or_has_no_data_there():
+    dataset = mesh([(0, (3, 0, 0), (8, 8, 8))])
+    with pytest.raises(BadVolume, match="allow_gaps=True"):
+        in_pieces(from_yt(dataset, ("gas", "density")))
+    values = in_pieces(from_yt(dataset, ("gas", "density"), allow_gaps=True))
+    assert np.isnan(values[:3]).all()
+    assert (values[3:] >= 1).all()
+
+
+def test_a_gradient_in_a_periodic_box_is_yts():
+    dataset, field = mesh(NESTED, is_periodic=True), ("gas", "density_gradient_magnitude")
+    values = in_pieces(from_yt(dataset, field, 1), side=9)
+    np.testing.assert_allclose(values, own_cells(dataset.all_data(), field, 1), rtol=1e-6)
+
+
+@pytest.mark.parametrize("edges", [(-1, 1), (10.1, 73.7)])
+def test_an_even_slope_between_open_faces_has_one_gradient(edges):
+    dataset = mesh([(0, (0, 0, 0), (5, 8, 8)), (0, (5, 0, 0), (8, 8, 8)), NESTED[1]], edges=edges)
+    dataset.add_gradient_fields(("gas", "temperature"))
+    values = in_pieces(from_yt(dataset, ("gas", "temperature_gradient_magnitude"), 1), side=9)
+    np.testing.assert_allclose(values[2:-2, 2:-2, 2:-2], np.sqrt(5), rtol=1e-6)
+
+
+@pytest.mark.parametrize("refine_by", [2, 4])
+def test_a_gradient_takes_nothing_from_the_far_side_of_an_open_box(refine_by):
+    grids, bounds = [patch(*where, refine_by) for where in NESTED], np.array([[-1.0, 1]] * 3)
+    grids[0]["density"][0][-1] = 1e9
+    dataset = yt.load_amr_grids(grids, [8] * 3, bbox=bounds, refine_by=refine_by, periodicity=(False,) * 3)
+    values = in_pieces(from_yt(dataset, ("gas", "density_gradient_magnitude"), 1), side=19)
+    assert np.isfinite(values[(slice(refine_by, -refine_by),) * 3]).all()
+    assert np.nanmax(values[: 4 * refine_by]) < 100
+
+
+def test_a_field_may_need_both_neighbours_and_a_centre():
+    def product(field, data):
+        assert dataset.periodicity == data.ds.periodicity == (False,) * 3
+        return data["gas", "velocity_divergence"] * data["gas", "radial_velocity"]
+
+    dataset = mesh(NESTED[:1])
+    dataset.add_field(("gas", "product"), product, "cell", units="cm/s**2")
+    values, inner = in_pieces(from_yt(dataset, ("gas", "product"))), (slice(1, -1),) * 3
+    speeds = own_cells(dataset.all_data(), ("gas", "radial_velocity"), 0)
+    np.testing.assert_allclose(values[inner], 30 * speeds[inner], rtol=1e-6)
+
+
+def test_a_gradient_is_refused_where_yt_has_no_neighbours():
+    with pytest.raises(BadVolume, match="only its finest blocks"):
+        from_yt(mesh(ONLY_FINEST, is_periodic=True), ("gas", "density_gradient_x"))
+
+
+@pytest.mark.parametrize("is_periodic", [False, True])
+def test_field_parameters_reach_smoothed_particles(is_periodic):
+    data = {f"particle_position_{axis}": RANDOM.random(200) for axis in "xyz"}
+    data |= {"particle_mass": np.ones(200), "smoothing_length": np.full(200, 0.3), "density": np.ones(200)}
+    dataset = yt.load_particles(data, bbox=np.array([[0, 1.0]] * 3), periodicity=(is_periodic,) * 3)
+    whole, field = dataset.arbitrary_grid([0, 0, 0], [1, 1, 1], [16] * 3), ("io", "particle_radius")
+    whole.set_field_parameter("center", dataset.arr([0.2, 0.5, 0.6], "code_length"))
+    volume = from_yt(dataset, field, 4, field_parameters={"center": [0.2, 0.5, 0.6]})
+    np.testing.assert_allclose(in_pieces(volume, side=8), whole[field].d, rtol=1e-5)
+
+
+def test_particles_beside_a_mesh_are_deposited_at_the_level_that_is_asked_for():
+    data = {f"particle_position_{axis}": RANDOM.random(99) for axis in "xyz"} | {"particle_mass": np.ones(99)}
+    dataset = yt.load_uniform_grid(data | {"density": np.ones((4, 4, 4))}, (4, 4, 4))
+    expected = dataset.covering_grid(1, [0, 0, 0], [8] * 3)["deposit", "io_cic"].d
+    np.testing.assert_allclose(in_pieces(from_yt(dataset, ("deposit", "io_cic"), 1), side=4), expected, rtol=1e-5)
+    with pytest.raises(BadVolume, match="deposit"):
+        from_yt(dataset, ("io", "particle_mass"))
+
+
 @pytest.mark.parametrize("field", [("io", "density"), ("deposit", "io_density"), ("deposit", "io_cic")])
 def test_particles(field):
     count = 300

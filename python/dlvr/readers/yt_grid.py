@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
-from collections.abc import Iterator
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -14,56 +13,92 @@ from ..metadata import Described
 from ..volume import Volume
 
 Indices = npt.NDArray[np.int64]
+Floats = npt.NDArray[np.float64]
 
-# A piece is built this many cells larger, so that particles just outside it deposit into it. yt also takes a grid that
-# is one cell thick for one that spans the whole domain.
+# A piece is built this many voxels larger, so that particles just outside it deposit into it.
 _PADDING = 2
 
 
-@contextlib.contextmanager
-def _periodic(dataset: Any) -> Iterator[None]:
-    """Otherwise yt refuses a region that passes the domain's edge, even by a rounding error of its own."""
-    periodicity = tuple(dataset.periodicity)
-    dataset.force_periodicity(True)
-    try:
-        yield
-    finally:
-        dataset.force_periodicity(False)
-        dataset.force_periodicity(tuple(dataset.periodicity) != periodicity)
+class _Means:
+    """The means, by volume, of the cells in a box of voxels."""
+
+    def __init__(self, low: Indices, high: Indices) -> None:
+        self._low, self._high = low, high
+        self._sums, self._with_data, self.filled = np.zeros((3, *(high - low)))  # The last two are shares of a voxel.
+
+    def add(self, cells: Indices, values: Floats, cells_per_voxel: Indices, voxels_per_cell: Indices) -> None:
+        """Cells of one size, with a row of indices for each axis. Those outside the box are ignored."""
+        bins = cells // cells_per_voxel[:, None]  # A bin is a voxel or a cell, whichever is larger.
+        lowest, highest = self._low // voxels_per_cell, (self._high - 1) // voxels_per_cell
+        is_inside = np.all((bins >= lowest[:, None]) & (bins <= highest[:, None]), axis=0)
+        if not is_inside.any():
+            return
+        bins, values = bins.compress(is_inside, axis=1), values[is_inside]
+        first, stop = bins.min(axis=1), bins.max(axis=1) + 1
+        numbers = np.ravel_multi_index(tuple(bins - first[:, None]), stop - first)
+        low, high = np.maximum(first * voxels_per_cell, self._low), np.minimum(stop * voxels_per_cell, self._high)
+        voxels = tuple(map(slice, low - self._low, high - self._low))
+        their_bins = np.ix_(*(np.arange(low[n], high[n]) // voxels_per_cell[n] - first[n] for n in range(3)))
+        has_data = np.isfinite(values)
+        for total, terms in (
+            (self._sums, np.where(has_data, values, 0)),
+            (self._with_data, has_data),
+            (self.filled, None),
+        ):
+            binned = np.bincount(numbers, terms, np.prod(stop - first)).reshape(stop - first)
+            total[voxels] += binned[their_bins] / np.prod(cells_per_voxel, dtype=float)
+
+    def values(self) -> Floats:
+        with np.errstate(invalid="ignore"):
+            return np.asarray(self._sums / self._with_data)
 
 
 class _EvenGrid:
     dims = "x", "y", "z"  # As yt's arrays are indexed.
     dtype = np.dtype(np.float64)
 
-    def __init__(self, dataset: Any, field: Any, level: int, units: str | None) -> None:
+    def __init__(
+        self, dataset: Any, field: Any, level: int, units: str | None, parameters: Mapping[str, Any], allow_gaps: bool
+    ) -> None:
         from yt.geometry.particle_geometry_handler import ParticleIndex
 
-        self._dataset, self._field, self._level, self._units = dataset, field, level, units
-        self._has_mesh = not isinstance(dataset.index, ParticleIndex)
-        self._sizes = self._sizes_at(level)
+        from .yt_cells import sizes_at
+
+        self._dataset, self._allow_gaps = dataset, allow_gaps
+        self._sizes = sizes_at(dataset, level)
         self.shape = tuple(self._sizes.tolist())
+        has_mesh = not isinstance(dataset.index, ParticleIndex)
+        # Left to itself, yt gives each piece its own centre.
+        centre = parameters.get("center", dataset.domain_center)
+        whole = dataset.region(centre, dataset.domain_left_edge, dataset.domain_right_edge)
+        self._parameters = {**parameters, "center": whole.center}
+        (self.field,) = whole._determine_fields(field)
+        self._is_on_mesh = has_mesh and self.field[0] != "deposit"
+        own_units = self._own_units()
+        self.units = dataset.quan(1, own_units).to(units).units if units else own_units
 
-    def __getitem__(self, key: tuple[slice, ...]) -> npt.NDArray[np.float64]:
-        return np.asarray(self.piece(key))
+    def __getitem__(self, key: tuple[slice, ...]) -> Floats:
+        low, high = np.array([cut.start for cut in key]), np.array([cut.stop for cut in key])
+        if self._is_on_mesh:
+            return self._from_mesh(low, high)
+        return np.asarray(self._from_particles(low, high).to(self.units))
 
-    def piece(self, key: tuple[slice, ...]) -> Any:
-        low = np.maximum([cut.start - _PADDING for cut in key], 0)
-        high = np.minimum([cut.stop + _PADDING for cut in key], self._sizes)
-        values = self._from_mesh(low, high) if self._has_mesh else self._from_particles(low, high)
-        if values.ndim != 3:
-            raise BadVolume(
-                f"{self._field} is a list of particles, not a field in space. Choose one that yt deposits or smooths, "
-                'such as ("deposit", "all_cic").'
-            )
-        values = values[tuple(slice(cut.start - at, cut.stop - at) for cut, at in zip(key, low, strict=True))]
-        return values.to(self._units) if self._units else values
+    def _own_units(self) -> Any:
+        """By reading a little, which also shows any fault of the field now."""
+        from .yt_cells import cells_in
 
-    def _sizes_at(self, level: int) -> Indices:
-        refinement = np.where(
-            np.arange(3) < self._dataset.dimensionality, self._dataset.relative_refinement(0, level), 1
+        low, high = np.zeros(3, np.int64), np.ones(3, np.int64)
+        if not self._is_on_mesh:
+            if (values := self._from_particles(low, high)).ndim == 3:
+                return values.units
+        elif self._dataset.field_info[self.field].sampling_type != "particle":
+            for stop in high, self._sizes:  # The first voxel may lie in a gap.
+                for _, _, values in cells_in(self._region(low, stop), self.field):
+                    return values.units
+        raise BadVolume(
+            f"{self.field} is a list of particles, not a field in space. Choose one that yt deposits or smooths, "
+            'such as ("deposit", "all_cic").'
         )
-        return np.asarray(self._dataset.domain_dimensions * refinement, np.int64)
 
     def _corner(self, index: Indices) -> Any:
         corner = self._dataset.domain_left_edge + self._dataset.domain_width * (index / self._sizes)
@@ -71,42 +106,34 @@ class _EvenGrid:
         return corner
 
     def _from_particles(self, low: Indices, high: Indices) -> Any:
-        grid = self._dataset.arbitrary_grid(self._corner(low), self._corner(high), high - low)
+        first, stop = np.maximum(low - _PADDING, 0), np.minimum(high + _PADDING, self._sizes)
+        grid = self._dataset.arbitrary_grid(self._corner(first), self._corner(stop), stop - first)
         if getattr(self._dataset, "_sph_ptypes", ()) and any(self._dataset.periodicity):
             # yt's own choice of particles misses some whose kernels reach the piece across a periodic face.
             grid._data_source = self._dataset.all_data()
-        return grid[self._field]
+        for name, value in self._parameters.items():
+            grid.set_field_parameter(name, value)  # Only this way do they reach the particles.
+        values = grid[self.field]
+        return values[tuple(map(slice, low - first, high - first))] if values.ndim == 3 else values
 
-    def _from_mesh(self, low: Indices, high: Indices) -> Any:
-        is_open = np.logical_not(self._dataset.periodicity) & (np.arange(3) < self._dataset.dimensionality)
-        with _periodic(self._dataset):
-            try:
-                return self._dataset.covering_grid(self._level, self._corner(low), high - low)[self._field]
-            except RuntimeError as error:
-                ghost_zones = getattr(error.__cause__, "ghost_zones", None)
-                if ghost_zones is None:
-                    raise
-            return self._from_cells(low, high, ghost_zones * is_open)
+    def _region(self, low: Indices, high: Indices) -> Any:
+        corners = self._corner(low), self._corner(high)
+        region = self._dataset.region(self._parameters["center"], *corners, field_parameters=self._parameters)
+        region.loose_selection = True  # Takes the cells that meet it, wherever their centres lie.
+        return region
 
-    def _from_cells(self, low: Indices, high: Indices, unknown: Indices) -> Any:
-        """For a field that needs neighbours, such as a gradient: each of the mesh's own cells gives its value.
+    def _from_mesh(self, low: Indices, high: Indices) -> Floats:
+        from .yt_cells import cells_in
 
-        The `unknown` outermost cells along each axis have no neighbours to go by, and so no data.
-        """
-        region = self._dataset.box(self._corner(low), self._corner(high))
-        region.max_level, region.loose_selection = self._level, True
-        values, levels, cells = region[self._field], region.ires, region.icoords
-        piece = np.full(high - low, np.nan)
-        for level in np.unique(levels):
-            sizes = self._sizes_at(level)
-            factor = self._sizes // sizes
-            first, last = np.maximum(low // factor, unknown), np.minimum((high - 1) // factor, sizes - 1 - unknown)
-            chosen = (levels == level) & np.all((cells >= first) & (cells <= last), axis=1)
-            coarse = np.full((high - 1) // factor - low // factor + 1, np.nan)
-            coarse[tuple((cells[chosen] - low // factor).T)] = values[chosen]
-            fine = coarse[np.ix_(*(np.arange(a, b) // f - a // f for a, b, f in zip(low, high, factor, strict=True)))]
-            piece = np.where(np.isnan(fine), piece, fine)
-        return self._dataset.arr(piece, values.units)
+        means = _Means(low, high)
+        for sizes, cells, values in cells_in(self._region(low, high), self.field):
+            means.add(cells, values.to_value(self.units), -(-sizes // self._sizes), -(-self._sizes // sizes))
+        if not self._allow_gaps and len(gaps := np.argwhere(means.filled < 1 - 1e-9)):
+            raise BadVolume(
+                f"yt's cells do not fill the voxel at {self._corner(low + gaps[0])}. If the mesh is meant to have "
+                "gaps, give allow_gaps=True to from_yt, and they will have no data."
+            )
+        return means.values()
 
 
 def _require_even_boxes(dataset: Any) -> None:
@@ -125,24 +152,34 @@ def _require_even_boxes(dataset: Any) -> None:
 
 
 def from_yt(
-    dataset: Any, field: Any, level: int = 0, *, units: str | None = None, length_units: str = "code_length"
+    dataset: Any,
+    field: Any,
+    level: int = 0,
+    *,
+    units: str | None = None,
+    length_units: str = "code_length",
+    field_parameters: Mapping[str, Any] | None = None,
+    allow_gaps: bool = False,
 ) -> Volume:
     """A field of a yt dataset over its whole domain, at one level of refinement, with its place, units and time.
 
-    Particles have no mesh, so there `level` gives 2**level cells a side. Raises BadVolume for a curved or uneven grid.
+    A voxel has the value of the cell of dataset.all_data() that it lies in, or the mean by volume of the cells in it.
+    `field_parameters` are yt's, such as center (by default the domain's), normal and bulk_velocity. Particles have no
+    mesh, so there `level` gives 2**level cells a side. Raises BadVolume for a curved or uneven grid, and unless
+    `allow_gaps`, where the mesh does not fill its domain.
     """
     _require_even_boxes(dataset)
-    grid = _EvenGrid(dataset, field, level, units)
+    grid = _EvenGrid(dataset, field, level, units, field_parameters or {}, allow_gaps)
     return Volume(
         Described(
             grid,
-            units=str(grid.piece((slice(0, 1),) * 3).units),
+            units=str(grid.units),
             time=float(dataset.current_time),
             time_units=str(dataset.current_time.units),
         ),
         axes="xyz",
         origin=dataset.domain_left_edge.to_value(length_units).tolist(),
         spacing=(dataset.domain_width.to_value(length_units) / grid.shape).tolist(),
-        field=field if isinstance(field, str) else field[1],
+        field=grid.field[1],
         length_units=length_units,
     )
