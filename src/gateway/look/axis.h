@@ -10,6 +10,8 @@ namespace dlvr {
 // Gives the value below which this share of a timestep's voxels lies: at 0 their minimum, and at 1 their maximum.
 using Quantile = std::function<double(double share)>;
 
+constexpr int kMaxLayers = 32;
+
 // Lays values out from position 0, at `low`, to position 1, at `high`.
 struct ValueAxis {
   enum class Spacing { linear, log, symlog };
@@ -25,7 +27,8 @@ struct ValueAxis {
   double linear_width = 1;  // For symlog, which is asinh(value / linear_width): linear near 0, and logarithmic beyond.
 };
 
-// Reads `scale`, `range` and `linear_width`, and chooses those that are absent to suit the values.
+// Reads `scale`, `range` and `linear_width`, and chooses those that are absent to suit the values, and to take in
+// those of the listed `layers`.
 ValueAxis read_axis(const JsonField& transfer, const Quantile& quantile);
 Json to_json(const ValueAxis& axis);
 

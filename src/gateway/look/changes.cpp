@@ -31,11 +31,21 @@ bool has_automatic_unit_length(const JsonField& style, const Quantile& quantile,
   return read_style(JsonField(without, "transfer"), quantile, depth).unit_length == stated->number();
 }
 
+bool has_automatic_range(const JsonField& style, const Quantile& quantile) {
+  const ValueAxis stated = read_axis(style, quantile);
+  if (stated.spacing == ValueAxis::Spacing::log && quantile(1) <= 0) return false;
+  Json without = style.json();
+  without.erase("range");
+  const ValueAxis automatic = read_axis(JsonField(without, "transfer"), quantile);
+  return automatic.low == stated.low && automatic.high == stated.high;
+}
+
 Json changed_style(const JsonField& style, const JsonField& changes, const Quantile& quantile, double depth) {
   Json kept = style.json();
-  // A new count of layers takes the place of an automatic curve, as it would in a new request.
+  // New layers take the place of an automatic curve, and widen an automatic range, as they would in a new request.
   if (changes.find("layers") && has_automatic_curve(style)) {
     kept.erase("curve");
+    if (!changes.find("scale") && has_automatic_range(style, quantile)) kept.erase("range");
     if (has_automatic_unit_length(style, quantile, depth)) kept.erase("unit_length");
   }
   const auto scale = changes.find("scale"), range = style.find("range");
@@ -59,8 +69,10 @@ TransferPoint point_at(const PlacedPoints& points, double position) {
   return {position, mix(before.colour, after->colour, share), std::lerp(before.opacity, after->opacity, share)};
 }
 
-// The colours of some points and the opacities of others. All of the opacities' positions are kept.
-Json combined(const PlacedPoints& colours, const PlacedPoints& opacities, const ValueAxis& axis) {
+// The colours of some points, under those of a style's layers, and the opacities of other points. All of the opacities'
+// positions are kept.
+Json combined(const PlacedPoints& colours, const PlacedPoints& opacities, const Style& style) {
+  const ValueAxis& axis = style.axis;
   std::vector<double> positions;
   for (const TransferPoint& point : opacities) positions.push_back(point.value);
   if (colours.size() + opacities.size() <= most_points(axis.spacing)) {
@@ -71,7 +83,8 @@ Json combined(const PlacedPoints& colours, const PlacedPoints& opacities, const 
   for (const double position : positions) {
     const double value = axis.value_at(position);
     if (!transfer.points.empty() && value <= transfer.points.back().value) continue;
-    transfer.points.push_back({value, point_at(colours, position).colour, point_at(opacities, position).opacity});
+    const Rgb colour = colour_with_layers(style, position, point_at(colours, position).colour);
+    transfer.points.push_back({value, colour, point_at(opacities, position).opacity});
   }
   return to_json(transfer)["points"];
 }
@@ -107,14 +120,14 @@ Json changed_points(const JsonField& transfer, const JsonField& changes, const Q
   Style style = read_style(JsonField(settings, "transfer"), quantile, depth);
   const double opacity = std::exchange(style.opacity, 1);
   const PlacedPoints styled = placed(to_transfer(style).points, style.axis);
+  if (changes.find("colormap")) style.layers.clear();  // Their colours are in `styled` already.
 
   Json result = to_json(style.axis);
   result.erase("range");
   result.update({{"unit_length", style.unit_length}, {"opacity", opacity}});
-  result["points"] =
-      has_new_opacities || has_any(changes, {"scale", "range", "linear_width"})
-          ? combined(changes.find("colormap") ? styled : old, has_new_opacities ? styled : old, style.axis)
-          : recoloured(points, styled, style.axis);
+  result["points"] = has_new_opacities || has_any(changes, {"scale", "range", "linear_width"})
+                         ? combined(changes.find("colormap") ? styled : old, has_new_opacities ? styled : old, style)
+                         : recoloured(points, styled, style.axis);
   return result;
 }
 

@@ -28,6 +28,11 @@ double opacity_at(const Transfer& transfer, double value) {
   return std::lerp(after[-1].opacity, after->opacity, (value - after[-1].value) / (after->value - after[-1].value));
 }
 
+Rgb colour_at(const Transfer& transfer, double value) {
+  const auto after = std::ranges::upper_bound(transfer.points, value, {}, &TransferPoint::value);
+  return mix(after[-1].colour, after->colour, (value - after[-1].value) / (after->value - after[-1].value));
+}
+
 TEST(Shorthand, TheScaleSuitsTheValues) {
   const auto chosen = [](const Quantile& quantile) { return expanded("{}", quantile).shorthand["transfer"]; };
   EXPECT_EQ(chosen(even)["scale"], "linear");
@@ -193,6 +198,75 @@ TEST(Shorthand, ALayerIsAGaussianAndTheKnobScalesIt) {
   EXPECT_EQ(transfer.points.front().colour, (Rgb{1, 1, 1}));
 }
 
+void expect_only_green_shows(const Transfer& transfer) {
+  int shown = 0;
+  for (size_t n = 1; n < transfer.points.size(); ++n) {
+    const TransferPoint &from = transfer.points[n - 1], &to = transfer.points[n];
+    if (from.opacity + to.opacity == 0) continue;
+    ++shown;
+    EXPECT_THAT((std::array{from.colour, to.colour}), testing::Each(Rgb{0, 1, 0})) << from.value;
+  }
+  EXPECT_GT(shown, 0);
+}
+
+TEST(Layers, OneWithAColourShowsNoOther) {
+  const Json layers = Json::parse(R"([{"value": 4, "colour": [0, 1, 0]}, {"value": 4.2, "colour": [0, 1, 0]},
+                                      {"value": 10, "width": 1e-5, "colour": [0, 1, 0]}])");
+  for (const char* scale : {"linear", "log", "symlog"}) {
+    const Json request = {{"transfer", {{"range", {1, 10}}, {"scale", scale}, {"layers", layers}}}};
+    expect_only_green_shows(expanded(request.dump()).request.view.transfer);
+  }
+  Json over_points = Json::parse(R"({"transfer": {"scale": "linear", "unit_length": 7,
+      "points": [[2, 1, 0, 0, 0], [12, 0, 0, 1, 1]]}})");
+  over_points["changes"]["transfer"]["layers"] = layers;
+  expect_only_green_shows(expanded(over_points.dump()).request.view.transfer);
+}
+
+TEST(Layers, ADenseOneHasItsColourFromItsEdgeOnWhateverLiesThere) {
+  for (const char* other : {R"(], "curve": [[0, 0.01]])", R"(, {"value": 5, "width": 0.2, "opacity": 0.01}])",
+                            R"(, {"value": 4.4, "width": 0.01, "colour": [1, 0, 0]}])"}) {
+    const std::string dense = R"({"transfer": {"range": [0, 10], "layers": [
+        {"value": 5, "width": 0.01, "opacity": 1e4, "colour": [0, 1, 0]})";
+    const Transfer transfer = expanded(dense + other + "}}").request.view.transfer;
+    for (const double value : {4.705, 4.72, 5.0, 5.295}) EXPECT_GT(colour_at(transfer, value)[1], 0.99) << other;
+    EXPECT_LT(transfer.points.size(), 128) << other;
+  }
+}
+
+TEST(Layers, TheMostThereCanBeFitIntoATransferFunction) {
+  Json request = Json::parse(R"({"transfer": {"scale": "symlog", "curve": [[0, 0.001]]}})");
+  for (int n = 0; n < 32; ++n) {
+    request["transfer"]["layers"].push_back({{"value", n / 32.0}, {"width", 0.001}, {"colour", {n % 2, 1, 0}}});
+  }
+  EXPECT_LE(expanded(request.dump()).request.view.transfer.points.size(), kMaxTransferPoints);
+}
+
+TEST(Layers, TheAutomaticRangeTakesThemIn) {
+  for (const Quantile& quantile : {Quantile(even), Quantile(over_decades), Quantile(signed_with_tails)}) {
+    for (const auto& [low, high] : {std::pair(1e8, 1e9), {-1e9, -1e8}, {-1e7, 1e7}, {1e-9, 1e6}}) {
+      const Json request = {{"transfer", {{"layers", {{{"value", low}}, {{"value", high}}}}}}};
+      const Expansion expansion = expanded(request.dump(), quantile);
+      EXPECT_LT(expansion.shorthand["transfer"]["range"][0], low);
+      EXPECT_GT(expansion.shorthand["transfer"]["range"][1], high);
+      const Transfer& transfer = expansion.request.view.transfer;
+      EXPECT_THAT(colour_at(transfer, low),
+                  testing::Not(testing::Pointwise(testing::DoubleNear(0.05), colour_at(transfer, high))));
+      EXPECT_EQ(expand(expansion.shorthand, kGeometry, even).request.view, expansion.request.view);
+    }
+  }
+}
+
+TEST(Layers, NewOnesWidenOnlyARangeThatWasAutomaticAndLeavesThemOut) {
+  const auto range_after = [](const Json& saved, double value) {
+    const Json change = {{"transfer", {{"layers", Json::array({{{"value", value}}})}}}};
+    return changed(saved, change.dump().c_str())["transfer"]["range"];
+  };
+  const Json automatic = expanded("{}", over_decades).shorthand;
+  EXPECT_EQ(range_after(automatic, 5), automatic["transfer"]["range"]);
+  EXPECT_GT(range_after(automatic, 1e6)[1], 1e6);
+  EXPECT_EQ(range_after(expanded(R"({"transfer": {"range": [2, 5]}})").shorthand, 9), Json({2, 5}));
+}
+
 TEST(Shorthand, SymlogPointsFollowAsinh) {
   const Transfer transfer = expanded(R"({"transfer": {"scale": "symlog", "linear_width": 2, "unit_length": 1,
       "points": [[-1000, 0, 0, 0, 0], [1000, 1, 1, 1, 1]]}})")
@@ -210,7 +284,9 @@ TEST(Shorthand, EachMistakeIsNamed) {
       {R"({"transfer": {"range": [1, 1]}})", "transfer.range"},
       {R"({"transfer": {"range": [-1e308, 1e308]}})", "transfer.range"},
       {R"({"transfer": {"layers": 33}})", "transfer.layers"},
-      {R"({"transfer": {"layers": [{"value": 1e9}]}})", "transfer.layers[0].value"},
+      {R"({"transfer": {"range": [0, 1], "layers": [{"value": 1e9}]}})", "transfer.layers[0].value"},
+      {R"({"transfer": {"scale": "log", "layers": [{"value": 0}]}})", "transfer.layers[0].value must be positive"},
+      {R"({"transfer": {"scale": "linear", "layers": [{"value": 1.7e308}]}})", "too wide"},
       {R"({"transfer": {"curve": [[0.5, 1], [0.5, 0]]}})", "transfer.curve[1]"},
       {R"({"transfer": {"colormap": "grey", "points": [[1, 1, 1, 1, 1]]}})", "transfer.colormap"},
       {R"({"transfer": 3})", "transfer must be an object"},

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <queue>
 
 #include "common/protocol/frame_json.h"
 #include "gateway/look/colormap.h"
@@ -10,14 +11,17 @@
 namespace dlvr {
 namespace {
 
-constexpr int kMaxCurvePoints = 128, kMaxLayers = 32;
+constexpr int kMaxCurvePoints = 128;
 constexpr int kSymlogSteps = 64;
 constexpr int kLayerKnotsPerSigma = 2, kLayerSigmas = 3;  // A layer is exactly clear beyond this, so it can be culled.
 static_assert(Colormap::kMostColours + kSymlogSteps + 1 + kMaxCurvePoints +
-                  kMaxLayers * (2 * kLayerKnotsPerSigma * kLayerSigmas + 1) <=
-              kMaxTransferPoints);
+                  kMaxLayers * (2 * kLayerKnotsPerSigma * kLayerSigmas + 3) <=
+              kMaxTransferPoints - kSymlogSteps);
 
 constexpr double kUsualLayerWidth = 0.015;
+constexpr double kRimSigmas = 1.0 / 128;  // A layer's own colour begins this far before its opacity does.
+constexpr double kColourTolerance = 1.0 / 255;
+constexpr double kClosestKnots = 1e-9;
 constexpr double kMeanOpticalDepth = 1.2;  // Through the volume, under an automatic unit_length.
 constexpr double kMostOpticalDepth = 13;   // The same, if its values were spread evenly over the range.
 
@@ -48,14 +52,16 @@ std::vector<Style::CurvePoint> read_curve(const JsonField& field) {
   return curve;
 }
 
-Style::Gaussian read_layer(const JsonField& field, const ValueAxis& axis, bool has_own_range) {
+Style::Gaussian read_layer(const JsonField& field, const ValueAxis& axis) {
   field.allow_only({"value", "width", "opacity", "colour"});
   const auto width = field.find("width"), colour = field.find("colour");
   Style::Gaussian layer{field["value"].number(), width ? number_from(*width, 1e-5, 1) : kUsualLayerWidth,
                         read_opacity(field)};
+  if (axis.spacing == ValueAxis::Spacing::log && layer.value <= 0) {
+    field["value"].refuse("must be positive on a log scale: use \"symlog\" for signed values");
+  }
   // A user who narrows the range may want the layers that it leaves out to stay.
-  const double furthest = has_own_range ? 1e6 : 1.5;
-  if (!(std::abs(axis.position_of(layer.value) - 0.5) <= furthest)) {
+  if (!(std::abs(axis.position_of(layer.value)) <= 1e6)) {
     field["value"].refuse(
         fmt::format("lies far outside the range {:g} to {:g}: set transfer.range", axis.low, axis.high));
   }
@@ -70,10 +76,10 @@ double reach_from(double zero) { return std::max(zero, 1 - zero); }
 
 // A bare count gives even layers. The extreme values usually lie inside the others, so those get more opacity. Zero
 // often fills most of a volume, so a layer that would cover it moves aside.
-std::vector<Style::Gaussian> read_layers(const JsonField& field, const ValueAxis& axis, bool has_own_range) {
+std::vector<Style::Gaussian> read_layers(const JsonField& field, const ValueAxis& axis) {
   std::vector<Style::Gaussian> layers;
   if (field.json().is_array()) {
-    for (const JsonField& layer : field.items(0, kMaxLayers)) layers.push_back(read_layer(layer, axis, has_own_range));
+    for (const JsonField& layer : field.items(0, kMaxLayers)) layers.push_back(read_layer(layer, axis));
     return layers;
   }
   const auto count = static_cast<double>(field.integer(0, kMaxLayers));
@@ -120,21 +126,26 @@ const char* automatic_colormap(const ValueAxis& axis) {
   return axis.is_signed() ? "coolwarm" : axis.position_nearest_zero() > 0.5 ? "inferno_r" : "inferno";
 }
 
-double bell(double sigmas) {
-  const double rim = std::exp(-0.5 * kLayerSigmas * kLayerSigmas);
-  return std::abs(sigmas) > kLayerSigmas - 1e-6 ? 0 : (std::exp(-0.5 * sigmas * sigmas) - rim) / (1 - rim);
+double bell(double sigmas, double reach) {
+  const double foot = std::exp(-0.5 * reach * reach);
+  return sigmas > reach - 1e-6 ? 0 : (std::exp(-0.5 * sigmas * sigmas) - foot) / (1 - foot);
 }
 
 // Before the opacity knob.
-TransferPoint point_at(const Style& style, const Colormap& colormap, double position) {
-  const Rgb mapped = colormap.at(position);
+TransferPoint point_at(const Style& style, const Rgb& mapped, double position) {
   TransferPoint point{style.axis.value_at(position), mapped, curve_at(style.curve, position)};
   for (const Style::Gaussian& layer : style.layers) {
-    const double opacity = layer.opacity * bell((position - style.axis.position_of(layer.value)) / layer.width);
+    const double sigmas = std::abs(position - style.axis.position_of(layer.value)) / layer.width;
+    if (layer.opacity == 0 || bell(sigmas, kLayerSigmas) == 0) continue;
+    const double opacity = layer.opacity * bell(sigmas, kLayerSigmas - (layer.colour ? kRimSigmas : 0));
     point.opacity += opacity;
-    if (opacity > 0) point.colour = mix(point.colour, layer.colour.value_or(mapped), opacity / point.opacity);
+    point.colour = mix(point.colour, layer.colour.value_or(mapped), point.opacity > 0 ? opacity / point.opacity : 1);
   }
   return point;
+}
+
+TransferPoint point_at(const Style& style, const Colormap& colormap, double position) {
+  return point_at(style, colormap.at(position), position);
 }
 
 // Makes the volume translucent on average, whether it is filled or nearly empty.
@@ -160,9 +171,32 @@ std::vector<double> even_positions(int steps) {
 // Knots that were meant to coincide differ by rounding, and would make a needlessly sharp step.
 std::vector<double> sorted_apart(std::vector<double> positions) {
   std::ranges::sort(positions);
-  const auto repeats = std::ranges::unique(positions, [](double a, double b) { return b - a < 1e-9; });
+  const auto repeats = std::ranges::unique(positions, [](double a, double b) { return b - a < kClosestKnots; });
   positions.erase(repeats.begin(), repeats.end());
   return positions;
+}
+
+// Colours mix by their opacities, so where a dense layer begins inside something faint, the colour changes far sooner
+// than a straight line between two knots has it. Halves the worst stretches, while there is room.
+void refine_colours(std::vector<double>& positions, const Style& style, const Colormap& colormap) {
+  std::priority_queue<std::tuple<double, double, double>> stretches;  // The error, and the two ends.
+  const auto examine = [&](double from, double to) {
+    const TransferPoint start = point_at(style, colormap, from), end = point_at(style, colormap, to);
+    if (start.opacity + end.opacity == 0 || to - from < 4 * kClosestKnots) return;
+    const Rgb drawn = mix(start.colour, end.colour, 0.5), wanted = point_at(style, colormap, (from + to) / 2).colour;
+    double error = 0;
+    for (size_t n = 0; n < drawn.size(); ++n) error = std::max(error, std::abs(drawn[n] - wanted[n]));
+    if (error > kColourTolerance) stretches.emplace(error, from, to);
+  };
+  for (size_t n = 1; n < positions.size(); ++n) examine(positions[n - 1], positions[n]);
+  while (!stretches.empty() && positions.size() < most_points(ValueAxis::Spacing::symlog)) {
+    const auto [error, from, to] = stretches.top();
+    stretches.pop();
+    positions.push_back((from + to) / 2);
+    examine(from, positions.back());
+    examine(positions.back(), to);
+  }
+  std::ranges::sort(positions);
 }
 
 // Four decimals are finer than a picture shows, and keep a manifest readable.
@@ -202,7 +236,7 @@ Style read_style(const JsonField& transfer, const Quantile& quantile, double dep
         fmt::format("must be one of {}, with _r for the reverse, or 2 to {} colours such as '#000000 #ff8800'",
                     fmt::join(Colormap::names(), ", "), Colormap::kMostColours));
   }
-  if (layers) style.layers = read_layers(*layers, style.axis, transfer.find("range").has_value());
+  if (layers) style.layers = read_layers(*layers, style.axis);
   if (curve) style.curve = read_curve(*curve);
   if (!curve && style.layers.empty()) style.curve = automatic_curve(style.axis);
   style.opacity = read_opacity(transfer);
@@ -232,6 +266,10 @@ bool has_automatic_curve(const JsonField& style) {
   return curve->json().empty() || read_curve(*curve) == automatic_curve(axis);
 }
 
+Rgb colour_with_layers(const Style& style, double position, const Rgb& mapped) {
+  return point_at(style, mapped, position).colour;
+}
+
 Transfer to_transfer(const Style& style) {
   const bool is_symlog = style.axis.spacing == ValueAxis::Spacing::symlog;
   const Colormap colormap = *Colormap::named(style.colormap);
@@ -242,9 +280,15 @@ Transfer to_transfer(const Style& style) {
     for (int knot = -kLayerSigmas * kLayerKnotsPerSigma; knot <= kLayerSigmas * kLayerKnotsPerSigma; ++knot) {
       positions.push_back(style.axis.position_of(layer.value) + layer.width * knot / kLayerKnotsPerSigma);
     }
+    if (!layer.colour) continue;
+    for (const int side : {-1, 1}) {
+      positions.push_back(style.axis.position_of(layer.value) + side * layer.width * (kLayerSigmas - kRimSigmas));
+    }
   }
+  positions = sorted_apart(std::move(positions));
+  refine_colours(positions, style, colormap);
   Transfer transfer{style.axis.spacing == ValueAxis::Spacing::log ? Scale::log : Scale::linear, style.unit_length};
-  for (const double position : sorted_apart(std::move(positions))) {
+  for (const double position : positions) {
     TransferPoint point = point_at(style, colormap, position);
     point.opacity *= style.opacity;
     append_point(transfer, point);

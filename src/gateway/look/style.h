@@ -33,6 +33,9 @@ Json to_json(const Style& style);
 // Whether a style's curve is none, or the one that read_style would choose.
 bool has_automatic_curve(const JsonField& style);
 
+// The colour at a position, where the layers that have their own lie over `mapped`.
+Rgb colour_with_layers(const Style& style, double position, const Rgb& mapped);
+
 Transfer to_transfer(const Style& style);
 
 // How many points a user may give.
