@@ -123,6 +123,8 @@ def _width_in_view(request: Json) -> float:
 
 
 def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> None:
+    from .ticks import number_symlog_axis
+
     points = np.array(transfer["points"], dtype=float)
     low, high = points[0, 0], points[-1, 0]
     if low == high:
@@ -132,7 +134,7 @@ def _draw_colour_bar(bar: Any, transfer: Json, linear_width: float | None) -> No
     bar.set(xticks=[], ylim=(low, high))
     if linear_width:
         bar.set_yscale("asinh", linear_width=linear_width)
-        bar.set_yticks([t for t in bar.get_yticks() if low <= t <= high and not 0 < abs(t) < linear_width])
+        number_symlog_axis(bar.yaxis)
     else:
         bar.set_yscale(transfer["scale"])
     axis = bar.yaxis.get_transform()

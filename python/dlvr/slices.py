@@ -14,7 +14,8 @@ from . import labels, provenance
 from .colormaps import matplotlib_colormap
 from .frame import Json
 from .gateways import Gateways
-from .voxels import LEVELS, Triple, Voxels, bounds_of, read_voxels, voxels_meeting
+from .quantities import in_units
+from .voxels import LEVELS, Triple, Voxels, as_lengths, bounds_of, read_voxels, voxels_meeting
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -75,7 +76,10 @@ class Slice:
 
         `colormap` is any of Matplotlib's. `scale` is linear, log or symlog. What is left out suits the slice's values.
         """
+        from .ticks import number_symlog_axis
+
         dataset, level = self.voxels.dataset, self.voxels.level
+        range, linear_width = in_units((range, linear_width), dataset.get("units", ""), "range or linear_width")
         is_finite = np.isfinite(self.values)
         limits = _usual_range(self.values[is_finite], scale) if range is None else range
         scale = scale or _usual_scale(*limits)
@@ -103,7 +107,10 @@ class Slice:
         if scale_bar:
             labels.add_scale_bar(ax, dataset, min(right, end[across]) - left)
         if colour_bar:
-            labels.label_colour_bar(ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax, dataset)
+            bar = ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax
+            labels.label_colour_bar(bar, dataset)
+            if scale == "symlog":
+                number_symlog_axis(bar.yaxis)
         return ax.figure.figure
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> npt.NDArray[Any]:
@@ -152,7 +159,7 @@ def read_slice(
     window: tuple[Triple | None, Triple | None],
 ) -> Slice:
     """`plane` is an axis and a coordinate along it. `window` is a box in space, whose extent along that is ignored."""
-    axis, at = plane
+    axis, at = plane[0], as_lengths(dataset, plane[1], "at")
     if axis not in _AXES:
         raise ValueError(f"axis must be x, y or z, not {axis!r}")
     across, bounds = _AXES.index(axis), bounds_of(dataset)

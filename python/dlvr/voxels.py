@@ -14,6 +14,7 @@ import numpy.typing as npt
 
 from .frame import Json
 from .gateways import Gateways, dataset_path
+from .quantities import in_units
 
 # Three numbers: x, y, z.
 Triple = Sequence[float]
@@ -66,11 +67,17 @@ def bounds_of(dataset: Json) -> tuple[npt.NDArray[np.float64], npt.NDArray[np.fl
     return origin, origin + np.multiply(dataset["shape"], dataset["spacing"])
 
 
+def as_lengths(dataset: Json, lengths: Any, name: str) -> Any:
+    """Bare numbers in the dataset's units, also for quantities that carry their own."""
+    return in_units(lengths, dataset.get("length_units", ""), name)
+
+
 def voxels_meeting(dataset: Json, level: int, low: Triple | None, high: Triple | None) -> tuple[Indices, Indices]:
     """The first voxel that a box in space meets, and one past the last. A flat box gets the voxels that hold it."""
     if level not in LEVELS:
         raise ValueError(f"level must be 0, 1, 2 or 3, not {level!r}")
     start, end = bounds_of(dataset)
+    low, high = as_lengths(dataset, low, "low"), as_lengths(dataset, high, "high")
     corners = [np.asarray(whole if given is None else given, float) for given, whole in ((low, start), (high, end))]
     if any(corner.shape != (3,) or np.isnan(corner).any() for corner in corners):
         raise ValueError("low and high are three numbers each: x, y, z")

@@ -1,6 +1,9 @@
 """What a figure shows, with no cluster behind it."""
 
+import itertools
+import re
 import tempfile
+import unicodedata
 from types import SimpleNamespace
 
 import matplotlib
@@ -62,6 +65,41 @@ def test_a_wide_figure_shows_its_colour_bars_exponent(height):
     figures._draw_colour_bar(bar, transfer, None)
     bar.figure.draw_without_rendering()
     assert bar.yaxis.get_offset_text().get_window_extent().y1 <= bar.figure.bbox.y1
+
+
+@pytest.mark.parametrize("height", [1600, 300, None])
+@pytest.mark.parametrize(
+    ("low", "high", "linear_width"),
+    [
+        (-9e12, -2e12, 9e11),
+        (-9e5, 9e5, 2e5),
+        (-4e-20, 4e-20, 4e-22),
+        (-2.9e-19, -2.1e-19, 1e-20),
+        (-1e30, 1e30, 1e-5),
+        (-0.3, 700, 1),
+        (-3, 3, 1000),
+        (1000.1, 1000.2, 10),
+    ],
+)
+def test_a_symlog_bar_has_true_numbers_that_stand_apart(low, high, linear_width, height):
+    if height:
+        transfer = {"scale": "linear", "points": [[low, 0, 0, 0, 0], [high, 1, 1, 1, 1]]}
+        _, bar = figures._new_axes(SimpleNamespace(image=np.zeros((height, 1600, 3))), has_bar=True)
+        figures._draw_colour_bar(bar, transfer, linear_width)
+    else:
+        (bar,) = (
+            plane([low, high]).figure(scale="symlog", range=(low, high), linear_width=linear_width).axes[0].child_axes
+        )
+    bar.figure.draw_without_rendering()
+    numbers = [label for label in bar.get_yticklabels(which="both") if low <= label.get_position()[1] <= high]
+    assert len(numbers) >= 2
+    boxes = [label.get_window_extent() for label in numbers]
+    assert all(below.y1 <= above.y0 for below, above in itertools.pairwise(boxes))
+    assert max(box.x1 for box in boxes) <= bar.figure.bbox.x1
+    for label in numbers:
+        text = re.sub("10(?=[⁻⁰¹²³⁴-⁹])", "1e", label.get_text()).replace(" \N{MULTIPLICATION SIGN} 1", "")
+        written = float(unicodedata.normalize("NFKC", text).replace("\N{MINUS SIGN}", "-"))
+        assert written == pytest.approx(label.get_position()[1], rel=1e-12, abs=0)
 
 
 @pytest.mark.filterwarnings("ignore:.*cannot keep the figure's manifests")
