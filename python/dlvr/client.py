@@ -9,20 +9,22 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from .backoff import is_over_limit
 from .errors import DlvrError, Late, Refused, Unreachable
 from .figures import figure
 from .frame import Frame, Json, vetted
 from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
-from .race import Race, complete_request
+from .quantities import units_of
+from .race import Race, backoff_for, complete_request
 from .series import as_volumes, describe, describe_appended
 from .slices import Slice, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
 from .upload import Progress, Upload, call_patiently, find_dataset, make_room
 from .volume import Sliceable, Volume
-from .voxels import READ_TIMEOUT_S, Triple, Voxels, read_voxels, timestep_path, voxels_meeting
+from .voxels import READ_TIMEOUT_S, Triple, Voxels, as_lengths, read_voxels, timestep_path, voxels_meeting
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -88,10 +90,14 @@ class Client:
         complete = json.loads(to_json(complete_request(request, options)))
         if self._gauge.dialling_s() <= _MOST_DIALLING_SHARE * complete["limit_ms"] / 1000:
             self._gateways.close(_BRIEF_IDLE_S)
+        lost_s, backoff = self._gauge.prepare(complete), backoff_for(request, options)
         try:
-            (frame,) = Race(self._gateways, complete, self._post, self._gauge.prepare(complete)).start().frames()
+            (frame,) = backoff.run(
+                lambda: list(Race(self._gateways, complete, self._post, lost_s + backoff.lost_s).start().frames())
+            )
         except DlvrError as error:
-            self._gauge.forget()
+            if not is_over_limit(error):
+                self._gauge.forget()
             if isinstance(error, Late):
                 self._gateways.close()  # Its connection may have died in silence, and the idle ones with it.
             raise
@@ -125,6 +131,7 @@ class Client:
     def value(self, name: str, point: Triple, *, timestep: int | None = None, level: int = 0) -> float:
         """The value of the voxel that holds a point (x, y, z), or NaN where there is no data."""
         timestep = _first_ready(self.dataset(name)) if timestep is None else timestep
+        point = as_lengths(self.dataset(name), point, "the point") if units_of(point) else point
         path = timestep_path(name, timestep, "value", at=point, level=level)
         value = json.loads(self._gateways.call_for_bytes("GET", path, timeout_s=READ_TIMEOUT_S))["value"]
         return math.nan if value is None else float(value)

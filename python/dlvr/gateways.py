@@ -18,8 +18,10 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlsplit
 
+from .backoff import Backoff
 from .errors import BadSetup, Refused, Unreachable
 from .forking import ForkSafe
+from .quantities import units_of
 
 USUAL_TIMEOUT_S = 30.0
 
@@ -71,6 +73,8 @@ def dataset_path(name: str) -> str:
 
 def as_plain(item: Any) -> object:
     """For JSON: NumPy's arrays and numbers count as plain ones."""
+    if units := units_of(item):
+        raise TypeError(f"a gateway takes bare numbers in the dataset's units, not a quantity in {units}")
     if not hasattr(item, "tolist"):
         raise TypeError(f"a {type(item).__name__} cannot be sent to a gateway")
     return item.tolist()
@@ -213,7 +217,7 @@ class Gateways(ForkSafe):
     def call(self, method: str, path: str, body: object = None, *, limit_s: float = 2.0) -> Any:
         """JSON each way. It goes to the next gateway too once one is dead or stalled, so it must be safe to repeat.
 
-        A shorter `limit_s` makes it less patient. The first answer wins.
+        A shorter `limit_s` makes it less patient. The first answer wins. It waits out the limits on a user.
         """
         payload = None if body is None else to_json(body).encode()
         return json.loads(self.call_for_bytes(method, path, payload, limit_s=limit_s) or b"null")
@@ -228,6 +232,9 @@ class Gateways(ForkSafe):
         timeout_s: float = USUAL_TIMEOUT_S,
     ) -> bytes:
         """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer."""
+        return Backoff().run(lambda: self._first_answer(method, path, payload, limit_s, timeout_s))
+
+    def _first_answer(self, method: str, path: str, payload: bytes | None, limit_s: float, timeout_s: float) -> bytes:
         outcomes: queue.SimpleQueue[tuple[str, bytes | Exception]] = queue.SimpleQueue()
         hangup, patience_s = Hangup(), patience_for(limit_s)
 
@@ -334,7 +341,12 @@ class Gateways(ForkSafe):
             timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
                 self._idle[url].append((connection, time.monotonic()))
-            answer = _body_or_raise(url, response.status, answer)
+            try:
+                answer = _body_or_raise(url, response.status, answer)
+            except Refused as refusal:
+                if refusal.reason == "gateway_full":
+                    self.demote(url)
+                raise
             self._known.add(url)
             return answer
 

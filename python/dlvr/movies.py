@@ -7,19 +7,21 @@ import os
 import re
 import shutil
 import subprocess
-import time
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
 
 from PIL import Image
 from PIL.PngImagePlugin import PngInfo
 
+from .backoff import Backoff
 from .client import Client
 from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
 from .figures import labelled
 from .frame import Frame, Json, saved_manifest
+from .palette import with_one_palette
 from .provenance import packed
 from .race import complete_request
 
@@ -30,8 +32,11 @@ if TYPE_CHECKING:
 
 _SAMPLED_TIMESTEPS = 16
 
-# A gateway allows a user 60 frames a second.
-_LEAST_FRAME_S = 0.02
+# Players need 4:2:0 colour, which needs even sides. They guess at whatever of its encoding a file does not state.
+_MP4_OPTIONS = (
+    "-vf pad=ceil(iw/2)*2:ceil(ih/2)*2,scale=out_color_matrix=bt709:out_range=tv:flags=accurate_rnd+full_chroma_inp "
+    "-pix_fmt yuv420p -colorspace bt709 -color_range tv -color_primaries bt709 -color_trc iec61966-2-1 -crf 18"
+)
 
 # Browsers show a picture with a shorter delay for 100 ms.
 _SHORTEST_DELAY_MS = 20
@@ -44,17 +49,10 @@ def _movie_request(request: str | Json | Frame, options: Json) -> Json:
     return complete_request(request, options if has_chosen else options | {"full_detail": True})
 
 
-def _paced(frames: Iterable[Frame]) -> Iterator[Frame]:
-    asked = time.monotonic()
-    for frame in frames:
-        yield frame
-        time.sleep(max(asked + _LEAST_FRAME_S - time.monotonic(), 0))
-        asked = time.monotonic()
-
-
-def _of_one_dataset(frames: Iterable[Frame]) -> Iterator[Frame]:
+def _frames_of(client: Client, look: Json, changes: Iterable[Json]) -> Iterator[Frame]:
     ids = set()
-    for frame in _paced(frames):
+    for change in changes:
+        frame = Backoff().run(partial(client.render, look, **change))  # A movie can wait, whatever its frames' limit.
         ids.add(frame.manifest.get("dataset_id"))
         if len(ids) > 1:
             raise DlvrError(f"{frame.request['dataset']} has been deleted and made again since the first frame")
@@ -71,7 +69,7 @@ def orbit(client: Client, request: str | Json | Frame, /, frames: int = 72, **op
     if "azimuth_deg" not in camera:
         raise ValueError("an orbit's camera has azimuth_deg, elevation_deg, zoom and focus, not a position")
     azimuths = (camera["azimuth_deg"] + 360 * step / frames for step in range(frames))
-    yield from _of_one_dataset(client.render(look, camera=camera | {"azimuth_deg": angle}) for angle in azimuths)
+    yield from _frames_of(client, look, ({"camera": camera | {"azimuth_deg": angle}} for angle in azimuths))
 
 
 def time_sweep(
@@ -87,7 +85,7 @@ def time_sweep(
         count = min(len(steps), _SAMPLED_TIMESTEPS)
         given["for_timesteps"] = [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
     look = client.resolve(given)
-    yield from _of_one_dataset(client.render(look, timestep=timestep) for timestep in steps)
+    yield from _frames_of(client, look, ({"timestep": timestep} for timestep in steps))
 
 
 def save_movie(
@@ -110,9 +108,10 @@ def save_movie(
         if suffix == ".mp4":
             _encode_with_ffmpeg(pictures, draft, fps)
         elif shown := list(_timed(pictures, fps, tick_ms=10 if suffix == ".gif" else 1)):
-            (first, *others), delays = zip(*shown, strict=True)
+            images, delays = zip(*shown, strict=True)
+            first, *others = with_one_palette(images) if suffix == ".gif" else images
             duration = list(delays) if others else delays[0]
-            first.save(draft, save_all=True, append_images=others, duration=duration, loop=0)
+            first.save(draft, save_all=True, append_images=others, duration=duration, loop=0, lossless=True)
         else:
             raise ValueError("a movie needs at least one frame")
 
@@ -169,8 +168,7 @@ def _encode_with_ffmpeg(frames: Iterable[Picture], path: Path, fps: float) -> No
     if not shutil.which("ffmpeg"):
         raise DlvrError("an .mp4 needs ffmpeg: install it, or save a .webp or a .gif")
     command = ["ffmpeg", "-loglevel", "error", "-y", "-f", "image2pipe", "-framerate", str(fps), "-i", "-"]
-    # Players need 4:2:0 colour, which needs even sides.
-    command += ["-vf", "pad=ceil(iw/2)*2:ceil(ih/2)*2", "-pix_fmt", "yuv420p", "-crf", "18", f"file:{path}"]
+    command += [*_MP4_OPTIONS.split(), f"file:{path}"]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as ffmpeg:
         assert ffmpeg.stdin
         ffmpeg.stdin.writelines(_png_of(frame, compress_level=0) for frame in frames)

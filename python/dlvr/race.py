@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
+from .backoff import Backoff
 from .colormaps import with_listed_colours
 from .errors import BadSetup, DlvrError, Late, Refused
 from .frame import Frame, Json, saved_manifest, shorthand_of
@@ -51,6 +52,12 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
     if not SHORTEST_LIMIT_MS <= merged["limit_ms"] <= LONGEST_LIMIT_MS:
         raise ValueError(f"limit_ms must be from {SHORTEST_LIMIT_MS} to {LONGEST_LIMIT_MS}")
     return merged
+
+
+def backoff_for(request: str | Json | Frame, options: Json) -> Backoff:
+    """A frame has a deadline if it states a limit, other than the longest."""
+    stated = saved["request"] if (saved := saved_manifest(request)) else request if isinstance(request, dict) else {}
+    return Backoff(has_deadline=(stated | options).get("limit_ms", LONGEST_LIMIT_MS) < LONGEST_LIMIT_MS)
 
 
 def _require_answers(frame: Frame, request: Json) -> None:

@@ -16,17 +16,17 @@ from urllib.parse import urlsplit
 
 import websocket
 
+from .backoff import Backoff
 from .errors import DlvrError, Refused
 from .forking import ForkSafe
 from .frame import Frame, Json, vetted
 from .gateways import USUAL_TIMEOUT_S, Gateways, not_a_gateway, to_json, unreachable
-from .race import Race, complete_request
+from .race import Race, backoff_for, complete_request
 
 # With a timeout, the listening thread waits outside OpenSSL, which another thread enters to send.
 _LONGEST_SILENCE_S = 3600
 
-_REFUSALS = (401, 403, 429)
-
+_REFUSALS = {401: "check the token", 403: "check the token", 429: "too many streams or connections are open"}
 
 # A line that has not answered a ping for this many times a race's patience is dead. A large frame may be before it.
 _PATIENCES_FOR_PONG = 2
@@ -73,12 +73,9 @@ class Stream(ForkSafe):
 
         The iterator raises Refused or Late, and just stops once a newer request has been sent.
         """
-        complete = complete_request(request, options)
+        complete, backoff = json.loads(to_json(complete_request(request, options))), backoff_for(request, options)
         with self._lock:
-            numbered = json.loads(to_json(complete | {"seq": self._seq + 1}))
-            race = Race(self._gateways, numbered, self._ask, check=self._check)
-            self._replace_race(race)
-            return self._frames_of(race.start(), request)
+            return self._frames_of(self._send(complete), request, complete, backoff)
 
     def close(self) -> None:
         with self._lock:
@@ -98,11 +95,25 @@ class Stream(ForkSafe):
         self._seq += 1
         self._race = race
 
-    def _frames_of(self, race: Race, asked: str | Json | Frame) -> Iterator[Frame]:
-        for frame in race.frames():
-            if race is not self._race:
+    def _send(self, request: Json, lost_s: float = 0) -> Race:
+        race = Race(self._gateways, request | {"seq": self._seq + 1}, self._ask, lost_s, self._check)
+        self._replace_race(race)
+        return race.start()
+
+    def _frames_of(self, race: Race, asked: str | Json | Frame, complete: Json, backoff: Backoff) -> Iterator[Frame]:
+        while True:
+            try:
+                for frame in race.frames():
+                    if race is not self._race:
+                        return
+                    yield vetted(frame, asked)
                 return
-            yield vetted(frame, asked)
+            except Refused as refusal:
+                backoff.pause_after(refusal)
+            with self._lock:
+                if race is not self._race:
+                    return
+                race = self._send(complete, backoff.lost_s)
 
     def _ask(self, race: Race, url: str, request: Json) -> None:
         line = self._lines.setdefault(url, _Line())
@@ -116,8 +127,8 @@ class Stream(ForkSafe):
                     line.answer_due = min(line.answer_due, time.monotonic() + race.seconds_left())
                     socket.send(race.text_of(url, request))
             except websocket.WebSocketBadStatusException as error:
-                if error.status_code in _REFUSALS:
-                    message = f"the gateway refused the stream with status {error.status_code}: check the token"
+                if why := _REFUSALS.get(error.status_code):
+                    message = f"the gateway refused the stream with status {error.status_code}: {why}"
                     race.deliver(Refused({"reason": "no_stream", "message": message}, error.status_code))
                 else:
                     race.give_up_on(url, not_a_gateway(url, error.status_code))

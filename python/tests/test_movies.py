@@ -1,10 +1,12 @@
 from __future__ import annotations
 
-import time
+import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
+import matplotlib
 import numpy as np
 import pytest
 from PIL import Image, ImageSequence
@@ -63,12 +65,50 @@ def test_a_labelled_frames_manifest_is_read_whatever_bytes_follow_it(tmp_path: P
         assert dlvr.load_manifests(path) == [picture.info["manifest"]]
 
 
-@pytest.mark.parametrize(("movie", "frames"), [(dlvr.orbit, 31), (dlvr.time_sweep, range(31))])
-def test_a_movie_keeps_within_a_users_frames_a_second(movie: Any, frames: Any) -> None:
-    client = SimpleNamespace(
-        resolve=lambda request: {"camera": {"azimuth_deg": 0}},
-        render=lambda look, **options: SimpleNamespace(manifest={}),
+@pytest.mark.parametrize(("movie", "frames"), [(dlvr.orbit, 3), (dlvr.time_sweep, range(3))])
+def test_a_movie_waits_out_a_users_limits_and_no_other_refusal(movie: Any, frames: Any) -> None:
+    frame, too_many = SimpleNamespace(manifest={}), dlvr.Refused({"reason": "too_many_frames"}, 429)
+    render = Mock(side_effect=[frame, too_many, too_many, frame, too_many, frame, dlvr.Refused({}, 503)])
+    client = SimpleNamespace(resolve=lambda request: {"camera": {"azimuth_deg": 0}}, render=render)
+    assert len(list(movie(client, "nova", frames, limit_ms=100))) == 3
+    with pytest.raises(dlvr.Refused):
+        list(movie(client, "nova", frames))
+
+
+def beside_a_bar(count: int) -> Any:
+    """Frames whose colours differ, on one background and beside one colour bar."""
+    frames = np.full((count, 256, 96, 3), (13, 27, 41), np.uint8)
+    frames[:, :, 80:] = matplotlib.colormaps["inferno"](np.arange(256), bytes=True)[:, None, :3]
+    for n, frame in enumerate(frames):
+        frame[:, :32] = frame[::-1, -1:] * np.linspace(n, n + 1, 32)[:, None] / count
+    return frames
+
+
+@pytest.mark.parametrize(("suffix", "tolerance"), [(".gif", 12), (".webp", 0)])
+@pytest.mark.parametrize("count", [1, 9])
+def test_a_colour_is_the_same_in_every_frame(tmp_path: Path, suffix: str, tolerance: int, count: int) -> None:
+    exact = beside_a_bar(count)
+    dlvr.save_movie(map(Image.fromarray, exact), path := tmp_path / f"movie{suffix}")
+    with Image.open(path) as movie:
+        shown = np.array([np.asarray(picture.convert("RGB")) for picture in ImageSequence.Iterator(movie)], int)
+    assert not np.ptp(shown[:, :, 80:], axis=0).any()
+    np.testing.assert_array_equal(shown[:, :, 32:80], exact[:, :, 32:80])
+    assert np.abs(shown - exact).max() <= tolerance
+
+
+@pytest.mark.parametrize("size", [(33, 31), (1280, 720)])
+def test_an_mp4_states_how_its_colours_are_encoded(tmp_path: Path, size: tuple[int, int]) -> None:
+    def output_of(command: str) -> bytes:
+        return subprocess.run(command.split(), cwd=tmp_path, capture_output=True, check=True).stdout
+
+    colours = [(250, 20, 20), (20, 220, 40), (0, 0, 0), (255, 255, 255)]
+    pictures: Any = [Image.new("RGB", size, colour) for colour in colours]
+    for picture in pictures:
+        picture.info["manifest"] = {}
+    dlvr.save_movie(pictures, tmp_path / "a.mp4")
+    tags = output_of(
+        "ffprobe -show_entries stream=color_range,color_space,color_transfer,color_primaries -of csv a.mp4"
     )
-    began = time.monotonic()
-    assert len(list(movie(client, "nova", frames))) == 31
-    assert time.monotonic() - began > 30 / 60
+    assert tags.strip() == b"stream,tv,bt709,iec61966-2-1,bt709"
+    shown = output_of("ffmpeg -i a.mp4 -vf crop=2:2,scale=flags=accurate_rnd -f rawvideo -pix_fmt rgb24 -")
+    np.testing.assert_allclose(np.frombuffer(shown, np.uint8).reshape(-1, 4, 3)[:, 0], colours, atol=3)

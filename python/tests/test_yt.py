@@ -134,7 +134,7 @@ def test_a_gradient_in_a_periodic_box_is_yts():
     np.testing.assert_allclose(values, own_cells(dataset.all_data(), field, 1), rtol=1e-6)
 
 
-@pytest.mark.parametrize("edges", [(-1, 1), (10.1, 73.7)])
+@pytest.mark.parametrize("edges", [(-1, 1), (-1.543e21, 1.543e21)])
 def test_an_even_slope_between_open_faces_has_one_gradient(edges):
     dataset = mesh([(0, (0, 0, 0), (5, 8, 8)), (0, (5, 0, 0), (8, 8, 8)), NESTED[1]], edges=edges)
     dataset.add_gradient_fields(("gas", "temperature"))

@@ -14,6 +14,8 @@ from pathlib import Path
 import matplotlib
 import numpy as np
 import pytest
+import unyt
+from astropy.units import imperial
 from matplotlib.figure import Figure
 from PIL import Image
 
@@ -53,6 +55,18 @@ def read(cluster, *options, dataset="odd"):
 
 def texts_of(ax):
     return [text.get_text() for text in ax.texts]
+
+
+@pytest.mark.parametrize("mile", [unyt.mile, imperial.mile], ids=["unyt", "astropy"])
+def test_lengths_with_units_are_converted_or_refused(client, mile):
+    assert client.value("run", [10, 1, 2] * mile) == VALUES[0, 3, 1, 16]
+    plane = client.slice("run", "z", 2 * mile, high=[10, 1, 0] * mile)
+    np.testing.assert_array_equal(plane.values, VALUES[0, 3, :2, :17])
+    np.testing.assert_array_equal(client.voxels("run", [10 * mile, 1, 2 * mile]), VALUES[0, 3:, 1:, 16:])
+    with pytest.raises(ValueError, match="units"):
+        client.value("odd", [1, 1, 1] * mile)
+    with pytest.raises(TypeError, match="bare numbers"):
+        client.render("run", camera={"focus": [10, 1, 2] * mile})
 
 
 def test_values_at_points(cluster, client):

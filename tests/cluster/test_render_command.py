@@ -2,18 +2,23 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 import json
 import os
 import struct
 import subprocess
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 
-from dlvr import Client, Frame
+from dlvr import Client, Frame, Refused, orbit, save_movie
 from harness import DLVR, Cluster, StartCluster, dlvr, manifest_of, wait_for
+from test_api import Stream
 
 SMALL = ("--dataset", "nova", "--width", 64)
 PATIENT = (*SMALL, "--limit-ms", 30_000)
@@ -197,3 +202,47 @@ def test_measuring_a_link_does_not_get_a_users_frames_refused(cluster: Cluster) 
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(render, range(20)))
+
+
+def test_a_user_past_a_limit_waits_unless_a_deadline_is_at_stake(cluster: Cluster) -> None:
+    token = cluster.call("POST", "/v1/tokens", {"name": "ada", "rights": "read"}).json()["token"]
+    Path("token").write_text(token)
+    url = cluster.gateways[0].url
+    command = "render", "--url", url, "--token-file", "token"
+    with Client(url, token) as client, ThreadPoolExecutor(5) as pool:
+        with contextlib.ExitStack() as streams:
+            for _ in range(16):
+                streams.enter_context(contextlib.closing(Stream(cluster, token)))
+            waiting = [
+                pool.submit(dlvr, *command, *SMALL, "--full-detail"),
+                pool.submit(client.render, "nova", width=64, full_detail=True),
+                pool.submit(list, client.progressive("nova", width=64, full_detail=True)),
+                pool.submit(save_movie, orbit(client, "nova", 2, width=64, limit_ms=30_000), "orbit.gif"),
+            ]
+            with pytest.raises(Refused, match="16 streams"):
+                client.render("nova", width=64, limit_ms=30_000)
+            assert "16 streams" in dlvr(*command, *PATIENT, check=False).stderr
+            assert not wait(waiting, timeout=1).done
+        for call in waiting:
+            call.result()
+    assert Frame.load("frame.png").is_full_detail
+    assert Path("orbit.gif").exists()
+
+
+def test_calls_other_than_frames_wait_out_a_users_limits(tmp_path: Path) -> None:
+    statuses = itertools.cycle([429, 429, 200])
+
+    class Gateway(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(status := next(statuses) if self.path == "/v1/datasets" else 200)
+            self.end_headers()
+            self.wfile.write(b"[]" if status == 200 else b'{"reason": "too_many_calls", "message": "too many"}')
+
+    (token := tmp_path / "token").write_text("token")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        dlvr("dataset", "list", "--url", url, "--token-file", token)
+        with Client(url, "token") as client:
+            assert client.datasets() == []
+        server.shutdown()

@@ -3,14 +3,27 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "common/base/check.h"
 #include "common/protocol/frame_json.h"
 #include "tools/client/frame_race.h"
 
 namespace dlvr {
+namespace {
 
 using std::chrono::milliseconds;
+
+constexpr Duration kLongestWait = std::chrono::seconds(60);
+constexpr Duration kWaitUnderDeadline = milliseconds(120);  // A refusal is due within 200 ms.
+constexpr Duration kFirstPause = milliseconds(20), kLongestPause = milliseconds(500);
+
+bool is_gateway_full(const HttpAnswer& answer) {
+  const Json refusal = Json::parse(answer.body, nullptr, false);
+  return refusal.is_object() && refusal.value("reason", "") == "gateway_full";
+}
+
+}  // namespace
 
 Client::Client(Access access, size_t first_gateway) : access_(std::move(access)) {
   DLVR_CHECK(!access_.gateways.empty());
@@ -25,6 +38,20 @@ GatewayConnection& Client::connection(size_t gateway) {
 }
 
 HttpAnswer Client::call(const HttpCall& call, Duration timeout) {
+  return with_backoff(kLongestWait, [&] { return first_answer(call, timeout); });
+}
+
+HttpAnswer Client::with_backoff(Duration longest_wait, const std::function<HttpAnswer()>& ask) {
+  const Time until = Clock::now() + longest_wait;
+  for (Duration pause = kFirstPause;; pause = std::min(pause * 3 / 2, kLongestPause)) {
+    HttpAnswer answer = ask();
+    if (answer.status != static_cast<int>(FaultKind::over_limit) || Clock::now() + pause > until) return answer;
+    if (is_gateway_full(answer)) current_ = (current_ + 1) % access_.gateways.size();
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+HttpAnswer Client::first_answer(const HttpCall& call, Duration timeout) {
   for (size_t tries = 1;; ++tries) {
     std::optional<Relief> relief;
     if (tries < access_.gateways.size()) relief.emplace(access_, current_);
@@ -86,12 +113,19 @@ std::string Client::render(Json request) {
   const auto stated = JsonField(request).find("limit_ms");
   const milliseconds limit(stated ? stated->integer(kMinLimitMs, kMaxLimitMs) : kDefaultLimitMs);
   const Duration lost = gauge_.link() ? Duration() : measure_link(limit);
+  const bool has_deadline = stated && limit.count() < kMaxLimitMs;
+  const Time began = Clock::now() - lost;
+  const auto ask = [&] { return race_for(request, limit, has_deadline ? Clock::now() - began : lost); };
+  return body_or_throw(with_backoff(has_deadline ? kWaitUnderDeadline : kLongestWait, ask));
+}
+
+HttpAnswer Client::race_for(Json request, milliseconds limit, Duration lost) {
   if (lost > kTimeToGiveUp / 2) request["limit_ms"] = remaining_limit_ms(limit - lost).value_or(kMinLimitMs);
   const auto connection_to = [this](size_t gateway) -> GatewayConnection& { return connection(gateway); };
   FrameRace race(access_, connection_to, limit, Clock::now() + limit - lost, gauge_.link());
   std::optional<HttpAnswer> answer = race.run(std::move(request), current_);
   answer && answer->status == 200 ? gauge_.note_frame(*answer) : gauge_.forget();
-  if (answer) return body_or_throw(std::move(*answer));
+  if (answer) return std::move(*answer);
   throw Fault(FaultKind::unavailable, "late",
               fmt::format("late: no frame within {} ms ({})", limit.count(), race.last_failure()));
 }

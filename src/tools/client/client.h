@@ -18,8 +18,8 @@ class Client {
   explicit Client(Access access, size_t first_gateway = 0);
 
   // Tries each gateway in turn, for up to `timeout` each, until one answers, so the call must be safe to repeat. One
-  // that is stalled is left within seconds. Returns a refusal as it came. Throws an unavailable Fault, "no_answer", if
-  // no gateway answers.
+  // that is stalled is left within seconds. Waits out the limits on a user, and returns any other refusal as it came.
+  // Throws an unavailable Fault, "no_answer", if no gateway answers.
   HttpAnswer call(const HttpCall& call, Duration timeout = kUsualTimeout);
 
   // As call(), with JSON each way (null for no body). Throws a refusal as its Fault.
@@ -31,12 +31,16 @@ class Client {
 
   // Returns a final frame's PNG. If its gateway dies or stalls, asks another for what the remaining time allows.
   // Throws a refusal as its Fault, or an unavailable Fault, "late", by limit_ms + kGraceMs. That time begins once the
-  // link has been measured, which the first large frame needs.
+  // link has been measured, which the first large frame needs. A request that states no limit, or the longest, has no
+  // deadline, so it first waits out the limits on a user.
   std::string render(Json request);
 
  private:
   GatewayConnection& connection(size_t gateway);
+  HttpAnswer first_answer(const HttpCall& call, Duration timeout);
+  HttpAnswer with_backoff(Duration longest_wait, const std::function<HttpAnswer()>& ask);
   Duration measure_link(Duration limit);
+  HttpAnswer race_for(Json request, std::chrono::milliseconds limit, Duration lost);
 
   Access access_;
   std::vector<std::unique_ptr<GatewayConnection>> connections_;  // By gateway, and null until needed.
