@@ -18,6 +18,18 @@ function(dlvr_folder name)
     add_executable(${name}_test ${tests})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE dlvr_${name} ${arg_TEST_USES} GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    # Each program runs in four parts side by side, or all cores would wait for the longest.
+    foreach(shard RANGE 3)
+      add_test(NAME ${name}.${shard} COMMAND ${name}_test)
+      set_tests_properties(${name}.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+    endforeach()
   endif()
+endfunction()
+
+# Adds the outputs of a custom command to `dlvr_NAME`. They get a target of their own, `dlvr_NAME_sources`: as a step
+# of the library, the command would wait until all that the library uses is linked, and so would every file after it.
+function(dlvr_generated_sources name)
+  add_custom_target(dlvr_${name}_sources DEPENDS ${ARGN})
+  add_dependencies(dlvr_${name} dlvr_${name}_sources)
+  target_sources(dlvr_${name} PRIVATE ${ARGN})
 endfunction()

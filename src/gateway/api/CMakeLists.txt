@@ -7,4 +7,4 @@ add_custom_command(OUTPUT web_files.cpp
   COMMAND ${CMAKE_COMMAND} "-DFILES=${web_files}" -DOUTPUT=web_files.cpp -P ${CMAKE_CURRENT_SOURCE_DIR}/embed.cmake
   DEPENDS ${web_files} embed.cmake
   VERBATIM)
-target_sources(dlvr_api PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
+dlvr_generated_sources(api ${CMAKE_CURRENT_BINARY_DIR}/web_files.cpp)
