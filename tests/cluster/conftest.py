@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gc
+import os
 import re
 import shutil
 import socket
@@ -84,9 +85,26 @@ def _collect_garbage_only_between_tests() -> Iterator[None]:
     gc.enable()
 
 
+@pytest.fixture(autouse=True)
+def _keep_files_only_of_failed_tests(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[None]:
+    failures = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)  # Or a later test would get the same path.
+
+
+def pytest_configure() -> None:
+    """Linux shares cores out among sessions first, and each node has its own. So must each worker, or the clients
+    that time answers would together get no more than one node."""
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        os.setsid()
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Tests that share a cluster stay on one worker. All others spread over the workers."""
+    """Tests that share a cluster stay on one worker. Those are the longest jobs, so they start first."""
     for item in items:
         if "start_module_cluster" in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(key=lambda item: item.get_closest_marker("xdist_group") is None)
