@@ -100,10 +100,12 @@ Async<> Catalog::probe() {
     std::string reason, news = "the catalog is working again";
     try {
       const Time began = Clock::now();
+      const BootTime began_since_boot = BootClock::now();
       const Revision written = co_await etcd_.beacon_revision();
       answers_ = true;
       co_await reach(std::max<Revision>(written, 1));
       current_at_ = began;
+      current_at_boot_time_ = began_since_boot;
     } catch (const Fault& fault) {
       reason = fault.reason;
       news = fault.what();

@@ -5,6 +5,7 @@
 
 #include "catalog/records/etcd.h"
 #include "catalog/records/replica.h"
+#include "common/base/boot_clock.h"
 #include "common/net/concurrency.h"
 
 namespace dlvr {
@@ -27,6 +28,7 @@ class Catalog {
   bool was_replaced() const { return trouble_ == Etcd::kRestored; }
   // The replica has everything that was acknowledged before this time.
   Time current_at() const { return current_at_; }
+  BootTime current_at_boot_time() const { return current_at_boot_time_; }
 
   // See Replica::learn.
   void learn(const record::Revocation& revocation) { replica_.learn(revocation); }
@@ -81,6 +83,7 @@ class Catalog {
   std::string trouble_;            // The reason why the latest probe failed.
   std::optional<Fault> bad_page_;  // What keeps the replica from loading, if waiting will not help.
   Time current_at_;
+  BootTime current_at_boot_time_;
   Time last_progress_;  // Of the watch.
   bool up_ = true, editing_ = false, must_read_ = true;
   bool answers_ = true;  // As up_, but true again as soon as a member has answered a probe.

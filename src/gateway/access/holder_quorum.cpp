@@ -21,20 +21,7 @@ Async<> ask(Roster& roster, HolderId holder, std::shared_ptr<const Poll> poll) {
   }
 }
 
-size_t count_in(const Witnesses& witnesses, const std::set<HolderId>& holders) {
-  return std::ranges::count_if(holders, [&](HolderId holder) { return witnesses.contains(holder); });
-}
-
 }  // namespace
-
-bool is_half_of(const Witnesses& witnesses, const std::set<HolderId>& holders) {
-  return !witnesses.empty() && 2 * holders.size() >= witnesses.size() &&
-         2 * count_in(witnesses, holders) >= witnesses.size();
-}
-
-bool is_majority_of(const Witnesses& witnesses, const std::set<HolderId>& holders) {
-  return 2 * count_in(witnesses, holders) > witnesses.size();
-}
 
 void trade_revocations(Context& context, const std::set<HolderId>& holders, wire::TradeRevocations request,
                        Duration timeout, std::function<void(HolderId, const wire::RecentRevocations&)> answered) {

@@ -7,14 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Holders are asked after so long without a renewal. Each question costs a slow one milliseconds.
-constexpr Duration kAskHoldersAfter = Lease::kTerm / 3;
 constexpr Duration kRetryPause = 250ms;
 constexpr Duration kTick = 50ms;
 constexpr Duration kLapsedTick = 5ms;
 // Enough for a renewal after a stall. A frame that was held so long can still be drawn by another gateway.
 constexpr Duration kLongestHold = 500ms;
-constexpr Duration kLongestCatchUp = 5s;  // By then the catalog must be out of reach.
 
 }  // namespace
 
@@ -30,8 +27,9 @@ const char* Lease::trouble() const {
   return "this gateway reaches neither the catalog nor half of the holders";
 }
 
-bool Lease::is_catching_up() const {
-  return context_.catalog.current_at() + kTerm < resumed_at_ && Clock::now() < resumed_at_ + kLongestCatchUp;
+LeaseState::Inputs Lease::inputs() const {
+  return {BootClock::now(), context_.catalog.current_at_boot_time(), session_.is_on_record(),
+          session_.last_read_on_record()};
 }
 
 Async<> Lease::require() const {
@@ -46,30 +44,24 @@ Async<> Lease::require() const {
 // Rounds run side by side, so that one that is held up does not delay the next.
 Async<> Lease::keep() {
   while (true) {
-    const bool must_ask = session_.is_on_record() && Clock::now() > renewed_at() + kAskHoldersAfter;
+    const bool must_ask = state_.must_ask_witnesses(inputs());
     if (must_ask) ask_witnesses();
     co_await sleep_for(must_ask ? kRetryPause : kTick);
   }
 }
 
 void Lease::ask_witnesses() {
-  const Time began = Clock::now();
-  const std::vector<Witnesses> lists = session_.possible_witnesses();
+  const auto round = std::make_shared<LeaseState::Round>(BootClock::now(), session_.possible_witnesses());
   std::set<HolderId> asked;
-  for (const Witnesses& list : lists) asked.insert(list.begin(), list.end());
+  for (const Witnesses& list : round->lists) asked.insert(list.begin(), list.end());
   wire::TradeRevocations request;
   request.set_renewing(session_.id());
   // The term on top covers the question's journey.
-  request.set_newer_than_s(to_seconds(began - context_.catalog.current_at() + kTerm));
-  const auto answered = [this, began, lists, vouching = std::make_shared<std::set<HolderId>>()](
-                            HolderId holder, const wire::RecentRevocations& answer) {
-    if (vouched_at_ >= began) return;
+  request.set_newer_than_s(to_seconds(round->began - context_.catalog.current_at_boot_time() + kTerm));
+  const auto answered = [this, round](HolderId holder, const wire::RecentRevocations& answer) {
+    if (state_.is_over(*round)) return;
     for (const wire::SignedRevocation& revocation : answer.revocations()) learn(revocation);
-    if (answer.complete_for_s() > to_seconds(Clock::now() - renewed_at())) vouching->insert(holder);
-    if (std::ranges::all_of(lists, [&](const Witnesses& list) { return is_half_of(list, *vouching); })) {
-      if (!is_valid()) resumed_at_ = Clock::now();
-      vouched_at_ = began;
-    }
+    state_.note_answer(*round, holder, answer.complete_for_s(), inputs());
   };
   trade_revocations(context_, asked, std::move(request), kTerm, answered);
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/net/grant.h"
+#include "gateway/access/lease_state.h"
 #include "gateway/access/session.h"
 
 namespace dlvr {
@@ -19,18 +20,16 @@ constexpr const char* kCutOff = "cut_off";
 // effect at once.
 class Lease {
  public:
-  static constexpr Duration kTerm = std::chrono::seconds(3);
+  static constexpr Duration kTerm = LeaseState::kTerm;
 
   Lease(Context& context, Session& session);
 
   const Session& session() const { return session_; }
   // See Session.
   bool has_begun() const { return session_.has_begun(); }
-  bool is_valid() const {
-    return Clock::now() < (session_.is_on_record() ? renewed_at() : session_.last_read_on_record()) + kTerm;
-  }
+  bool is_valid() const { return state_.is_valid(inputs()); }
   // Whether holders have just ended a lapse, and the catalog has not been read since. They tell only of revocations.
-  bool is_catching_up() const;
+  bool is_catching_up() const { return state_.is_catching_up(inputs()); }
   // Why it is not valid, for a person.
   const char* trouble() const;
 
@@ -39,7 +38,7 @@ class Lease {
   Async<> require() const;
 
  private:
-  Time renewed_at() const { return std::max(context_.catalog.current_at(), vouched_at_); }
+  LeaseState::Inputs inputs() const;
   Async<> keep();
   void ask_witnesses();
   void learn(const wire::SignedRevocation& signed_revocation);
@@ -48,7 +47,7 @@ class Lease {
   Session& session_;
   GrantChecker grants_;
   std::set<uint64_t> learned_;
-  Time vouched_at_, resumed_at_;
+  LeaseState state_;
 };
 
 }  // namespace dlvr

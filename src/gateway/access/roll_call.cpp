@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace dlvr {
+namespace {
+
+size_t count_in(const Witnesses& witnesses, const std::set<HolderId>& holders) {
+  return std::ranges::count_if(holders, [&](HolderId holder) { return witnesses.contains(holder); });
+}
+
+}  // namespace
+
+bool is_half_of(const Witnesses& witnesses, const std::set<HolderId>& holders) {
+  return !witnesses.empty() && 2 * holders.size() >= witnesses.size() &&
+         2 * count_in(witnesses, holders) >= witnesses.size();
+}
+
+bool is_majority_of(const Witnesses& witnesses, const std::set<HolderId>& holders) {
+  return 2 * count_in(witnesses, holders) > witnesses.size();
+}
 
 Witnesses witnesses_of(const record::Session& session) {
   return {session.witnesses().begin(), session.witnesses().end()};

@@ -14,6 +14,11 @@ using Witnesses = std::set<HolderId>;
 
 Witnesses witnesses_of(const record::Session& session);
 
+// A gateway needs half of its witnesses to renew its lease, and others need a majority of them to settle a revocation
+// without it. Any two such sets share a holder.
+bool is_half_of(const Witnesses& witnesses, const std::set<HolderId>& holders);
+bool is_majority_of(const Witnesses& witnesses, const std::set<HolderId>& holders);
+
 // A gateway that is gone keeps its witnesses, and its session can be ended only while most of those are there. So once
 // the holders have changed, each session is looked at, and ended if it has not followed. This says when.
 //

@@ -84,7 +84,7 @@ void Session::learn(const record::Revocation& revocation) {
 void Session::heed(const record::Revocation& revocation) {
   if (std::ranges::count(revocation.ends(), id_) == 0) return;
   if (revocation.has_gateway()) is_retired_ = true;
-  const Time last_read = is_on_record_ ? context_.catalog.current_at() : Time();
+  const BootTime last_read = is_on_record_ ? context_.catalog.current_at_boot_time() : BootTime();
   begin_anew();
   last_read_on_record_ = last_read;
 }

@@ -33,9 +33,9 @@ class Session {
   // Whether it has had a session, and has not been retired since.
   bool has_begun() const { return has_begun_ && !is_retired_; }
   bool is_on_record() const { return is_on_record_ && !is_retired_ && !has_lost_catalog(); }
-  // While it is off the record: when it last read the catalog before its session was to be ended, or else Time(). That
+  // While it is off the record: when it last read the catalog before its session was to be ended, or else zero. That
   // takes a whole term of the lease, and until then revocations wait for it.
-  Time last_read_on_record() const { return is_retired_ || has_lost_catalog() ? Time() : last_read_on_record_; }
+  BootTime last_read_on_record() const { return is_retired_ || has_lost_catalog() ? BootTime() : last_read_on_record_; }
   // Whether its catalog has been restored or founded again. Only a restart helps.
   bool has_lost_catalog() const { return context_.catalog.was_replaced(); }
   // Whether that happened before this run.
@@ -73,7 +73,7 @@ class Session {
   bool has_begun_ = false, is_on_record_ = false, is_retired_ = false;
   std::set<Witnesses> in_doubt_;  // Sent to the catalog, and planned on `doubt_edition_`.
   Revision doubt_edition_ = 0;
-  Time last_read_on_record_;
+  BootTime last_read_on_record_;
   RollCall roll_call_;
 };
 
