@@ -6,17 +6,18 @@ import math
 from typing import Any
 
 import numpy as np
-from matplotlib.ticker import FuncFormatter, Locator, MaxNLocator, NullLocator
+from matplotlib.ticker import Locator, MaxNLocator, NullLocator, ScalarFormatter
 
 from .labels import quantity
 
 _LEAST_GAP, _USUAL_GAP = 1.2, 2.5  # From one number to the next, in font sizes.
 _ENOUGH_NUMBERS = 4
+_ALIKE_RATIO = 30
 
 
 def number_symlog_axis(axis: Any) -> None:
     axis.set_major_locator(_RoundestThatFit())
-    axis.set_major_formatter(FuncFormatter(_text_of))
+    axis.set_major_formatter(_ShortNumbers(useOffset=False))
     axis.set_minor_locator(NullLocator())
 
 
@@ -50,7 +51,17 @@ def _by_roundness(low: float, high: float, linear_width: float) -> list[list[flo
     return [[value for value in values if low <= value <= high] for values in ([0.0], *multiples, *even)]
 
 
-def _text_of(value: float, position: int | None = None) -> str:
-    digits = len(f"{abs(value):.12e}".partition("e")[0].rstrip("0")) - 1
-    text = quantity(abs(value), None, max(digits, 4))
-    return f"\N{MINUS SIGN}{text}" if value < 0 else text
+class _ShortNumbers(ScalarFormatter):  # type: ignore[misc]
+    """Numbers of one magnitude share an exponent above the bar, to leave room for its name. Others have their own."""
+
+    def __call__(self, value: float, position: int | None = None) -> str:
+        if self._are_alike():
+            return str(super().__call__(value, position))
+        return "\N{MINUS SIGN}" * int(value < 0) + quantity(abs(value), None, precision=4)
+
+    def get_offset(self) -> str:
+        return str(super().get_offset()) if self._are_alike() else ""
+
+    def _are_alike(self) -> bool:
+        sizes = [abs(value) for value in self.locs if value]
+        return not sizes or bool(max(sizes) <= _ALIKE_RATIO * min(sizes))

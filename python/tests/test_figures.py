@@ -67,6 +67,11 @@ def test_a_wide_figure_shows_its_colour_bars_exponent(height):
     assert bar.yaxis.get_offset_text().get_window_extent().y1 <= bar.figure.bbox.y1
 
 
+def number_in(text):
+    text = re.sub("10(?=[⁻⁰¹²³⁴-⁹])", "1e", text).replace(" \N{MULTIPLICATION SIGN} 1", "")
+    return float(unicodedata.normalize("NFKC", text).replace("\N{MINUS SIGN}", "-"))
+
+
 @pytest.mark.parametrize("height", [1600, 300, None])
 @pytest.mark.parametrize(
     ("low", "high", "linear_width"),
@@ -86,6 +91,7 @@ def test_a_symlog_bar_has_true_numbers_that_stand_apart(low, high, linear_width,
         transfer = {"scale": "linear", "points": [[low, 0, 0, 0, 0], [high, 1, 1, 1, 1]]}
         _, bar = figures._new_axes(SimpleNamespace(image=np.zeros((height, 1600, 3))), has_bar=True)
         figures._draw_colour_bar(bar, transfer, linear_width)
+        bar.set_ylabel("potential")
     else:
         (bar,) = (
             plane([low, high]).figure(scale="symlog", range=(low, high), linear_width=linear_width).axes[0].child_axes
@@ -95,11 +101,10 @@ def test_a_symlog_bar_has_true_numbers_that_stand_apart(low, high, linear_width,
     assert len(numbers) >= 2
     boxes = [label.get_window_extent() for label in numbers]
     assert all(below.y1 <= above.y0 for below, above in itertools.pairwise(boxes))
-    assert max(box.x1 for box in boxes) <= bar.figure.bbox.x1
+    assert bar.yaxis.label.get_window_extent().x1 <= bar.figure.bbox.x1
+    factor = number_in(bar.yaxis.get_offset_text().get_text() or "1")
     for label in numbers:
-        text = re.sub("10(?=[⁻⁰¹²³⁴-⁹])", "1e", label.get_text()).replace(" \N{MULTIPLICATION SIGN} 1", "")
-        written = float(unicodedata.normalize("NFKC", text).replace("\N{MINUS SIGN}", "-"))
-        assert written == pytest.approx(label.get_position()[1], rel=1e-12, abs=0)
+        assert factor * number_in(label.get_text()) == pytest.approx(label.get_position()[1], rel=1e-12, abs=0)
 
 
 @pytest.mark.filterwarnings("ignore:.*cannot keep the figure's manifests")
