@@ -17,7 +17,8 @@ _ALIKE_RATIO = 30
 
 def number_symlog_axis(axis: Any) -> None:
     axis.set_major_locator(_RoundestThatFit())
-    axis.set_major_formatter(_ShortNumbers(useOffset=False))
+    axis.set_major_formatter(numbers := _ShortNumbers(useOffset=False))
+    numbers.set_powerlimits((-2, 5))
     axis.set_minor_locator(NullLocator())
 
 
