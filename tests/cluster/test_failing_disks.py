@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import resource
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -78,33 +79,70 @@ def test_a_folder_that_is_emptied_under_its_holder_is_refilled(start_cluster: St
     noise.assert_reads_back()
 
 
-def test_blocks_saved_before_the_disks_were_mounted_move_onto_them(start_cluster: StartCluster) -> None:
-    """To a holder, a disk that is mounted over its folder is another folder at the same path."""
+def hide(holder: Node) -> None:
+    """To a running holder, a disk that is mounted over its folder is another folder at the same path."""
+    holder.dir.rename(holder.dir.with_suffix(".hidden"))
+    holder.dir.mkdir()
+
+
+def behind_a_mount(holder: Node) -> list[str]:
+    """Its command, with the folder NAME.disk really mounted over its own, for it alone."""
+    (disk := holder.dir.with_suffix(".disk")).mkdir(exist_ok=True)
+    mount = 'mount --bind "$0" "$1" && shift && exec "$@"'
+    return ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, str(disk), str(holder.dir), *holder.command]
+
+
+def note_named_by_refusal(holder: Node, command: list[str]) -> Path:
+    done = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+    assert done.returncode != 0 and f"blocks are in {holder.dir} behind the mounts" in done.stderr
+    return Path(done.stderr.rpartition("delete ")[2].strip())
+
+
+def test_running_holders_serve_what_a_late_mount_hides_and_take_no_more(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REGIONS, holders=3)
-    noise = Noise(cluster).put_all()
+    noise = Noise(cluster)
+    assert noise.put(0) < 300
+    saved = noise.get(0).body
     for holder in cluster.holders:
-        holder.dir.rename(holder.dir.with_suffix(".hidden"))
-        holder.dir.mkdir()
-    wait_for(lambda: all((holder.dir / "identity").exists() for holder in cluster.holders), "the holders to notice")
-    for holder in cluster.holders:
-        assert holder.running
-        holder.restart()
-    noise.wait_until_whole()
+        hide(holder)
+    assert noise.put(1) == 503
+    wait_for(lambda: all("hides this holder's blocks" in health_of(holder) for holder in cluster.holders), "the alarm")
+    wait_for(lambda: noise.get(0).body == saved, "the hidden block")
+    assert not any(any(holder.dir.iterdir()) for holder in cluster.holders)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only root can look under a mount")
+def test_holders_without_blocks_move_onto_disks_that_are_mounted_late(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REGIONS, holders=3)
+    stopped, *running = cluster.holders
+    stopped.command = behind_a_mount(stopped)
+    stopped.restart()
+    for holder in running:
+        hide(holder)
+    wait_for(lambda: all((holder.dir / "identity").exists() for holder in running), "the holders to notice")
+    noise = Noise(cluster, side=1)
+    wait_for(lambda: noise.put(0) < 300, "an upload")
+    assert all(packs(holder) for holder in running) and any(stopped.dir.with_suffix(".disk").glob("*.blocks"))
+
+
 def test_blocks_under_a_late_mount_outlast_holders_that_die_before_they_notice_it(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REGIONS, holders=3)
     noise = Noise(cluster, side=1).put_all()
+    unmounted = cluster.holders[0].command
     for holder in cluster.holders:
         holder.kill()
-        holder.dir.rename(holder.dir.with_suffix(".hidden"))
-        holder.dir.mkdir()
+    for holder in cluster.holders:
+        holder.command = behind_a_mount(holder)
+        note = note_named_by_refusal(holder, holder.command)
+        for path in list(holder.dir.iterdir()):
+            path.rename(holder.dir.with_suffix(".disk") / path.name)
+        note.unlink()
         holder.restart()
     cluster.wait_until_serving()
-    if noise.get(0).status == 503:
-        pytest.fail("the block has no live copy")
+    noise.wait_until_whole()
     noise.assert_reads_back()
+
+    cluster.holders[0].kill()
+    note_named_by_refusal(cluster.holders[0], unmounted)  # Nor does it start before its disk is there.
 
 
 def test_a_spare_copy_stays_until_the_homes_have_read_theirs_back(start_cluster: StartCluster) -> None:

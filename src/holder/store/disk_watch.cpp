@@ -10,11 +10,16 @@ constexpr Duration kTurn = std::chrono::seconds(1);
 constexpr int kTurnsToHang = 30, kMostTurnsStuck = 8 * kTurnsToHang;
 constexpr double kLongestFilesIntervalSeconds = 60;
 
+constexpr const char* kHidden =
+    "another folder, such as that of a disk that was mounted late, hides this holder's blocks, so it takes no more. "
+    "Stop it, unmount the disk, and move the files of data_dir onto it";
+
 }  // namespace
 
 DiskWatch::DiskWatch(Node& node, Store& store, std::function<void()> start_again)
     : node_(node), store_(store), start_again_(std::move(start_again)) {
   node.add_health_check([this] { return trouble(); });
+  node.add_health_check([this] { return is_hidden_ ? kHidden : ""; });
   node.add_health_check([&store] { return store.refuses_writes() ? "the disk refused its latest write" : ""; });
   spawn(node.loop(), examine_forever());
   spawn(node.loop(), time_calls_forever());
@@ -56,8 +61,12 @@ std::string DiskWatch::examine() {
     const Whereabouts whereabouts = store_.disk().whereabouts();
     if (whereabouts == Whereabouts::gone) return "the data folder has gone";
     if (whereabouts == Whereabouts::unmounted) return "the data folder's disk is no longer mounted";
-    if (whereabouts == Whereabouts::replaced) return take_up_folder(whereabouts);
-    return store_.folder().has_its_identity() ? examine_files() : take_up_folder(whereabouts);
+    const bool is_replaced = whereabouts == Whereabouts::replaced;
+    if (!store_.folder().has_its_identity() || (is_replaced && store_.usage().block_bytes == 0)) {
+      return start_again_when_quiet(is_replaced);
+    }
+    if (!is_hidden_.exchange(is_replaced) && is_replaced) spdlog::error("{}", kHidden);
+    return examine_files();
   } catch (const std::system_error& error) {
     return is_shortage(error) ? found_ : "the data folder cannot be used: " + error.code().message();
   }
@@ -74,17 +83,15 @@ std::string DiskWatch::examine_files() {
 }
 
 // Waits until the folder has been left alone for a turn, since somebody may be in the middle of removing or filling it.
-std::string DiskWatch::take_up_folder(Whereabouts whereabouts) {
-  const bool is_another = whereabouts == Whereabouts::replaced;
+std::string DiskWatch::start_again_when_quiet(bool is_replaced) {
   const std::filesystem::path& dir = node_.config().data_dir;
-  if (is_another) std::filesystem::create_directories(dir);
+  if (is_replaced) std::filesystem::create_directories(dir);
   const auto changed = std::filesystem::last_write_time(dir);
   if (std::exchange(last_change_, changed) == changed) {
-    if (is_another) store_.folder().copy_to(open_disk(dir));
     spdlog::warn("starting again, on the data folder as it is now");
     start_again_();
   }
-  return is_another ? "another folder has taken the data folder's place" : "the data folder has been emptied";
+  return is_replaced ? "another folder has taken the data folder's place" : "the data folder has been emptied";
 }
 
 }  // namespace dlvr

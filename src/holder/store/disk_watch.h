@@ -2,6 +2,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <string>
@@ -16,7 +17,7 @@ namespace dlvr {
 class DiskWatch {
  public:
   // `start_again` must start the holder afresh, and not return. It is called, on another thread, once the folder has
-  // been emptied or another has taken its place. That one then has all that the old one had.
+  // been emptied, or another has taken the place of one without blocks. One with blocks is still read from.
   DiskWatch(Node& node, Store& store, std::function<void()> start_again);
 
   bool is_sound() const { return trouble().empty(); }
@@ -30,13 +31,14 @@ class DiskWatch {
   // These run on thread_, and give the trouble.
   std::string examine();
   std::string examine_files();
-  std::string take_up_folder(Whereabouts whereabouts);
+  std::string start_again_when_quiet(bool is_replaced);
 
   Node& node_;
   Store& store_;
   const std::function<void()> start_again_;
   std::string found_, announced_;
   int turns_stuck_ = 0;
+  std::atomic<bool> is_hidden_ = false;
 
   // Of thread_.
   Time files_due_;

@@ -8,10 +8,7 @@
 
 #include "common/base/fault.h"
 #include "common/base/secret.h"
-#include "holder/store/dataset_notes.h"
-#include "holder/store/index.h"
 #include "holder/store/listing.h"
-#include "holder/store/receipts.h"
 
 namespace dlvr {
 namespace {
@@ -99,24 +96,6 @@ void try_to_remove(Disk& disk, const std::string& name) {
   }
 }
 
-void unless_media_fails(const std::function<void()>& step) {
-  try {
-    step();
-  } catch (const std::system_error& error) {
-    if (!is_media_error(error)) throw;
-    spdlog::warn("left behind on a failed disk: {}", error.what());
-  }
-}
-
-void copy_bytes(File& from, File& to) {
-  std::vector<std::byte> buffer(kWriteStepBytes);
-  for (uint64_t offset = 0, size = from.size(); offset < size; offset += buffer.size()) {
-    const auto step = std::span(buffer).first(std::min<uint64_t>(buffer.size(), size - offset));
-    if (!from.read(offset, step)) throw std::system_error(EIO, std::generic_category(), "a file has shrunk");
-    to.write(offset, step);
-  }
-}
-
 }  // namespace
 
 Pack::Pack(std::string name, PackTable from)
@@ -155,47 +134,6 @@ bool Folder::has_its_identity() const {
   if (!identity_is_saved_) return true;
   const std::optional<Identity> found = read_identity(*disk_);
   return found && found->store_id == store_id_;
-}
-
-// Repair may have filled this folder with what the other has under other names.
-void Folder::leave_out_held(std::vector<std::string>& names, const std::shared_ptr<Disk>& other) const {
-  std::set<ItemKey> held;
-  uint64_t damaged = 0;
-  for (const auto& pack : Folder(other).load(damaged)) {
-    for (size_t slot = 0; slot < pack->flags.size(); ++slot) {
-      if (pack->flags[slot] == Pack::kListed) held.emplace(pack->table.of, pack->table.items[slot]);
-    }
-  }
-  std::erase_if(names, [&](const std::string& name) {
-    const std::shared_ptr<Pack> pack = is_pack_name(name) ? try_to_load_pack(name) : nullptr;
-    return pack && std::ranges::all_of(pack->table.items, [&](const PackItem& item) {
-             return item.finest > 0 || held.contains(ItemKey(pack->table.of, item));
-           });
-  });
-}
-
-void Folder::copy_to(const std::shared_ptr<Disk>& other) const {
-  const std::vector<std::string> its_names = other->list();
-  const std::set<std::string> present(its_names.begin(), its_names.end());
-  std::vector<std::string> names;
-  unless_media_fails([&] { names = has_its_identity() ? disk_->list() : names; });
-  std::erase_if(names, [&](const std::string& name) {
-    return present.contains(name) || !(is_pack_name(name) || name.ends_with(kDamagedSuffix) ||
-                                       name.ends_with(DatasetNotes::kSuffix) || name.ends_with(Receipts::kSuffix));
-  });
-  const auto fits = [&] {
-    uint64_t bytes = 0;
-    for (const std::string& name : names) {
-      unless_media_fails([&] { bytes += disk_->open(name, OpenMode::read)->size(); });
-    }
-    return bytes <= other->free_bytes();
-  };
-  if (!fits()) leave_out_held(names, other);
-  if (!fits()) throw std::system_error(ENOSPC, std::generic_category());
-  for (const std::string& name : names) {
-    const auto fill = [&](File& copy) { copy_bytes(*disk_->open(name, OpenMode::read), copy); };
-    unless_media_fails([&] { create_file(*other, name, fill); });
-  }
 }
 
 std::vector<std::shared_ptr<Pack>> Folder::load(uint64_t& damaged) {

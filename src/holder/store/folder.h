@@ -45,10 +45,6 @@ class Folder {
   // Whether it still has the identity that it was opened with. If not, it has been emptied or overwritten.
   [[nodiscard]] bool has_its_identity() const;
 
-  // Gives `other` the packs and notes that it lacks, as far as they can be read. Safe to interrupt. Throws ENOSPC at
-  // once if even those with blocks that it lacks do not fit.
-  void copy_to(const std::shared_ptr<Disk>& other) const;
-
   // Call once, first. Clears away what a crash left. Packs whose table it cannot read are counted, and left alone.
   std::vector<std::shared_ptr<Pack>> load(uint64_t& damaged);
 
@@ -75,7 +71,6 @@ class Folder {
 
  private:
   void save_identity();
-  void leave_out_held(std::vector<std::string>& names, const std::shared_ptr<Disk>& other) const;
   std::shared_ptr<Pack> load_pack(const std::string& name) const;
   std::shared_ptr<Pack> try_to_load_pack(const std::string& name) const;
   void punch_out_dropped(const Pack& pack);

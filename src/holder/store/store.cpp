@@ -61,6 +61,17 @@ struct PackContents {
 
 }  // namespace
 
+Store::Store(const StoreOptions& options) : Store(open_disk(options.dir), options.limit_bytes) {
+  if (options.mount_note.empty()) return;
+  mount_note_ = std::make_unique<MountNote>(options.mount_note, options.dir);
+  try {
+    if (usage().block_bytes > 0) mount_note_->save();
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+    refuses_writes_ = true;
+  }
+}
+
 Store::Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes)
     : folder_(std::move(disk)), limit_bytes_(limit_bytes ? limit_bytes : UINT64_MAX) {
   const Time now = Clock::now();
@@ -106,6 +117,7 @@ void Store::put(const TimestepKey& of, const Geometry& geometry, std::span<const
   reserve(pack.bytes, for_region);
   const std::shared_ptr<void> unreserve(nullptr, [&](void*) { reserved_bytes_ -= pack.bytes; });
   try {
+    if (mount_note_) on_disk([&] { mount_note_->save(); });
     release(index_.admit(on_disk([&] { return folder_.write(std::move(pack.table), pack.voxels, pace); }), now));
     refuses_writes_ = false;
   } catch (const MediaFault&) {

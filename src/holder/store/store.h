@@ -11,12 +11,14 @@
 
 #include "common/tiles/tile_set.h"
 #include "holder/store/index.h"
+#include "holder/store/mount_note.h"
 
 namespace dlvr {
 
 struct StoreOptions {
   std::filesystem::path dir;
-  uint64_t limit_bytes = 0;  // 0: as much as the disk has.
+  uint64_t limit_bytes = 0;          // 0: as much as the disk has.
+  std::filesystem::path mount_note;  // See MountNote. Empty for none.
 };
 
 // The caller has checked the bytes against the checksums and the geometry.
@@ -30,8 +32,8 @@ struct NewItem {
 // listed, but a block's bytes stay: they may be the last. Any read may throw "disk_failed", which may pass.
 class Store {
  public:
-  // Creates the folder if need be. Throws a Fault if it holds another version of the format.
-  explicit Store(const StoreOptions& options) : Store(open_disk(options.dir), options.limit_bytes) {}
+  // Creates the folder if need be. Throws a Fault if it holds another version of the format, or is on other mounts.
+  explicit Store(const StoreOptions& options);
   Store(std::shared_ptr<Disk> disk, uint64_t limit_bytes);
 
   // These touch no disk, so the event loop may call them.
@@ -124,6 +126,7 @@ class Store {
   void release(std::span<const Place> places);
 
   Folder folder_;
+  std::unique_ptr<MountNote> mount_note_;
   StoreIndex index_;
   const uint64_t limit_bytes_;
   mutable std::mutex doubting_;

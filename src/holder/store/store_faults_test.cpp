@@ -182,31 +182,6 @@ TEST_F(StoreTest, FindsFilesThatAreCutShortAndADiskThatOpensThemButReadsNone) {
   EXPECT_THAT(store->blocks(), IsEmpty());
 }
 
-TEST_F(StoreTest, HandsOverWhatAFailedDiskStillGives) {
-  const SampleBatch batch({1});
-  batch.put_in(*store);
-  const auto successor = std::make_shared<FaultyDisk>();
-  disk->fail_reads(100, EIO);
-  store->folder().copy_to(successor);
-  EXPECT_THAT(successor->list(), IsEmpty());
-  disk->fail_reads(0, 0);
-  store->folder().copy_to(successor);
-  EXPECT_EQ(Store(successor, 0).blocks(), batch.keys);
-}
-
-TEST_F(StoreTest, NeedsNoRoomToHandOverWhatTheOtherFolderHas) {
-  const SampleBatch repaired({1, 2, 3, 4}), uploaded({5});
-  const auto successor = std::make_shared<FaultyDisk>();
-  Store earlier(successor, 0);
-  for (Store* each : {&earlier, store.get()}) repaired.put_in(*each);
-  uploaded.put_in(*store);
-  successor->reported_free_bytes = 0;
-  EXPECT_THROW(store->folder().copy_to(successor), std::system_error);
-  successor->reported_free_bytes = on_disk(uploaded) + 1000;
-  store->folder().copy_to(successor);
-  EXPECT_EQ(Store(successor, 0).blocks(), store->blocks());
-}
-
 // Random puts and drops, cut short by power cuts, kills and disk errors. Whatever was acknowledged or listed must stay
 // until it is dropped, and whatever is listed must be whole.
 TEST_F(StoreTest, FollowsItsModelThroughCrashesAndErrors) {

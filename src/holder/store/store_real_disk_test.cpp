@@ -73,7 +73,7 @@ TEST_F(RealDiskTest, AReadThatAConversionOvertakesFindsTheNewCopy) {
   EXPECT_EQ(old.usage().damaged_copies, 0);
 }
 
-TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOverWhatItHas) {
+TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathButStillReads) {
   const SampleBatch before({1, 2}), after({3});
   Store hidden(StoreOptions{dir / "data"});
   before.put_in(hidden);
@@ -82,11 +82,26 @@ TEST_F(RealDiskTest, AcknowledgesNothingOnceAnotherFolderHasItsPathAndCanHandOve
   std::filesystem::create_directory(dir / "data");
   EXPECT_EQ(hidden.disk().whereabouts(), Whereabouts::replaced);
   EXPECT_THAT([&] { after.put_in(hidden); }, fails_with("disk_failed"));
+  for (const BlockKey& key : before.keys) expect_whole(hidden, key);
+}
 
-  hidden.folder().copy_to(open_disk(dir / "data"));
-  Store successor(StoreOptions{dir / "data"});
-  EXPECT_EQ(successor.blocks(), before.keys);
-  for (const BlockKey& key : before.keys) expect_whole(successor, key);
+TEST_F(RealDiskTest, AcknowledgesNothingUntilItsMountsAreNoted) {
+  const SampleBatch batch({1});
+  Store noted(StoreOptions{.dir = dir / "data", .mount_note = dir / "etc" / "note"});
+  std::filesystem::create_symlink("nowhere", dir / "etc");
+  EXPECT_THAT([&] { batch.put_in(noted); }, fails_with("disk_failed"));
+  std::filesystem::remove(dir / "etc");
+  batch.put_in(noted);
+  EXPECT_TRUE(std::filesystem::exists(dir / "etc" / "note"));
+}
+
+TEST_F(RealDiskTest, NotesTheMountsOfBlocksThatHaveNoNote) {
+  {
+    Store earlier(StoreOptions{dir / "data"});
+    SampleBatch({1}).put_in(earlier);
+  }
+  const Store later(StoreOptions{.dir = dir / "data", .mount_note = dir / "note"});
+  EXPECT_TRUE(std::filesystem::exists(dir / "note"));
 }
 
 TEST_F(RealDiskTest, BlamesTheDiskOnlyIfMostFilesCannotBeOpened) {

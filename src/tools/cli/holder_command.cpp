@@ -29,7 +29,8 @@ void keep_freed_memory() {
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
   Node node(NodeConfig::load(config_file, Role::holder));
-  Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20});
+  Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
+               std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { start_again(config_file); });
   const CutService cutting(node, store, [&] { drawing.give_way(); });
