@@ -42,8 +42,9 @@ async function askGateway(gateways, url) {
 }
 
 /** @param {ClusterStatus} status */
-function catalogAlarms({ catalog_up, catalog_room, catalog_members }) {
+function catalogAlarms({ catalog_up, catalog_room, catalog_members, recovering, recovering_remark }) {
   return [
+    recovering ? `The catalog is recovering, so datasets may be missing: ${recovering_remark}` : "",
     catalog_up ? "" : "The catalog is down: frames go on, but uploads and repair wait.",
     catalog_room.full ? "The catalog is full: uploads are refused until you delete a dataset." : "",
     ...Object.entries(catalog_members).map(([address, state]) => {

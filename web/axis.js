@@ -2,6 +2,7 @@ import { make } from "./dom.js";
 import { clamp, digitsFor, formatValue, roundStep } from "./numbers.js";
 
 const MOST_TICKS = 7;
+const LEAST_GAP_PX = 6;
 
 /** Lays values out from position 0 to 1, by a histogram's edges, so the gateway alone knows the scales. */
 export class Axis {
@@ -39,8 +40,21 @@ export class Axis {
     return (bin + (value - this.edges[bin]) / (this.edges[bin + 1] - this.edges[bin])) / this.bins;
   }
 
+  /** @param {HTMLElement} row Gets the labels, but none that would touch a more important one. */
+  showTicks(row) {
+    const labels = this.#tickLabels();
+    row.replaceChildren(...labels);
+    /** @type {DOMRect[]} */
+    const kept = [];
+    for (const [n, box] of labels.map((label) => label.getBoundingClientRect()).entries()) {
+      const gaps = kept.map((other) => Math.max(other.left - box.right, box.left - other.right));
+      if (box.width > 0 && Math.min(...gaps) < LEAST_GAP_PX) labels[n].remove();
+      else kept.push(box);
+    }
+  }
+
   /** Labels at round values, each placed by its position. */
-  tickLabels() {
+  #tickLabels() {
     const decades = this.#decades(1);
     const choices = [decades, [1, 3, 2, 5].flatMap((digit) => this.#decades(digit))];
     const round = choices.map((choice) => this.#spaced(choice)).find(({ length }) => length >= 3);

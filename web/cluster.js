@@ -1,5 +1,6 @@
 import { findAlarms } from "./alarms.js";
 import { byId, make } from "./dom.js";
+import { holdersInUse } from "./holders.js";
 import { formatBytes, formatCount, formatSeconds, formatValue } from "./numbers.js";
 
 const TROUBLE_FIRST = ["down", "slow", "up"];
@@ -9,7 +10,7 @@ export async function showCluster(gateways) {
   try {
     /** @type {ClusterStatus} */
     const status = await gateways.call("/v1/status");
-    if (status.blocks_counted) status.holders = status.holders.filter((holder) => !isRetired(holder));
+    status.holders = holdersInUse(status);
     const { alarms, silent, unchecked } = await findAlarms(status, gateways);
     byId("alarms").replaceChildren(...alarms.map((alarm) => make("li", "", alarm)));
     byId("cluster-cards").replaceChildren(...cards(status, silent, unchecked));
@@ -18,11 +19,6 @@ export async function showCluster(gateways) {
   } catch (error) {
     byId("cluster-problem").textContent = `These figures are not current: ${/** @type {Error} */ (error).message}.`;
   }
-}
-
-/** @param {HolderStatus} holder */
-function isRetired({ state, draining, copies }) {
-  return state === "down" && draining && copies === 0;
 }
 
 /** @param {number} count @param {boolean} exact */

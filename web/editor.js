@@ -1,4 +1,5 @@
 import { byId, canvas, freshPen } from "./dom.js";
+import { LAYER_SIGMAS } from "./model.js";
 import { clamp, rounded } from "./numbers.js";
 
 const MARGIN = 7;
@@ -7,6 +8,12 @@ const LEAST_GAP = 0.002;
 const MOST_POINTS = 128;
 
 /** @typedef {{kind: "curve" | "layers", index: number, x: number, y: number}} Handle */
+
+/** @param {number} sigmas A layer's shape, as gateways have it: a Gaussian that is lowered to end at zero. */
+function bell(sigmas) {
+  const [height, rim] = [sigmas, LAYER_SIGMAS].map((s) => Math.exp((-s * s) / 2));
+  return (height - rim) / (1 - rim);
+}
 
 /** The opacity curve and the layers, over the histogram. Heights are square roots, because faint opacities matter most. */
 export class Editor {
@@ -107,9 +114,9 @@ export class Editor {
   #draw() {
     const { view, axis } = this.#model;
     if (!view || !axis) return;
-    const { curve, layers, colormap } = view.transfer;
-    byId("editor-colours").style.background = this.#model.gradient(colormap);
-    byId("editor-ticks").replaceChildren(...axis.tickLabels());
+    const { curve, layers } = view.transfer;
+    byId("editor-colours").style.background = this.#model.gradient(view, axis);
+    axis.showTicks(byId("editor-ticks"));
 
     const pen = freshPen(this.#surface);
     const counts = this.#model.histogram?.counts ?? [0];
@@ -123,10 +130,10 @@ export class Editor {
     );
     if (curve.length > 0) this.#fill(pen, [[0, curve[0][1]], ...curve, [1, curve[curve.length - 1][1]]]);
     for (const { value, width, opacity } of layers) {
-      const sigmas = Array.from({ length: 17 }, (_, n) => n / 2 - 4);
+      const sigmas = Array.from({ length: 4 * LAYER_SIGMAS + 1 }, (_, n) => n / 2 - LAYER_SIGMAS);
       this.#fill(
         pen,
-        sigmas.map((s) => [axis.positionOf(value) + s * width, opacity * Math.exp((-s * s) / 2)]),
+        sigmas.map((s) => [axis.positionOf(value) + s * width, opacity * bell(s)]),
       );
     }
     pen.fillStyle = "#fff";

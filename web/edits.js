@@ -1,8 +1,18 @@
-// Keeps what the user changed while a gateway was choosing the rest.
+// Keeps what the user has set apart from what a gateway has derived, so that only the latter is ever chosen anew.
 
 /** @typedef {Record<string, any>} Settings */
 
 const NESTED = ["camera", "transfer"];
+
+/**
+ * For a setting of the style, those that are derived anew when it changes, unless the user has set them.
+ * @type {Record<string, string[]>}
+ */
+const DERIVED_FROM = {
+  scale: ["range", "linear_width", "colormap", "curve", "unit_length"],
+  range: [],
+  layers: ["curve", "unit_length"],
+};
 
 /**
  * The settings that differ, as "clip" or "camera.zoom".
@@ -31,12 +41,43 @@ export function settingsOfEdit(view, edit) {
       set: (_, key, value) => assigned.push(prefix + String(key)) > 0 && Reflect.set(settings, key, value),
     });
   edit(watched(view, ""));
-  return [...assigned, ...changedSettings(before, view)];
+  const settings = [...assigned, ...changedSettings(before, view)];
+  noteAsOwn(view, settings);
+  return settings;
+}
+
+/** @param {View & Settings} view @param {string[]} settings */
+function noteAsOwn(view, settings) {
+  for (const [key, inner] of settings.map((setting) => setting.split("."))) {
+    if (key === "timestep") delete view.own.moment;
+    if (key === "transfer") view.own.style[inner] = structuredClone(/** @type {Settings} */ (view.transfer)[inner]);
+  }
+}
+
+/** @param {Settings} settings @param {string[]} keys @returns {Settings} */
+export const without = (settings, keys) =>
+  Object.fromEntries(Object.entries(settings).filter(([key, value]) => !keys.includes(key) && value !== undefined));
+
+/**
+ * What to ask a gateway for, after the user has set the scale, the range or the count of layers.
+ * @param {View} view @param {Settings} changes Those that are undefined are left to the gateway again.
+ * @returns {Wish}
+ */
+export function restyled(view, changes) {
+  const style = without({ ...view.own.style, ...changes }, []);
+  const derived = Object.keys(changes).flatMap((key) => [key, ...DERIVED_FROM[key]]);
+  const transfer = { ...without(view.transfer, derived), ...style };
+  // A range that a log scale cannot show waits for another scale.
+  if (transfer.scale === "log" && !changes.range && transfer.range?.[0] <= 0) {
+    transfer.range = changes.scale ? undefined : view.transfer.range;
+  }
+  if ("layers" in changes && transfer.curve?.length === 0) delete transfer.curve;
+  return { ...view, transfer, own: { ...view.own, style } };
 }
 
 /**
  * A copy of `view` that has these settings as `newer` does.
- * @param {View} view @param {Settings} newer @param {Iterable<string>} settings @returns {View}
+ * @param {View} view @param {Settings} newer @param {string[]} settings @returns {View}
  */
 export function withSettings(view, newer, settings) {
   /** @type {View & Settings} */
@@ -46,5 +87,6 @@ export function withSettings(view, newer, settings) {
     if (inner) merged[key][inner] = newer[key][inner];
     else merged[key] = newer[key];
   }
+  noteAsOwn(merged, settings);
   return merged;
 }

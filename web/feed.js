@@ -191,7 +191,8 @@ export class Feed {
   #send(limitMs) {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
-    this.#socket.send(JSON.stringify({ ...ask.request, limit_ms: Math.max(limitMs, MIN_LIMIT_MS), seq: ask.seq }));
+    const { dataset_id, own, ...request } = ask.request;
+    this.#socket.send(JSON.stringify({ ...request, limit_ms: Math.max(limitMs, MIN_LIMIT_MS), seq: ask.seq }));
     this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
 

@@ -39,8 +39,11 @@ export const timestepPath = ({ dataset, timestep }) =>
 /** @param {string} url */
 export const normalUrl = (url) => new URL(url).href.replace(/\/$/, "");
 
-/** The cluster's gateways, and which of them is in use. */
-export class Gateways {
+/** The cluster's gateways, and which of them is in use. It raises "token" when `tokenRefusal` has changed. */
+export class Gateways extends EventTarget {
+  /** Why the gateway in use has refused the token, until it answers a call that was made later. */
+  tokenRefusal = "";
+  #refusedAt = 0;
   #closing = new AbortController();
   /** Is aborted when the user signs out. */
   closed = this.#closing.signal;
@@ -52,6 +55,7 @@ export class Gateways {
 
   /** @param {string} token */
   constructor(token) {
+    super();
     this.token = token;
     this.urls = [HOME];
     this.url = HOME;
@@ -75,6 +79,15 @@ export class Gateways {
    */
   leave(failed) {
     if (this.url === failed) this.url = this.urls[(this.urls.indexOf(failed) + 1) % this.urls.length];
+  }
+
+  /** @param {string} url @param {string} refusal */
+  #noteTokenRefusal(url, refusal) {
+    if (url !== this.url) return;
+    if (refusal) this.#refusedAt = performance.now();
+    if (refusal === this.tokenRefusal) return;
+    this.tokenRefusal = refusal;
+    this.dispatchEvent(new Event("token"));
   }
 
   get #newCallMs() {
@@ -128,8 +141,10 @@ export class Gateways {
         signal: timeout(patienceMs, controller),
       });
       this.#waitsMs = [...this.#waitsMs, performance.now() - sentAt].slice(-TIMED_CALLS);
+      if (answer.ok && sentAt > this.#refusedAt) this.#noteTokenRefusal(url, "");
       if (answer.ok) return await read(answer);
       const notice = await answer.json().catch(() => undefined);
+      if (notice?.status === "refused" && answer.status === 401) this.#noteTokenRefusal(url, notice.message);
       if (notice?.status === "refused") throw new Refusal(answer.status, notice);
       throw new NotAGateway(`something other than a gateway answered, with status ${answer.status}`);
     } finally {

@@ -22,17 +22,6 @@ export const CAUSES = {
   failed_holders: "Holders that have more detail have failed",
 };
 
-/**
- * What kept a frame from full detail, if anything did, and a limit that would do better, or 0.
- * @param {Manifest} manifest
- */
-export function whyCoarse({ limited_by, request }) {
-  const cause = limited_by && CAUSES[limited_by.cause];
-  if (!cause) return { text: "", betterMs: 0 };
-  const betterMs = limited_by.better_limit_ms > request.limit_ms ? limited_by.better_limit_ms : 0;
-  return { text: `${cause}.${betterMs ? ` A limit of ${betterMs} ms would do better.` : ""}`, betterMs };
-}
-
 /** @param {Manifest} manifest @param {number} level */
 export function countAt(manifest, level) {
   return manifest.blocks.level.reduce((count, drawn) => count + Number(drawn === level), 0);

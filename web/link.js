@@ -1,5 +1,7 @@
 // The view lives in the URL's fragment, as a request in shorthand. The token never does.
 
+import { without } from "./edits.js";
+
 const KEYS = /** @type {const} */ (["timestep", "limit_ms", "camera", "transfer", "clip", "background", "slice"]);
 
 const CHANGE_PERIOD_MS = 500;
@@ -7,7 +9,11 @@ const BURST = 30;
 
 /** @param {View} view */
 export function fragmentFor(view) {
-  const parts = new URLSearchParams({ dataset: view.dataset });
+  const parts = new URLSearchParams({ dataset: view.dataset, id: view.dataset_id });
+  const derived = Object.entries(view.transfer).filter(
+    ([key, value]) => JSON.stringify(value) !== JSON.stringify(view.own.style[key]),
+  );
+  parts.set("auto", derived.map(([key]) => key).join(" "));
   for (const key of KEYS) if (view[key] !== undefined) parts.set(key, JSON.stringify(view[key]));
   return `#${parts}`;
 }
@@ -38,7 +44,7 @@ const linkedDataset = () => new URLSearchParams(location.hash.slice(1)).get("dat
 
 /**
  * What the page's URL asks for. The gateway checks it. Throws if it was damaged on its way.
- * @returns {{dataset: string} | undefined}
+ * @returns {Wish | undefined}
  */
 export function linkedRequest() {
   const parts = new URLSearchParams(location.hash.slice(1));
@@ -47,7 +53,10 @@ export function linkedRequest() {
   const given = KEYS.filter((key) => parts.has(key)).map((key) => [key, JSON.parse(parts.get(key) ?? "")]);
   const request = { dataset, ...Object.fromEntries(given) };
   if (request.slice !== undefined && !isSlice(request.slice)) throw new Error("the slice is damaged");
-  return request;
+  const derived = parts.get("auto")?.split(" ") ?? [];
+  const style = without(request.transfer ?? {}, derived);
+  if (derived.includes("layers") && request.transfer?.layers?.length) style.layers = request.transfer.layers.length;
+  return { ...request, dataset_id: parts.get("id") ?? undefined, own: { style } };
 }
 
 /**

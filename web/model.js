@@ -1,8 +1,10 @@
 import { Axis } from "./axis.js";
 import { penOf } from "./dom.js";
-import { settingsOfEdit, withSettings } from "./edits.js";
-import { Refusal, patienceFor, timestepPath } from "./gateways.js";
+import { restyled, settingsOfEdit, withSettings, without } from "./edits.js";
+import { Refusal, patienceFor, pause, timestepPath } from "./gateways.js";
 
+/** A layer is clear beyond this many widths from its value. */
+export const LAYER_SIGMAS = 3;
 const REVERSED = "_r";
 const DEFAULT_LIMIT_MS = 2000;
 const RETRY_MS = 500;
@@ -48,10 +50,15 @@ export class Model extends EventTarget {
   /** @type {Promise<unknown>} */
   #lastChoice = Promise.resolve();
   /**
-   * The last view of each dataset, by its name.
+   * The last view of each dataset, by its id.
    * @type {Map<string, View>}
    */
   #lastViews = new Map();
+  /**
+   * The view's dataset, also once it has been deleted. A link to a deleted one has none.
+   * @type {Dataset | undefined}
+   */
+  #described;
 
   /** @param {import("./gateways.js").Gateways} gateways */
   constructor(gateways) {
@@ -59,8 +66,26 @@ export class Model extends EventTarget {
     this.#gateways = gateways;
   }
 
+  /** The very one that the view was made for, unless it has been deleted. */
   get dataset() {
-    return this.datasets.find(({ name }) => name === this.view?.dataset);
+    return this.datasets.find(({ id, name }) => id === this.view?.dataset_id && name === this.view.dataset);
+  }
+
+  /** The one that has taken its name. */
+  get successor() {
+    return this.dataset ? undefined : this.#named(this.view?.dataset);
+  }
+
+  /** @param {string | undefined} wanted */
+  #named(wanted) {
+    return this.datasets.find(({ name }) => name === wanted);
+  }
+
+  /** @param {string} gone The id of a dataset that was deleted. Lists on their way may still have it. */
+  forget(gone) {
+    this.#catalogShown = ++this.#catalogsAsked;
+    this.datasets = this.datasets.filter(({ id }) => id !== gone);
+    this.dispatchEvent(new Event("catalog"));
   }
 
   /** The axis's histogram, if it is of the view's own timestep. */
@@ -68,9 +93,13 @@ export class Model extends EventTarget {
     return this.view && this.#axisData === this.#dataOf(this.view) ? this.axis?.histogram : undefined;
   }
 
-  async loadCatalog() {
+  /** @param {CallOptions} [options] */
+  async loadCatalog(options) {
     const turn = ++this.#catalogsAsked;
-    const answers = await Promise.all(["/v1/datasets", "/v1/colormaps"].map((path) => this.#gateways.call(path)));
+    const answers = await Promise.all([
+      this.#gateways.call("/v1/datasets", options),
+      Object.keys(this.colormaps).length > 0 ? this.colormaps : this.#gateways.call("/v1/colormaps", options),
+    ]);
     if (turn < this.#catalogShown) return;
     this.#catalogShown = turn;
     [this.datasets, this.colormaps] = answers;
@@ -90,48 +119,89 @@ export class Model extends EventTarget {
 
   /**
    * Shows a request in shorthand, with the gateway choosing whatever it leaves out.
-   * @param {Partial<View>} request
+   * @param {() => Wish} wish Is called once the list of datasets is fresh.
    */
-  async open(request) {
+  async open(wish) {
     this.choices = [];
     this.#lastChoice = Promise.resolve();
-    await this.#choose(
-      () => request,
-      (view, newer) => {
-        if (!view.camera.focus || !view.transfer.curve) throw new Error("a link must hold an orbit and a style");
-        const [from, to] = [this.dataset, this.datasets.find(({ name }) => name === view.dataset)];
-        const carriesOver = (/** @type {string} */ setting) =>
-          from === to ||
-          /^(limit_ms|background|transfer.colormap|transfer.opacity)/.test(setting) ||
-          (from && to && gridOf(from) === gridOf(to) && /^(camera|clip|slice)/.test(setting));
-        return withSettings(view, this.view ?? view, newer.filter(carriesOver));
-      },
-    );
+    const merge = (/** @type {View} */ view, /** @type {string[]} */ newer) => {
+      if (!view.camera.focus || !view.transfer.curve) throw new Error("a link must hold an orbit and a style");
+      const carriesOver = (/** @type {string} */ setting) =>
+        view.dataset_id === this.view?.dataset_id ||
+        /^(limit_ms|background|transfer.colormap|transfer.opacity)/.test(setting) ||
+        (this.#sharesGrid(view.dataset) && /^(camera|clip|slice)/.test(setting));
+      return withSettings(view, this.view ?? view, newer.filter(carriesOver));
+    };
+    await this.#choose(wish, merge, Boolean(this.view));
+  }
+
+  /** @param {string} dataset */
+  openDataset(dataset) {
+    return this.open(() => this.#wishFor(dataset));
+  }
+
+  /** @param {boolean} keepsColours Otherwise only those edits stay that do not depend on the values. */
+  openSuccessor(keepsColours) {
+    if (!this.view) return;
+    const { dataset, transfer, own } = this.view;
+    const layers = Array.isArray(own.style.layers) ? ["layers"] : [];
+    const style = without(own.style, keepsColours ? [] : ["scale", "range", "linear_width", "unit_length", ...layers]);
+    return this.open(() => {
+      const wish = this.#described || !keepsColours ? this.#wishFor(dataset) : { ...this.view, dataset_id: undefined };
+      return { ...wish, transfer: keepsColours ? transfer : style, own: { ...wish.own, style } };
+    });
   }
 
   /**
-   * Shows it as it was left, or else as the gateway chooses. On the same grid, only the colours are its own.
-   * @param {string} dataset
+   * The dataset as it was left, or else as the gateway chooses. On the same grid, only the colours are its own.
+   * @param {string} dataset @returns {Wish}
    */
-  openDataset(dataset) {
-    const [view, from, to] = [this.view, this.dataset, this.datasets.find(({ name }) => name === dataset)];
-    const last = this.#lastViews.get(dataset);
-    if (view && from && to && gridOf(from) === gridOf(to)) {
-      return this.open({ ...view, dataset, timestep: nearestTimestep(to, from, view), transfer: last?.transfer });
+  #wishFor(dataset) {
+    const [view, from, to] = [this.view, this.#described, this.#named(dataset)];
+    const last = to && this.#lastViews.get(to.id);
+    if (view && from && to && this.#sharesGrid(dataset)) {
+      const moment = view.own.moment ?? { dataset: from, timestep: view.timestep };
+      const own = { ...view.own, moment, style: last?.own.style ?? {} };
+      const timestep = nearestTimestep(to, moment.dataset, moment.timestep);
+      return { ...view, dataset, dataset_id: to.id, timestep, transfer: last?.transfer, own };
     }
-    const isReady = last && to?.ready.includes(last.timestep);
-    return this.open({ ...(isReady ? last : { dataset }), limit_ms: view?.limit_ms });
+    const isReady = last && to.ready.includes(last.timestep);
+    return { ...(isReady ? last : { dataset }), limit_ms: view?.limit_ms, background: view?.background };
+  }
+
+  /** @param {string} dataset */
+  #sharesGrid(dataset) {
+    const [from, to] = [this.#described, this.#named(dataset)];
+    return from && to && gridOf(from) === gridOf(to);
+  }
+
+  resetCamera() {
+    return this.#rechoose("camera", (view) => ({ ...view, camera: undefined }));
+  }
+
+  resetStyle() {
+    return this.#rechoose("transfer", (view) => ({ ...view, transfer: undefined, own: { style: {} } }));
+  }
+
+  /** @param {(style: Style) => object} changes See `restyled`. */
+  restyle(changes) {
+    return this.#rechoose("transfer", (view) => restyled(view, changes(view.transfer)));
   }
 
   /**
    * Has the gateway choose one part of the view anew.
    * @param {"camera" | "transfer"} part
-   * @param {() => object | undefined} given Is called once the earlier choices have been made.
+   * @param {(view: View) => Wish} wish Is called once the earlier choices have been made.
    */
-  rechoose(part, given = () => undefined) {
+  #rechoose(part, wish) {
+    const latest = () => /** @type {View} */ (this.view);
     return this.#choose(
-      () => ({ ...this.view, [part]: given() }),
-      (chosen, newer) => withSettings({ ...(this.view ?? chosen), [part]: chosen[part] }, this.view ?? chosen, newer),
+      () => wish(latest()),
+      (chosen, newer) => {
+        const own = { ...latest().own, style: chosen.own.style };
+        const edits = newer.filter((setting) => setting !== "own");
+        return withSettings({ ...latest(), [part]: chosen[part], own }, latest(), edits);
+      },
     );
   }
 
@@ -141,9 +211,17 @@ export class Model extends EventTarget {
     this.dispatchEvent(new Event("problem"));
   }
 
-  /** @param {string} colormap As a CSS image. */
-  gradient(colormap) {
-    return `linear-gradient(to right, ${this.#stops(colormap)})`;
+  /**
+   * As a CSS image. A layer that has a colour of its own covers the colormap.
+   * @param {View} view @param {Axis} axis
+   */
+  gradient({ transfer: { colormap, layers }, slice }, axis) {
+    const bands = layers.flatMap(({ value, width, colour }) => {
+      if (!colour || slice) return [];
+      const [from, to] = [-1, 1].map((side) => `${100 * (axis.positionOf(value) + side * LAYER_SIGMAS * width)}%`);
+      return `linear-gradient(to right, #0000 ${from}, ${cssColour(colour)} ${from} ${to}, #0000 ${to})`;
+    });
+    return [...bands, `linear-gradient(to right, ${this.#stops(colormap)})`].join();
   }
 
   /**
@@ -161,19 +239,17 @@ export class Model extends EventTarget {
   /** @param {string} colormap A name, or a list of colours. */
   #stops(colormap) {
     const { name, reversed } = splitColormap(colormap);
-    const named = this.colormaps[name]?.map((colour) => `rgb(${colour.map((part) => 255 * part)})`);
+    const named = this.colormaps[name]?.map(cssColour);
     const stops = named ?? name.match(/#[0-9a-f]{6}/gi) ?? [];
     return reversed ? stops.reverse() : stops;
   }
 
   /**
-   * Has a gateway complete a request, after those that were made before it, and shows the result. Gives what the
-   * gateway chose, or nothing if it failed or another view was opened meanwhile.
-   * @param {() => Partial<View>} request
+   * Has a gateway complete a request, after those that were made before it, and shows the result.
+   * @param {() => Wish} wish
    * @param {(chosen: View, newer: string[]) => View} merge
-   * @returns {Promise<View | undefined>}
    */
-  #choose(request, merge) {
+  #choose(wish, merge, needsCatalog = false) {
     const limitMs = this.view?.limit_ms ?? DEFAULT_LIMIT_MS;
     const choice = { madeAt: performance.now(), limitMs, newer: new Set() };
     this.choices.push(choice);
@@ -183,7 +259,7 @@ export class Model extends EventTarget {
       /** @type {View | undefined} */
       let chosen;
       try {
-        while (!chosen && this.choices.includes(choice)) chosen = await this.#resolve(request(), limitMs);
+        while (!chosen && this.choices.includes(choice)) chosen = await this.#resolve(wish, limitMs, needsCatalog);
         if (!chosen || !this.choices.includes(choice)) return;
         const view = merge(chosen, [...choice.newer]);
         this.choices.shift();
@@ -193,11 +269,9 @@ export class Model extends EventTarget {
       } catch (error) {
         if (!this.choices.includes(choice)) return;
         this.choices.shift();
-        chosen = undefined;
         this.report(error);
       }
       this.dispatchEvent(new Event("choices"));
-      return chosen;
     };
     const made = this.#lastChoice.then(make);
     this.#lastChoice = made;
@@ -205,25 +279,33 @@ export class Model extends EventTarget {
   }
 
   /**
-   * Gives nothing, after a pause, if no gateway answers.
-   * @param {Partial<View>} request @param {number} limitMs @returns {Promise<View | undefined>}
+   * Gives nothing, after a pause, if no gateway answers or the dataset was not listed yet.
+   * @param {() => Wish} wish @param {number} limitMs @param {boolean} needsCatalog
+   * @returns {Promise<View | undefined>}
    */
-  async #resolve({ slice, ...request }, limitMs) {
+  async #resolve(wish, limitMs, needsCatalog) {
     try {
-      const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs: patienceFor(limitMs) });
-      if (!this.datasets.some(({ name }) => name === request.dataset)) await this.loadCatalog();
-      return { ...answer.shorthand, slice };
+      const silenceMs = patienceFor(limitMs);
+      if (needsCatalog) await this.loadCatalog({ silenceMs });
+      const { slice, own = { style: {} }, dataset_id: stated, ...request } = wish();
+      // The id is taken first, so that colours are never older than it. A link's name may have been changed by hand.
+      const id = stated && !this.datasets.some(({ id }) => id === stated) ? stated : this.#named(request.dataset)?.id;
+      const answer = await this.#gateways.call("/v1/resolve", { body: request, silenceMs });
+      if (id) return { ...answer.shorthand, slice, own, dataset_id: id };
+      await this.loadCatalog({ silenceMs });
     } catch (error) {
       if (error instanceof Refusal) throw error;
       if (!this.view) this.report(error);
-      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
+    return pause(RETRY_MS);
   }
 
   /** @param {View} view @param {boolean} passing */
   #show(view, passing) {
+    const known = view.dataset_id === this.view?.dataset_id ? this.#described : undefined;
     this.view = view;
-    this.#lastViews.set(view.dataset, view);
+    this.#described = this.dataset ?? known;
+    this.#lastViews.set(view.dataset_id, view);
     this.passing = passing;
     this.dispatchEvent(new Event("change"));
     if (!passing) this.#loadAxis();
@@ -259,14 +341,17 @@ export class Model extends EventTarget {
   }
 }
 
+/** @param {number[]} colour */
+const cssColour = (colour) => `rgb(${colour.map((part) => 255 * part)})`;
+
 /** @param {Dataset} dataset */
 const gridOf = ({ shape, origin, spacing }) => String([shape, origin, spacing]);
 
 /**
- * The ready timestep of `to` that is nearest to the view's: in time if both have times, and otherwise by number.
- * @param {Dataset} to @param {Dataset} from @param {View} view
+ * The ready timestep of `to` that is nearest to that of `from`: in time if both have times, and otherwise by number.
+ * @param {Dataset} to @param {Dataset} from @param {number} timestep
  */
-function nearestTimestep(to, from, { timestep }) {
+function nearestTimestep(to, from, timestep) {
   const hasTimes = from.times.length > 0 && to.times.length > 0 && from.time_units === to.time_units;
   const distance = (/** @type {number} */ n) => Math.abs(hasTimes ? to.times[n] - from.times[timestep] : n - timestep);
   return to.ready.reduce((best, n) => (distance(n) < distance(best) ? n : best), to.ready[0]);

@@ -1,6 +1,7 @@
 // The side panel: each control changes the model, and is shown anew from it.
 
 import { button, byId, input, make, select } from "./dom.js";
+import { addLimitField, addRangeFields, onView } from "./fields.js";
 import { joinColormap, splitColormap } from "./model.js";
 import { FLOAT32_DIGITS, clamp, digitsFor, formatCount, formatValue, rounded } from "./numbers.js";
 import { centreOf, formatCoordinate, voxelAt } from "./plane.js";
@@ -8,14 +9,13 @@ import { pointAt } from "./space.js";
 
 /** @typedef {import("./model.js").Model} Model */
 
-const SPACED_KEY = "dlvr-spaced-layers";
-const MOST_SPACED = 200;
-
 /** @param {Model} model */
 export function addPanel(model) {
   addDataControls(model);
   addSliceControls(model);
   addStyleControls(model);
+  addLimitField(model);
+  addRangeFields(model);
   addClipControls(model);
   addCameraControls(model);
   model.addEventListener("change", () => byId("controls").removeAttribute("disabled"));
@@ -23,9 +23,7 @@ export function addPanel(model) {
 
 /** @param {Model} model @param {(view: View, dataset: Dataset) => void} show */
 function onChange(model, show) {
-  for (const type of ["change", "catalog"]) {
-    model.addEventListener(type, () => model.view && model.dataset && show(model.view, model.dataset));
-  }
+  onView(model, (view) => model.dataset && show(view, model.dataset));
 }
 
 /** @param {Model} model @param {HTMLInputElement} slider @param {(view: View) => void} edit */
@@ -34,18 +32,9 @@ function onSlide(model, slider, edit) {
   slider.onchange = () => model.change(edit);
 }
 
-/**
- * Leaves alone what the user is typing.
- * @param {HTMLInputElement} field
- * @param {string} text
- */
-function showInField(field, text) {
-  if (field !== document.activeElement) field.value = text;
-}
-
 /** @param {Model} model */
 function addDataControls(model) {
-  const [picker, time, limit] = /** @type {const} */ ([select("dataset"), input("time"), input("limit")]);
+  const [picker, time] = /** @type {const} */ ([select("dataset"), input("time")]);
   model.addEventListener("catalog", () => {
     const options = model.datasets.map(({ name, field, ready }) => {
       const label = [name, field, ready.length === 0 && "still loading"].filter(Boolean).join(" · ");
@@ -57,8 +46,6 @@ function addDataControls(model) {
   });
   picker.onchange = () => model.openDataset(picker.value);
   onSlide(model, time, (view) => (view.timestep = model.dataset?.ready[time.valueAsNumber] ?? view.timestep));
-  limit.onchange = () =>
-    limit.reportValidity() && model.change((view) => (view.limit_ms = Math.round(1000 * limit.valueAsNumber)));
 
   onChange(model, (view, { shape, block, ready }) => {
     picker.value = view.dataset;
@@ -67,7 +54,6 @@ function addDataControls(model) {
     time.valueAsNumber = ready.indexOf(view.timestep);
     time.disabled = button("play").disabled = ready.length < 2;
     byId("timestep").textContent = `${view.timestep} / ${ready[ready.length - 1]}`;
-    showInField(limit, String(view.limit_ms / 1000));
   });
 }
 
@@ -85,8 +71,9 @@ function addSliceControls(model) {
   const [mode, depth] = /** @type {const} */ ([select("mode"), input("depth")]);
   mode.onchange = () =>
     model.change((view) => {
+      view.own.slice = view.slice ?? view.own.slice;
       if (!mode.value || !model.dataset) return delete view.slice;
-      view.slice = { at: middleOf(model.dataset), zoom: 1, ...view.slice, axis: Number(mode.value) };
+      view.slice = { at: middleOf(model.dataset), zoom: 1, ...view.own.slice, axis: Number(mode.value) };
     });
   onSlide(model, depth, ({ slice }) => {
     if (!slice || !model.dataset) return;
@@ -103,74 +90,28 @@ function addSliceControls(model) {
   });
 }
 
-/** The latest lists of layers that a gateway has spaced for this tab, in JSON. They outlast a reload. */
-const spacedLayers = () => sessionStorage.getItem(SPACED_KEY)?.split("\n") ?? [];
-
-/** @param {Layer[]} layers */
-function noteAsSpaced(layers) {
-  sessionStorage.setItem(SPACED_KEY, [...spacedLayers(), JSON.stringify(layers)].slice(-MOST_SPACED).join("\n"));
-}
-
 /** @param {Model} model */
 function addStyleControls(model) {
   const [colormap, scale] = ["colormap", "scale"].map(select);
-  const [reversed, low, high, opacity, layers] = ["reversed", "low", "high", "opacity", "layers"].map(input);
+  const [reversed, opacity, layers] = ["reversed", "opacity", "layers"].map(input);
   model.addEventListener("catalog", () => {
     if (colormap.length === 0) colormap.append(...Object.keys(model.colormaps).map((name) => new Option(name)));
   });
   colormap.onchange = reversed.onchange = () =>
-    model.change(({ transfer }) => (transfer.colormap = joinColormap(colormap.value, reversed.checked)));
+    model.change(({ transfer }) => {
+      transfer.colormap = joinColormap(colormap.value || splitColormap(transfer.colormap).name, reversed.checked);
+    });
   onSlide(model, opacity, ({ transfer }) => (transfer.opacity = rounded(10 ** opacity.valueAsNumber, 3)));
 
-  /** The ends of the range that were typed, and are not in the view yet. One may be valid only with the other. */
-  const typed = new Set();
-  let shownRange = "";
-  button("automatic").onclick = () => {
-    typed.clear();
-    model.rechoose("transfer");
-  };
+  button("automatic").onclick = () => model.restyle(() => ({ scale: undefined, range: undefined }));
+  button("reset-style").onclick = () => model.resetStyle();
+  const restyle = (/** @type {object} */ changes) => model.restyle(() => changes);
+  scale.onchange = () => restyle({ scale: scale.value });
+  layers.oninput = () => restyle({ layers: layers.valueAsNumber });
 
-  /** Layers that are still as the gateway spaced them are spaced anew. Any others stay at their values. */
-  const hasOwnLayers = () => !["[]", ...spacedLayers()].includes(JSON.stringify(model.view?.transfer.layers));
-  /** @param {object} changes Those that are undefined are chosen by the gateway. */
-  const restyle = async (changes) => {
-    let isSpaced = false;
-    const chosen = await model.rechoose("transfer", () => {
-      const before = model.view?.transfer;
-      const style = { ...before, layers: hasOwnLayers() ? before?.layers : before?.layers.length, ...changes };
-      isSpaced = typeof style.layers === "number";
-      return style;
-    });
-    if (chosen && isSpaced) noteAsSpaced(chosen.transfer.layers);
-  };
-  scale.onchange = () => {
-    const range = model.view?.transfer.range;
-    const keepsRange = hasOwnLayers() && range && (scale.value !== "log" || range[0] > 0);
-    restyle({
-      scale: scale.value,
-      range: keepsRange ? range : undefined,
-      linear_width: undefined,
-      unit_length: undefined,
-    });
-  };
-  layers.oninput = () => restyle({ layers: layers.valueAsNumber, curve: undefined, unit_length: undefined });
-  const ends = [low, high];
-  for (const field of ends) {
-    field.onchange = () => {
-      if (!field.reportValidity()) return typed.delete(field);
-      typed.add(field);
-      const range = model.view?.transfer.range.map((kept, n) => (typed.has(ends[n]) ? ends[n].valueAsNumber : kept));
-      return restyle({ range });
-    };
-  }
-
-  onChange(model, ({ dataset, transfer }) => {
+  onView(model, ({ transfer }) => {
     ({ name: colormap.value, reversed: reversed.checked } = splitColormap(transfer.colormap));
     scale.value = transfer.scale;
-    if (shownRange !== `${dataset} ${transfer.range}`) typed.clear();
-    shownRange = `${dataset} ${transfer.range}`;
-    const digits = digitsFor(transfer.range[0], transfer.range[1]);
-    ends.forEach((field, end) => typed.has(field) || showInField(field, formatValue(transfer.range[end], digits)));
     opacity.valueAsNumber = clamp(Math.log10(transfer.opacity), -2, 2);
     byId("opacity-value").textContent = `×${formatValue(transfer.opacity, 2)}`;
     layers.valueAsNumber = transfer.layers.length;
@@ -255,7 +196,7 @@ function addCameraControls(model) {
   }
   button("reset-camera").onclick = () => {
     const [slice, dataset] = [model.view?.slice, model.dataset];
-    if (!slice || !dataset) return model.rechoose("camera");
+    if (!slice || !dataset) return model.resetCamera();
     const at = middleOf(dataset).map((middle, n) => (n === slice.axis ? slice.at[n] : middle));
     model.change((view) => (view.slice = { axis: slice.axis, at, zoom: 1 }));
   };

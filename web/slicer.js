@@ -24,6 +24,12 @@ export class Slicer {
   #gateways;
   #model;
   #stage;
+  #verdict;
+  /**
+   * The latest view since whose making a gateway has accepted the token and known the dataset.
+   * @type {View | undefined}
+   */
+  #confirmed;
   #surface = canvas("slice");
   #image = document.createElement("canvas");
   #imageKey = "";
@@ -42,9 +48,11 @@ export class Slicer {
    * @param {import("./gateways.js").Gateways} gateways
    * @param {import("./model.js").Model} model
    * @param {import("./stage.js").Stage} stage
+   * @param {import("./verdict.js").Verdict} verdict
    * @param {() => void} onShown Called when the view at rest is on show.
    */
-  constructor(gateways, model, stage, onShown) {
+  constructor(gateways, model, stage, verdict, onShown) {
+    this.#verdict = verdict;
     this.#gateways = gateways;
     this.#model = model;
     this.#stage = stage;
@@ -65,8 +73,7 @@ export class Slicer {
    */
   async show(sizer) {
     const { view, dataset, passing } = this.#model;
-    if (!view?.slice) return;
-    if (!dataset) return this.#stage.showSliceFailure("its dataset has been deleted");
+    if (!view?.slice || !dataset) return;
     const plane = new Plane(dataset, view.slice, this.#stage.element);
     const box = plane.visibleBox(sizer.voxels(passing));
     const key = JSON.stringify([dataset.id, timestepPath(view), view.slice.axis, box]);
@@ -76,21 +83,37 @@ export class Slicer {
       this.#stop();
       const fetching = (this.#fetching = { key, controller: new AbortController() });
       const values = await this.#fetch(view, dataset, plane, box, fetching.controller.signal).catch((error) => {
-        if (fetching === this.#fetching) this.#stage.showSliceFailure(error.message);
+        if (fetching === this.#fetching) this.#fail(error);
       });
       if (fetching !== this.#fetching) return;
       this.#fetching = undefined;
       if (!values) return;
       this.#cut = { view, slice: view.slice, dataset, box, values, key };
-      this.#stage.clearProblem();
+      this.#confirmed = view;
+      this.#verdict.notePicture();
       // The view may have moved on meanwhile.
       this.show(sizer);
     } else {
       this.#stop();
       this.#cut = { ...this.#cut, view, slice: view.slice };
-      this.#stage.clearProblem();
       this.#draw();
+      if (!passing && this.#confirmed !== view) await this.#confirm(view);
     }
+  }
+
+  /** @param {View} view It is drawn from voxels that came earlier, which are current only if their dataset is. */
+  async #confirm(view) {
+    const failure = await this.#model.loadCatalog().catch((error) => error);
+    if (view !== this.#model.view) return;
+    if (failure) return this.#fail(failure);
+    this.#confirmed = view;
+    this.#verdict.notePicture();
+    this.#draw();
+  }
+
+  /** @param {Error} error */
+  #fail(error) {
+    this.#verdict.fail("refused", `The slice could not be read: ${error.message}.`);
   }
 
   /** Its voxels are then older than the frames that follow, so they must not come back. */
@@ -151,8 +174,9 @@ export class Slicer {
     pen.beginPath();
     drawRulers(pen, plane);
     this.#probe();
-    if (shown === view && !this.#model.passing && this.#stage.state === "waiting") {
-      this.#stage.setState("final");
+    const isOfView = shown === view && view === this.#confirmed;
+    if (isOfView && !this.#model.passing && this.#verdict.progress === "waiting") {
+      this.#verdict.setProgress("final");
       this.onShown();
     }
   }

@@ -1,27 +1,15 @@
 import { button, byId, canvas, freshPen, input, make, penOf } from "./dom.js";
-import { LEVELS, MISSING, countAt, harmedByFailures, whyCoarse } from "./levels.js";
+import { CAUSES, LEVELS, MISSING, countAt, harmedByFailures } from "./levels.js";
 import { formatAmong, formatCount, formatSeconds, formatShare, withUnit } from "./numbers.js";
 import { drawOverlay } from "./overlay.js";
 
-const STATES = {
-  idle: "Nothing to show",
-  waiting: "Drawing…",
-  preview: "Refining…",
-  final: "Current",
-  degraded: "Current, but degraded",
-  refused: "Refused",
-  late: "Late",
-  unconnected: "Not connected",
-  deleted: "Deleted",
-};
+const MOST_LIMIT_MS = 600000;
 
-/** Shows a frame, and says truly how it stands to what the user asked for. All its labels describe that frame. */
+/** Shows a frame. All its labels describe that frame. */
 export class Stage {
   element = byId("stage");
   /** @type {Frame | undefined} */
   frame;
-  /** @type {keyof typeof STATES} */
-  state = "idle";
   /**
    * Of the frame or slice on show.
    * @type {View | undefined}
@@ -29,42 +17,23 @@ export class Stage {
   view;
   #model;
   /**
-   * The very dataset that it was drawn from, once that is known.
+   * The very dataset that it was drawn from.
    * @type {Dataset | undefined}
    */
   #dataset;
-  /**
-   * Is shown in place of `state` while a gateway completes an edit.
-   * @type {"waiting" | "late" | undefined}
-   */
-  #choosing;
+  #isDegraded = false;
+  #verdict;
 
-  /** @param {import("./model.js").Model} model */
-  constructor(model) {
+  /** @param {import("./model.js").Model} model @param {import("./verdict.js").Verdict} verdict */
+  constructor(model, verdict) {
     this.#model = model;
+    this.#verdict = verdict;
+    verdict.addEventListener("change", () => this.#labelSave());
     input("show-box").onchange = input("show-levels").onchange = () => this.#drawOverlay();
     model.addEventListener("axis", () => this.#showColourBar());
     model.addEventListener("catalog", () => this.#followCatalog());
     button("save").onclick = () => this.#save();
     setInterval(() => this.#showAge(), 1000);
-    this.setState("idle");
-  }
-
-  /** @param {keyof typeof STATES} state */
-  setState(state) {
-    this.state = state;
-    byId("state").dataset.state = this.#choosing ?? state;
-    byId("state").textContent = STATES[this.#choosing ?? state];
-  }
-
-  /** @param {"waiting" | "late" | undefined} choosing */
-  setChoosing(choosing) {
-    this.#choosing = choosing;
-    this.setState(this.state);
-  }
-
-  get isDescribed() {
-    return Boolean(this.#dataset);
   }
 
   /** @param {Frame} frame @param {boolean} current */
@@ -77,10 +46,11 @@ export class Stage {
     const id = frame.manifest.dataset_id;
     this.frame = frame;
     this.#dataset = [this.#dataset, ...this.#model.datasets].reverse().find((dataset) => dataset?.id === id);
-    const isDegraded = this.#showLosses(frame.manifest);
-    if (current) this.setState(!frame.manifest.final ? "preview" : isDegraded ? "degraded" : "final");
-    else if (this.state === "late" && this.#model.passing) this.setState("waiting");
-    if (current || this.state === "waiting") this.clearProblem();
+    this.#isDegraded = this.#showLosses(frame.manifest);
+    const verdict = this.#verdict;
+    if (current) verdict.setProgress(!frame.manifest.final ? "preview" : this.#isDegraded ? "degraded" : "final");
+    else if (verdict.progress === "late" && this.#model.passing) verdict.setProgress("waiting");
+    if (current || verdict.progress === "waiting") verdict.notePicture();
     this.#label(frame.asked);
     this.#showLevels(frame.manifest);
     this.#showWhyCoarse(current ? frame.manifest : undefined);
@@ -103,19 +73,6 @@ export class Stage {
     byId("levels").textContent = level ? `Means of ${side}³ voxels: zoom in for more detail` : "Full resolution";
   }
 
-  /** @param {string} cause */
-  showSliceFailure(cause) {
-    this.setState("refused");
-    this.element.classList.add("outdated");
-    const text = `The slice could not be read: ${cause}.${this.view ? " The dimmed picture is not current." : ""}`;
-    this.showProblem(text, "Try again", () => this.#model.change(() => {}));
-  }
-
-  clearProblem() {
-    byId("problem").hidden = true;
-    this.element.classList.remove("outdated");
-  }
-
   /**
    * The newest request has failed, so the picture is dimmed.
    * @param {Notice} notice
@@ -129,39 +86,19 @@ export class Stage {
       cause = `No finished picture came within ${limit}. The gateways may be down or out of reach.`;
     if (retryMs) cause = `The cluster is too busy to draw even a coarse picture in ${limit}.`;
     if (notice.status === "unconnected") cause = notice.message;
-    this.setState(notice.status === "superseded" ? "refused" : notice.status);
     this.#showWhyCoarse(undefined);
-    this.element.classList.add("outdated");
-    const text = cause + (this.view ? " The dimmed picture is not current." : "");
-    const retry = () => this.#model.change((view) => (view.limit_ms = retryMs ?? view.limit_ms));
-    this.showProblem(text, retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again", retry);
+    const action = () => this.#model.change((view) => (view.limit_ms = retryMs || view.limit_ms));
+    const label = retryMs ? `Allow ${formatSeconds(retryMs / 1000)}` : "Try again";
+    this.#verdict.fail(notice.status === "superseded" ? "refused" : notice.status, cause, { label, action });
   }
 
-  /** @param {string} text */
-  showProblem(text, label = "Dismiss", action = () => {}) {
-    byId("problem").hidden = false;
-    byId("problem-text").textContent = text;
-    button("retry").textContent = label;
-    button("retry").onclick = () => {
-      byId("problem").hidden = true;
-      action();
-    };
-  }
-
+  /** Its dataset may have gained timesteps. */
   #followCatalog() {
-    const id = this.frame?.manifest.dataset_id ?? this.#dataset?.id;
-    const listed = this.#model.datasets.find((dataset) => dataset.id === id);
-    if (listed && this.frame) {
-      this.#dataset = listed;
-      this.#label(this.frame.asked);
-      this.#drawOverlay();
-    }
-    if (listed || !this.#dataset || !["final", "degraded"].includes(this.state)) return;
-    const { name } = this.#dataset;
-    this.setState("deleted");
-    this.element.classList.add("outdated");
-    const text = `The dataset ${name} has been deleted. The dimmed picture is not current.`;
-    this.showProblem(text, "Try again", () => this.#model.open({ dataset: name, limit_ms: this.view?.limit_ms }));
+    const listed = this.#model.datasets.find(({ id }) => id === this.frame?.manifest.dataset_id);
+    if (!listed || !this.frame) return;
+    this.#dataset = listed;
+    this.#label(this.frame.asked);
+    this.#drawOverlay();
   }
 
   /** @param {View} view */
@@ -169,7 +106,7 @@ export class Stage {
     const { dataset, timestep, background = [0, 0, 0], slice } = (this.view = view);
     this.element.classList.toggle("light", background[0] + background[1] + background[2] > 1.5);
     this.element.classList.toggle("sliced", Boolean(slice));
-    button("save").disabled = Boolean(slice);
+    this.#labelSave();
     this.#showColourBar();
     const [times, units] = [this.#dataset?.times ?? [], this.#dataset?.time_units];
     const stamp = timestep < times.length ? withUnit(`, t = ${formatAmong(times, timestep)}`, units) : "";
@@ -197,11 +134,14 @@ export class Stage {
 
   /** @param {Manifest | undefined} manifest */
   #showWhyCoarse(manifest) {
-    const { text, betterMs } = manifest ? whyCoarse(manifest) : { text: "", betterMs: 0 };
+    const cause = manifest?.limited_by?.cause ?? "";
+    const [text, limitMs] = [CAUSES[cause] ?? "", this.view?.limit_ms ?? 0];
+    const longerMs = Math.min(2 * limitMs, MOST_LIMIT_MS);
+    const hidden = cause === "failed_holders" || longerMs === limitMs;
     byId("why").hidden = !text;
-    byId("why-text").textContent = text;
-    Object.assign(button("allow"), { hidden: !betterMs, textContent: `Allow ${formatSeconds(betterMs / 1000)}` });
-    button("allow").onclick = () => this.#model.change((view) => (view.limit_ms = betterMs));
+    byId("why-text").textContent = text && `${text}.`;
+    Object.assign(button("allow"), { hidden, textContent: `Allow ${formatSeconds(longerMs / 1000)}` });
+    button("allow").onclick = () => this.#model.change((view) => (view.limit_ms = longerMs));
   }
 
   /**
@@ -225,13 +165,13 @@ export class Stage {
 
   /** The model's axis serves only while it lays out the frame's own range. */
   #showColourBar() {
-    const [axis, style, dataset] = [this.#model.axis, this.view?.transfer, this.#dataset];
-    const fits = axis && style && axis.fits(style);
+    const [axis, view, dataset] = [this.#model.axis, this.view, this.#dataset];
+    const fits = axis && view && axis.fits(view.transfer);
     byId("colour-bar").hidden = !fits || !dataset;
     if (!fits || !dataset) return;
     byId("colour-bar-title").textContent = (dataset.field || "value") + (dataset.units && ` (${dataset.units})`);
-    byId("colour-bar-colours").style.background = this.#model.gradient(style.colormap);
-    byId("colour-bar-ticks").replaceChildren(...axis.tickLabels());
+    byId("colour-bar-colours").style.background = this.#model.gradient(view, axis);
+    axis.showTicks(byId("colour-bar-ticks"));
   }
 
   #showAge() {
@@ -248,12 +188,27 @@ export class Stage {
     else freshPen(canvas("overlay"));
   }
 
+  /** How the frame falls short of the finished picture of the view, if it does. */
+  get #shortfalls() {
+    if (!this.frame) return [];
+    return [
+      !["final", "degraded", "preview"].includes(this.#verdict.state) && "outdated",
+      this.#isDegraded && "degraded",
+      !this.frame.manifest.final && "preview",
+    ].filter(Boolean);
+  }
+
+  #labelSave() {
+    button("save").disabled = !this.frame;
+    button("save").textContent = `Save ${this.#shortfalls[0] ?? "PNG"}`;
+  }
+
   #save() {
     if (!this.frame) return;
     const { png, asked } = this.frame;
     const link = Object.assign(make("a", ""), {
       href: URL.createObjectURL(png),
-      download: `${asked.dataset}-t${asked.timestep}.png`,
+      download: `${[asked.dataset, `t${asked.timestep}`, ...this.#shortfalls].join("-")}.png`,
     });
     link.click();
     URL.revokeObjectURL(link.href);

@@ -22,6 +22,7 @@ interface Layer {
   value: number;
   width: number;
   opacity: number;
+  colour?: number[];
 }
 
 interface Style {
@@ -49,9 +50,25 @@ interface VoxelBox {
   max: number[];
 }
 
-/** All that a shared URL holds. With a size and no slice, it is a request. */
+/** What the user has set, also where the view cannot show it for now. */
+interface Own {
+  /** Parts of a Style. Its `layers` may be a count. */
+  style: Record<string, any>;
+  /** The time that was chosen, if that was in another dataset. */
+  moment?: { dataset: Dataset; timestep: number };
+  /** The last one, while the volume is on show. */
+  slice?: Slice;
+}
+
+/** A view of which a gateway is to choose the rest. */
+type Wish = Partial<Omit<View, "transfer">> & { transfer?: Record<string, any> };
+
+/** With a size, and without `dataset_id`, `own` and `slice`, it is a request. */
 interface View {
   dataset: string;
+  /** The very dataset that the view was made for. */
+  dataset_id: string;
+  own: Own;
   timestep: number;
   limit_ms: number;
   camera: Orbit;
@@ -73,7 +90,7 @@ interface Manifest {
   final: boolean;
   blocks: { id: number[]; level: number[] };
   events: { kind: "timeout" | "failure"; holder: string; level: number; blocks: number[] }[];
-  limited_by?: { cause: string; better_limit_ms: number };
+  limited_by?: { cause: string };
 }
 
 interface Frame {
@@ -132,6 +149,8 @@ interface HolderStatus {
 
 interface ClusterStatus {
   catalog_up: boolean;
+  recovering: boolean;
+  recovering_remark?: string;
   catalog_members: Record<string, "up" | "joining" | "damaged" | "down">;
   catalog_seats: number;
   catalog_room: { full: boolean };

@@ -1,9 +1,10 @@
 import { button, byId } from "./dom.js";
 import { Editor } from "./editor.js";
 import { Feed, untilLate } from "./feed.js";
-import { Refusal, timestepPath } from "./gateways.js";
+import { timestepPath } from "./gateways.js";
 import { Gauge } from "./gauge.js";
 import { addGestures } from "./gestures.js";
+import { HolderWatch } from "./holders.js";
 import { harmedByFailures } from "./levels.js";
 import { AddressBar, fragmentFor, linkedRequest } from "./link.js";
 import { Model } from "./model.js";
@@ -12,6 +13,7 @@ import { addPanel } from "./panel.js";
 import { Sizer } from "./sizer.js";
 import { Slicer } from "./slicer.js";
 import { Stage } from "./stage.js";
+import { Verdict } from "./verdict.js";
 
 const PASSING_PERIOD_MS = 80;
 const SETTLE_MS = 300; // A gesture that rests this long gets the whole picture.
@@ -20,6 +22,7 @@ const MOST_SLIGHT_MS = 1500;
 const LEAST_LEFT_MS = 100;
 const CATALOG_PERIOD_MS = 5000;
 const RECOVERY_PERIOD_MS = 2000;
+const TROUBLED = ["degraded", "refused", "late"];
 const SLOW_LINK_PERIOD_MS = 30000; // A link that has made pictures smaller is measured again after this.
 
 /** The picture page. It decides when to ask for a frame. */
@@ -27,6 +30,8 @@ export class Viewer {
   #gateways;
   #model;
   #stage;
+  #verdict;
+  #holders;
   #feed;
   #gauge;
   #sizer;
@@ -46,18 +51,24 @@ export class Viewer {
     this.#gauge = new Gauge(gateways);
     this.#sizer = new Sizer(this.#gauge);
     const model = (this.#model = new Model(gateways));
-    const stage = (this.#stage = new Stage(model));
-    this.#slicer = new Slicer(gateways, model, stage, () => this.#playOnAfter(LEAST_PLAY_STEP_MS));
+    this.#holders = new HolderWatch(gateways);
+    const verdict = (this.#verdict = new Verdict(gateways, model, this.#holders));
+    const stage = (this.#stage = new Stage(model, verdict));
+    this.#slicer = new Slicer(gateways, model, stage, verdict, () => this.#playOnAfter(LEAST_PLAY_STEP_MS));
     this.#feed = new Feed(gateways, {
       frame: (frame, newest) => {
+        if (frame.manifest.dataset_id !== frame.asked.dataset_id) {
+          frame.image.close();
+          if (frame.asked.dataset_id !== model.dataset?.id) return;
+          model.forget(frame.asked.dataset_id);
+          return this.#refreshCatalog();
+        }
         // During a gesture the view runs ahead of the requests.
         const current = newest && !model.passing;
         // In Play, the last sharp picture stays until the next one comes.
         const isPlayPreview = this.#playing && !model.passing && !frame.manifest.final;
         if (isPlayPreview || model.view?.slice) return frame.image.close();
-        const lackedLabels = stage.frame && !stage.isDescribed;
         stage.show(frame, current);
-        if (!stage.isDescribed && !lackedLabels) this.#refreshCatalog();
         if (!current || !frame.manifest.final) return;
         this.#playOnAfter(LEAST_PLAY_STEP_MS - frame.tookMs);
         this.#sizer.learnFrom(frame);
@@ -68,11 +79,12 @@ export class Viewer {
         if (model.view?.slice) return;
         this.#setPlaying(false);
         stage.showFailure(notice, model.view?.limit_ms ?? 0);
+        this.#holders.refresh(true);
         if (notice.status === "late" || notice.retry_limit_ms) this.#remeasure();
       },
       connected: (url) => {
         byId("gateway").textContent = `via ${new URL(url).host}`;
-        if (stage.state === "late" || stage.state === "unconnected") this.#ask();
+        if (verdict.progress === "late" || verdict.progress === "unconnected") this.#ask();
       },
     });
     addPanel(model);
@@ -81,18 +93,19 @@ export class Viewer {
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());
-    model.addEventListener("problem", () => {
-      const text = `That did not work: ${model.problem}.`;
-      // A slice's histogram fails with it, and must not take its button away.
-      const hasFailed = model.view?.slice && stage.state === "refused";
-      if (hasFailed) stage.showProblem(text, "Try again", () => model.change(() => {}));
-      else stage.showProblem(text);
+    model.addEventListener("problem", () => verdict.tell(`That did not work: ${model.problem}.`));
+    let wasGone = false;
+    model.addEventListener("catalog", () => {
+      if (wasGone && model.dataset && verdict.progress !== "final") this.#ask();
+      wasGone = Boolean(model.view && !model.dataset);
+      if (wasGone) this.#setPlaying(false);
     });
+    model.addEventListener("change", () => (wasGone = !model.dataset));
     new ResizeObserver(() => stage.element.clientHeight > 0 && model.change(() => {}, true)).observe(stage.element);
     window.onhashchange = () => this.#openLink();
     button("play").onclick = () => {
       this.#setPlaying(!this.#playing);
-      if (stage.state !== "waiting" && stage.state !== "preview") this.#playOnAfter(0);
+      if (verdict.progress !== "waiting" && verdict.progress !== "preview") this.#playOnAfter(0);
     };
   }
 
@@ -104,6 +117,10 @@ export class Viewer {
 
   async start() {
     await this.#refreshCatalog(this.#gauge.measure());
+    const watchHolders = () => document.hidden || this.#holders.refresh(TROUBLED.includes(this.#verdict.state));
+    watchHolders();
+    setInterval(watchHolders, RECOVERY_PERIOD_MS);
+    document.onvisibilitychange = () => document.hidden || this.#refreshCatalog();
     setInterval(() => document.hidden || this.#refreshCatalog(), CATALOG_PERIOD_MS);
     setInterval(() => document.hidden || this.#redrawIfRecovered().catch(() => {}), RECOVERY_PERIOD_MS);
   }
@@ -120,12 +137,12 @@ export class Viewer {
 
   /** Asks after one of the blocks that failed holders cost the picture, and draws again if it has a live holder. */
   async #redrawIfRecovered() {
-    const { frame, state } = this.#stage;
+    const [{ frame }, { state }] = [this.#stage, this.#verdict];
     const harmed = frame && state === "degraded" ? harmedByFailures(frame.manifest) : [];
     if (!frame || harmed.length === 0) return;
     const block = harmed[Math.floor(Math.random() * harmed.length)];
     const holders = await this.#gateways.call(`${timestepPath(frame.asked)}/blocks/${block}/holders`);
-    if (holders.length > 0 && frame === this.#stage.frame && this.#stage.state === "degraded") this.#ask();
+    if (holders.length > 0 && frame === this.#stage.frame && this.#verdict.progress === "degraded") this.#ask();
   }
 
   /**
@@ -136,10 +153,7 @@ export class Viewer {
     const { view, choices } = this.#model;
     try {
       await Promise.all([this.#model.loadCatalog(), beforeOpening]);
-    } catch (error) {
-      if (error instanceof Refusal && error.status === 401) {
-        this.#stage.showFailure({ status: "refused", reason: "bad_token", message: error.message }, 0);
-      }
+    } catch {
       return;
     }
     const isIdle = !view && choices.length === 0 && !this.#model.view && this.#model.choices.length === 0;
@@ -150,10 +164,10 @@ export class Viewer {
   #timeChoices() {
     clearTimeout(this.#choiceTimer);
     const [oldest] = this.#model.choices;
-    if (!oldest || !this.#model.view) return this.#stage.setChoosing(undefined);
+    if (!oldest || !this.#model.view) return this.#verdict.setChoosing(undefined);
     const leftMs = untilLate(oldest.madeAt, oldest.limitMs);
-    this.#stage.setChoosing(leftMs > 0 ? "waiting" : "late");
-    if (leftMs > 0) this.#choiceTimer = setTimeout(() => this.#stage.setChoosing("late"), leftMs);
+    this.#verdict.setChoosing(leftMs > 0 ? "waiting" : "late");
+    if (leftMs > 0) this.#choiceTimer = setTimeout(() => this.#verdict.setChoosing("late"), leftMs);
   }
 
   async #openLink() {
@@ -162,10 +176,10 @@ export class Viewer {
     const first = this.#model.datasets.find(({ ready }) => ready.length > 0);
     try {
       const request = linkedRequest() ?? (first && { dataset: first.name });
-      if (request) await this.#model.open(request);
-      else this.#stage.showProblem("No dataset is ready yet. Load one with dlvr ingest, and it will appear here.");
+      if (request) await this.#model.open(() => request);
+      else this.#verdict.tell("No dataset is ready yet. Load one with dlvr ingest, and it will appear here.");
     } catch {
-      this.#stage.showProblem("This link is damaged; it may have been cut short. Choose a dataset to start afresh.");
+      this.#verdict.tell("This link is damaged; it may have been cut short. Choose a dataset to start afresh.");
     }
   }
 
@@ -190,7 +204,7 @@ export class Viewer {
 
   /** A gesture that is late stays so until a picture comes. */
   #showWaiting() {
-    if (!this.#model.passing || this.#stage.state !== "late") this.#stage.setState("waiting");
+    if (!this.#model.passing || this.#verdict.progress !== "late") this.#verdict.setProgress("waiting");
   }
 
   #ask() {

@@ -51,7 +51,8 @@ class Browser:
         options = webdriver.ChromeOptions()
         for flag in FLAGS.split() + ["--no-sandbox"] * (os.geteuid() == 0):
             options.add_argument(flag)
-        options.add_experimental_option("prefs", {"download.default_directory": str(folder)})
+        several_downloads = {"profile.default_content_setting_values.automatic_downloads": 1}
+        options.add_experimental_option("prefs", {"download.default_directory": str(folder), **several_downloads})
         options.add_experimental_option("excludeSwitches", ["disable-ipc-flooding-protection"])  # As users have it.
         self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver") or "chromedriver"), options=options)
         self.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": TAP})

@@ -215,7 +215,7 @@ def test_each_control_changes_its_part_of_the_request(page: Browser) -> None:
     assert len(after(lambda: page["layers"].send_keys(Keys.RIGHT))["transfer"]["layers"]) == 1
     page.set("high", -3)
     wait_for(lambda: "must rise from low to high" in page["problem"].text, "word of the bad range")
-    automatic = after(page["automatic"].click)["transfer"]
+    automatic = after(page["reset-style"].click)["transfer"]
     assert automatic == page.sent[0]["transfer"]
 
     corner = (page["editor"], page["editor"].size["width"] // 2 - 7, 7 - page["editor"].size["height"] // 2)
@@ -348,7 +348,7 @@ def test_labels_stand_out_from_a_bright_picture_and_a_log_bar_has_its_decades(
         assert np.median(greys(label)) < 80 and greys(label).max() > 180
 
 
-def test_play_shows_no_previews(browser: Browser, start_cluster: StartCluster) -> None:
+def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_cluster: StartCluster) -> None:
     cluster = with_nova(start_cluster("--slowdown", "10:10", holders=3))
     browser.sign_in(link(cluster), cluster.token)
     browser.wait_for_frame()
@@ -357,6 +357,23 @@ def test_play_shows_no_previews(browser: Browser, start_cluster: StartCluster) -
     browser["play"].click()
     wait_for(lambda: browser.states.count("final") >= 3, "a round of timesteps")
     assert "preview" not in browser.states
+
+    browser["play"].click()
+    browser.wait_for_frame()
+    assert browser["save"].text == "Save PNG"
+    save_at_each_state = """const [state, save] = arguments;
+        tap.labels = {};
+        new MutationObserver(() => {
+          if (!tap.labels[state.dataset.state]) save.click();
+          tap.labels[state.dataset.state] ??= save.textContent;
+        }).observe(state, {attributes: true});"""
+    browser.run(save_at_each_state, browser["state"], browser["save"])
+    browser["from-x"].click()
+    for ending, is_final in ("-outdated", True), ("-preview", False), ("", True):
+        saved = wait_for(lambda end=ending: next(browser.folder.glob(f"nova-t?{end}.png"), None), "the download")
+        assert manifest_of(saved.read_bytes())["final"] == is_final
+    labels = {"waiting": "Save outdated", "preview": "Save preview", "final": "Save PNG"}
+    assert browser.run("return tap.labels") == labels
 
 
 def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cluster: StartCluster) -> None:
@@ -378,10 +395,11 @@ def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cl
     coarse = browser.wait_for_frame()
     browser["save"].click()
     frame = Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t*.png"), None), "the download"))
-    assert browser["why-text"].text == frame.why_coarse != ""
+    assert browser["why-text"].text == frame.why_coarse.partition(".")[0] + "."
     browser.driver.save_screenshot(str(browser.folder / "why.png"))
+    limit_ms = round(1000 * float(browser["limit"].get_attribute("value")))
     browser["allow"].click()
     asked = wait_for(lambda: browser.sent[-1]["seq"] > coarse["seq"] and browser.sent[-1], "the next request")
-    assert asked["limit_ms"] == frame.manifest["limited_by"]["better_limit_ms"]
+    assert asked["limit_ms"] == 2 * limit_ms
     causes = browser.driver.execute_async_script("import('./levels.js').then(({CAUSES}) => arguments[0](CAUSES))")
     assert causes == _CAUSES

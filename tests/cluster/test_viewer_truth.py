@@ -81,21 +81,84 @@ def test_a_link_to_a_dataset_that_is_newer_than_the_page_gets_its_own_labels(
     wait_for(lambda: browser["colour-bar-title"].text == "pressure", "the colour bar")
 
 
-def test_a_remade_dataset_never_wears_the_old_ones_labels(browser: Browser, cluster: Cluster) -> None:
+def test_a_remade_dataset_never_wears_the_old_ones_labels_or_colours(browser: Browser, cluster: Cluster) -> None:
     load(cluster, "remade", [1], field="density", times=[1])
     first = opened(browser, cluster, "remade")
     wait_for(lambda: "from 0 to 1." in browser["value-facts"].text, "the first range")
+    pixels, old_link = browser.pixels, browser.copy_link()
     hold(browser, "datasets$")
     cluster.run("dataset delete", "remade")
     load(cluster, "remade", [3], field="pressure", times=[2])
-    browser["from-x"].click()
-    browser.wait_for_frame(first["seq"])
-    assert "t = 1" not in browser["caption"].text
-    assert not browser["colour-bar"].is_displayed()
+    browser.run("arguments[0].click(); tap.states = []", browser["from-x"])
+    browser.wait_for_state("deleted")
     release(browser)
-    wait_for(lambda: "t = 2" in browser["caption"].text, "the new time")
+    wait_for(lambda: "deleted and made again" in browser["problem"].text, "the notice")
+    assert "final" not in browser.states and browser.pixels == pixels
+    browser.driver.save_screenshot(str(browser.folder / "remade.png"))
+
+    browser["retry"].click()
+    new = browser.wait_for_frame(first["seq"])
+    assert new["transfer"]["range"][1] > 2 and new["camera"]["azimuth_deg"] == 0
+    assert "t = 2" in browser["caption"].text
     wait_for(lambda: browser["colour-bar-title"].text == "pressure", "the new colour bar")
     wait_for(lambda: "from 0 to 3." in browser["value-facts"].text, "the new range")
+
+    browser.driver.get("about:blank")
+    browser.driver.get(old_link)
+    browser.wait_for_state("deleted")
+    assert "final" not in browser.states
+    browser["retry-otherwise"].click()
+    assert browser.wait_for_frame()["transfer"] == first["transfer"]
+
+
+@pytest.mark.parametrize(("removal", "state"), [("token revoke", "refused"), ("dataset delete", "deleted")])
+def test_voxels_in_memory_make_no_slice_current(browser: Browser, cluster: Cluster, removal: str, state: str) -> None:
+    load(cluster, state, [1])
+    token = cluster.call("POST", "/v1/tokens", {"name": state, "rights": "read"}).json()["token"]
+    opened(browser, cluster, state, token)
+    browser.set("mode", 2)
+    browser.wait_for_slice("z = ")
+    browser.run("Object.defineProperty(document, 'hidden', {value: true})")  # It then makes no calls of its own.
+    cluster.run(removal, state)
+    before = len(browser.states)
+    for colormap in "viridis", "grey":
+        browser.set("colormap", colormap)
+        browser.wait_for_state(state)
+        assert "not current" in browser["problem"].text and "outdated" in browser["stage"].get_attribute("class")
+    assert "final" not in browser.states[before:]
+
+
+def test_dead_holders_are_shown_beside_a_whole_picture_and_in_a_refusal(
+    browser: Browser, start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(holders=3)
+    load(cluster, "run", [1])
+    opened(browser, cluster)
+    for holder in cluster.holders[1:]:
+        holder.kill()
+    wait_for(lambda: browser["holders-down"].text == "2 of 3 holders are down", "the count")
+    browser.run("""tap.socket.send = (text) => tap.socket.onmessage({data: JSON.stringify(
+        {seq: JSON.parse(text).seq, status: "refused", message: "no time", retry_limit_ms: 40000})})""")
+    browser["from-x"].click()
+    browser.wait_for_state("refused")
+    assert browser["problem"].text.startswith("2 of 3 holders are down. The cluster is too busy")
+    browser.driver.save_screenshot(str(browser.folder / "down.png"))
+    for holder in cluster.holders[1:]:
+        holder.restart()
+    wait_for(lambda: "down" not in browser["holders-down"].text + browser["problem"].text, "their return")
+
+
+def test_a_recovering_catalog_is_shown_on_both_pages(browser: Browser, cluster: Cluster) -> None:
+    opened(browser, cluster)
+    browser.run("""const plain = window.fetch;
+        window.fetch = async (url, options) => {
+          const answer = await plain(url, options);
+          if (!url.endsWith("/v1/status")) return answer;
+          return Response.json({...await answer.json(), recovering: true, recovering_remark: "it waits for h2"});
+        };""")
+    wait_for(browser["recovering"].is_displayed, "the state")
+    browser["show-cluster"].click()
+    wait_for(lambda: "it waits for h2" in browser["alarms"].text, "the alarm")
 
 
 def test_an_idle_page_tells_that_its_dataset_or_token_has_gone(browser: Browser, cluster: Cluster) -> None:

@@ -114,7 +114,9 @@ void require_same(const char* option, std::optional<int> asked, int64_t actual) 
 // The picker takes the ports of a stopped node for free ones.
 std::string unused_address(const ClusterFolder& folder, PortPicker& ports) {
   std::string configs;
-  for (const auto& file : fs::directory_iterator(folder.configs())) configs += read_text(file);
+  for (const auto& file : fs::directory_iterator(folder.configs())) {
+    if (file.path().extension() == ".toml") configs += read_text(file);
+  }
   std::string address = ports.next_address();
   while (configs.find(address) != std::string::npos) address = ports.next_address();
   return address;

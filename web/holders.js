@@ -1,0 +1,42 @@
+import { formatCount } from "./numbers.js";
+
+const LEAST_PERIOD_MS = 1500;
+const PERIOD_MS_PER_HOLDER = 30; // The status grows with the cluster.
+
+/** @param {ClusterStatus} status Those that were drained and switched off are left out. */
+export function holdersInUse({ holders, blocks_counted }) {
+  return holders.filter(({ state, draining, copies }) => !(blocks_counted && state === "down" && draining && !copies));
+}
+
+/** Knows how many holders are down, which a frame shows only if it needed them. It raises "change". */
+export class HolderWatch extends EventTarget {
+  /** Empty while all are up. */
+  text = "";
+  isRecovering = false;
+  #gateways;
+  #count = 0;
+  #askedAt = -Infinity;
+
+  /** @param {import("./gateways.js").Gateways} gateways */
+  constructor(gateways) {
+    super();
+    this.#gateways = gateways;
+  }
+
+  /** @param {boolean} isUrgent Otherwise a large cluster is asked less often. */
+  async refresh(isUrgent) {
+    const periodMs = Math.max(LEAST_PERIOD_MS, isUrgent ? 0 : this.#count * PERIOD_MS_PER_HOLDER);
+    if (performance.now() - this.#askedAt < periodMs) return;
+    this.#askedAt = Infinity;
+    const status = await this.#gateways.callAt(this.#gateways.url, "/v1/status").catch(() => undefined);
+    this.#askedAt = performance.now();
+    if (!status) return;
+    const holders = holdersInUse(status);
+    const down = holders.filter(({ state }) => state === "down").length;
+    this.isRecovering = Boolean(status.recovering);
+    this.#count = holders.length;
+    const verb = down === 1 ? "is" : "are";
+    this.text = down ? `${formatCount(down)} of ${formatCount(holders.length)} holders ${verb} down` : "";
+    this.dispatchEvent(new Event("change"));
+  }
+}
