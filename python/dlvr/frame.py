@@ -99,13 +99,9 @@ class Frame:
 
     @property
     def why_coarse(self) -> str:
-        """What kept it from full detail, and what limit would do better, in plain words. Empty at full detail."""
-        limited_by = self.manifest.get("limited_by", {})
-        if not (cause := _CAUSES.get(limited_by.get("cause"))):
-            return ""
-        better_ms = limited_by.get("better_limit_ms") or 0
-        advice = f" A limit of {better_ms} ms would do better." if better_ms > self.request["limit_ms"] else ""
-        return f"{cause}.{advice}"
+        """What kept it from full detail, in plain words. Empty at full detail."""
+        cause = _CAUSES.get(self.manifest.get("limited_by", {}).get("cause"))
+        return f"{cause}." if cause else ""
 
     def describe_levels(self) -> str:
         parts = [f"{n} missing" if level == MISSING else f"{n} at level {level}" for level, n in self.levels.items()]

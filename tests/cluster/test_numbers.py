@@ -230,7 +230,7 @@ def test_both_clients_say_why_a_frame_was_coarse_in_the_same_words(client):
         coarse = dlvr.Frame(frame.png[:start] + chunk + frame.png[end:])
         coarse.save("coarse.png")
         assert harness.dlvr("manifest", "coarse.png").stdout.splitlines()[-1] == coarse.why_coarse
-        assert ("45000 ms" in coarse.why_coarse) == (cause != "failed_holders")
+        assert "45000" not in coarse.why_coarse
         said.add(coarse.why_coarse)
     assert len(said) == 6
 

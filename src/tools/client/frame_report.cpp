@@ -35,10 +35,7 @@ std::string FrameReport::why_coarse() const {
       {"link", "A network link could not carry more in time."},
       {"gateway", "The gateway could not handle more in time."},
       {"failed_holders", "Holders that have more detail have failed."}};
-  if (!limited_by || !causes.contains(limited_by->cause)) return "";
-  const std::string& cause = causes.at(limited_by->cause);
-  if (limited_by->better_limit_ms <= request.limit_ms) return cause;
-  return fmt::format("{} A limit of {} ms would do better.", cause, limited_by->better_limit_ms);
+  return limited_by && causes.contains(limited_by->cause) ? causes.at(limited_by->cause) : "";
 }
 
 std::string FrameReport::text() const {

@@ -18,7 +18,7 @@ struct FrameReport {
 
   // Such as "level 0: 12 (3%), level 1: ...".
   std::string levels_text() const;
-  // What kept it from full detail, and what limit would do better, in plain words. Empty at full detail.
+  // What kept it from full detail, in plain words. Empty at full detail.
   std::string why_coarse() const;
   std::string text() const;
   Json json() const;
