@@ -8,13 +8,14 @@ import re
 import shutil
 import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
 import pytest
 
 from browser import Browser
-from harness import Cluster, StartCluster, wait_for
+from harness import Cluster, Node, StartCluster, wait_for
 
 BLOCK_PORTS = 32  # As in src/tools/launch/ports.cpp.
 BUG = re.compile(
@@ -48,8 +49,8 @@ def _clusters(folders: pytest.TempPathFactory) -> Iterator[StartCluster]:
 
     yield start
     for cluster in started:
-        for node in cluster.nodes:
-            node.kill()
+        with ThreadPoolExecutor(32) as threads:
+            list(threads.map(Node.kill, cluster.nodes))
         cluster.run("down", check=False)
         for folder in "data", "snapshots":
             shutil.rmtree(cluster.dir / folder, ignore_errors=True)
