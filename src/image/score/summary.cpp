@@ -35,7 +35,7 @@ void find_range(const Voxels& voxels, Summary& summary) {
   positive.fill(INFINITY);
   high.fill(-INFINITY);
   const auto take = [&](size_t lane, float value) {
-    const float finite_or_nan = value + (value - value);
+    const float finite_or_nan = value + (value - value);  // NOLINT(misc-redundant-expression)
     low[lane] = finite_or_nan < low[lane] ? finite_or_nan : low[lane];
     high[lane] = finite_or_nan > high[lane] ? finite_or_nan : high[lane];
     const float above_zero = value > 0 ? value : INFINITY;
