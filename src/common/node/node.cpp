@@ -13,6 +13,7 @@
 
 #include "common/base/check.h"
 #include "common/base/fault.h"
+#include "common/node/loop_meter.h"
 #include "common/node/process.h"
 
 namespace dlvr {
@@ -124,7 +125,11 @@ void Node::run() {
   asio::signal_set signals(loop_, SIGTERM, SIGINT);
   signals.async_wait([this](auto /*error*/, int /*signal*/) { loop_.stop(); });
   try {
-    loop_.run();
+    if (is_holder) {
+      loop_.run();
+    } else {
+      LoopMeter(loop_, metrics_).run();
+    }
   } catch (const std::exception& error) {
     spdlog::critical("stopping on a bug: {}", error.what());
     spdlog::default_logger()->flush();
