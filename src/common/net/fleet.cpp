@@ -9,7 +9,9 @@
 
 #include "common/base/fault.h"
 #include "common/net/silence.h"
+#include "common/protocol/copy.h"
 #include "common/protocol/net.pb.h"
+#include "common/volume/region_map.h"
 
 namespace dlvr {
 namespace {
@@ -42,6 +44,12 @@ using MemberPtr = std::shared_ptr<Member>;
 
 void tell(const std::vector<Fleet::Observer>& observers, const FleetMember& member) {
   for (const auto& observer : observers) observer(member);
+}
+
+std::vector<RegionKey> sorted_keys(const google::protobuf::RepeatedPtrField<wire::RegionKey>& messages) {
+  std::vector<RegionKey> keys = from_wire(messages);
+  std::ranges::sort(keys);
+  return keys;
 }
 
 }  // namespace
@@ -100,6 +108,7 @@ struct Fleet::State {
     if (member->is_being_dialled()) dials_settled = {};
     member->connection = connection;
     member->silence = {};
+    regions->expect_everything(member->id);
     connection->read_with(reader_for(*member));
     by_connection[connection.get()] = member.get();
     connection->on_close([this, member] {
@@ -189,6 +198,9 @@ struct Fleet::State {
           } else if (auto* change = dynamic_cast<wire::Bricks*>(&message)) {
             bricks.apply(*change);
             return Step();
+          } else if (auto* announcement = dynamic_cast<wire::Regions*>(&message)) {
+            return [this, id = member.id, added = sorted_keys(announcement->added()),
+                    removed = sorted_keys(announcement->removed())] { regions->announce(id, added, removed); };
           } else {
             return std::nullopt;
           }
@@ -214,7 +226,7 @@ struct Fleet::State {
   std::unordered_map<const Connection*, Member*> by_connection;
   std::vector<Observer> connect_observers, disconnect_observers, liveness_observers;
   std::function<void(const FleetMember&, HolderNews&)> news_taker;
-  std::vector<RegionsObserver> regions_observers;
+  std::shared_ptr<RegionMap> regions = std::make_shared<RegionMap>();
   std::deque<MemberPtr> to_dial;
   std::set<std::pair<Time, HolderId>> young_dials;
   Duration dials_settled{};  // For how long the gateway has run since a first dial succeeded.
@@ -227,11 +239,7 @@ Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
   endpoint.router().on<wire::Load>(Role::holder, [](const Incoming<wire::Load>&) {});
   endpoint.router().on<wire::Report>(Role::holder, [](const Incoming<wire::Report>&) {});
   endpoint.router().on<wire::Bricks>(Role::holder, [](const Incoming<wire::Bricks>&) {});
-  endpoint.router().on<wire::Regions>(Role::holder, [this](Incoming<wire::Regions> regions) {
-    const FleetMember* member = find(*regions.from);
-    if (!member) return;
-    for (const auto& observer : state_->regions_observers) observer(*member, regions.message);
-  });
+  endpoint.router().on<wire::Regions>(Role::holder, [](const Incoming<wire::Regions>&) {});
   spawn(endpoint.loop(), state_->watch());
 }
 
@@ -277,6 +285,8 @@ std::vector<const FleetMember*> Fleet::members() const {
   return members;
 }
 
+const std::shared_ptr<RegionMap>& Fleet::regions() const { return state_->regions; }
+
 void Fleet::note_congestion() { state_->was_congested = true; }
 
 bool Fleet::is_live(HolderId id) const {
@@ -297,6 +307,5 @@ void Fleet::on_liveness(Observer observer) { state_->liveness_observers.push_bac
 void Fleet::on_news(std::function<void(const FleetMember&, HolderNews&)> taker) {
   state_->news_taker = std::move(taker);
 }
-void Fleet::on_regions(RegionsObserver observer) { state_->regions_observers.push_back(std::move(observer)); }
 
 }  // namespace dlvr

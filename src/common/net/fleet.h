@@ -12,6 +12,8 @@
 
 namespace dlvr {
 
+class RegionMap;
+
 // Holders send wire::Load at least this often, and first thing on a new connection.
 constexpr Duration kHeartbeat = std::chrono::milliseconds(280);
 
@@ -60,6 +62,9 @@ class Fleet {
   // In order of id.
   std::vector<const FleetMember*> members() const;
 
+  // Who has which regions. A member's first announcement on a connection replaces all its earlier ones.
+  const std::shared_ptr<RegionMap>& regions() const;
+
   // The gateway's own link is overfull. A sound holder's packets may then be lost again and again, so one that is
   // silent meanwhile has longer before it counts as failed.
   void note_congestion();
@@ -78,8 +83,6 @@ class Fleet {
   void on_liveness(Observer observer);
   // Sets the one taker of heartbeats and reports.
   void on_news(std::function<void(const FleetMember&, HolderNews&)> taker);
-  using RegionsObserver = std::function<void(const FleetMember&, const wire::Regions&)>;
-  void on_regions(RegionsObserver observer);
 
  private:
   struct State;

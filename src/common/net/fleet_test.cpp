@@ -8,6 +8,8 @@
 #include "common/net/io_threads.h"
 #include "common/net/silence.h"
 #include "common/net/test_network.h"
+#include "common/protocol/convert.h"
+#include "common/volume/region_map.h"
 
 namespace dlvr {
 namespace {
@@ -28,7 +30,9 @@ class FleetTest : public TestNetwork {
     const std::string name = "h" + std::to_string(id);
     Endpoint& holder = add(Identity{name, Role::holder, "g1"});
     holder.on_accept([this](const ConnectionPtr& gateway) {
-      gateway->send(wire::Regions());
+      wire::Regions regions;
+      *regions.add_added() = to_wire(region_);
+      gateway->send(regions);
       spawn(loop_, send_heartbeats(gateway));
     });
     fleet_.set_member(id, name, "g1", holder.listen("127.0.0.1:0", Role::gateway));
@@ -42,20 +46,36 @@ class FleetTest : public TestNetwork {
 
   Endpoint& gateway_ = add(Identity{"gw", Role::gateway, "g0"});
   Fleet fleet_{gateway_};
+  RegionKey region_;  // What every holder has.
   std::map<HolderId, std::vector<Liveness>> changes_;
 };
 
 TEST_F(FleetTest, ABrokenConnectionIsDialledAgain) {
   std::vector<std::string> events;
   fleet_.on_connect([&](const FleetMember&) { events.emplace_back("connect"); });
-  fleet_.on_regions([&](const FleetMember&, const wire::Regions&) { events.emplace_back("regions"); });
   fleet_.on_disconnect([&](const FleetMember&) { events.emplace_back("disconnect"); });
   join(1);
   record_changes();
   fleet_.connection(1)->close();
-  run_until([&] { return changes_[1].size() == 2 && events.size() == 5; });
+  run_until([&] { return changes_[1].size() == 2 && events.size() == 3; });
   EXPECT_THAT(changes_[1], ElementsAre(failed, live));
-  EXPECT_THAT(events, ElementsAre("connect", "regions", "disconnect", "connect", "regions"));
+  EXPECT_THAT(events, ElementsAre("connect", "disconnect", "connect"));
+}
+
+TEST_F(FleetTest, AHolderThatIsBackHasOnlyTheRegionsThatItListsAgain) {
+  join(1);
+  RegionMap& regions = *fleet_.regions();
+  const RegionKey former = std::exchange(region_, {.corner = 8});
+  EXPECT_THAT(regions.holders(former), ElementsAre(1));
+  fleet_.on_connect([&](const FleetMember&) {
+    EXPECT_THAT(regions.holders(former), ElementsAre());
+    EXPECT_THAT(regions.holders(region_), ElementsAre());
+  });
+  record_changes();
+  fleet_.connection(1)->close();
+  run_until([&] { return changes_[1].size() == 2; });
+  EXPECT_THAT(regions.holders(former), ElementsAre());
+  EXPECT_THAT(regions.holders(region_), ElementsAre(1));
 }
 
 TEST_F(FleetTest, ASilentHolderIsAvoidedAndThenBlamed) {

@@ -1,1 +1,1 @@
-dlvr_folder(volume USES view)
+dlvr_folder(volume USES view LINKS Boost::headers)

@@ -79,10 +79,7 @@ void FrameService::watch_fleet() {
     if (!member.connection) lines_[member.id] = {};
   });
   fleet_.on_news([this](const FleetMember& member, HolderNews& news) { take_news(member, news); });
-  fleet_.on_regions([&model](const FleetMember& member, const wire::Regions& regions) {
-    for (const wire::RegionKey& key : regions.removed()) model.remove_region(from_wire(key), member.id);
-    for (const wire::RegionKey& key : regions.added()) model.add_region(from_wire(key), member.id);
-  });
+  model.share_regions(fleet_.regions());
 }
 
 void FrameService::add_metrics(Metrics& metrics) {

@@ -5,31 +5,17 @@
 namespace dlvr {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
-
-constexpr RegionKey kFirst{{1, 0}, 2, 0}, kSecond{{1, 0}, 2, 8};
-
-TEST(RegionMap, CountsEachCopyOnce) {
+TEST(PresentPlacements, LeaveOutOtherHoldersAndCornersOfNoRegion) {
+  const TierKey tier{{1, 0}, 2};
   RegionMap map;
-  map.announce(4, {kFirst, kSecond}, {});
-  map.announce(5, {kFirst, kFirst}, {kSecond});
-  EXPECT_THAT(map.holders(kFirst), ElementsAre(4, 5));
-  EXPECT_EQ(map.tiers().at({{1, 0}, 2}).copies, 3);
-  map.announce(4, {}, {kFirst, kSecond});
-  map.announce(5, {}, {kFirst});
-  EXPECT_THAT(map.tiers(), IsEmpty());
-}
-
-TEST(RegionMap, KeepsAReturningHoldersRegionsUntilItHasListedThem) {
-  RegionMap map;
-  map.announce(4, {kFirst}, {});
-  map.expect_everything(4);
-  EXPECT_THAT(map.holders(kFirst), ElementsAre(4));
-  map.announce(4, {kSecond}, {});
-  EXPECT_THAT(map.holders(kFirst), IsEmpty());
-  map.announce(4, {kFirst}, {});
-  EXPECT_THAT(map.holders(kSecond), ElementsAre(4));
+  for (const HolderId holder : {6, 5, 4})
+    map.announce(holder, std::vector{tier.region(3), tier.region(8), tier.region(9)}, {});
+  const std::vector<BlockId> corners{0, 8};
+  const std::vector<RegionHost> hosts{{.id = 4}, {.id = 6}, {.id = 7}};
+  const std::vector<RegionPlacement> placements = present_placements(map.snapshot(tier), corners, hosts);
+  ASSERT_EQ(placements.size(), 2);
+  EXPECT_THAT(placements[0].have, testing::IsEmpty());
+  EXPECT_THAT(placements[1].have, testing::ElementsAre(4, 6));
 }
 
 }  // namespace

@@ -81,24 +81,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
 
 void FleetModel::add_region(const RegionKey& region, HolderId id) {
   make_room_for(id);
-  std::vector<HolderId>& holders = regions_[region];
-  if (std::ranges::find(holders, id) == holders.end()) holders.push_back(id);
-}
-
-void FleetModel::remove_region(const RegionKey& region, HolderId id) {
-  const auto found = regions_.find(region);
-  if (found != regions_.end() && std::erase(found->second, id) && found->second.empty()) regions_.erase(found);
-}
-
-void FleetModel::remove_regions(HolderId id) {
-  for (auto& [region, holders] : regions_) std::erase(holders, id);
-  std::erase_if(regions_, [](const auto& entry) { return entry.second.empty(); });
-}
-
-const std::vector<HolderId>& FleetModel::region_holders(const RegionKey& region) const {
-  static const std::vector<HolderId> kNone;
-  const auto found = regions_.find(region);
-  return found == regions_.end() ? kNone : found->second;
+  regions_->announce(id, {&region, 1}, {});
 }
 
 double FleetModel::capacity() const {

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "common/protocol/work.h"
+#include "common/volume/region_map.h"
 #include "gateway/plan/link_model.h"
 #include "gateway/plan/loan_directory.h"
 #include "gateway/plan/prices.h"
@@ -89,10 +91,11 @@ class FleetModel {
   // When each group was last heard from, by HolderModel::group.
   const std::vector<Time>& groups_heard() const { return groups_heard_; }
 
+  // Takes a map that another keeps up to date, in place of its own.
+  void share_regions(std::shared_ptr<RegionMap> regions) { regions_ = std::move(regions); }
   void add_region(const RegionKey& region, HolderId id);
-  void remove_region(const RegionKey& region, HolderId id);
-  void remove_regions(HolderId id);
-  const std::vector<HolderId>& region_holders(const RegionKey& region) const;
+  void remove_regions(HolderId id) { regions_->expect_everything(id); }
+  RegionMap::Holders region_holders(const RegionKey& region) const { return regions_->holders(region); }
 
   // The effort a second of all holders that are well.
   double capacity() const;
@@ -121,7 +124,7 @@ class FleetModel {
   std::vector<std::string> names_;
   std::map<std::string, size_t> groups_;
   std::vector<Time> groups_heard_{1};  // The first is for holders whose group is not known.
-  std::map<RegionKey, std::vector<HolderId>> regions_;
+  std::shared_ptr<RegionMap> regions_ = std::make_shared<RegionMap>();
   double urgent_share_ = 0;
   Time sampled_;
 };

@@ -9,26 +9,31 @@ constexpr size_t kMostLoansOfOneHolder = 8192;
 }  // namespace
 
 void LoanDirectory::note(HolderId holder, BrickTag brick, double bytes) {
-  std::vector<Copy>& copies = copies_[brick];
-  size_t& count = counts_[holder];
-  count -= std::erase_if(copies, [&](const Copy& copy) { return copy.holder == holder; });
-  if (bytes > 0 && count < kMostLoansOfOneHolder) {
-    copies.push_back({holder, bytes});
-    ++count;
+  auto& borrowed = borrowed_[holder];
+  if (borrowed.erase(brick) > 0) remove(holder, brick);
+  if (bytes > 0 && borrowed.size() < kMostLoansOfOneHolder) {
+    borrowed.insert(brick);
+    copies_[brick % kShards][brick].push_back({holder, bytes});
   }
-  if (copies.empty()) copies_.erase(brick);
 }
 
 std::span<const LoanDirectory::Copy> LoanDirectory::copies_of(BrickTag brick) const {
-  const auto found = copies_.find(brick);
-  return found == copies_.end() ? std::span<const Copy>() : found->second;
+  const auto& shard = copies_[brick % kShards];
+  const auto found = shard.find(brick);
+  return found == shard.end() ? std::span<const Copy>() : found->second;
 }
 
 void LoanDirectory::forget(HolderId holder) {
   lenders_.erase(holder);
-  if (counts_.erase(holder) == 0) return;
-  for (auto& [brick, copies] : copies_) std::erase_if(copies, [&](const Copy& copy) { return copy.holder == holder; });
-  std::erase_if(copies_, [](const auto& entry) { return entry.second.empty(); });
+  for (const BrickTag brick : borrowed_[holder]) remove(holder, brick);
+  borrowed_.erase(holder);
+}
+
+void LoanDirectory::remove(HolderId holder, BrickTag brick) {
+  auto& shard = copies_[brick % kShards];
+  const auto found = shard.find(brick);
+  std::erase_if(found->second, [&](const Copy& copy) { return copy.holder == holder; });
+  if (found->second.empty()) shard.erase(found);
 }
 
 }  // namespace dlvr

@@ -1,6 +1,10 @@
 // Which holders can lend, and which have borrowed what, as they have told this gateway.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include <array>
 #include <set>
 #include <span>
 #include <unordered_map>
@@ -27,9 +31,13 @@ class LoanDirectory {
   void forget(HolderId holder);
 
  private:
+  static constexpr size_t kShards = 256;  // A table that grows moves all its entries at once.
+
+  void remove(HolderId holder, BrickTag brick);
+
   std::set<HolderId> lenders_;
-  std::unordered_map<BrickTag, std::vector<Copy>> copies_;
-  std::unordered_map<HolderId, size_t> counts_;
+  std::array<boost::unordered_flat_map<BrickTag, std::vector<Copy>>, kShards> copies_;
+  std::unordered_map<HolderId, boost::unordered_flat_set<BrickTag>> borrowed_;
 };
 
 }  // namespace dlvr

@@ -33,25 +33,14 @@ double spare_bytes(const Roster::Member& member) {
   return free_bytes - 0.1 * (free_bytes + member.used_bytes);
 }
 
-std::vector<HolderId> only_hosts(const std::vector<HolderId>& holders, std::span<const RegionHost> hosts) {
-  std::vector<HolderId> kept;
-  std::ranges::copy_if(holders, std::back_inserter(kept),
-                       [&](HolderId id) { return std::ranges::binary_search(hosts, id, {}, &RegionHost::id); });
-  return kept;
-}
-
 }  // namespace
 
 RegionDirector::RegionDirector(Context& context)
     : context_(context),
       copies_(parse_region_copies(context.node.config().policy.region_copies)),
+      map_(*context.node.fleet().regions()),
       orders_(context, std::bind_front(&RegionDirector::note_failure, this)) {
-  Node& node = context.node;
-  node.fleet().on_connect([this](const FleetMember& member) { map_.expect_everything(member.id); });
-  node.fleet().on_regions([this](const FleetMember& member, const wire::Regions& change) {
-    map_.announce(member.id, from_wire(change.added()), from_wire(change.removed()));
-  });
-  spawn(node.loop(), run());
+  spawn(context.node.loop(), run());
 }
 
 RegionProgress RegionDirector::progress(const BlockTable& block_table) {
@@ -60,10 +49,8 @@ RegionProgress RegionDirector::progress(const BlockTable& block_table) {
   RegionProgress progress;
   for (const RegionTier& tier : tiers_of(block_table)) {
     const size_t copies = std::min<size_t>(tier.copies, takers);
-    for (const BlockId corner : tier.corners) {
-      progress.built +=
-          std::min(copies, only_hosts(map_.holders(key_of(block_table, tier).region(corner)), present).size());
-    }
+    for (const auto& placement : present_placements(map_.snapshot(key_of(block_table, tier)), tier.corners, present))
+      progress.built += std::min(copies, placement.have.size());
     progress.wanted += copies * tier.corners.size();
   }
   return progress;
@@ -79,8 +66,7 @@ void RegionDirector::report(ClusterStatus& cluster) {
     if (!block_table.is_complete()) continue;
     block_bytes += kCopies * timestep_bytes(block_table.geometry());
     for (const RegionTier& tier : tiers_of(block_table)) {
-      const auto found = map_.tiers().find(key_of(block_table, tier));
-      const size_t copies = found == map_.tiers().end() ? 0 : found->second.copies;
+      const size_t copies = map_.count_copies(key_of(block_table, tier));
       status.copies += copies;
       const size_t wanted = std::min<size_t>(tier.copies, takers) * tier.corners.size();
       status.wanted += wanted;
@@ -123,7 +109,7 @@ Async<> RegionDirector::review_due_tiers() {
     const bool queue_is_full = key.finest < kCoarsest && orders_.queue().regions() >= kMostQueuedRegions;
     if (!tier) {
       discard(key);
-    } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || !map_.tiers().contains(key))) {
+    } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || map_.count_copies(key) == 0)) {
       regions += tier->corners.size();
       co_await review(key, *tier, present);
     }
@@ -137,15 +123,13 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
     if (member != context_.roster.members().end()) host.room = spare_bytes(member->second) / region_bytes;
   }
   std::vector<RegionPlacement> placements;
-  placements.reserve(tier.corners.size());
-  for (const BlockId corner : tier.corners) {
-    placements.push_back({.have = only_hosts(map_.holders(key.region(corner)), hosts)});
-  }
+  const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
   const int moves = is_calm ? kMostMoves - static_cast<int>(orders_.queue().regions()) : 0;
   size_t missing = 0;
   const auto place = [&] {
+    placements = present_placements(snapshot, tier.corners, hosts);
     place_regions(placements, tier.copies, hosts, salt);
     for (const RegionPlacement& placement : placements) missing += placement.add.size();
     const auto has_surplus = [](const RegionPlacement& placement) { return !placement.drop.empty(); };
@@ -175,12 +159,8 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
 // Needs no word from the catalog: at worst a stale replica costs regions, which are made again.
 void RegionDirector::discard(const TierKey& key) {
   reviews_[key].due = Clock::now() + kReviewPeriod;
-  const auto tier = map_.tiers().find(key);
-  if (tier == map_.tiers().end()) return;
   std::map<HolderId, std::vector<RegionKey>> unwanted;
-  for (const auto& [corner, holders] : tier->second.holders) {
-    for (const HolderId holder : holders) unwanted[holder].push_back(key.region(corner));
-  }
+  for (const auto& [corner, holder] : map_.snapshot(key).copies()) unwanted[holder].push_back(key.region(corner));
   for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions, {});
 }
 
@@ -207,7 +187,7 @@ std::vector<TierKey> RegionDirector::due_tiers(Time now) {
       reviews[key_of(block_table, tier)] = reviews_[key_of(block_table, tier)];
     }
   }
-  for (const auto& [key, tier] : map_.tiers()) {
+  for (const TierKey& key : map_.tiers()) {
     // Those of a timestep that the catalog has forgotten stay, for `dlvr recover`.
     const BlockTable* block_table = replica.find(key.of);
     const bool is_whole = block_table != nullptr && block_table->is_complete() && replica.is_loaded(key.of);

@@ -13,7 +13,7 @@ struct RegionProgress {
   uint64_t built = 0, wanted = 0;
 };
 
-// Keeps the coarse regions of every ready timestep on their number of holders. Every gateway follows what the holders
+// Keeps the coarse regions of every ready timestep on their number of holders. Every gateway hears what the holders
 // announce, and the one that directs repair acts on it. Nothing is recorded, so another can take over at any time.
 class RegionDirector {
  public:
@@ -43,7 +43,7 @@ class RegionDirector {
 
   Context& context_;
   const RegionCopies copies_;
-  RegionMap map_;
+  const RegionMap& map_;
   RegionOrders orders_;
   std::map<DatasetId, std::vector<RegionTier>> tiers_;
   std::map<TierKey, Review> reviews_;

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/volume/keys.h"
+
+namespace dlvr {
+
+// One timestep's regions with one finest level.
+struct TierKey {
+  static TierKey around(const RegionKey& region) { return {region.of, region.finest, region.content}; }
+  RegionKey region(BlockId corner) const { return {of, finest, corner, content}; }
+  friend size_t hash_value(const TierKey& key) {
+    return key.of.dataset + key.content + scramble(uint64_t{key.of.timestep} * kLevels + key.finest);
+  }
+
+  TimestepKey of;
+  Level finest = 1;
+  Fingerprint content = 0;
+  auto operator<=>(const TierKey&) const = default;
+};
+
+// Who has which regions, as the holders have announced. It keeps one sorted list for each holder, so a holder's coming
+// and going touches no other's. Only the tiers that holders() has been asked about are indexed by region too.
+class RegionMap {
+  using TierNumber = uint32_t;
+  using List = std::vector<uint64_t>;  // A tier's number and a corner, in 32 bits each. Sorted.
+
+ public:
+  using Holders = boost::container::small_vector<HolderId, 128>;
+
+  // One tier's copies at one moment, absent holders' included. It may go to another thread.
+  class TierSnapshot {
+   public:
+    // Corners and their holders, in order of holder. It searches every holder's list.
+    std::vector<std::pair<BlockId, HolderId>> copies() const;
+
+   private:
+    friend class RegionMap;
+    TierNumber number_ = 0;
+    std::vector<std::shared_ptr<List>> lists_;
+  };
+
+  // The holder's next announcement is of all that it has. Until then holders() leaves it out.
+  void expect_everything(HolderId holder);
+  // Quickest if each list is sorted.
+  void announce(HolderId holder, std::span<const RegionKey> added, std::span<const RegionKey> removed);
+
+  // In the order in which they were first heard.
+  Holders holders(const RegionKey& region);
+
+  // For these, a holder keeps its regions until it has announced otherwise.
+  bool has_heard(HolderId holder) const { return holder < lists_.size() && lists_[holder]; }
+  std::vector<TierKey> tiers() const;
+  size_t count_copies(const TierKey& key) const;
+  TierSnapshot snapshot(const TierKey& key) const;
+
+ private:
+  struct Tier {
+    TierKey key;
+    size_t copies = 0;
+    // By corner, and then by rank. Empty until it is asked for.
+    boost::unordered_flat_map<BlockId, boost::container::small_vector<HolderId, 4>> index;
+  };
+
+  auto by_rank() const {
+    return [this](HolderId a, HolderId b) { return ranks_[a] < ranks_[b]; };
+  }
+  List number_added(std::span<const RegionKey> regions);
+  List number_removed(std::span<const RegionKey> regions) const;
+  TierNumber number_of(const TierKey& key);
+  void note_added(HolderId holder, uint64_t entry);
+  void note_removed(HolderId holder, uint64_t entry);
+
+  std::vector<std::shared_ptr<List>> lists_;  // By holder. One that a snapshot shares is never changed.
+  std::vector<uint8_t> is_current_;           // By holder.
+  std::vector<uint32_t> ranks_;               // By holder: how many were heard before it.
+  uint32_t heard_ = 0;
+  boost::unordered_flat_map<TierKey, TierNumber> numbers_;  // Of the tiers that have a copy.
+  std::deque<Tier> tiers_;                                  // By number.
+  std::vector<TierNumber> free_numbers_;
+};
+
+}  // namespace dlvr

@@ -1,0 +1,110 @@
+#include "common/volume/region_map.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::UnorderedElementsAreArray;
+using Keys = std::vector<RegionKey>;
+
+constexpr RegionKey kFirst{{1, 0}, 2, 0}, kSecond{{1, 0}, 2, 8};
+constexpr TierKey kTier{{1, 0}, 2};
+
+TEST(RegionMap, CountsEachCopyOnce) {
+  RegionMap map;
+  map.announce(4, Keys{kFirst, kSecond}, {});
+  map.announce(5, Keys{kFirst, kFirst}, Keys{kSecond});
+  EXPECT_THAT(map.holders(kFirst), ElementsAre(4, 5));
+  EXPECT_EQ(map.count_copies(kTier), 3);
+  map.announce(4, {}, Keys{kFirst, kSecond});
+  map.announce(5, {}, Keys{kFirst});
+  EXPECT_THAT(map.tiers(), IsEmpty());
+}
+
+TEST(RegionMap, OffersHoldersInTheOrderInWhichTheyWereHeard) {
+  RegionMap map;
+  for (const HolderId holder : {9, 4}) map.announce(holder, Keys{kFirst}, {});
+  EXPECT_THAT(map.holders(kFirst), ElementsAre(9, 4));
+  map.announce(5, Keys{kFirst}, {});
+  EXPECT_THAT(map.holders(kFirst), ElementsAre(9, 4, 5));
+}
+
+TEST(RegionMap, CountsAnAbsentHoldersRegionsUntilItHasListedThemButOffersNone) {
+  RegionMap map;
+  map.announce(4, Keys{kFirst}, {});
+  map.expect_everything(4);
+  EXPECT_THAT(map.snapshot(kTier).copies(), ElementsAre(Pair(kFirst.corner, 4)));
+  EXPECT_THAT(map.holders(kFirst), IsEmpty());
+  map.announce(4, Keys{kSecond}, {});
+  EXPECT_THAT(map.snapshot(kTier).copies(), ElementsAre(Pair(kSecond.corner, 4)));
+  EXPECT_THAT(map.holders(kFirst), IsEmpty());
+  map.announce(4, Keys{kFirst}, {});
+  EXPECT_THAT(map.holders(kSecond), ElementsAre(4));
+}
+
+TEST(RegionMap, ASnapshotStaysAsItWasWhenAnotherTierTakesItsTiersPlace) {
+  RegionMap map;
+  map.announce(4, Keys{kFirst}, {});
+  const RegionMap::TierSnapshot snapshot = map.snapshot(kTier);
+  map.announce(4, {}, Keys{kFirst});
+  map.announce(4, Keys{{{2, 0}, 1, 5}}, {});
+  EXPECT_THAT(snapshot.copies(), ElementsAre(Pair(kFirst.corner, 4)));
+  EXPECT_THAT(map.snapshot(kTier).copies(), IsEmpty());
+}
+
+TEST(RegionMap, AgreesWithPlainSets) {
+  std::mt19937 random(1);
+  const auto below = [&](uint32_t bound) -> uint32_t { return random() % bound; };
+  const auto any_region = [&] {
+    return RegionKey{{1, below(2)}, static_cast<Level>(1 + below(2)), below(3) - 1, below(2)};
+  };
+  const auto some_regions = [&](uint32_t most) {
+    Keys keys(below(most + 1));
+    std::ranges::generate(keys, any_region);
+    if (below(2)) std::ranges::sort(keys);
+    return keys;
+  };
+  RegionMap map;
+  std::map<HolderId, std::set<RegionKey>> held;
+  std::set<HolderId> absent;
+  for (int step = 0; step < 20000; ++step) {
+    const HolderId holder = 2 * below(4);
+    if (below(5) == 0) {
+      map.expect_everything(holder);
+      absent.insert(holder);
+    } else {
+      const Keys added = some_regions(4), removed = some_regions(12);
+      map.announce(holder, added, removed);
+      if (absent.erase(holder)) held[holder].clear();
+      for (const RegionKey& region : removed) held[holder].erase(region);
+      held[holder].insert(added.begin(), added.end());
+    }
+    const RegionKey asked = any_region();
+    std::vector<HolderId> holders;
+    std::vector<std::pair<BlockId, HolderId>> copies;
+    std::set<TierKey> tiers;
+    for (const auto& [id, regions] : held) {
+      if (regions.contains(asked) && !absent.contains(id)) holders.push_back(id);
+      for (const RegionKey& region : regions) {
+        tiers.insert(TierKey::around(region));
+        if (TierKey::around(region) == TierKey::around(asked)) copies.emplace_back(region.corner, id);
+      }
+    }
+    ASSERT_EQ(map.has_heard(holder), held.contains(holder));
+    ASSERT_THAT(map.holders(asked), UnorderedElementsAreArray(holders));
+    ASSERT_EQ(map.snapshot(TierKey::around(asked)).copies(), copies);
+    ASSERT_EQ(map.count_copies(TierKey::around(asked)), copies.size());
+    ASSERT_THAT(map.tiers(), UnorderedElementsAreArray(tiers));
+  }
+}
+
+}  // namespace
+}  // namespace dlvr
