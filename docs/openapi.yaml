@@ -317,13 +317,13 @@ paths:
       parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
     delete:
-      summary: Call that off (admin rights)
+      summary: Call that off, unless the drain has ended (admin rights)
       parameters: [{$ref: "#/components/parameters/as_of"}]
       responses: *done
   /v1/holders/{name}/drain/check:
     parameters: [{$ref: "#/components/parameters/name"}]
     post:
-      summary: Check whether a draining holder can be switched off (admin rights)
+      summary: Check a draining holder, and shut it out for good once it can be spared (admin rights)
       responses:
         "200":
           description: Each call does a few seconds of the checking. Repeat it until `done`.
@@ -613,6 +613,7 @@ components:
               address: {type: string}
               state: {enum: [up, slow, down]}
               draining: {type: boolean}
+              revoked: {type: boolean, description: "It is shut out for good, as by the end of its drain."}
               speed: {type: number}
               usual_speed: {type: number}
               free_bytes: {type: integer}

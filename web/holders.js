@@ -3,9 +3,9 @@ import { formatCount } from "./numbers.js";
 const LEAST_PERIOD_MS = 1500;
 const PERIOD_MS_PER_HOLDER = 30; // The status grows with the cluster.
 
-/** @param {ClusterStatus} status Those that were drained and switched off are left out. */
+/** @param {ClusterStatus} status Those that are shut out and empty are left out. */
 export function holdersInUse({ holders, blocks_counted }) {
-  return holders.filter(({ state, draining, copies }) => !(blocks_counted && state === "down" && draining && !copies));
+  return holders.filter(({ revoked, copies }) => !(blocks_counted && revoked && !copies));
 }
 
 /** Knows how many holders are down, which a frame shows only if it needed them. It raises "change". */

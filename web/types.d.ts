@@ -141,6 +141,7 @@ interface HolderStatus {
   group: string;
   state: "up" | "slow" | "down";
   draining: boolean;
+  revoked: boolean;
   speed: number;
   free_bytes: number;
   used_bytes: number;

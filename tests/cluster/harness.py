@@ -136,6 +136,7 @@ class Node:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                start_new_session=True,  # As in `dlvr up`. Linux shares cores out among sessions first.
                 env={**os.environ, **(environment or {})},
             )
         self.pid = self._child.pid
@@ -241,12 +242,20 @@ class Cluster:
         data = json.dumps(body).encode() if isinstance(body, dict) else body
         return http_call(self.gateways[gateway].url, method, path, data, self.token if token is None else token)
 
+    def revoked(self, gateway: Node | None = None) -> list[str]:
+        """The holders that the gateway has shut out, as at the end of their drains."""
+        status = http_call((gateway or self.gateways[0]).url, "GET", "/v1/status", token=self.token)
+        holders = status.json()["holders"] if status.status == 200 else []
+        return sorted(holder["name"] for holder in holders if holder.get("revoked"))
+
     def wait_until_serving(self) -> None:
-        """Waits until each running gateway is healthy, and sees exactly the running holders."""
+        """Waits until each running gateway is healthy, and sees exactly the running holders that are not revoked."""
 
         def serves(gateway: Node) -> bool:
-            healthy = http_call(gateway.status_url, "GET", "/healthz").status == 200
-            return healthy and gateway.metrics()["dlvr_holders_ready"] == sum(node.running for node in self.holders)
+            if http_call(gateway.status_url, "GET", "/healthz").status != 200:
+                return False
+            ready, running = gateway.metrics()["dlvr_holders_ready"], {node.id for node in self.holders if node.running}
+            return ready == len(running) or ready == len(running.difference(self.revoked(gateway)))
 
         wait_for(lambda: all(serves(gateway) for gateway in self.gateways if gateway.running), "the gateways to serve")
 

@@ -10,11 +10,11 @@ from pathlib import Path
 
 import numpy as np
 
-from harness import DLVR, Cluster, Json, Node, StartCluster, wait_for
+from harness import DLVR, Cluster, Node, StartCluster, wait_for
 from test_disks import files
 from test_forgetful_catalog import only_these_run, restore
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
-from uploads import Noise, block_bytes_on, copies_on, is_saved, status_of
+from uploads import Noise, block_bytes_on, copies_on, is_saved, move_copies_off, status_of
 
 
 def retire(cluster: Cluster, holder: Node) -> None:
@@ -181,7 +181,7 @@ def move_a_copy_since_the_back_up(cluster: Cluster) -> None:
     only_these_run(cluster, cluster.holders)
     cluster.back_up(cluster.dir / "old.db")
     cluster.node("h1").snapshot()
-    cluster.run("drain", "h1")
+    move_copies_off(cluster, cluster.node("h1"))
     cluster.run("drain", "--cancel", "h1")
     cluster.node("h1").roll_back()
 
@@ -265,7 +265,7 @@ def test_a_check_of_a_long_series_ends_before_the_command_gives_up(start_cluster
     cluster.up("--holders", 5)
     leaver = cluster.node("h1")
     leaver.kill()
-    cluster.run("drain", leaver.id)
+    move_copies_off(cluster, leaver)
     cluster.run("down")
     cluster.up("--rtt-ms", 300)
     began = time.monotonic()
@@ -273,21 +273,21 @@ def test_a_check_of_a_long_series_ends_before_the_command_gives_up(start_cluster
     assert check.status == 200 and time.monotonic() - began < 60
 
 
-def test_a_drain_says_if_a_recovery_still_waits_for_its_holder(start_cluster: StartCluster) -> None:
+def test_no_drain_ends_while_its_absent_holder_may_have_forgotten_blocks(start_cluster: StartCluster) -> None:
+    """It has the last copy, which comes back with it."""
     cluster = start_cluster(*NO_REPAIR)
     noise = Noise(cluster, side=1)
     cluster.back_up(cluster.dir / "old.db")
-    restore(cluster, cluster.holders)
-    cluster.run("drain", "--no-wait", "h0")
-    cluster.node("h0").wipe()
-
-    def last_check() -> Json | None:
-        progress: Json = cluster.call("POST", "/v1/holders/h0/drain/check").json()
-        return progress if progress.get("done") else None
-
-    assert "drain it once more" in wait_for(last_check, "the drain to end")["remark"]
-    assert "once more" not in cluster.run("drain", "h0").stderr
-    noise.put_all()
+    absent, *others = noise.put_all().holders(0)
+    for holder in others:
+        holder.wipe()
+    restore(cluster, [holder for holder in cluster.holders if holder is not absent])
+    refused = cluster.run("drain", absent.id, check=False)
+    assert refused.returncode == 1 and "start it" in refused.stderr and "switched off" not in refused.stdout
+    only_these_run(cluster, cluster.holders)
+    retire(cluster, absent)
+    cluster.run("recover")
+    noise.wait_until_whole()
 
 
 def test_a_drain_that_waits_for_a_forgotten_deletion_names_the_recovery(start_cluster: StartCluster) -> None:

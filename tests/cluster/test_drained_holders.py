@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import shutil
+
 import pytest
 
 from catalog_records import lose_catalog
-from harness import Cluster, StartCluster, etcdctl, wait_for
+from harness import StartCluster, wait_for
 from test_drain import start_from
 from test_forgetful_catalog import only_these_run, restore
-from test_record_copies import draining
-from test_unheard_holders import NO_REPAIR, notes_as_drained
-from uploads import Noise, block_bytes_on, copies_on
+from test_unheard_holders import NO_REPAIR
+from uploads import Noise, block_bytes_on, copies_on, move_copies_off, status_of
 
 SMALL_CUBES = "--set", "region_copies=0,0,0", "--set", "cluster_edge=1"
 
@@ -74,14 +75,13 @@ def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
     cluster.back_up(cluster.dir / "old.db")
     for holder in leavers:
         cluster.run("drain", holder.id)
-        wait_for(lambda holder=holder: notes_as_drained(holder, holder), "its own note")
     cluster.gateways[0].wipe()
     if loss == "restored":
         restore(cluster, cluster.holders)
     else:
         lose_catalog(cluster)
     cluster.run("recover")
-    wait_for(lambda: draining(cluster) == ["h0", "h1", "h2"], "the drains")
+    assert cluster.revoked() == ["h0", "h1", "h2"]
     new = Noise(cluster, side=2, name="new").put_all()
     for holder in leavers:
         holder.wipe()
@@ -89,53 +89,67 @@ def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
         volume.wait_until_whole()
 
 
-def test_a_holders_word_brings_no_drain_back_beside_a_gateway_of_0_2_0(start_cluster: StartCluster) -> None:
-    """The catalog is then just as that gateway's cancel would leave it."""
-    cluster = start_cluster(*NO_REPAIR, holders=4)
-    holder = cluster.holders[0]
+@pytest.mark.parametrize("case", ["wiped", "down", "cancelled once"])
+def test_a_drain_outlasts_a_restore_though_its_holder_cannot_tell_of_it(start_cluster: StartCluster, case: str) -> None:
+    cluster = start_cluster(*NO_REPAIR, *SMALL_CUBES, holders=4)
+    leaver = cluster.holders[0]
     Noise(cluster, side=1).put_all()
-    old_gateway = "put", "dlvr/1/live/directory/gateway/old", "http://127.0.0.1:1"
+    if case == "cancelled once":
+        cluster.run("drain", "--no-wait", leaver.id)
+        cluster.run("drain", "--cancel", leaver.id)
     cluster.back_up(cluster.dir / "old.db")
-    cluster.run("drain", holder.id)
-    wait_for(lambda: notes_as_drained(holder, holder), "its own note")
-    cluster.gateways[0].wipe()
-    restore(cluster, cluster.holders[1:])
-    cluster.gateways[0].kill()
-    wait_for(lambda: etcdctl(cluster.catalog[0], *old_gateway).returncode == 0, "that gateway's record")
-    cluster.gateways[0].restart()
-    only_these_run(cluster, cluster.holders)
-    wait_for(lambda: not notes_as_drained(holder, holder), "its new list")
-    cluster.run("recover", check=False)
-    assert draining(cluster) == []
-
-
-def restore_after_a_drain(cluster: Cluster, case: str) -> None:
-    holder = cluster.holders[0]
-    Noise(cluster, side=1).put_all()
-    cluster.back_up(cluster.dir / "old.db")
-    cluster.run("drain", holder.id)
-    wait_for(lambda: notes_as_drained(holder, holder), "its own note")
-    if case == "cancelled":
-        holder.kill()
-        cluster.run("drain", "--cancel", holder.id)
-    else:
-        holder.wipe()
+    if case == "down":
+        leaver.kill()
+    cluster.run("drain", leaver.id)
+    if case == "wiped":
+        leaver.wipe()
     cluster.gateways[0].wipe()
     restore(cluster, cluster.holders)
     cluster.run("recover")
+    new = Noise(cluster, name="new").put_all()
+    assert not any(leaver in new.holders(block) for block in new.blocks)
+    assert cluster.revoked() == [leaver.id]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a holder's word about itself is taken")
-def test_a_drain_is_remembered_though_its_holder_has_lost_its_disk(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR, holders=4)
-    restore_after_a_drain(cluster, "wiped")
-    if draining(cluster) != ["h0"]:
-        pytest.fail("the drain is forgotten")
-
-
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="its holder tells of the drain")
 def test_a_cancel_that_its_holder_missed_outlasts_a_restore(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=4)
-    restore_after_a_drain(cluster, "cancelled")
-    if draining(cluster):
-        pytest.fail("the drain is back")
+    holder = cluster.holders[0]
+    Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    note = holder.dir / "holders"
+    before = wait_for(note.read_bytes, "its list of holders")
+    move_copies_off(cluster, holder)
+    wait_for(lambda: note.read_bytes() != before, "it to hear of its drain")
+    holder.kill()
+    cluster.run("drain", "--cancel", holder.id)
+    cluster.gateways[0].wipe()
+    restore(cluster, cluster.holders)
+    cluster.run("recover")
+    assert not any(entry["draining"] for entry in status_of(cluster)["holders"])
+
+
+def test_a_drained_machine_returns_only_under_a_new_name(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*SMALL_CUBES, holders=5)
+    drained, renamed = cluster.holders[3:]
+    renamed.wipe()
+    old = Noise(cluster).put_all()
+    cluster.run("drain", drained.id)
+    refused = cluster.run("drain", "--cancel", drained.id, check=False)
+    assert refused.returncode == 1 and "new name" in refused.stderr
+    assert cluster.run("drain", drained.id).stderr == "", "there is nothing left to check"
+    shutil.copytree(drained.dir, renamed.dir, dirs_exist_ok=True)
+    assert "4 of 5 holders" not in cluster.run("up").stderr
+    new = Noise(cluster, name="new").put_all()
+    assert copies_on(cluster, drained) == 0 < copies_on(cluster, renamed)
+    for volume in old, new:
+        volume.wait_until_whole()
+
+
+def test_a_drain_is_done_only_once_most_holders_keep_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=7)
+    only_these_run(cluster, cluster.holders[:4])
+    cluster.run("drain", "--no-wait", "h0")
+    progress = cluster.call("POST", "/v1/holders/h0/drain/check").json()
+    assert not progress["done"] and "most holders" in progress["remark"]
+    cluster.node("h4").restart()
+    assert "can be switched off" in cluster.run("drain", "h0").stdout

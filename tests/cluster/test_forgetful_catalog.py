@@ -489,7 +489,7 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     assert saved.get(0).status == 404
     assert done.returncode == 1 and all(holder.id in done.stderr for holder in late)
 
-    cluster.run("drain", late[0].id)  # The operator gives them up, wrongly.
+    cluster.run("drain", "--no-wait", late[0].id)  # The operator gives them up, wrongly.
     cluster.run("recover")
     refused.assert_reads_back()
     only_these_run(cluster, cluster.holders)

@@ -93,10 +93,10 @@ def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cl
 def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4, gateways=2)
     token = cluster.run("token create", "ada").stdout.strip()
-    cluster.run("drain", "h3")
+    cluster.run("drain", "--no-wait", "h3")
     absent = cluster.gateways[1]
     seen = absent.dir / "seen-1/records/records"
-    wait_for(lambda: all(name in seen.read_bytes() for name in (b"ada", b"h3")), "the gateway to note both")
+    wait_for(lambda: b"ada" in seen.read_bytes(), "the gateway to note it")
     absent.kill()
     cluster.run("token revoke", "ada")
     cluster.run("drain", "--cancel", "h3")

@@ -1,17 +1,14 @@
-"""The catalog goes back to old images, and every gateway loses its disk. Holders still know of tokens and drains."""
+"""The catalog goes back to old images, and every gateway loses its disk. Holders still know of tokens."""
 
 from __future__ import annotations
 
 import hashlib
 import subprocess
 
-import pytest
-
 from catalog_records import records
 from harness import Cluster, Node, StartCluster, dlvr, wait_for
 from node_protocol import field
 from test_forgetful_catalog import only_these_run, restore
-from uploads import status_of
 
 SECRET = "dlvr/1/live/directory/secret"
 LOST = "dlvr/1/live/directory/lost-token/"
@@ -36,10 +33,6 @@ def takes(cluster: Cluster, token: str) -> bool:
     return cluster.call("GET", "/v1/user", token=token).status == 200
 
 
-def draining(cluster: Cluster) -> list[str]:
-    return sorted(holder["name"] for holder in status_of(cluster)["holders"] if holder["draining"])
-
-
 def copy_on(cluster: Cluster, holder: Node) -> bytes:
     """Deciphered."""
     note = holder.dir / "records"
@@ -54,18 +47,17 @@ def wait_until_noted(cluster: Cluster, holders: list[Node], user: bytes) -> None
     wait_for(lambda: any(user in copy_on(cluster, holder) for holder in holders), "a holder's copy")
 
 
-def test_tokens_and_drains_come_back(start_cluster: StartCluster) -> None:
+def test_tokens_come_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4)
     replaced = create_token(cluster, "ada")
     for member in cluster.catalog:
         member.snapshot()
     cluster.run("token revoke", "ada")
-    cluster.run("drain", "h3")
     tokens = [create_token(cluster, user) for user in ("ada", "robert")]
     wait_until_noted(cluster, cluster.holders, b"robert")
     go_back(cluster, cluster.holders)
     wait_for(lambda: all(takes(cluster, token) for token in tokens), "the tokens")
-    assert draining(cluster) == ["h3"] and not takes(cluster, replaced)
+    assert not takes(cluster, replaced)
 
 
 def test_a_stale_copy_brings_back_nothing_that_was_undone(start_cluster: StartCluster) -> None:
@@ -74,34 +66,26 @@ def test_a_stale_copy_brings_back_nothing_that_was_undone(start_cluster: StartCl
     stale, *others = cluster.holders
     for member in cluster.catalog:
         member.snapshot()
-    cluster.run("drain", "h5")
     revoked, kept = create_token(cluster, "eve"), create_token(cluster, "robert")
     wait_until_noted(cluster, [stale], b"robert")
     stale.kill()
-    cluster.run("drain", "--cancel", "h5")
     cluster.run("token revoke", "eve")
     newest = create_token(cluster, "newest")
     wait_until_noted(cluster, others, b"newest")
     wait_for(lambda: all((holder.dir / "lost-tokens").exists() for holder in others), "the notes of the revocation")
     go_back(cluster, [stale])
-    wait_for(lambda: draining(cluster) == ["h5"], "the stale copy to be read")
     assert not takes(cluster, revoked)
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: takes(cluster, kept) and takes(cluster, newest), "the tokens")
-    assert draining(cluster) == [] and not takes(cluster, revoked)
+    assert not takes(cluster, revoked)
 
 
-@pytest.mark.parametrize("drains", [1, 2])
-def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster, drains: int) -> None:
+def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", holders=6)
     create_token(cluster, "robert")
     cluster.run("token revoke", "robert")
     for member in cluster.catalog:
         member.snapshot()
-    for _ in range(drains - 1):
-        cluster.run("drain", "h5")
-        cluster.run("drain", "--cancel", "h5")
-    cluster.run("drain", "h5")
     revoked = [create_token(cluster, user) for user in ("eve", "bob", "robert")]
     cluster.run("token revoke", "robert")
     kept = create_token(cluster, "robert")
@@ -115,36 +99,11 @@ def test_what_is_undone_before_a_copy_is_read_stays_undone(start_cluster: StartC
     assert wait_for(lambda: {cluster.call("DELETE", "/v1/tokens/eve").status} - {503}, "an answer") == {404}
     create_token(cluster, "bob")
     cluster.run("token revoke", "bob")
-    cluster.run("drain", "--cancel", "h5")
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: takes(cluster, kept), "the copy to be read")
     hashes = [hashlib.sha256(token.encode()).hexdigest() for token in revoked[:2]]  # The copy lacks the third.
     wait_for(lambda: all(records(cluster.catalog[0], LOST + digest) for digest in hashes), "them to be lost", 30)
-    assert draining(cluster) == [] and not any(takes(cluster, token) for token in revoked)
-
-
-@pytest.mark.parametrize("is_draining_in_images", [False, True])
-def test_a_forgotten_cancel_does_not_end_a_later_drain(
-    start_cluster: StartCluster, is_draining_in_images: bool
-) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=7)
-    if is_draining_in_images:
-        cluster.run("drain", "h6")
-    for member in cluster.catalog:
-        member.snapshot()
-    cluster.run("drain", "h6")
-    cluster.run("drain", "--cancel", "h6")
-    token = create_token(cluster, "newest")
-    wait_until_noted(cluster, cluster.holders[:3], b"newest")
-    for node in cluster.nodes:
-        node.kill()
-    for holder in cluster.holders[3:]:  # One may have stood in for a keeper.
-        (holder.dir / "records").unlink(missing_ok=True)
-    go_back(cluster, cluster.holders[3:])
-    cluster.run("drain", "--no-wait", "h6")
-    only_these_run(cluster, cluster.holders)
-    wait_for(lambda: takes(cluster, token), "the copy to be read")
-    assert draining(cluster) == ["h6"]
+    assert not any(takes(cluster, token) for token in revoked)
 
 
 def test_a_copy_shows_its_holder_no_hash_and_does_not_outlast_a_restore(start_cluster: StartCluster) -> None:

@@ -14,7 +14,7 @@ from catalog_records import SUMMARIES, lose_catalog, records
 from harness import Cluster, Json, StartCluster, http_call, wait_for
 from record_release import BLOCK, GRID
 from test_upgrade import RELEASES, adopt, regions_are_whole
-from uploads import Noise, block_bytes_on, is_saved, status_of
+from uploads import Noise, block_bytes_on, is_saved, move_copies_off, status_of
 
 
 def datasets_of(cluster: Cluster, gateway: int = 0) -> dict[str, Json]:
@@ -67,7 +67,7 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
         member.restart()
     wait_for(lambda: "restart every gateway" in cluster.run("recover", check=False).stderr, "the advice")
     cluster.gateways[0].restart()  # The other one is forgotten, and must serve nobody.
-    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders), "the holders")
+    wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders) - 1, "the others")
     health = [partial(http_call, gateway.status_url, "GET", "/healthz") for gateway in cluster.gateways]
     wait_for(lambda: [ask().status for ask in health] == [200, 503], "only the restarted one to serve")
     wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] >= 3 * (26 + 8), "the status to show it")
@@ -78,18 +78,17 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
     wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 0, "the copies to be taken back")
 
 
-def restore_after_half_of_the_holders_have_left(cluster: Cluster, gateway_remembers: bool) -> Noise:
+def restore_after_half_of_the_holders_have_left(cluster: Cluster, drains_end: bool) -> Noise:
     """They lie in three groups, and a dataset was made anew too."""
     Noise(cluster, side=1, seed=1).put_all()
     cluster.back_up(cluster.dir / "old.db")
     for holder in cluster.holders[:3]:
-        cluster.run("drain", holder.id)
+        cluster.run("drain", holder.id) if drains_end else move_copies_off(cluster, holder)
     cluster.run("dataset delete", "noise")
     noise = Noise(cluster, side=1, seed=2).put_all()
     for node in cluster.holders[:3] + cluster.gateways:
         node.kill()
-    if not gateway_remembers:
-        cluster.gateways[0].wipe()
+    cluster.gateways[0].wipe()
     cluster.restore(cluster.dir / "old.db")
     for node in cluster.catalog + cluster.gateways:
         node.restart()
@@ -99,7 +98,7 @@ def restore_after_half_of_the_holders_have_left(cluster: Cluster, gateway_rememb
 
 def test_holders_that_were_drained_since_the_backup_are_not_waited_for(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
-    noise = restore_after_half_of_the_holders_have_left(cluster, gateway_remembers=True)
+    noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=True)
     cluster.run("recover")
     noise.assert_reads_back()
 
@@ -129,7 +128,7 @@ def test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holde
 
 def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
-    noise = restore_after_half_of_the_holders_have_left(cluster, gateway_remembers=False)
+    noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=False)
     assert "`dlvr drain --no-wait`" in cluster.run("recover", check=False).stderr
     # Three absent holders in two groups do not stop a recovery, but leave no majority to settle the deletion.
     cluster.holders[2].restart()

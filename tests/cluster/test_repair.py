@@ -152,13 +152,14 @@ def test_a_kill_during_a_move_loses_nothing(start_cluster: StartCluster, stage: 
 
 
 def test_a_deposed_director_drops_nothing_that_is_needed(start_cluster: StartCluster) -> None:
-    """It is about to drop a drained holder's copies, and wakes when they have moved back."""
+    """It is about to drop a draining holder's copies, and wakes when they have moved back."""
     cluster = start_cluster(holders=4, gateways=2)
     first, _, _, second = cluster.holders
     noise = Noise(cluster).put_all()
     deposed = director_of(cluster)
     other = 1 - cluster.gateways.index(deposed)
-    cluster.run("drain", first.id)
+    cluster.run("drain", "--no-wait", first.id)
+    wait_for(lambda: copies_on(cluster, first) == 0, "the copies to move", pause_s=0.005)
     deposed.pause()
     assert cluster.call("DELETE", f"/v1/holders/{first.id}/drain", gateway=other).status < 300
     assert cluster.call("PUT", f"/v1/holders/{second.id}/drain", gateway=other).status < 300

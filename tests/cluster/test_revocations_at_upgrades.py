@@ -172,13 +172,12 @@ def test_a_cancelled_drain_stays_out_of_a_catalog_that_was_founded_again(start_c
     assert [entry["name"] for entry in status_of(cluster)["holders"] if entry["draining"]] == []
 
 
-def test_a_drain_that_is_recorded_again_leaves_three_groups(start_cluster: StartCluster) -> None:
+def test_a_forgotten_drain_does_not_come_back_to_empty_a_group(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4, gateways=2)
     first, absent = cluster.gateways
     cluster.back_up(cluster.dir / "old.db")
     first.kill()
     assert cluster.call("PUT", "/v1/holders/h0/drain", gateway=1).status == 200
-    wait_for(lambda: b"h0" in (absent.dir / "seen-1/records/records").read_bytes(), "the gateway to note it")
     absent.kill()
     restart_after_restore(cluster, cluster.catalog)
     cluster.wait_until_serving()

@@ -165,7 +165,7 @@ def test_a_block_without_a_receipt_comes_back_though_one_of_three_groups_is_gone
 
 
 def test_a_block_that_repair_has_moved_beats_a_refused_upload(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR, holders=9)
+    cluster = start_cluster(*NO_REPAIR, holders=10)  # Most of those that stay are up, so drains can end.
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     leave_copies_without_receipts(cluster, refused)
     saved.put_all()
@@ -313,7 +313,8 @@ def test_a_stale_note_of_a_drain_hides_no_absent_holder(start_cluster: StartClus
     cluster = start_cluster(*NO_REPAIR)
     absent, stale, aware = cluster.holders[0], cluster.holders[3], cluster.holders[4]
     Noise(cluster, side=1).put_all()
-    cluster.run("drain", absent.id)
+    only_these_run(cluster, cluster.holders[1:])
+    cluster.run("drain", "--no-wait", absent.id)
     wait_for(lambda: notes_as_drained(stale, absent) and notes_as_drained(aware, absent), "the notes of the drain")
     stale.kill()
     cluster.run("drain", "--cancel", absent.id)

@@ -10,7 +10,7 @@ import pytest
 
 from harness import Cluster, StartCluster, manifest_of, wait_for
 from record_release import BLOCK, DRAINED, DRAINING, GRID
-from uploads import Noise, status_of
+from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
 WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
@@ -60,18 +60,16 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     assert cluster.call("GET", "/v1/datasets", token=(tmp_path / "revoked.token").read_text()).status == 401
     expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
+    if release not in WITHOUT_DRAINS:
+        cluster.run("drain", DRAINING)
+        wait_for(lambda: DRAINED in cluster.revoked(), "the earlier drain to be made final")
 
     cluster.down()
     cluster.up("--set", "schedule=level:3")
-    leavers = [] if release in WITHOUT_DRAINS else [cluster.node(DRAINED), cluster.node(DRAINING)]
-    for holder in leavers:
-        holder.kill()
-    cluster.gateways[0].restart()  # Or their regions would count as surplus.
-    cluster.wait_until_serving()
     wait_for(lambda: regions_are_whole(cluster), "the regions")
     expect_true_frame(cluster, token, level=3)
     Noise(cluster).put_all().wait_until_whole()
-    for holder in set(cluster.holders).difference(leavers):
+    for holder in cluster.holders:
         assert holder.metrics()["dlvr_damaged_copies"] == 0
         identity, released = ((folder / "identity").read_bytes() for folder in (holder.dir, tmp_path / holder.id))
         assert identity[:16] == b"DLVS\2\0\0\0" + released[8:16], "the same store, in a version that 0.2.0 refuses"
@@ -83,3 +81,15 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     cluster.up("--set", "schedule=level:0")
     expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
+
+
+def test_holders_that_0_3_0_drained_are_not_filled_again(start_cluster: StartCluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(RELEASES / "0.3.0.tar.xz", tmp_path)
+    cluster = start_cluster("--set", "cluster_edge=1")
+    adopt(cluster, tmp_path)
+    Noise(cluster).put_all()
+    assert [copies_on(cluster, cluster.node(name)) for name in (DRAINED, DRAINING)] == [0, 0]
+    assert wait_for(cluster.revoked, "the drain that had ended to be made final") == [DRAINED]
+    cluster.run("drain", "--cancel", DRAINING)
+    Noise(cluster, name="later").put_all()
+    assert copies_on(cluster, cluster.node(DRAINED)) == 0 < copies_on(cluster, cluster.node(DRAINING))

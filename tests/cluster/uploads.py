@@ -139,6 +139,12 @@ def copies_on(cluster: Cluster, holder: Node, gateway: int = 0) -> int:
     return copies
 
 
+def move_copies_off(cluster: Cluster, holder: Node) -> None:
+    """Leaves its drain unfinished."""
+    cluster.run("drain", "--no-wait", holder.id)
+    wait_for(lambda: copies_on(cluster, holder) == 0, "the copies to move")
+
+
 def block_bytes_on(holder: Node) -> float:
     """By its own disk."""
     return holder.metrics()['dlvr_stored_bytes{kind="blocks"}']

@@ -35,13 +35,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BlockHolder, holder, group)
 struct HolderStatus {
   std::string name, group, address;
   std::string state;  // "up", "slow" or "down".
-  bool draining = false;
+  bool draining = false, revoked = false;
   double speed = 0, usual_speed = 0;  // In effort a second.
   uint64_t free_bytes = 0, used_bytes = 0;
   uint64_t copies = 0;  // On record.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, speed, usual_speed, free_bytes,
-                                   used_bytes, copies)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, revoked, speed, usual_speed,
+                                   free_bytes, used_bytes, copies)
 
 struct RepairStatus {
   std::string director;            // The gateway that directs repair. Empty between two.
@@ -58,7 +58,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairStatus, director, blocks_s
                                                 seconds_left, copies_unrecorded, copies_stuck, current)
 
 struct DrainProgress {
-  bool done = false;         // The holder can be switched off.
+  bool done = false;         // The holder is revoked, and can be destroyed.
   uint64_t copies_left = 0;  // To move, or to check.
   std::string remark;        // For a person: what holds the drain up, or what could not be checked.
 };

@@ -9,13 +9,11 @@
 #include "common/node/token_hash.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/holders_word.h"
-#include "gateway/access/retiring.h"
 
 namespace dlvr {
 namespace {
 
 constexpr Duration kRevisionTurn = std::chrono::milliseconds(500);
-constexpr Duration kDrainsTurn = std::chrono::milliseconds(100);
 constexpr Duration kRetryPause = std::chrono::seconds(1);
 
 std::filesystem::path file_of(const Node& node, const char* name) {
@@ -44,68 +42,6 @@ Record read_record(const KeptFile& file) {
 std::string revocations_of(const Directory& directory, const std::string& user) {
   const auto found = directory.revoked_users.find(hash_of_token(user));
   return found == directory.revoked_users.end() ? "" : found->second;
-}
-
-// Adds one change at most. In another catalog, as after a restore, a holder must be on record at the same address.
-void plan_drains(const record::SeenRecords& records, bool is_same_catalog, const Directory& directory, Txn& txn) {
-  if (directory.origin != records.origin()) return;  // One that was founded again has counted drains from 0.
-  for (const record::SeenRecords::Holder& seen : records.holders()) {
-    const auto known = directory.holders.find(seen.name());
-    const bool is_known = known != directory.holders.end();
-    if (!is_same_catalog && !(is_known && known->second.address() == seen.record().address())) continue;
-    if (is_known && (known->second.revoked() || known->second.drain_changes() >= seen.record().drain_changes()))
-      continue;
-    // The operator has given another order since the catalog went back.
-    if (is_known && !seen.record().drain_words().starts_with(known->second.drain_words())) continue;
-    if (is_known && !known->second.draining() && seen.record().draining() && !can_do_without(directory, seen.name()))
-      continue;
-    record::Holder holder = is_known ? known->second : seen.record();
-    if (!is_known) holder.set_id(directory.holders.size());
-    holder.set_draining(seen.record().draining());
-    holder.set_drain_changes(seen.record().drain_changes());
-    holder.set_drain_words(seen.record().drain_words());
-    holder.set_emptying(seen.record().emptying());
-    spdlog::warn("the catalog has forgotten whether {} is draining, so that is recorded again", seen.name());
-    return txn.puts.push_back({keys::kHolders + seen.name(), holder.SerializeAsString()});
-  }
-}
-
-Async<> record_drains_again(Catalog& catalog, const record::SeenRecords& records, bool is_same_catalog) {
-  bool has_more = true;
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    plan_drains(records, is_same_catalog, directory, txn);
-    has_more = !txn.puts.empty();
-  };
-  while (has_more) co_await catalog.edit(plan);
-}
-
-// For drains that no gateway remembers. These count as no change, so any order that one does remember overrides them.
-// The holder may have got copies since the loss, so it counts as still emptying.
-Async<> keep_recording_holders_drains(Context& context) {
-  const auto next = [&]() -> std::optional<std::string> {
-    for (const std::string& name : context.notes.forgotten_drains()) {
-      if (can_do_without(context.catalog.directory(), name)) return name;
-    }
-    return std::nullopt;
-  };
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
-    const std::optional<std::string> name = next();
-    if (!name) return;
-    record::Holder holder = directory.holders.at(*name);
-    if (holder.draining() || holder.drain_changes() > 0) return;
-    holder.set_draining(true);
-    holder.set_emptying(true);
-    spdlog::warn("the catalog has forgotten that {} is draining, so that is recorded again", *name);
-    txn.puts.push_back({keys::kHolders + *name, holder.SerializeAsString()});
-  };
-  while (true) {
-    co_await sleep_for(kDrainsTurn);
-    try {
-      if (next()) co_await context.catalog.edit(plan);
-    } catch (const Fault& fault) {
-      spdlog::debug("recording drains again: {}", fault.what());
-    }
-  }
 }
 
 }  // namespace
@@ -217,12 +153,9 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
   const Directory& marked = context_.catalog.directory();
   const bool may_have_lost = marked.unsure_revision != 0 || marked.recovered_revision != seen_.recovered_revision();
   const bool is_same_catalog = seen_.catalog() == catalog;
-  co_await record_drains_again(context_.catalog, seen_, is_same_catalog);
-
   if (is_same_catalog && may_have_lost) owe_tokens_of(seen_);
   co_await record_tokens_again();
   spawn(context_.node.loop(), keep_recording_tokens());
-  spawn(context_.node.loop(), keep_recording_holders_drains(context_));
 
   catalog_ = catalog;
   follow_directory();
@@ -231,7 +164,7 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
 
 Async<> CatalogMemory::learn(record::SeenRecords other) {
   if (other.catalog() != catalog_ || other.origin() != context_.catalog.directory().origin) co_return;
-  co_await record_drains_again(context_.catalog, other, true);  // This also catches up.
+  co_await context_.catalog.catch_up();
   owe_tokens_of(other);
   co_await record_tokens_again();
 }
@@ -255,12 +188,6 @@ record::SeenRecords CatalogMemory::records() const {
     token.set_revocations(revocations_of(directory, user.name));
     token.mutable_record()->set_user(user.name);
     token.mutable_record()->set_rights(to_string(user.rights));
-  }
-  for (const auto& [name, record] : directory.holders) {
-    if (record.drain_changes() == 0) continue;
-    record::SeenRecords::Holder& holder = *seen.add_holders();
-    holder.set_name(name);
-    *holder.mutable_record() = record;
   }
   return seen;
 }

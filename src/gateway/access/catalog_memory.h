@@ -8,7 +8,7 @@
 
 namespace dlvr {
 
-// What this gateway last saw of the catalog, on its own disk: how far it had got, and the tokens and drains, which no
+// What this gateway last saw of the catalog, on its own disk: how far it had got, and the tokens, which no
 // recovery from the holders brings back. Members with old disks can take the catalog back in time without knowing it.
 // See journal/bugs/absent-member-is-outvoted.md.
 class CatalogMemory {
@@ -16,8 +16,7 @@ class CatalogMemory {
   explicit CatalogMemory(Context& context);
 
   // Before the gateway serves. Marks a catalog that was restored, founded again or has gone back in time as
-  // keys::kForgetful. The first and last are given their drains again, and the last its tokens. Throws if the catalog
-  // is down.
+  // keys::kForgetful. The last is given its tokens again. Throws if the catalog is down.
   Async<> remind(ClusterId catalog);
 
   // Whether the run before this one followed another catalog.

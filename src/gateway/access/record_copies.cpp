@@ -40,7 +40,7 @@ std::set<HolderId> RecordCopies::keepers() const {
 const std::string& RecordCopies::own_copy() {
   record::SeenRecords records = memory_.records();
   records.clear_recovered_revision();
-  if (records.tokens().empty() && records.holders().empty()) records.Clear();
+  if (records.tokens().empty()) records.Clear();
   if (std::exchange(content_, records.SerializeAsString()) != content_) {
     const std::string grant = sign_grant(context_.node.endpoint().credentials(), records, kSignatureLifetime);
     copy_ = content_.empty() ? "" : encipher(context_.catalog.directory().secret, grant);

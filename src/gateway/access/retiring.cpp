@@ -1,10 +1,13 @@
 #include "gateway/access/retiring.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
-#include "common/base/secret.h"
+#include "common/net/grant.h"
+#include "common/net/parallel.h"
 #include "common/protocol/dataset.h"
+#include "common/protocol/lost_tokens.h"
+#include "gateway/access/holder_quorum.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
 
@@ -17,16 +20,6 @@ record::Holder record_of(const Directory& directory, const std::string& holder) 
   return found->second;
 }
 
-std::string random_word() { return fmt::format("{:08x} ", static_cast<uint32_t>(random_id())); }
-
-void put_drain(const std::string& holder, record::Holder record, const std::string& word, Txn& txn) {
-  record.set_drain_changes(record.drain_changes() + 1);
-  record.mutable_drain_words()->append(word);
-  txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
-}
-
-}  // namespace
-
 bool can_do_without(const Directory& directory, const std::string& holder) {
   std::set<std::string> groups_left;
   for (const auto& [name, other] : directory.holders) {
@@ -35,36 +28,70 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
   return groups_left.size() >= kCopies;
 }
 
+}  // namespace
+
 Async<> set_draining(Catalog& catalog, const Roster& roster, std::string holder, bool draining, Permit permit) {
-  const std::string word = random_word();
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
-    if (record.drain_words().find(word) != std::string::npos) return;
-    // A call that changes nothing is recorded too, since the catalog may yet be told of one that it has forgotten.
-    permit.require();
-    const bool emptying = draining && !roster.find(record.id())->has_failed();
-    if (record.draining() != draining || record.emptying() != emptying)
-      permit.require_for(keys::kHolders + holder, directory);
-    if (!draining && record.revoked()) throw Fault(FaultKind::conflict, "revoked", "a revoked holder cannot come back");
+    if (record.revoked() && !draining) {
+      throw Fault(FaultKind::conflict, "revoked",
+                  holder + " has been drained or revoked, which is final: install its machine under a new name");
+    }
+    const bool written_off = draining && roster.find(record.id())->has_failed();
+    if (record.revoked() || (record.draining() == draining && record.written_off() == written_off)) return;
+    permit.require_for(keys::kHolders + holder, directory);
     if (draining && !record.draining() && !can_do_without(directory, holder)) {
       throw Fault(FaultKind::conflict, "too_few_groups",
                   "that would leave fewer than three groups: add a holder first");
     }
     record.set_draining(draining);
-    record.set_emptying(emptying);
-    put_drain(holder, std::move(record), word, txn);
+    record.set_emptying(draining);
+    record.set_written_off(written_off);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await edit_in_time(catalog, plan);
 }
 
-Async<> note_emptied(Catalog& catalog, std::string holder, std::string drain_words) {
-  const std::function plan = [&](const Directory& directory, Txn& txn) {
+Async<> end_drain(Revocations& revocations, std::string holder, Revision checked, Permit permit) {
+  const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
     record::Holder record = record_of(directory, holder);
-    if (!record.emptying() || record.drain_words() != drain_words) return;
+    if (record.revoked()) return std::nullopt;
+    permit.require();
+    if (directory.last_change_of(keys::kHolders + holder) != checked) {
+      throw Fault(FaultKind::unavailable, "catalog_changed", "the holder's record has changed meanwhile");
+    }
     record.set_emptying(false);
-    put_drain(holder, std::move(record), random_word(), txn);
+    record.set_drained(true);
+    record.set_revoked(true);
+    txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
+    record::Revocation revocation;
+    revocation.set_holder(holder);
+    return revocation;
   };
-  co_await catalog.edit(plan);
+  co_await revocations.withdraw("holder/" + holder, plan);
+}
+
+Async<bool> is_revocation_kept(Context& context, const Session& session, std::string holder) {
+  record::Revocation revocation;
+  revocation.set_holder(holder);
+  wire::KeepLostTokens request;
+  (*request.mutable_revoked_holders())[holder] =
+      sign_grant(context.node.endpoint().credentials(), revocation, std::chrono::years(10));
+  const Witnesses present = session.present_holders();
+  const std::vector<HolderId> asked(present.begin(), present.end());
+  std::set<HolderId> keepers;
+  std::set<int> groups;
+  const std::function tell = [&](size_t n) -> Async<> {
+    try {
+      co_await context.roster.call<wire::LostTokens>(asked[n], request, Lane::control, std::chrono::seconds(5));
+      keepers.insert(asked[n]);
+      groups.insert(context.roster.find(asked[n])->group);
+    } catch (const Fault& fault) {
+      spdlog::debug("telling a holder of a revocation: {}", fault.what());
+    }
+  };
+  co_await for_each_index(asked.size(), asked.size(), tell);
+  co_return is_majority_of(present, keepers) && groups.size() >= kCopies;
 }
 
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {

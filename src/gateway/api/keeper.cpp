@@ -228,6 +228,7 @@ Keeper::Keeper(Node& node, asio::thread_pool& workers, std::function<double()> l
   parts_->context.link_bytes_per_s = std::move(link_bytes_per_s);
   node.add_health_check([this] { return parts_->lease.is_valid() ? "" : parts_->lease.trouble(); });
   add_status_metrics(parts_->context);
+  spawn(node.loop(), end_drains_of_earlier_releases(parts_->context, parts_->revocations));
   node.metrics().gauge("dlvr_timesteps_in_memory", "Ready timesteps that frames can use without the catalog.",
                        [this] { return parts_->facts.size(); });
 }
@@ -422,11 +423,13 @@ Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
   co_await set_draining(parts_->context.catalog, parts_->context.roster, std::move(holder), draining,
                         std::move(permit));
-  co_await parts_->memory.saved();
-  co_await parts_->record_copies.spread();
 }
-Async<DrainProgress> Keeper::check_drain(std::string holder) {
-  return dlvr::check_drain(parts_->context, std::move(holder));
+Async<DrainProgress> Keeper::check_drain(std::string holder, Permit permit) {
+  const DrainProgress progress = co_await advance_drain(parts_->context, parts_->revocations, holder, permit);
+  if (!progress.done) co_return progress;
+  const bool is_final = co_await is_revocation_kept(parts_->context, parts_->session, holder);
+  if (is_final) co_return progress;
+  co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
 }
 Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));

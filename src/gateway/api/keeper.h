@@ -115,7 +115,8 @@ class Keeper {
 
   // Starts moving every copy off the holder, or calls that off.
   Async<void> drain(std::string holder, bool draining, Permit permit);
-  Async<DrainProgress> check_drain(std::string holder);
+  // Revokes the holder once it can be spared, and says `done` once that would outlast the catalog.
+  Async<DrainProgress> check_drain(std::string holder, Permit permit);
   // Makes every gateway shut the holder out, for good. Its copies are made again from the others. Gives
   // whether it has ever joined.
   Async<bool> revoke_holder(std::string holder, Permit permit);

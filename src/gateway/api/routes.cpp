@@ -217,7 +217,7 @@ Async<Answer> set_draining(Call& call) {
 }
 
 Async<Answer> check_drain(Call& call) {
-  const DrainProgress progress = co_await call.api.keeper.check_drain(call.names[0]);
+  const DrainProgress progress = co_await call.api.keeper.check_drain(call.names[0], call.permit);
   co_return co_await answer_with(call, progress);
 }
 

@@ -25,11 +25,6 @@ Value value_or_zero(const google::protobuf::Map<uint64_t, Value>& values, Datase
   return values.contains(dataset) ? values.at(dataset) : 0;
 }
 
-bool knows_no_drain_of(const Directory& directory, const std::string& holder) {
-  const auto found = directory.holders.find(holder);
-  return found != directory.holders.end() && !found->second.draining() && found->second.drain_changes() == 0;
-}
-
 }  // namespace
 
 uint64_t times_digest(const Dataset& dataset, uint32_t timesteps) {
@@ -57,7 +52,6 @@ NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::functi
   node.fleet().on_connect([this](const FleetMember& member) {
     noted_.erase(member.id);
     awaited_until_.erase(member.id);
-    own_drain_read_.erase(member.id);
   });
   catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
@@ -70,7 +64,6 @@ void NoteSender::follow_directory() {
   times_digests_.clear();
   on_record_.clear();
   for (const auto& [name, dataset] : directory.datasets) on_record_.insert(dataset->id);
-  std::erase_if(forgotten_drains_, [&](const std::string& name) { return !knows_no_drain_of(directory, name); });
   holders_.Clear();
   for (const auto& [name, record] : directory.holders) {
     wire::HolderList::Holder& holder = *holders_.add_holders();
@@ -241,22 +234,8 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
   return request;
 }
 
-// Before its list is replaced. A holder is trusted with that about itself alone.
-Async<> NoteSender::read_own_drain(HolderId holder) {
-  const std::string name = roster_.find(holder)->link->name;
-  if (own_drain_read_.contains(holder) || !knows_no_drain_of(catalog_.directory(), name)) co_return;
-  const wire::ReadHolderList request;
-  const auto reply = co_await roster_.call<wire::HolderList>(holder, request, Lane::control, kCallTimeout);
-  own_drain_read_.insert(holder);
-  const auto is_its_drain = [&](const auto& entry) { return entry.name() == name && entry.draining(); };
-  if (std::ranges::any_of(reply.message.holders(), is_its_drain) && knows_no_drain_of(catalog_.directory(), name))
-    forgotten_drains_.insert(name);
-}
-
 // The first call on a connection sends nothing, and learns what the holder has.
 Async<> NoteSender::send_missing(HolderId holder) {
-  const uint64_t its_list = noted_.contains(holder) ? noted_.at(holder).holders_digest : 0;
-  if (its_list != 0 && its_list != holders_.digest()) co_await read_own_drain(holder);
   const bool is_known = noted_.contains(holder);
   wire::KeepDatasetNotes request = is_known ? missing(noted_.at(holder)) : wire::KeepDatasetNotes();
   if (!is_known || request.ByteSizeLong() > 0) {

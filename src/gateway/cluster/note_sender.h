@@ -47,10 +47,6 @@ class NoteSender {
   // Throws a conflict if holders have said that the name is another dataset's, which the catalog has forgotten.
   Async<> require_no_forgotten_bearer(std::string name);
 
-  // The names of holders whose own lists said that they were draining, though the catalog knew of no drain or cancel
-  // for them, and knows of none yet.
-  const std::set<std::string>& forgotten_drains() const { return forgotten_drains_; }
-
  private:
   struct Noted {
     struct Description {
@@ -74,7 +70,6 @@ class NoteSender {
   bool needs(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
   wire::KeepDatasetNotes missing(const Noted& noted);
-  Async<> read_own_drain(HolderId holder);
   Async<> send_missing(HolderId holder);
   void start_updates();
   Async<> update(HolderId holder);
@@ -90,8 +85,6 @@ class NoteSender {
   // By their names' checksums: datasets that a holder has described, and that the replica did not have then.
   std::map<uint64_t, std::set<DatasetId>> unknown_;
   wire::HolderList holders_;
-  std::set<HolderId> own_drain_read_;  // On its present connection.
-  std::set<std::string> forgotten_drains_;
   Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;
   std::set<HolderId> updating_;

@@ -83,6 +83,7 @@ void Roster::follow_directory() {
     member.link = node_.fleet().find(id);
     member.group = group_numbers_.try_emplace(record.group(), group_numbers_.size()).first->second;
     member.draining = record.draining();
+    member.revoked = record.revoked();
     member.released = is_released(record);
     member.joining_speed = record.speed();
   }
@@ -272,12 +273,8 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     if (known == directory.holders.end()) {
       record.set_id(next_id++);
     } else if (known->second.address() != record.address() && known->second.group() == record.group()) {
-      record.set_id(known->second.id());
-      record.set_draining(known->second.draining());
-      record.set_drain_changes(known->second.drain_changes());
-      record.set_drain_words(known->second.drain_words());
-      record.set_emptying(known->second.emptying());
-      record.set_revoked(known->second.revoked());
+      const record::Holder moved = std::exchange(record, known->second);
+      record.MergeFrom(moved);
     } else {
       continue;
     }

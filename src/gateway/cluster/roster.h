@@ -14,9 +14,9 @@
 
 namespace dlvr {
 
-// Whether no recovery waits for it: its drain has ended, or was asked for while it was down.
+// Whether no recovery waits for it: it may have been destroyed, or has been written off.
 inline bool is_released(const record::Holder& holder) {
-  return holder.revoked() || (holder.draining() && !holder.emptying());
+  return holder.revoked() || holder.written_off() || (holder.draining() && !holder.emptying());
 }
 
 // The holders, as the catalog records them and as this gateway finds them. Feeds the Fleet, and answers joins.
@@ -25,7 +25,7 @@ class Roster {
   struct Member {
     const FleetMember* link = nullptr;  // Its id, name, group, address, liveness and load.
     int group = 0;                      // Numbers the groups, on this gateway only.
-    bool draining = false, released = false;
+    bool draining = false, revoked = false, released = false;
     double joining_speed = 0;
     std::optional<uint64_t> room_bytes;         // For blocks, which may push regions out. Unknown until it has told.
     uint64_t used_bytes = 0, region_bytes = 0;  // The first includes the second.

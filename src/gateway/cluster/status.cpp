@@ -111,8 +111,8 @@ Async<ClusterStatus> cluster_status(Context& context) {
   }
   for (const auto& [id, member] : context.roster.members()) {
     const FleetMember& link = *member.link;
-    status.holders.push_back({link.name, link.group, link.address, state_of(member), member.draining, link.load.speed(),
-                              member.speed(), member.room_bytes.value_or(0), member.used_bytes,
+    status.holders.push_back({link.name, link.group, link.address, state_of(member), member.draining, member.revoked,
+                              link.load.speed(), member.speed(), member.room_bytes.value_or(0), member.used_bytes,
                               holdings.contains(id) ? holdings.at(id).copies : 0});
   }
   co_return status;

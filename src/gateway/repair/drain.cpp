@@ -1,7 +1,9 @@
 #include "gateway/repair/drain.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "catalog/records/keys.h"
 #include "common/base/hash.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
@@ -18,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kWorkTime = 5s;
+constexpr Duration kTurn = 1s, kLongestRest = 5min;
 constexpr Duration kCallTimeout = 30s;
 constexpr size_t kHoldersAtOnce = 64, kTimestepsAtOnce = 16;
 constexpr Duration kRestartTime = 10s;  // A holder that is down for less may only be restarting.
@@ -51,11 +54,23 @@ std::string obstacle(const Context& context) {
   return "waiting for holders that are down, or for `dlvr recover`, since the catalog may have forgotten a deletion";
 }
 
+bool may_have_forgotten_blocks_of(const Directory& directory, HolderId holder) {
+  return directory.forgetful_revision != 0 || directory.unsure_revision != 0 ||
+         std::ranges::count(directory.unheard.holders(), holder) > 0;
+}
+
 // Its disk cannot be listed, so any block that is short of copies may have one there.
 Async<DrainProgress> check_absent(Context& context, const Roster::Member& member) {
-  const RepairStatus repair = co_await repair_status(context);
-  if (!member.has_failed_since(Clock::now() - kRestartTime) || !repair.current)
+  if (!member.revoked && !member.has_failed_since(Clock::now() - kRestartTime))
     co_return DrainProgress{.remark = "it is down"};
+  if (!member.revoked && may_have_forgotten_blocks_of(context.catalog.directory(), member.id())) {
+    throw Fault(FaultKind::conflict, "not_recovered",
+                fmt::format("{0} is down, and may have blocks that the catalog has forgotten: start it. If its disk is "
+                            "gone for good, shut it out with `dlvr keys revoke {0}`",
+                            member.link->name));
+  }
+  const RepairStatus repair = co_await repair_status(context);
+  if (!repair.current) co_return DrainProgress{.remark = "it is down"};
   if (repair.blocks_short > 0) {
     co_return DrainProgress{
         .remark =
@@ -294,9 +309,19 @@ Async<> drop_spares(Context& context, HolderId leaver) {
   co_await sweep(context, audits);
 }
 
-bool may_have_forgotten_blocks_of(const Directory& directory, HolderId holder) {
-  return directory.forgetful_revision != 0 || directory.unsure_revision != 0 ||
-         std::ranges::count(directory.unheard.holders(), holder) > 0;
+Async<DrainProgress> check_copies(Context& context, const Roster::Member& member) {
+  uint64_t on_record = co_await copies_on_record(context, member.id());
+  if (on_record == 0) {
+    // Whoever records a copy after this has seen that the holder is draining. See gateway/blocks/recording.h.
+    const std::vector holders{member.id()};
+    co_await raise_fence(context.catalog, holders);
+    on_record = co_await copies_on_record(context, member.id());
+  }
+  if (on_record > 0) co_return DrainProgress{.copies_left = on_record, .remark = obstacle(context)};
+  if (member.has_failed()) co_return co_await check_absent(context, member);
+  const DrainProgress progress = co_await check_disk(context, member);
+  if (progress.done) co_await drop_spares(context, member.id());
+  co_return progress;
 }
 
 }  // namespace
@@ -315,40 +340,37 @@ void require_successors(const Context& context, const std::string& holder) {
   }
 }
 
-Async<DrainProgress> check_drain(Context& context, std::string holder) {
+Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, std::string holder, Permit permit) {
   co_await context.catalog.catch_up();
   co_await context.catalog.load_all();
   const Roster::Member& member = draining_member(context, holder);
-  const std::string drain_words = context.catalog.directory().holders.at(holder).drain_words();
-  DrainProgress progress;
-  progress.copies_left = co_await copies_on_record(context, member.id());
-  if (progress.copies_left == 0) {
-    // Whoever records a copy after this has seen that the holder is draining. See gateway/blocks/recording.h.
-    const std::vector holders{member.id()};
-    co_await raise_fence(context.catalog, holders);
-    progress.copies_left = co_await copies_on_record(context, member.id());
-  }
-  if (progress.copies_left > 0) {
-    progress.remark = obstacle(context);
-  } else if (member.has_failed()) {
-    progress = co_await check_absent(context, member);
-    if (progress.done && !may_have_forgotten_blocks_of(context.catalog.directory(), member.id())) {
-      co_await note_emptied(context.catalog, holder, drain_words);
-    } else if (progress.done && !member.released) {
-      progress.remark +=
-          ". The catalog may have forgotten some, so a recovery still waits for it. If it is gone for good, drain it "
-          "once more";
-    }
-  } else {
-    progress = co_await check_disk(context, member);
-    if (progress.done) {
-      co_await drop_spares(context, member.id());
-      co_await note_emptied(context.catalog, holder, drain_words);
-    }
-  }
-  co_await context.catalog.catch_up();
-  draining_member(context, holder);
+  const Revision checked = context.catalog.directory().last_change_of(keys::kHolders + holder);
+  DrainProgress progress{.done = context.catalog.directory().holders.at(holder).drained()};
+  if (!progress.done) progress = co_await check_copies(context, member);
+  if (progress.done) co_await end_drain(revocations, holder, checked, permit);
   co_return progress;
+}
+
+Async<> end_drains_of_earlier_releases(Context& context, Revocations& revocations) {
+  const Permit permit = Permit::of_cluster();
+  for (Duration rest = kTurn;;) {
+    co_await sleep_for(kTurn);
+    if (!context.directs()) continue;
+    std::vector<std::string> holders;
+    for (const auto& [name, record] : context.catalog.directory().holders) {
+      if (record.draining() && !record.emptying() && !record.revoked()) holders.push_back(name);
+    }
+    for (const std::string& holder : holders) {
+      try {
+        if (!context.catalog.directory().holders.at(holder).emptying())
+          co_await advance_drain(context, revocations, holder, permit);
+      } catch (const Fault& fault) {
+        spdlog::debug("ending the drain of {}: {}", holder, fault.what());
+      }
+    }
+    // Each check raises a fence, which holds up uploads, and a drain can be stuck for good.
+    if (!holders.empty()) co_await sleep_for(std::exchange(rest, std::min(2 * rest, kLongestRest)));
+  }
 }
 
 }  // namespace dlvr

@@ -1,7 +1,8 @@
 // Whether a holder can be spared. The director moves its copies, and any gateway can check the result.
 #pragma once
 
-#include "gateway/cluster/context.h"
+#include "gateway/access/permit.h"
+#include "gateway/access/revocations.h"
 
 namespace dlvr {
 
@@ -11,6 +12,11 @@ void require_successors(const Context& context, const std::string& holder);
 // Says `done` only on evidence: nothing is on record for the holder or can come on record, and each saved block on its
 // disk has just been read back by three others. It hands on the copies that are on no record, since the catalog may
 // have forgotten them. Each call does a few seconds of that work. Throws a Fault if it cannot know.
-Async<DrainProgress> check_drain(Context& context, std::string holder);
+// With `done`, the holder has been revoked.
+Async<DrainProgress> advance_drain(Context& context, Revocations& revocations, std::string holder, Permit permit);
+
+// Releases up to 0.3.0 said that a holder could be destroyed, and did not revoke it. The director does, on the same
+// evidence as for any other.
+Async<> end_drains_of_earlier_releases(Context& context, Revocations& revocations);
 
 }  // namespace dlvr

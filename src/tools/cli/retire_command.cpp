@@ -48,16 +48,18 @@ void drain(const DrainOptions& options) {
     if (std::exchange(shown, news) != news && !news.empty()) fmt::print(stderr, "{}: {}\n", options.holder, news);
     if (progress.done) break;
   }
-  fmt::print("{} holds nothing that is needed, and can be switched off\n", options.holder);
+  fmt::print("{} holds nothing that is needed, and can be switched off. Its name is shut out for good\n",
+             options.holder);
 }
 
 const Command kDrain(Topic::operating, [](CLI::App& program) {
   const auto options = std::make_shared<DrainOptions>();
-  CLI::App& command = *program.add_subcommand("drain", "Move every copy off a holder, so that it can be retired");
+  CLI::App& command = *program.add_subcommand("drain", "Move every copy off a holder, and then shut it out for good");
   options->access.add_to(command);
   command.add_option("holder", options->holder, "Its name")->required();
-  command.add_flag("--no-wait", options->no_wait, "Return at once. Run it again without this before switching off");
-  command.add_flag("--cancel", options->cancel, "Take the holder back into use");
+  command.add_flag("--no-wait", options->no_wait,
+                   "Only start moving copies. Run it again without this before switching off");
+  command.add_flag("--cancel", options->cancel, "Take the holder back into use, unless its drain has ended");
   command.footer("Example:\n  dlvr drain --dir demo h17");
   command.callback([options] { drain(*options); });
 });

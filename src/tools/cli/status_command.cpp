@@ -23,7 +23,7 @@ constexpr double kGigabyte = 1e9;
 constexpr Duration kGatewayPatience = std::chrono::seconds(2), kStatusPatience = std::chrono::seconds(10);
 constexpr size_t kMaxHoldersShownUnasked = 24;
 
-bool is_retired(const HolderStatus& holder) { return holder.draining && holder.copies == 0 && holder.state == "down"; }
+bool is_retired(const HolderStatus& holder) { return holder.revoked && holder.copies == 0; }
 
 std::string in_units(uint64_t bytes) {
   const int power = bytes >= 1e12 ? 4 : bytes >= 1e9 ? 3 : bytes >= 1e6 ? 2 : 1;

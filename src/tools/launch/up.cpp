@@ -16,6 +16,7 @@
 #include "common/node/child.h"
 #include "common/node/process.h"
 #include "common/node/status_port.h"
+#include "common/protocol/admin.h"
 #include "tools/launch/local_cluster.h"
 #include "tools/launch/plan.h"
 
@@ -221,13 +222,37 @@ class Launch {
     });
   }
 
+  // Leaves out those that the gateway has shut out.
+  int64_t holders_to_expect(const NodeConfig& gateway) const {
+    std::set<std::string> names;
+    for (const NodeConfig& node : nodes_) {
+      if (node.role == Role::holder) names.insert(node.name);
+    }
+    const StatusAnswer answer = ask_status(gateway.gateway.http_listen, {"/v1/status", admin_token()}, kStatusTimeout);
+    if (answer.status != 200) return std::ssize(names);
+    const ClusterStatus status = nlohmann::json::parse(answer.text);
+    for (const HolderStatus& holder : status.holders) {
+      if (holder.revoked) names.erase(holder.name);
+    }
+    return std::ssize(names);
+  }
+
+  bool sees_all(const NodeConfig& gateway, int64_t ready) const {
+    if (ready >= std::ranges::count(nodes_, Role::holder, &NodeConfig::role)) return true;
+    try {
+      return !first_start_ && ready >= holders_to_expect(gateway);
+    } catch (const Fault&) {
+      return false;
+    }
+  }
+
   void wait_until_serving(const NodeConfig& gateway) {
     const int64_t holders = std::ranges::count(nodes_, Role::holder, &NodeConfig::role);
     int64_t most_ready = 0;
     for (Time progressed = Clock::now();; std::this_thread::sleep_for(kPoll)) {
       require_all_alive();
       const auto [problem, ready] = ask_progress(gateway);
-      if (problem.empty() && ready >= holders) return;
+      if (problem.empty() && sees_all(gateway, ready)) return;
       if (!problem.empty() && Clock::now() > progressed + kRegistersWithin && is_retired(gateway)) {
         return fmt::print(stderr, "dlvr: {} is retired, and serves nobody until it is restarted\n", gateway.name);
       }
@@ -235,7 +260,7 @@ class Launch {
       most_ready = std::max(most_ready, ready);
       const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
       const Duration stalled = Clock::now() - progressed;
-      // In a cluster that has served before, some holders may have been retired.
+      // In a cluster that has served before, some holders may be unfit to serve.
       if (!first_start_ && problem.empty() && ready > 0 && stalled > kStopExpectingNodesAfter)
         return fmt::print(stderr, "dlvr: {}\n", state);
       if (stalled > kGiveUpAfter) throw Fault(FaultKind::unavailable, "not_serving", state);
