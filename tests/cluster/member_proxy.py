@@ -35,6 +35,8 @@ class MemberProxy(http.server.ThreadingHTTPServer):
         self.first_answers: dict[bytes, bytes] = {}
         self.last_answers: dict[bytes, bytes] = {}
         self.deposed = False
+        self.is_behind = False  # Fails reads, as while it applies a snapshot.
+        self.paths: list[str] = []
         self.delay_s = 0.0  # Before each read.
         self.lapses = 0  # So many of the next reads get the first answer that they ever got.
         self.skips = False  # Leaves out a watch's events, as etcd 3.4.23 can for a slow watcher.
@@ -74,9 +76,12 @@ class Relay(http.server.BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         leader, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
         is_read = only_reads(self.path, body)
+        leader.paths.append(self.path)
         with contextlib.suppress(OSError, http.client.HTTPException):
             if leader.deposed:
                 self.answer(200 if is_read else 503, leader.last_answers.get(body, b""))
+            elif leader.is_behind and (is_read or self.path == "/v3/kv/range"):
+                self.answer(503, b"")
             elif leader.holds and leader.holds in body:
                 leader.held.append(body)
                 self.answer(503, b"")

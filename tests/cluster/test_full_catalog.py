@@ -12,6 +12,7 @@ import pytest
 
 from catalog_records import leads
 from harness import Cluster, StartCluster, etcdctl, wait_for
+from member_proxy import proxies_for
 from uploads import status_of
 
 SMALL = {"shape": [16, 16, 16], "block": 16, "timesteps": 2}
@@ -81,13 +82,27 @@ def test_room_comes_back_though_nothing_is_written(cluster: Cluster) -> None:
     wait_for(lambda: cluster.call("PUT", BLOCK.format(1), VOXELS).status == 200, "room", timeout_s=30)
 
 
-@pytest.mark.parametrize("lost", ["last", "leader"])
-def test_a_catalog_that_history_has_filled_clears_itself(cluster: Cluster, lost: str) -> None:
+def overflow_with_the_gateway_paused(cluster: Cluster) -> None:
     def overflows() -> bool:
         return "space exceeded" in etcdctl(cluster.catalog[0], "put", "test/history", "x" * 120_000).stderr
 
     cluster.gateways[0].pause()
     wait_for(overflows, "etcd's alarm", pause_s=0)
+
+
+def test_a_member_that_is_catching_up_is_not_defragmented(cluster: Cluster) -> None:
+    with proxies_for(cluster, cluster.gateways[0], cluster.catalog) as proxies:
+        overflow_with_the_gateway_paused(cluster)
+        proxies[4].is_behind = True
+        cluster.gateways[0].resume()
+        wait_for(lambda: any("/v3/maintenance/alarm" in proxy.paths for proxy in proxies), "the end of the clearing")
+    assert any("/v3/maintenance/defragment" in proxy.paths for proxy in proxies)
+    assert "/v3/maintenance/defragment" not in proxies[4].paths
+
+
+@pytest.mark.parametrize("lost", ["last", "leader"])
+def test_a_catalog_that_history_has_filled_clears_itself(cluster: Cluster, lost: str) -> None:
+    overflow_with_the_gateway_paused(cluster)
     leader = wait_for(lambda: next(filter(leads, cluster.catalog), None), "a leader") if lost == "leader" else None
     (leader or cluster.catalog[4]).kill()
     cluster.gateways[0].resume()

@@ -143,12 +143,18 @@ def test_a_plain_upload_that_was_given_up_on_stays_out_of_a_new_dataset(cluster:
     new.put_all().assert_reads_back()
 
 
-def test_a_deletion_that_was_refused_does_not_happen_later(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("election_ms", [1000, 5000])
+def test_a_deletion_that_was_refused_does_not_happen_later(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, election_ms: int
+) -> None:
+    """With slow elections, etcd grants longer leases than it is asked for."""
+    monkeypatch.setenv("ETCD_ELECTION_TIMEOUT", str(election_ms))
     cluster = start_cluster(holders=3)
     noise = Noise(cluster, side=1)
     with proxies_for(cluster, cluster.gateways[0], cluster.catalog[:1]) as (proxy,):
         proxy.holds = base64.b64encode(b"dlvr/1/live/directory/deleted/")
-        assert cluster.call("DELETE", "/v1/datasets/noise").status == 503
+        refused = cluster.call("DELETE", "/v1/datasets/noise")
+        assert (refused.status, refused.json()["reason"]) == (503, "catalog_busy")
         noise.put_all()
         assert proxy.held
         proxy.deliver_held()

@@ -307,7 +307,7 @@ Async<std::optional<Revision>> Etcd::commit(Txn txn) {
   return call("/v3/kv/txn", etcd_json::txn_request(txn), etcd_json::txn_answer);
 }
 
-Async<LeaseId> Etcd::grant_lease(int64_t seconds) {
+Async<GrantedLease> Etcd::grant_lease(int64_t seconds) {
   return call("/v3/lease/grant", etcd_json::grant_request(seconds), etcd_json::grant_answer);
 }
 

@@ -48,7 +48,7 @@ class Etcd {
   // changes and that never returns to an earlier revision, and its caller must recognise its own work when it retries.
   Async<std::optional<Revision>> commit(Txn txn);
 
-  Async<LeaseId> grant_lease(int64_t seconds);
+  Async<GrantedLease> grant_lease(int64_t seconds);
   // False if the lease has ended.
   Async<bool> renew_lease(LeaseId lease);
 

@@ -83,6 +83,8 @@ std::string read_request(const std::vector<KeyRange>& ranges) {
   return json{{"success", std::move(operations)}}.dump();
 }
 
+std::string range_request(const KeyRange& range) { return range_json(range).dump(); }
+
 // etcd logs a transaction with a write in either branch. With nothing to compare, the second branch never runs.
 std::string logged_read_request() {
   const json range = range_json({"nothing"});
@@ -145,8 +147,10 @@ WatchReport watch_answer(const std::string& text) {
 
 std::string grant_request(int64_t seconds) { return json{{"TTL", seconds}}.dump(); }
 
-LeaseId grant_answer(const std::string& text) {
-  return parse(text, [](const json& answer) { return std::stoll(answer.at("ID").get<std::string>()); });
+GrantedLease grant_answer(const std::string& text) {
+  return parse(text, [](const json& answer) {
+    return GrantedLease{std::stoll(answer.at("ID").get<std::string>()), number_at(answer, "TTL")};
+  });
 }
 
 std::string renew_request(LeaseId lease) { return json{{"ID", std::to_string(lease)}}.dump(); }

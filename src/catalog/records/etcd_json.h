@@ -57,6 +57,11 @@ struct Txn {
 constexpr size_t kMaxTxnOperations = 128;
 constexpr size_t kMaxTxnBytes = 1'400'000;
 
+struct GrantedLease {
+  LeaseId id = 0;
+  int64_t seconds = 0;  // etcd grants at least one and a half election timeouts, whatever was asked for.
+};
+
 struct WatchReport {
   std::vector<KeyValue> changes;  // Of whole revisions, in order.
   bool compacted = false;         // The changes asked for are forgotten, and the watch is over.
@@ -66,6 +71,8 @@ struct WatchReport {
 namespace etcd_json {
 
 std::string read_request(const std::vector<KeyRange>& ranges);
+// For /v3/kv/range, which a member answers even if its file is over the quota.
+std::string range_request(const KeyRange& range);
 // Reads only the revision, but goes through the log as a write does.
 std::string logged_read_request();
 Snapshot read_answer(const std::string& text);
@@ -77,7 +84,7 @@ std::string watch_request(const KeyRange& range, Revision from);
 WatchReport watch_answer(const std::string& text);
 
 std::string grant_request(int64_t seconds);
-LeaseId grant_answer(const std::string& text);
+GrantedLease grant_answer(const std::string& text);
 
 std::string renew_request(LeaseId lease);
 bool renew_answer(const std::string& text);

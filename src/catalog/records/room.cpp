@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/etcd_json.h"
+#include "catalog/records/keys.h"
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -25,6 +27,20 @@ Async<json> call(MemberClient& member, std::string path, json request, Duration 
   json parsed = json::parse(answer, nullptr, false);
   if (!parsed.is_object()) throw Fault(FaultKind::unavailable, "catalog_down", "a member's answer is not JSON");
   co_return parsed;
+}
+
+bool is_alarmed(const json& status) {
+  return status.value("errors", json()).dump().find("NOSPACE") != std::string::npos;
+}
+
+// Before 3.4.38, a member that is applying its leader's snapshot may rewrite its former file over the new one. Only one
+// that has caught up answers a read. That also spares the long wait for one that has stalled.
+Async<> defragment(MemberClient& member) {
+  const json read = json::parse(etcd_json::range_request({keys::kBeacon}));
+  co_await call(member, "/v3/kv/range", read);
+  // While the alarm stands, too little is written for it to fall behind again. Another gateway may have cleared it.
+  const json status = co_await call(member, "/v3/maintenance/status", json::object());
+  if (is_alarmed(status)) co_await call(member, "/v3/maintenance/defragment", json::object(), kRewritePatience);
 }
 
 // etcd tells its quota nowhere else.
@@ -90,7 +106,7 @@ Async<> CatalogRoom::measure(MemberClient& member) {
       used_bytes_ >= limit_bytes() && measured < limit_bytes() && measured + kWobbleBytes > limit_bytes();
   if (!has_barely_fallen) used_bytes_ = measured;
   claimed_bytes_ = {0, claimed_bytes_[0]};
-  alarmed_ = status.value("errors", json()).dump().find("NOSPACE") != std::string::npos;
+  alarmed_ = is_alarmed(status);
   if (std::exchange(was_full_, is_full()) != is_full())
     spdlog::warn(is_full() ? "the catalog is full" : "the catalog has room again");
   // etcd counts freed pages only at its next writes, and ours are being refused. A lease is a write that leaves
@@ -115,8 +131,7 @@ Async<> CatalogRoom::clear_alarms(MemberClient& member, json status) {
   }
   for (const auto& [address, other] : members_) {
     try {
-      co_await call(*other, "/v3/maintenance/status", json::object());  // Spares the long wait for a stalled member.
-      co_await call(*other, "/v3/maintenance/defragment", json::object(), kRewritePatience);
+      co_await defragment(*other);
     } catch (const Fault& fault) {
       spdlog::info("{}", fault.what());
     }

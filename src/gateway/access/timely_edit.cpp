@@ -63,7 +63,9 @@ class TimelyEdit {
 
   Async<> send() {
     was_sent_ = false;
-    lease_ = co_await catalog_.etcd().grant_lease(life_.count());
+    const GrantedLease granted = co_await catalog_.etcd().grant_lease(life_.count());
+    lease_ = granted.id;
+    life_ = std::chrono::seconds(granted.seconds);
     leased_at_ = Clock::now();
     const std::function plan = [&](const Directory& directory, Txn& txn) {
       plan_(directory, txn);

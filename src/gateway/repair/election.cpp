@@ -15,12 +15,12 @@ constexpr int kTurnsToDepose = 20;
 // duplicate of the request can at worst bring back a lease that is about to end.
 Async<std::optional<LeaseId>> take_office(Catalog& catalog, const std::string& name) {
   const Revision vacancy = catalog.directory().director_revision;
-  const LeaseId lease = co_await catalog.etcd().grant_lease(kLeaseSeconds);
-  Txn txn{.unchanged = {{keys::kDirector, vacancy}}, .puts = {{keys::kDirector, name, lease}}};
+  const GrantedLease lease = co_await catalog.etcd().grant_lease(kLeaseSeconds);
+  Txn txn{.unchanged = {{keys::kDirector, vacancy}}, .puts = {{keys::kDirector, name, lease.id}}};
   const std::optional<Revision> taken = co_await catalog.commit(std::move(txn));
   if (!taken) co_return std::nullopt;
   spdlog::info("this gateway now directs repair");
-  co_return lease;
+  co_return lease.id;
 }
 
 }  // namespace
