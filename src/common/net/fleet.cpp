@@ -35,6 +35,7 @@ Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
 
 struct Member : FleetMember {
   bool was_dialled = false;
+  int dials = 0;          // Under way, or waiting for their time. A greeting adds one.
   bool is_known = false;  // The taker of news has seen its load and its round trip.
   Time heard;             // The connection's last_heard(), at the last tick.
   Duration silence{};     // By the ListeningClock.
@@ -69,9 +70,22 @@ struct Fleet::State {
   }
 
   Async<> dial_after(Duration pause, MemberPtr member) {
+    ++member->dials;
     co_await sleep_for(pause);
+    if (member->connection) {
+      --member->dials;
+      co_return;
+    }
     to_dial.push_back(member);
     start_dials();
+  }
+
+  // A holder that has called this gateway is back. Its next dial may be far off, or stuck on a packet that was lost.
+  void dial_at_once(const std::string& name) {
+    const auto found = by_name.find(name);
+    if (found == by_name.end() || found->second->liveness != Liveness::failed || found->second->dials > 1) return;
+    if (found->second->connection) return found->second->connection->close();
+    spawn(endpoint.loop(), dial_after({}, found->second));
   }
 
   void start_dials() {
@@ -92,11 +106,13 @@ struct Fleet::State {
         connection->close();
         throw Fault(FaultKind::conflict, "other_group", member->name + " has keys of another group than its record");
       }
-      attach(member, connection);
+      member->connection ? connection->close() : attach(member, connection);
     } catch (const Fault& fault) {
       spdlog::debug("{}", fault.what());
       // A first dial that runs out of time is judged by watch().
-      if (Clock::now() < began + kDialTimeout) set_liveness(*member, Liveness::failed);
+      if (!member->connection && Clock::now() < began + kDialTimeout) set_liveness(*member, Liveness::failed);
+    }
+    if (--member->dials == 0 && !member->connection) {
       const size_t absent = members.size() - by_connection.size();
       spawn(endpoint.loop(), dial_after(redial_pause(Clock::now() - member->since, absent), member));
     }
@@ -223,6 +239,7 @@ struct Fleet::State {
   Endpoint& endpoint;
   std::map<HolderId, MemberPtr> members;
   std::vector<Member*> by_id;
+  std::unordered_map<std::string, MemberPtr> by_name;
   std::unordered_map<const Connection*, Member*> by_connection;
   std::vector<Observer> connect_observers, disconnect_observers, liveness_observers;
   std::function<void(const FleetMember&, HolderNews&)> news_taker;
@@ -240,6 +257,7 @@ Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
   endpoint.router().on<wire::Report>(Role::holder, [](const Incoming<wire::Report>&) {});
   endpoint.router().on<wire::Bricks>(Role::holder, [](const Incoming<wire::Bricks>&) {});
   endpoint.router().on<wire::Regions>(Role::holder, [](const Incoming<wire::Regions>&) {});
+  endpoint.on_accept([this](const ConnectionPtr& caller) { state_->dial_at_once(caller->peer().name); });
   spawn(endpoint.loop(), state_->watch());
 }
 
@@ -251,6 +269,7 @@ void Fleet::set_member(HolderId id, const std::string& name, const std::string& 
   if (is_new) member = std::make_shared<Member>();
   if (member->connection && (member->address != address || member->name != name || member->group != group))
     member->connection->close();
+  if (member->name != name) state_->by_name[name] = member;
   member->name = name;
   member->group = group;
   member->address = address;

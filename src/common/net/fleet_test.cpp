@@ -1,7 +1,6 @@
 #include "common/net/fleet.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -126,6 +125,30 @@ TEST_F(FleetTest, AStalledThreadOfTheGatewayIsNotBlamedOnItsHolders) {
   EXPECT_TRUE(changes_.empty());
 }
 
+TEST_F(FleetTest, AHolderThatCallsIsDialledAtOnceAndKeepsThatConnection) {
+  Endpoint& switched_off = add(Identity{"h1", Role::holder, "g1"});
+  switched_off.link().set_cut(true);
+  const Time first_dial_ends = Clock::now() + 5s;
+  fleet_.set_member(1, "h1", "g1", switched_off.listen("127.0.0.1:0", Role::gateway));
+  run_until([&] { return fleet_.find(1)->liveness == failed; });
+  record_changes();
+
+  Endpoint& returned = add(Identity{"h1", Role::holder, "g1"});
+  int dials = 0;
+  returned.on_accept([&](const ConnectionPtr& gateway) {
+    ++dials;
+    spawn(loop_, send_heartbeats(gateway));
+  });
+  fleet_.set_member(1, "h1", "g1", returned.listen("127.0.0.1:0", Role::gateway));
+  const ConnectionPtr greeting = connect(returned, gateway_);
+  run_until([&] { return fleet_.is_live(1); });
+  EXPECT_LT(Clock::now(), first_dial_ends);
+
+  run(sleep_for(first_dial_ends + 500ms - Clock::now()));
+  EXPECT_THAT(changes_[1], ElementsAre(live));
+  EXPECT_EQ(dials, 1);
+}
+
 TEST_F(FleetTest, AHolderWithKeysOfAnotherGroupIsDown) {
   record_changes();
   Endpoint& moved = add(Identity{"h1", Role::holder, "g2"});
@@ -160,10 +183,6 @@ TEST_F(FleetTest, AllAreMetOnlyOnceEachHasAnsweredOrFailed) {
 TEST(Redialling, AFewHoldersAreFoundAsSoonAfterALongAbsenceAsAfterAShortOne) {
   EXPECT_EQ(redial_pause(24h, 10), redial_pause(1s, 1));
   for (size_t absent = 1; absent <= 200; ++absent) EXPECT_LE(absent / to_seconds(redial_pause(24h, absent)), 101);
-}
-
-TEST(KnownIssues, OneOfManyHoldersThatWereLongAwayIsBlamedForSecondsAfterItsReturn) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(redial_pause(24h, 200), 100ms), "redial_pause");
 }
 
 TEST(ListeningClock, APauseOfTheGatewayCountsAsOneTick) {

@@ -6,6 +6,7 @@
 #include "common/base/secret.h"
 #include "common/protocol/evidence.pb.h"
 #include "common/protocol/naming.pb.h"
+#include "common/protocol/net.pb.h"
 
 namespace dlvr {
 namespace {
@@ -22,6 +23,19 @@ Async<Parcel<wire::AdvertisedAddress>> tell_address(std::string address) {
   Parcel<wire::AdvertisedAddress> reply;
   reply.message.set_address(address);
   co_return reply;
+}
+
+// A gateway dials a holder that calls it. The ping makes sure that it has taken the call.
+Async<> greet(Endpoint& endpoint, std::string gateway) {
+  ConnectionPtr connection;
+  try {
+    connection = co_await endpoint.dial(gateway, Role::gateway, std::string());
+    const wire::Ping ping;
+    co_await connection->call<wire::Ping>(ping, Lane::control, kJoinTimeout);
+  } catch (const Fault& fault) {
+    spdlog::debug("could not greet {}: {}", gateway, fault.what());
+  }
+  if (connection) connection->close();
 }
 
 }  // namespace
@@ -44,6 +58,7 @@ Joiner::Joiner(Node& node, std::function<float()> speed) : node_(node), speed_(s
 
 Async<> Joiner::run() {
   const auto& gateways = node_.config().holder.gateways;
+  for (const std::string& gateway : gateways) spawn(node_.loop(), greet(node_.endpoint(), gateway));
   while (speed_() <= 0) co_await sleep_for(kFirstPause);
   // Each holder starts at another gateway.
   for (size_t turn = random_id() % gateways.size();;) {

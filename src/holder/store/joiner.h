@@ -9,7 +9,8 @@
 namespace dlvr {
 
 // Tells some gateway where this holder is. It does so at each start, and again whenever the catalog may have forgotten
-// it: when a gateway says so, or when none has been heard for a while.
+// it: when a gateway says so, or when none has been heard for a while. At the start it also greets every gateway,
+// which would otherwise blame it until its next dial.
 class Joiner {
  public:
   // `speed` gives wire::Load's usual_speed, or 0 until that is measured. Joining waits for it.
