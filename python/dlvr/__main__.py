@@ -91,7 +91,7 @@ def _add_slice(commands: Any) -> None:
 
 
 def _add_ingest(commands: Any) -> None:
-    add = _add_command(commands, "ingest", "load Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy files", _EXAMPLES)
+    add = _add_command(commands, "ingest", "load Zarr, FITS, NetCDF, NRRD, VTK, HDF5, BOV or .npy files", _EXAMPLES)
     add("files", nargs="+", type=Path, metavar="FILE", help="one file a timestep, in order")
     add("--array", help="which of the file's arrays to load")
     add("--first-axis-is-time", action="store_true", help="the array is (t, z, y, x)")

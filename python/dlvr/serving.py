@@ -1,7 +1,8 @@
 """Reads files for `dlvr ingest`, which carries a copy of this package, and sends the voxels to the holders itself.
 
 The files are the arguments, and standard input is a socket. Each message is a line of JSON. The first has the options,
-and is answered with the description. Each other asks for a box, whose float32 values follow the answer.
+and is answered with the description. Each other asks for a box, whose float32 values follow the answer. A timestep
+that is described as raw bytes is read by the program itself, on all its threads.
 """
 
 from __future__ import annotations
@@ -56,7 +57,7 @@ def main() -> None:
             volume.survey()
     except BadVolume as error:
         return answer(refusal=str(error))
-    answer(dataset=dataset, axes=volumes[0].orientation)
+    answer(dataset=dataset, axes=volumes[0].orientation, raw=[volume.as_raw() for volume in volumes])
 
     # Two timesteps overlap as they are sent, and each thread keeps one file open.
     threads = ThreadPoolExecutor(1), ThreadPoolExecutor(1)

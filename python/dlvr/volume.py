@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import math
+import os
 import warnings
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
@@ -152,9 +153,12 @@ class Volume:
     @property
     def orientation(self) -> str:
         """How its axes are taken, for people to read."""
-        order = "".join("zyx"[self._kept_axes.index(axis)] for axis in sorted(self._kept_axes))
         is_default = self.axes is None and not any(self._source.axes[axis].role for axis in self._kept_axes)
-        return order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
+        return self._order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
+
+    @property
+    def _order(self) -> str:
+        return "".join("zyx"[self._kept_axes.index(axis)] for axis in sorted(self._kept_axes))
 
     @property
     def _turned(self) -> str:
@@ -169,6 +173,24 @@ class Volume:
     def read(self, box: Box) -> npt.NDArray[np.float32]:
         with np.errstate(over="ignore"):
             return _as_float32(self._encoding.decode(self._stored(box)))
+
+    def as_raw(self) -> dict[str, Any] | None:
+        """How to read the same values from the bare bytes of its file, if that is possible."""
+        source, encoding, dtype = self._source, self._encoding, np.dtype(self._source.array.dtype)
+        is_plain = encoding == encoding.without_range() and not encoding.is_unsigned and dtype.itemsize <= 8
+        is_in_one_piece = self.at is None or source.time_axis() == 0
+        if source.raw_offset is None or not (is_plain and is_in_one_piece):
+            return None
+        return {
+            "path": list(os.fsencode(source.other_files[0])),  # Its bytes need not be text.
+            "start": source.raw_offset + (self.at or 0) * math.prod(self.shape) * dtype.itemsize,
+            "type": dtype.str,
+            "axes": self._order,
+            "flipped": self._turned,
+            "fills": [repr(float(fill)) for fill in encoding.fill_values],
+            "scale": encoding.scale,
+            "offset": encoding.offset,
+        }
 
     def survey(self, pieces: Iterable[Box] | None = None) -> list[int]:
         """Reads boxes that cover it, and gives the CRC-32 of each. With none, it reads only what its checks need.

@@ -1168,3 +1168,36 @@ def test_only_files_that_describe_themselves_need_python(routes, monkeypatch):
     monkeypatch.setenv("DLVR_PYTHON", "/absent")
     routes.native("a.npy").check(RAMP)
     routes.native("a.h5").check_refused("/absent", "python3-h5py")
+
+
+@pytest.mark.parametrize("layout", [{}, {"chunks": (1, 9, 9, 9), "compression": "gzip"}], ids=["raw", "chunked"])
+def test_many_threads_read_the_timesteps_of_a_packed_and_turned_array(routes, layout):
+    stored = np.random.default_rng(1).integers(0, 99, (3, 70, 20, 90)).astype(">i2")
+    with h5py.File("a.h5", "w", userblock_size=512) as file:
+        file.create_dataset("rho", data=stored, **layout).attrs.update(scale_factor=0.1, _FillValue=7, units=b"K  ")
+    options = "--first-axis-is-time", "--axes=yxz", "--spacing=1,1,-1", "--offset=3", "--fill=8", "--block=16"
+    values = np.where(np.isin(stored, (7, 8)), np.nan, stored * 0.1 + 3).transpose(0, 3, 1, 2)[:, ::-1]
+    for result in routes.commands(*options, "a.h5"):
+        result.check(*values, units="K")
+
+
+def test_hdf5_that_is_cut_short_or_needs_an_absent_filter_is_refused(routes):
+    with h5py.File("a.h5", "w") as file:
+        array = file.create_dataset(
+            "rho", RAMP.shape, "f4", chunks=RAMP.shape, compression=401, allow_unknown_filter=True
+        )
+        array.id.write_direct_chunk((0, 0, 0), RAMP.tobytes())
+    Path("b.h5").write_bytes(Path(hdf5("b.h5", {"rho": RAMP})).read_bytes()[:-1])
+    for path, words in {"a.h5": ("401", "HDF5_PLUGIN_PATH"), "b.h5": ("truncated", "Copy it again")}.items():
+        for result in routes.commands(path):
+            result.check_refused(*words)
+
+
+def test_a_series_of_bov_headers_goes_by_its_times(routes):
+    for name, time in ("a", 2), ("b", 1), ("c", 1):
+        (RAMP + time).tofile(f"{name} é.raw")
+        header = f"TIME: {time}\nDATA_FILE: {name} é.raw\nDATA_SIZE: 3 4 5\nDATA_FORMAT: FLOAT\nBRICK_SIZE: 2 3 8"
+        Path(f"{name}.bov").write_bytes(header.encode())
+    for result in routes.commands("a.bov", "b.bov"):
+        result.check(RAMP + 1, RAMP + 2, times=[1, 2], spacing=[1, 1, 2])
+    routes.native("a.bov", "b.bov", "c.bov").check_refused("both state the time 1", "--times")

@@ -1,10 +1,9 @@
-// Takes the input for a .npy file and a BOV header.
+// Takes the input for a .npy file.
 #include <unistd.h>
 
 #include <fstream>
 
 #include "common/base/fault.h"
-#include "tools/formats/bov.h"
 #include "tools/source/npy.h"
 
 namespace dlvr {
@@ -13,10 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Scratch {
-  Scratch() {
-    fs::create_directories(folder);
-    write("data.raw", std::string(4096, '\0'));
-  }
+  Scratch() { fs::create_directories(folder); }
   Scratch(const Scratch&) = delete;
   ~Scratch() { fs::remove_all(folder); }
 
@@ -47,9 +43,5 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const Scratch scratch;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   read_last_voxel([&] { return open_npy(scratch.write("in.npy", input)); });
-  // A header names its data file, and must find none but the scratch folder's.
-  if (input.find('/') == std::string_view::npos) {
-    read_last_voxel([&] { return open_bov(scratch.write("in.bov", input)).array; });
-  }
   return 0;
 }

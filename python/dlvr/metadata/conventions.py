@@ -25,7 +25,7 @@ def interpret(variable: Variable, order: str | None) -> Described:
     axes = [_dimension(variable, number) for number in range(len(variable.dimensions))]
     found = Described(variable.array, variable.encoding(), axes, units=variable.units, path=variable.path)
     found.is_unwritten, found.other_files = variable.is_unwritten, variable.other_files
-    found.group, found.field = variable.group.strip("/"), variable.name
+    found.group, found.field, found.raw_offset = variable.group.strip("/"), variable.name, variable.raw_offset
     outer, _, vector = found.group.rpartition("/")
     if variable.name in ("x", "y", "z") and vector and not vector[-1].isdigit():
         found.group, found.field = outer, f"{vector}/{variable.name}"

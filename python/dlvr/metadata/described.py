@@ -71,6 +71,7 @@ class Described:
     own_roles: Sequence[str] = ()  # If some of the axes' roles may have come from an order that the user stated.
     is_unwritten: FinderOfUnwritten = nothing_is_unwritten
     other_files: Sequence[str] = ()  # That hold some of its values.
+    raw_offset: int | None = None  # Where it starts, if it lies in its one file in one piece, in C's order.
 
     def __post_init__(self) -> None:
         self.axes = self.axes or [Axis() for _ in self.array.shape]

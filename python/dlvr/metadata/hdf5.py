@@ -39,8 +39,26 @@ def hdf5_variable(array: Any) -> Variable:
     require_no_mesh_blocks(array.file)
     if "VTKHDF" in array.file:
         raise BadVolume("it is part of a VTKHDF file. Open that with dlvr.open_volume(FILE).")
+    _require_filters(array)
     files = sorted(set(_whole_files(array)))
-    return replace(_variable(array), root=array.file, is_unwritten=partial(_is_unwritten, array), other_files=files)
+    variable = replace(_variable(array), root=array.file, other_files=files, raw_offset=_raw_offset(array))
+    return replace(variable, is_unwritten=partial(_is_unwritten, array))
+
+
+def _require_filters(array: Any) -> None:
+    from h5py import h5z
+
+    properties = array.id.get_create_plist()
+    for code, *_, name in map(properties.get_filter, range(properties.get_nfilters())):
+        if not h5z.filter_avail(code):
+            raise BadVolume(f"it needs the filter {code} ({os.fsdecode(name)}). Point HDF5_PLUGIN_PATH at its plug-in.")
+
+
+def _raw_offset(array: Any) -> int | None:
+    from h5py import h5t
+
+    is_plain = not array.chunks and array.id.get_storage_size() and array.id.get_type() == h5t.py_create(array.dtype)
+    return array.id.get_offset() if is_plain else None
 
 
 def h5netcdf_variable(array: Any) -> Variable:

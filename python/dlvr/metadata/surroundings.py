@@ -53,12 +53,12 @@ def _contents(group: Any, own: Sequence[str], seen: set[Any], prefix: str = "") 
     """Arrays and groups' attributes, by their paths. `own` are the groups that lead to the field."""
     yield from ((prefix + name, value) for name, value in _attributes(group.attrs))
     patterns: Counter[str] = Counter()
-    for name in sorted(group.keys()):
+    for name in sorted(name for name in group.keys() if isinstance(name, str)):  # noqa: SIM118
         patterns[pattern := re.sub(r"\d+", "0", name)] += 1
         member = group.get(name) if patterns[pattern] <= _MOST_OF_A_PATTERN or name in own else None
         if hasattr(member, "shape"):
             yield from [] if is_bare_dimension(member) else [(prefix + name, member)]
-        elif member is not None and (identity := getattr(member, "id", prefix + name)) not in seen:
+        elif hasattr(member, "keys") and (identity := getattr(member, "id", prefix + name)) not in seen:
             seen.add(identity)
             yield from _contents(member, own, seen, f"{prefix}{name}/")
 
@@ -133,7 +133,7 @@ def note_what_is_unread(variable: Variable, found: Described, other_fields: Sequ
     for path, item in (contents | dict(_attributes(variable.attributes))).items():
         own_name = path.rpartition("/")[2]
         name, kind = own_name.lower(), np.dtype(item.dtype).kind
-        if item.shape is None or 0 in item.shape or own_name in understood or name[0] == "_":
+        if item.shape is None or 0 in item.shape or own_name in understood or name[:1] == "_":
             continue
         size = math.prod(item.shape)
         if kind in "SUO" and size <= 4:

@@ -43,8 +43,9 @@ class Variable:
     path: str = ""
     group: str = ""
     root: Any = None  # Its file's outermost group: arrays and groups by name, with `attrs`.
-    is_unwritten: FinderOfUnwritten = nothing_is_unwritten  # This and the next are those of Described.
+    is_unwritten: FinderOfUnwritten = nothing_is_unwritten  # This and the next two are those of Described.
     other_files: Sequence[str] = ()
+    raw_offset: int | None = None
     find_above: Callable[[str], Variable | None] = lambda name: None  # As `find`, but not in its own group.
 
     def text(self, *names: str) -> str:

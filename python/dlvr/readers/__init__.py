@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 import sys
 import weakref
 from collections.abc import Callable, Iterator, Mapping
@@ -16,6 +17,7 @@ from ..errors import BadVolume
 from ..metadata import Described, Sliceable, classic_netcdf, described
 from ..volume import Volume, require_order
 from .arrays import OTHER_FORMATS, OpenArrays, is_hdf5, read_hdf5, read_netcdf, read_npy, read_zarr
+from .bov import read_bov
 from .fits_cubes import UNPACKERS, read_fits
 from .nrrd_grids import read_nrrd
 from .reopening import FileArray
@@ -46,11 +48,13 @@ def _reader_of(path: Path, wanted: str | None) -> _Reader:
         return reader
     if b"<VTKFile" in start:
         return read_xml_vtk
+    if b"\0" not in start and (path.suffix.lower() == ".bov" or re.search(rb"(?i)DATA.FORMAT\s*:", start)):
+        return read_bov
     if is_hdf5(path):
         return partial(read_hdf5, wanted=wanted)
     raise BadVolume(
-        "it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy. For a series of BOV headers, or for raw values with "
-        f"--shape NX,NY,NZ and --type, use `dlvr ingest`. {OTHER_FORMATS}"
+        "it is not Zarr, FITS, NetCDF, NRRD, VTK, HDF5, .npy or a BOV header in UTF-8. For raw values, use "
+        f"`dlvr ingest` with --shape NX,NY,NZ and --type. {OTHER_FORMATS}"
     )
 
 
@@ -95,7 +99,7 @@ def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) 
 
 
 def open_volume(path: str | os.PathLike[str], array: str | None = None, **options: Any) -> Volume:
-    """One array of a Zarr, FITS, NetCDF, NRRD, VTK, HDF5 or .npy file, to upload.
+    """One array of a Zarr, FITS, NetCDF, NRRD, VTK, HDF5, BOV or .npy file, to upload.
 
     `options` are those of Volume, such as at, axes and spacing. Raises BadVolume, which lists the arrays if the choice
     is unclear.

@@ -72,7 +72,10 @@ def read_hdf5(path: Path, wanted: str | None = None) -> dict[str, Any]:
     """NetCDF-4 too. An array with several names is the same object under each."""
     import h5py
 
-    file = h5py.File(path, "r", **_CHUNK_CACHE)
+    try:
+        file = h5py.File(path, "r", **_CHUNK_CACHE)
+    except OSError as error:
+        raise BadVolume(f"{error}. Copy it again, or wait until its writer has closed it.") from error
     if "VTKHDF" in file:
         with file:
             if "VTKHDF/Steps" in file and (steps := np.max(file["VTKHDF/Steps"].attrs.get("NSteps", 1))) > 1:

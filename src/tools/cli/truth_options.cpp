@@ -35,7 +35,7 @@ std::unique_ptr<VolumeSource> TruthOptions::open_file(uint32_t timestep) const {
     refuse(fmt::format("no --volume is given for timestep {}", timestep));
   const std::filesystem::path path = files_[files_.size() > 1 ? timestep : 0];
   if (needs_python(path, {})) return open_series({path}, {.is_sparse = true, .offset = 0}, 1).open(0);
-  return open_volume_file(path, {}).array;
+  return open_volume_file(path, {});
 }
 
 std::optional<Index3> TruthOptions::shape_of_file(uint32_t timestep) const {

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "common/base/check.h"
 #include "common/base/fault.h"
 #include "common/protocol/dataset_json.h"
 
@@ -45,7 +46,7 @@ class PythonReader {
     ::close(ends[1]);
     ::close(archive);
     if (error == 0) return;
-    throw bad_file(paths[0], fmt::format("it is neither .npy nor BOV, so it takes Python, and {} cannot be run ({}). "
+    throw bad_file(paths[0], fmt::format("it is not .npy, so it takes Python, and {} cannot be run ({}). "
                                          "Install python3-h5py, or set DLVR_PYTHON. For raw values, give --shape "
                                          "NX,NY,NZ and --type.",
                                          words[0], std::strerror(error)));
@@ -99,6 +100,24 @@ class PythonVolume final : public VolumeSource {
   Index3 shape_;
 };
 
+std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& raw) {
+  const std::vector<uint8_t> name = raw.at("path");
+  const std::filesystem::path path = std::string(name.begin(), name.end());
+  const std::string axes = raw.at("axes");
+  const auto type = parse_number_type(raw.at("type").get<std::string>());
+  DLVR_CHECK(type);
+  ArrayLayout layout{.encoding = {.type = *type, .scale = raw.at("scale"), .offset = raw.at("offset")}};
+  for (const Json& fill : raw.at("fills"))
+    layout.encoding.fill_values.push_back(std::strtod(fill.get<std::string>().c_str(), nullptr));
+  for (int n = 0; n < 3; ++n) layout.shape[2 - n] = shape[axes[n] - 'x'];
+  const uint64_t start = raw.at("start"), length = std::filesystem::file_size(path);
+  auto array = open_raw(path, layout, start, length - std::min(length, start + static_cast<uint64_t>(layout.bytes())));
+  array->watch(FileStamp(path));
+  array->take_axes_as(axes);
+  for (const char axis : raw.at("flipped").get<std::string>()) array->flip(axis - 'x');
+  return array;
+}
+
 }  // namespace
 
 Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
@@ -119,8 +138,12 @@ Series open_series_in_python(const std::vector<std::filesystem::path>& paths, co
   for (const char* key : {"origin", "spacing"}) {
     if (found.contains(key)) series.known.emplace_back(key);
   }
-  series.open = [reader, shape = series.found.geometry.shape](size_t timestep) {
-    return std::make_unique<PythonVolume>(reader, timestep, shape);
+  series.open = [reader, raw = answer.at("raw"), shape = series.found.geometry.shape](size_t timestep) {
+    std::unique_ptr<VolumeSource> volume = std::make_unique<PythonVolume>(reader, timestep, shape);
+    if (raw.at(timestep).is_null()) return volume;
+    std::unique_ptr<VolumeSource> array = open_as_described(shape, raw[timestep]);
+    read_voxels(*volume, IndexBox::of({}));  // Python refuses if the file is no longer the one that it has checked.
+    return array;
   };
   return series;
 }

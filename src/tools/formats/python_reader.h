@@ -1,5 +1,5 @@
-// Files that describe themselves, such as HDF5, are interpreted by the Python package alone. python/dlvr/serving.py has
-// the messages.
+// Files that describe themselves, such as HDF5 and BOV, are interpreted by the Python package alone.
+// python/dlvr/serving.py has the messages.
 #pragma once
 
 #include "tools/formats/series.h"

@@ -67,73 +67,30 @@ void require_numbered_in_order(const std::vector<std::filesystem::path>& paths) 
   if (!refusals.empty() && !counts_down) throw Fault(refusals.front());
 }
 
-struct Timestep {
-  std::filesystem::path path;
-  std::string field;
-  std::optional<double> time;
-  std::vector<FileStamp> files;  // As they were when they were checked.
-};
-
-Fault parts_of_a_moment(const Timestep& one, const Timestep& other, std::string_view sign) {
-  return bad_file(one.path, fmt::format("it and {} {}. If they are parts of one volume, put them together first. If "
-                                        "they are timesteps, give --times.",
-                                        other.path.string(), sign));
-}
-
-void require_other_times(std::vector<Timestep> timesteps) {
-  std::erase_if(timesteps, [](const Timestep& timestep) { return !timestep.time; });
-  std::ranges::stable_sort(timesteps, {}, &Timestep::time);
-  const auto twin = std::ranges::adjacent_find(timesteps, {}, &Timestep::time);
-  if (twin != timesteps.end()) throw parts_of_a_moment(twin[0], twin[1], "state the same time");
-}
-
-void require_not_named_as_parts(const std::vector<Timestep>& timesteps) {
+void require_not_named_as_parts(const std::vector<std::filesystem::path>& paths) {
   static const std::regex part(R"((^|[^a-z])(cpu|rank|proc|processor|block|tile|patch|piece)[-_.=]?\d+)",
                                std::regex::icase);
-  const auto whole = [](const Timestep& timestep) { return std::regex_replace(timestep.path.native(), part, "$1$2"); };
-  const auto twin = std::ranges::adjacent_find(
-      timesteps, [&](const Timestep& a, const Timestep& b) { return a.path != b.path && whole(a) == whole(b); });
-  if (twin != timesteps.end()) throw parts_of_a_moment(twin[0], twin[1], "are named like parts of one moment");
+  const auto whole = [](const std::filesystem::path& path) { return std::regex_replace(path.native(), part, "$1$2"); };
+  const auto twin = std::ranges::adjacent_find(paths, [&](auto& a, auto& b) { return a != b && whole(a) == whole(b); });
+  if (twin == paths.end()) return;
+  throw bad_file(twin[0], fmt::format("it and {} are named like parts of one moment. If they are parts of one volume, "
+                                      "put them together first. If they are timesteps, give --times.",
+                                      twin[1].string()));
 }
 
-// Names may count timesteps, as rho_0001 and rho_0002 do.
-void require_one_field(const std::vector<Timestep>& timesteps, const std::string& first, bool has_times) {
-  const auto kinship = [&](const Timestep& timestep) { return kinship_of(timestep.field, first); };
-  const bool may_be_unclear = has_times || std::ranges::count(timesteps, Kinship::counted, kinship) > 0;
-  const Timestep& furthest = *std::ranges::max_element(timesteps, {}, kinship);
-  if (kinship(furthest) > (may_be_unclear ? Kinship::unclear : Kinship::counted)) {
-    throw bad_file(furthest.path, fmt::format("it holds '{}' and an earlier file '{}', but a dataset is one field. If "
-                                              "they are the same, name it with --field.",
-                                              furthest.field, first));
-  }
-  if (kinship(furthest) == Kinship::same) return;
-  fmt::print(stderr, "dlvr: warning: '{}' and '{}' are taken for timesteps of one field\n", first, furthest.field);
-}
-
-// Gives their times.
-std::vector<double> put_in_order(std::vector<Timestep>& timesteps, bool times_are_stated) {
-  if (!times_are_stated) std::ranges::stable_sort(timesteps, {}, &Timestep::time);
-  std::vector<double> times(timesteps.size());
-  std::ranges::transform(timesteps, times.begin(), [](const Timestep& timestep) { return timestep.time.value_or(0); });
-  if (std::ranges::is_sorted(times) || std::ranges::is_sorted(times, std::greater{})) return times;
-  throw bad_file(timesteps[0].path,
-                 fmt::format("the files' own times, {}, are out of order. List the files in the order of time.",
-                             fmt::join(times, ", ")));
-}
-
-Series described(const VolumeFile& first, const ReadOptions& options) {
-  Series series{.found = {.geometry = {.shape = first.array->shape()}, .field = first.field},
+Series described(const Index3& shape, const ReadOptions& options) {
+  Series series{.found = {.geometry = {.shape = shape}},
                 .axes = (options.axes.empty() ? "zyx (default)" : options.axes) +
-                        (first.flipped.empty() ? "" : ", flipped along " + first.flipped)};
+                        (options.flipped().empty() ? "" : ", flipped along " + options.flipped())};
   Geometry& geometry = series.found.geometry;
-  geometry.origin = first.origin.value_or(geometry.origin);
-  geometry.spacing = first.spacing.value_or(geometry.spacing);
-  if (first.origin) series.known.emplace_back("origin");
-  if (first.spacing) series.known.emplace_back("spacing");
-  Conversion conversion{.field = first.field.size() <= kMaxLabelLength ? first.field : "",
-                        .scale = options.scale,
+  geometry.origin = options.origin.value_or(geometry.origin);
+  geometry.spacing = options.spacing.value_or(geometry.spacing);
+  for (const char axis : options.flipped()) geometry.spacing[axis - 'x'] *= -1;
+  if (options.origin) series.known.emplace_back("origin");
+  if (options.spacing) series.known.emplace_back("spacing");
+  Conversion conversion{.scale = options.scale,
                         .offset = options.offset.value_or(0),
-                        .flipped = first.flipped,
+                        .flipped = options.flipped(),
                         .transposed = options.is_transposed()};
   const std::vector<double>& fills = options.fill_values;
   if (std::ranges::all_of(fills, [](double fill) { return std::isfinite(fill); })) conversion.fills = fills;
@@ -148,39 +105,25 @@ Series open_series(const std::vector<std::filesystem::path>& paths, const ReadOp
   if (std::ranges::count_if(paths, [&](const auto& path) { return needs_python(path, options); }) > 0) {
     return open_series_in_python(paths, options, stated);
   }
-  VolumeFile first = open_volume_file(paths.front(), options);
-  std::vector<Timestep> timesteps;
+  const std::vector<FileStamp> stamps(paths.begin(), paths.end());
+  const Index3 shape = open_volume_file(paths.front(), options)->shape();
   for (const std::filesystem::path& path : paths) {
-    const VolumeFile file = open_volume_file(path, options);
-    if (file.array->shape() != first.array->shape()) {
-      throw bad_file(path, fmt::format("it has {} voxels, but {} has {}. Load it as a dataset of its own.",
-                                       fmt::join(file.array->shape(), " x "), paths.front().string(),
-                                       fmt::join(first.array->shape(), " x ")));
-    }
-    if (file.origin != first.origin || file.spacing != first.spacing) {
-      throw bad_file(path, fmt::format("its origin or spacing is not that of {}. Load it as a dataset of its own, or "
-                                       "give --origin and --spacing.",
-                                       paths.front().string()));
-    }
-    if (first.field.empty()) first.field = file.field;
-    timesteps.push_back({path, file.field, file.time, file.array->files()});
+    const Index3 own = open_volume_file(path, options)->shape();
+    if (own == shape) continue;
+    throw bad_file(path, fmt::format("it has {} voxels, but {} has {}. Load it as a dataset of its own.",
+                                     fmt::join(own, " x "), paths.front().string(), fmt::join(shape, " x ")));
   }
-  Series series = described(first, options);
-  series.found.timesteps = timesteps.size();
-  const bool are_timed = std::ranges::all_of(timesteps, [](const Timestep& one) { return one.time.has_value(); });
-  const bool times_are_stated = stated.contains("times");
-  if (!stated.contains("field")) require_one_field(timesteps, first.field, are_timed || times_are_stated);
-  if (!times_are_stated) require_other_times(timesteps);
-  if (!times_are_stated && !are_timed) require_not_named_as_parts(timesteps);
-  if (are_timed) series.found.times = put_in_order(timesteps, times_are_stated);
-  if (!are_timed || timesteps.front().time == timesteps.back().time) require_numbered_in_order(paths);
+  if (!stated.contains("times")) require_not_named_as_parts(paths);
+  require_numbered_in_order(paths);
   for (const std::filesystem::path& path : paths) {
-    if (check_values(*open_volume_file(path, options).array, path, options, threads)) continue;
+    if (check_values(*open_volume_file(path, options), path, options, threads)) continue;
     fmt::print(stderr, "dlvr: warning: {} has no data at all\n", path.string());
   }
-  series.open = [timesteps, options](size_t number) {
-    auto array = open_volume_file(timesteps.at(number).path, options).array;
-    for (const FileStamp& file : timesteps[number].files) file.require_unchanged();
+  Series series = described(shape, options);
+  series.found.timesteps = paths.size();
+  series.open = [paths, stamps, options](size_t timestep) {
+    auto array = open_volume_file(paths.at(timestep), options);
+    stamps[timestep].require_unchanged();
     return array;
   };
   return series;

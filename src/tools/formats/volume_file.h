@@ -27,22 +27,14 @@ struct ReadOptions {
   std::optional<double> offset;  // Any offset, 0 too, accepts that float32 may lose the field's variation.
 
   bool is_transposed() const { return !axes.empty() && axes != "zyx"; }
+  std::string flipped() const;  // The axes along which the spacing is negative.
 };
 
-// One timestep in a file, and what the file says about it.
-struct VolumeFile {
-  std::unique_ptr<StoredArray> array;
-  std::string field;
-  std::optional<Vec3> origin, spacing;
-  std::optional<double> time;
-  std::string flipped;  // The axes along which the user's spacing was negative.
-};
-
-// Whether it is more than the one plain array of a .npy, BOV or raw file.
+// Whether it is more than the one plain array of a .npy or raw file.
 bool needs_python(const std::filesystem::path& path, const ReadOptions& options);
 
 // Opens one of those. Throws a bad_input Fault that names the file, the cause and the cure.
-VolumeFile open_volume_file(const std::filesystem::path& path, const ReadOptions& options);
+std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options);
 
 // Throws that Fault too if float32 would lose the array. Reads all of it, unless its type rules that out. Returns
 // whether it has any data.

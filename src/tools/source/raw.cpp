@@ -61,7 +61,7 @@ std::unique_ptr<StoredArray> open_raw(const std::filesystem::path& path, const A
   const double needed = static_cast<double>(header_bytes + trailer_bytes) + layout.bytes();
   if (static_cast<double>(length) != needed) {
     const char* hint = static_cast<double>(length) == layout.bytes() + 8
-                           ? " A Fortran record takes --header-bytes 4 --trailer-bytes 4, or in BOV, BYTE_OFFSET: 4."
+                           ? " A Fortran record takes --header-bytes 4 --trailer-bytes 4."
                            : "";
     throw bad_file(path, fmt::format("it has {} bytes, but a header of {} and {} x {} x {} values of {} bytes make "
                                      "{:.0f}. Either the file is incomplete, or its shape or type is another.{}",

@@ -37,7 +37,6 @@ class StoredArray : public VolumeSource {
 
   // From now on, reading throws a Fault once that file has changed.
   void watch(FileStamp file) { files_.push_back(std::move(file)); }
-  const std::vector<FileStamp>& files() const { return files_; }
 
  protected:
   // The whole array, with its axes in the file's order, fastest first.
