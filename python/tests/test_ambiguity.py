@@ -96,6 +96,8 @@ BESIDE = {
     "a map": ({"lon": np.indices((24, 16))[1]}, {}),
     "MATLAB": ({"dx": [[0.5]]}, {}),
     "microscopy": ({}, {"rho/element_size_um": [4, 1, 1]}),
+    "a unit in a name": ({}, {"DX_km": 2}),
+    "text": ({}, {"spacing": "1 1 4"}),
     "a header": ({}, {"Header/BoxSize": 100.0}),
     "any three lengths": ({}, {"h": [0.5, 0.5, 2.0]}),
 }

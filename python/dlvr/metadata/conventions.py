@@ -17,7 +17,7 @@ from .described import Described
 from .surroundings import note_what_is_unread, time_in_header
 from .variable import Variable
 
-_TIME_NAMES = "time", "Time", "TIME", "t", "current_time", "sim_time", "simulation_time"
+_TIME_NAMES = "time", "Time", "TIME", "t", "times", "current_time", "sim_time", "simulation_time"
 _MERELY_ALIKE = 3  # As walltime and timestep are.
 
 

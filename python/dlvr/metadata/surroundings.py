@@ -18,7 +18,8 @@ from .variable import Variable
 
 _AXIS = r"([xyz][123]?|r)"
 _OF_A_LENGTH = re.compile(
-    rf"(d|delta_?){_AXIS}|l_?[xyz]|{_AXIS}_?(min|max|lo|hi)|(.*_)?(spacing|(cell|voxel|pixel|box)_?(size|width|len\w*))"
+    rf"(d|delta_?){_AXIS}(_.{{1,4}})?|l_?[xyz]|{_AXIS}_?(min|max|lo|hi)"
+    r"|.*(spacing|(cell|voxel|pixel|box)[_ ]?(size|width|len)).*"
 )
 _OF_A_BOX = re.compile(r"size|width|len|resolution|extent|bound|box|domain|origin|edge|corner|delta|spacing|lo$|hi$")
 _OF_AN_ORDER = re.compile(
@@ -46,7 +47,10 @@ def is_bare_dimension(array: Any) -> bool:
 def _attributes(attrs: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
     for name in attrs:
         with contextlib.suppress(OSError, TypeError, ValueError):  # It is of a type that NumPy lacks.
-            yield str(name), np.asarray(attrs[name])
+            if isinstance(value := attrs[name], Mapping):
+                yield from ((f"{name}/{inner}", item) for inner, item in _attributes(value))
+            else:
+                yield str(name), np.asarray(value)
 
 
 def _contents(group: Any, own: Sequence[str], seen: set[Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
@@ -80,18 +84,23 @@ def _runs_one_way(array: Any) -> bool:
     return any(len(line) > 2 and abs(np.sign(np.diff(line)).sum()) == len(line) - 1 for line in lines)
 
 
+def _is_named_like_an_axis(name: str) -> bool:
+    return role_of(name, is_axis=False) not in ("", "t") or bool(_OF_COORDINATES.fullmatch(name))
+
+
 def _may_be_lengths(name: str, item: Any) -> bool:
     """A cell's size or a box's, by its name, or three floats that could be one."""
     size = math.prod(item.shape)
     if (size <= 3 and _OF_A_LENGTH.fullmatch(name)) or (size in (3, 6) and _OF_A_BOX.search(name)):
         return "chunk" not in name
-    return size == 3 and np.dtype(item.dtype).kind == "f" and role_of(name) != "t" and bool(np.all(item[...] > 0))
+    is_shaped_so = (size == 3 and role_of(name) != "t") or (size == 1 and name == "resolution")
+    return is_shaped_so and np.dtype(item.dtype).kind == "f" and bool(np.all(item[...] > 0))
 
 
 def _may_be_coordinates(name: str, item: Any, sides: set[int]) -> bool:
     """`sides` are the numbers of cells, and of their edges, along the axes that have none."""
     long = [n for n in item.shape if n > 1]
-    is_named = role_of(name, is_axis=False) not in ("", "t") or bool(_OF_COORDINATES.fullmatch(name))
+    is_named = _is_named_like_an_axis(name)
     if len(long) == 1:  # It may be a few longer or shorter, if the field is staggered or has ghost cells.
         is_near = is_named and any(abs(long[0] - side) <= 12 for side in sides)
         return (long[0] in sides and long[0] > 2) or (is_near and (long[0] == 2 or _runs_one_way(item)))
@@ -102,7 +111,7 @@ def _may_outrank_counters(name: str, item: Any, sides: set[int]) -> bool:
     """Where coordinates only number the cells, the true ones may lie beside them."""
     if math.prod(item.shape) <= 3:
         return bool(_OF_A_LENGTH.fullmatch(name)) and name[0] in "ds" and bool(np.any(item[...] != 1))
-    is_named = role_of(name, is_axis=False) not in ("", "t") or bool(_OF_COORDINATES.fullmatch(name))
+    is_named = _is_named_like_an_axis(name)
     return is_named and len(item.shape) == 1 and item.shape[0] in sides and bool(np.any(abs(np.diff(item[:])) != 1))
 
 
@@ -138,7 +147,9 @@ def note_what_is_unread(variable: Variable, found: Described, other_fields: Sequ
         size = math.prod(item.shape)
         if kind in "SUO" and size <= 4:
             _note_text(found, path, name, item)
-        if kind not in "fiu" or (role_of(name) == "t" and len(found.shape) > 3):
+            unread += [_shown(path, item)] if sides and _OF_A_LENGTH.fullmatch(name) else []
+        is_of_time = role_of(name) == "t" or (item.shape == found.shape[:1] and not _is_named_like_an_axis(name))
+        if kind not in "fiu" or (is_of_time and len(found.shape) > 3):
             continue
         may_place = sides and (_may_be_lengths(name, item) or _may_be_coordinates(name, item, sides))
         if may_place or (counted and _may_outrank_counters(name, item, counted)):

@@ -20,6 +20,7 @@ _SIGNS = (
     ("x", "units", r"degrees?_?e(ast)?"),
     ("y", "units", r"degrees?_?n(orth)?"),
     ("z", "units", _PRESSURE),
+    ("angle", "units", r"rad(ians?)?"),
     ("t", "units", r".* since .*"),
     ("z", "positive", r"up|down"),
     ("x", "standard_name", r"projection_x_coordinate|(grid_)?longitude"),
