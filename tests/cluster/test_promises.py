@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import json
 import os
 import socket
@@ -109,7 +110,7 @@ def test_a_holders_word_that_it_lacks_blocks_counts_only_once_it_could_be_heard(
 
     def flaw_if_cut_off(from_s: float, to_s: float) -> str:
         record.outages = [Outage(holder, "cut", began + from_s, began + to_s)]
-        return flaw_of(record, exchange, exchange.frames[0], event, [task])
+        return flaw_of(record, exchange, dataclasses.replace(exchange.frames[0], at=began + 60), event, [task])
 
     assert flaw_if_cut_off(5, 70) == ""
     assert flaw_if_cut_off(5, 50) == flaw_if_cut_off(20, 70) == "its holder had said that it lacks them"

@@ -209,11 +209,9 @@ Duration Caller::least_time_to_send(size_t bytes) const {
   return time_at(std::max(bytes_per_s(), is_in_slow_start ? kDistantBytesPerS : 0), bytes);
 }
 
-// On any but a narrow link, a probe measures how fast the client answers pings.
+// Pings may have measured only how fast the client answers them.
 Duration Caller::known_time_to_send(size_t bytes) const {
-  const bool is_known =
-      stated_bytes_per_s_ || has_timed_frame_ || (has_timed_link_ && bytes_per_s() < kDistantBytesPerS);
-  return round_trip() + (is_known ? time_on_link(bytes) : 0s);
+  return path().round_trip + (stated_bytes_per_s_ || has_timed_frame_ ? time_on_link(bytes) : 0s);
 }
 
 Duration Caller::time_at(double rate, size_t bytes) const {

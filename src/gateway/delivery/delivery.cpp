@@ -191,10 +191,12 @@ bool Delivery::is_worth_drafting(const Frame& frame) const {
   return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
 }
 
-// It holds if the final picture takes half as long to compose as the frame's last one, and has 3/4 of its bytes.
+// It holds if the final picture has 3/4 of the bytes of the frame's last one, and takes half as long to compose. Of any
+// but a huge picture, that time is mostly waiting for a thread, and says nothing of the next.
 Time Delivery::earliest_timeout(FrameId id) const {
   const Frame& frame = frames_.at(id);
-  return frame.ticket.due - kStallAllowance - std::min(frame.last_compose, compose_time(frame)) -
+  const Duration composing = frame.shot.pixels >= kLeastHugePixels ? frame.last_compose : 0s;
+  return frame.ticket.due - kStallAllowance - composing -
          link_of(frame).known_time_to_send(frame.last_png_bytes) * 3 / 2;
 }
 

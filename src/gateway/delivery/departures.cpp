@@ -59,7 +59,8 @@ std::optional<PngKind> Delivery::choose(const Frame& frame, Time now) const {
     const bool is_too_large = !fits(frame, size(final), now);
     if (is_too_large && frame.composing.contains(draft) && (!has_draft || frame.is_draft_unfinished))
       return std::nullopt;
-    const bool beats_holes = frame.is_draft_unfinished && now <= last_hope(frame, size(final));
+    const Duration least = std::max(outlet_.time_for(size(final)), link_of(frame).known_time_to_send(size(final)));
+    const bool beats_holes = frame.is_draft_unfinished && now + least <= frame.ticket.due;
     kind = is_too_large && has_draft && size(draft) < size(final) && !beats_holes ? draft : final;
     if (kind == draft && holds_back_draft(frame, now)) return std::nullopt;
   } else if (has_draft && !fits(frame, size(draft), now + Outlet::kOverlap)) {

@@ -241,6 +241,7 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
   std::vector<Event> events;
   for (auto& [key, event] : by_holder) {
     std::ranges::sort(event.blocks);
+    event.blocks.erase(std::ranges::unique(event.blocks).begin(), event.blocks.end());
     events.push_back({EventKind::failure, fleet_.name(key.first), key.second, std::move(event.blocks), std::nullopt,
                       event.ended_ms});
   }
