@@ -1,16 +1,9 @@
-"""One file gives one result by every route: what it says about its array is used, or the refusal names the cure."""
+"""One file gives the same values by every route, or a refusal that names the cure."""
 
 from __future__ import annotations
 
-import contextlib
-import io
 import itertools
-import shutil
-import sys
-import warnings
-from dataclasses import dataclass
 from pathlib import Path
-from unittest import mock
 
 import h5py
 import netCDF4
@@ -20,99 +13,7 @@ import xarray
 import zarr
 
 import dlvr
-from dlvr.__main__ import main
-from read_back import read_back
-
-RAMP = np.fromfunction(lambda z, y, x: x + 10 * y + 100 * z, (5, 4, 3), dtype="f4")
-NAMES = (f"d{n}" for n in itertools.count())
-
-
-@dataclass
-class Result:
-    said: str
-    dataset: dict | None = None
-    timesteps: list | None = None
-
-    def check(self, *timesteps, **facts):
-        assert self.dataset, self.said
-        np.testing.assert_allclose(self.timesteps, timesteps, rtol=1e-6)
-        for key, value in facts.items():
-            assert self.dataset[key] == pytest.approx(value), key
-
-    def check_refused(self, *words):
-        assert self.dataset is None
-        assert all(word in self.said for word in words), self.said
-
-
-class Routes:
-    def __init__(self, cluster):
-        self.cluster = cluster
-
-    def _result(self, name, status, said):
-        answer = self.cluster.call("GET", f"/v1/datasets/{name}")
-        if status:
-            assert (status, answer.status) == (2, 404), said
-            return Result(said)
-        dataset = answer.json()
-        return Result(said, dataset, [read_back(self.cluster, name, t) for t in range(dataset["timesteps"])])
-
-    def native(self, *arguments):
-        name = next(NAMES)
-        done = self.cluster.run("ingest", "--dataset", name, "--wait", 0, *arguments, check=False)
-        return self._result(name, done.returncode, done.stderr)
-
-    def python(self, *arguments):
-        name = next(NAMES)
-        words = ["dlvr", "ingest", "--dir", self.cluster.dir, "--dataset", name, *arguments]
-        with (
-            mock.patch.object(sys, "argv", list(map(str, words))),
-            mock.patch.object(warnings, "formatwarning"),
-            warnings.catch_warnings(record=True) as caught,
-            contextlib.redirect_stderr(io.StringIO()) as said,
-        ):
-            warnings.simplefilter("always")
-            status = main()
-        return self._result(name, status, said.getvalue() + " ".join(str(warning.message) for warning in caught))
-
-    def upload(self, *arrays, **description):
-        name = next(NAMES)
-        try:
-            with dlvr.Client.local(self.cluster.dir) as client:
-                client.upload(name, *arrays, progress=False, **description)
-        except dlvr.BadVolume as error:
-            return self._result(name, 2, str(error))
-        return self._result(name, 0, "")
-
-    def commands(self, *arguments):
-        """Where both load a file, they agree to the bit, so that either can resume what the other began."""
-        native, python = self.native(*arguments), self.python(*arguments)
-        if native.dataset and python.dataset:
-            assert np.array(native.timesteps).tobytes() == np.array(python.timesteps).tobytes()
-            for key in "shape", "origin", "spacing", "times", "field", "units", "length_units":
-                assert native.dataset.get(key) == python.dataset.get(key), key
-        return [native, python]
-
-    def libraries(self, path, name="rho"):
-        with netCDF4.Dataset(path) as file, xarray.open_dataset(path) as decoded:
-            results = [self.upload(file[name]), self.upload(decoded[name])]
-        with xarray.open_dataset(path, decode_cf=False) as stored:
-            results += [self.upload(stored[name])] * ("coordinates" not in stored[name].attrs)
-        if h5py.is_hdf5(path):
-            with h5py.File(path) as file:
-                results.append(self.upload(file[name]))
-        return results
-
-    def python_routes(self, field):
-        """An xarray array: as it is, in both kinds of NetCDF and in Zarr. Leaves a.nc."""
-        field.to_netcdf("a.nc", format="NETCDF4")
-        field.to_netcdf("classic", format="NETCDF3_64BIT")
-        field.to_dataset().to_zarr("store", mode="w")
-        shutil.copy("a.nc", "no_suffix")
-        results = [self.upload(field), self.upload(zarr.open("store", mode="r")["rho"]), *self.libraries("a.nc")]
-        return results + [self.python("--array", "rho", path) for path in ("no_suffix", "classic", "store")]
-
-    def every(self, field):
-        return [*self.python_routes(field), *self.commands("--array", "rho", "a.nc")]
+from import_routes import RAMP, Routes, field, hdf5
 
 
 @pytest.fixture(scope="module")
@@ -124,116 +25,6 @@ def cluster(start_module_cluster):
 def routes(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     return Routes(cluster)
-
-
-def field(values=RAMP, dims=("z", "y", "x"), **coordinates):
-    return xarray.DataArray(values, dims=dims, coords=coordinates, name="rho")
-
-
-def hdf5(path, arrays, **attributes):
-    with h5py.File(path, "w") as file:
-        file.update(arrays)
-        file.attrs.update(attributes)
-    return path
-
-
-def test_named_axes_count_by_every_route(routes):
-    for result in routes.every(field(RAMP.T, ("x", "y", "z"))):
-        result.check(RAMP)
-    for result in routes.commands("--axes", "zyx", "a.nc"):
-        result.check(RAMP.T)
-
-
-@pytest.mark.parametrize("dims", [("y", "x", "z"), ("lat", "lon", "level")])
-def test_other_orders_and_names_count_too(routes, dims):
-    for result in routes.every(field(RAMP.transpose(1, 2, 0), dims)):
-        result.check(RAMP)
-
-
-def test_coordinates_give_the_place_and_descending_ones_are_flipped(routes):
-    down = field(RAMP[::-1, :, ::-1], z=[40.0, 30, 20, 10, 0], y=np.arange(4) * 0.1, x=[3.0, 1, -1])
-    for result in routes.every(down):
-        result.check(RAMP, origin=[-2, -0.05, -5], spacing=[2, 0.1, 10])
-    for spacing in "1,1,-3", "1,1,3":
-        for result in routes.commands("--spacing", spacing, "a.nc"):
-            result.check(RAMP, origin=[-2, -0.05, -5], spacing=[1, 1, 3])
-
-
-def test_a_negative_spacing_flips_an_array_of_many_blocks(routes):
-    values = np.random.default_rng(1).random((35, 18, 21), "f4")
-    np.save("a.npy", values.T)
-    for result in routes.commands("--block", 16, "--axes", "xyz", "--spacing", "-1,-2,-3", "a.npy"):
-        result.check(values[::-1, ::-1, ::-1], spacing=[1, 2, 3])
-    for array in values, dlvr.Volume(values):
-        routes.upload(array, spacing=(1, -2, 3)).check(values[:, ::-1], spacing=[1, 2, 3])
-
-
-def test_depth_runs_down_and_lengths_are_brought_to_one_unit(routes):
-    x, y = ("x", [0.0, 1, 2], {"units": "km"}), ("y", [0.0, 1, 2, 3], {"units": "km"})
-    depth = "z", [50.0, 150, 250, 350, 450], {"units": "m", "positive": "down"}
-    for result in routes.every(field(x=x, y=y, z=depth)):
-        result.check(RAMP[::-1], origin=[-0.5, -0.5, -0.5], spacing=[1, 1, 0.1])
-    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,1,2", "a.nc"):
-        result.check(RAMP[::-1], spacing=[1, 1, 2])
-
-
-def test_a_stretched_grid_is_refused_unless_the_user_places_it(routes):
-    stretched = field(z=np.arange(5.0), y=np.arange(4.0), x=[1.0, 10, 100])
-    for result in routes.every(stretched):
-        result.check_refused("stretched", "Resample", "--spacing")
-    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,2,3", "a.nc"):
-        result.check(RAMP, spacing=[1, 2, 3])
-    routes.upload(stretched, spacing=(1, 2, 3)).check(RAMP, spacing=[1, 2, 3])
-
-
-def test_curved_grids_are_refused(routes):
-    j, i = np.indices((4, 3))
-    for curved in (
-        field(dims=("k", "j", "i"), lon=(("j", "i"), i + 0.5 * j), lat=(("j", "i"), j - 0.5 * i)),
-        field(dims=("phi", "theta", "r")),
-    ):
-        for result in routes.every(curved):
-            result.check_refused("curved")
-
-
-def test_plutos_coordinates_and_time(routes):
-    def write(name, x, y, z):
-        grids = {f"{name}/{axis}": values for axis, values in zip("XYZ", (x, y, z), strict=True)}
-        with h5py.File(hdf5("data.h5", {"Timestep_0/vars/rho": RAMP, **grids}), "a") as file:
-            file["Timestep_0"].attrs["Time"] = 2.5
-        with h5py.File("data.h5") as file:
-            return [*routes.commands("--array", "rho", "data.h5"), routes.upload(file["Timestep_0/vars/rho"])]
-
-    z, y, x = np.meshgrid(*(np.linspace(0, 6, n + 1) for n in RAMP.shape), indexing="ij")
-    for result in write("node_coords", x, y, z):
-        result.check(RAMP, origin=[0, 0, 0], spacing=[2, 1.5, 1.2], times=[2.5])
-    for result in write("cell_coords", *(axis[1:, 1:, 1:] for axis in (x, y, z))):
-        result.check(RAMP, origin=[1, 0.75, 0.6], spacing=[2, 1.5, 1.2])
-    for result in write("node_coords", x**2, y, z):
-        result.check_refused("stretched")
-    for result in write("node_coords", x * np.cos(y / 9), x * np.sin(y / 9), z):
-        result.check_refused("curved")
-
-
-def test_arrays_named_x_y_and_z_beside_the_field(routes):
-    hdf5("a.h5", {"rho": RAMP.T, "x": [0, 2, 4], "y": [0, 1, 2, 3], "z": [5, 4, 3, 2, 1, 0], "time": 7})
-    for result in routes.commands("a.h5"):
-        result.check(RAMP[::-1], origin=[-1, -0.5, 0], spacing=[2, 1, 1], times=[7])
-
-
-@pytest.mark.parametrize(
-    "attributes",
-    [
-        {"origin": [1.0, 0.5, 2], "delta": [2.0, 1, 4]},
-        {"axisLabels": [b"z", b"y", b"x"], "gridGlobalOffset": [0.0] * 3, "gridSpacing": [4.0, 1, 2]},
-    ],
-    ids=["Carpet", "openPMD"],
-)
-def test_a_grid_in_attributes_places_the_array(routes, attributes):
-    with h5py.File(hdf5("a.h5", {"rho": RAMP}), "a") as file:
-        file["rho"].attrs.update(attributes)
-    for result in routes.commands("a.h5"):
-        result.check(RAMP, origin=[0, 0, 0], spacing=[2, 1, 4])
 
 
 def test_lists_of_mesh_blocks_point_to_yt(routes):
@@ -279,16 +70,6 @@ def test_a_valid_range_is_held_against_values_in_its_own_units(routes, packing):
         result.check(expected)
 
 
-def test_a_timestep_with_no_data_is_never_saved_in_silence(routes):
-    write_packed("NETCDF4", "f4", {"valid_min": np.float32(1000)})
-    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
-        result.check_refused("every value is outside", "valid_min")
-    np.save("empty.npy", RAMP * np.nan)
-    for result in routes.commands("empty.npy"):
-        result.check(RAMP * np.nan)
-        assert "empty.npy has no data at all" in result.said
-
-
 def test_values_in_other_files_must_all_be_there(routes):
     with h5py.File("external.h5", "w") as file:
         file.create_dataset("rho", data=RAMP, external=[("values.raw", 8, h5py.h5f.UNLIMITED)])
@@ -313,44 +94,6 @@ def test_a_classic_netcdf_file_that_lacks_its_last_bytes(routes):
     Path("a.nc").write_bytes(Path("a.nc").read_bytes()[:-4])
     for result in routes.python("a.nc"), *routes.libraries("a.nc"):
         result.check_refused("incomplete")
-
-
-def test_files_are_put_in_the_order_of_their_own_times(routes):
-    def write(time, units="days since 2000-01-01"):
-        field(RAMP[None] + time, ("time", *"zyx"), time=("time", [time], {"units": units})).to_netcdf(f"s{time}.nc")
-        return f"s{time}.nc"
-
-    files = [write(time) for time in (1, 10, 2)]
-    for result in *routes.commands(*files), routes.upload(*(xarray.load_dataarray(path) for path in files)):
-        result.check(RAMP + 1, RAMP + 2, RAMP + 10, times=[1, 2, 10])
-    for result in routes.commands("--times", "1,2,10", *files):
-        result.check_refused("out of order")
-
-    files = "s1.nc", write(0, "days since 2001-01-01")
-    for result in routes.commands(*files):
-        result.check_refused("2001-01-01", "--times")
-    for result in routes.commands("--times", "1,366", *files):
-        result.check(RAMP + 1, RAMP, times=[1, 366])
-
-
-def test_an_axis_of_time_gives_the_times(routes):
-    series = field(np.stack([RAMP, -RAMP]), ("t", *"zyx"), t=[0.5, 2])
-    series.to_netcdf("first.nc")
-    series.transpose("x", "y", "z", "t").to_netcdf("last.nc")
-    for path in "first.nc", "last.nc":
-        for result in routes.commands("--first-axis-is-time", path):
-            result.check(RAMP, -RAMP, times=[0.5, 2])
-
-
-def test_files_with_no_times_must_not_be_sorted_as_text(routes):
-    for number in 1, 2, 10, 0.25, 0.5:
-        np.save(f"s{number}.npy", RAMP + number)
-    for order in (1, 10, 2), (10, 1, 2):
-        for result in routes.commands(*(f"s{number}.npy" for number in order)):
-            result.check_refused("s10.npy", "ls -v")
-    for order in (1, 2, 10), (0.25, 0.5, 2, 1):
-        for result in routes.commands(*(f"s{number}.npy" for number in order)):
-            result.check(*(RAMP + number for number in order))
 
 
 @pytest.mark.parametrize(("background", "size", "dtype"), [(1, 1e-9, "f8"), (-2e9, 10, "i4")])
@@ -418,23 +161,6 @@ def test_a_link_is_followed_and_no_other_array_takes_its_place(routes, link):
         result.check(RAMP)
 
 
-def test_a_series_is_of_one_field_in_one_unit(routes):
-    files = hdf5("a.h5", {"density": RAMP}), hdf5("b.h5", {"pressure": -RAMP})
-    for result in routes.commands(*files):
-        result.check_refused("density", "pressure", "--field")
-    for result in routes.commands("--field", "both", *files):
-        result.check(RAMP, -RAMP)
-    for result in routes.commands(hdf5("a.h5", {"rho_9": RAMP}), hdf5("b.h5", {"rho_10": -RAMP})):
-        result.check(RAMP, -RAMP)
-    for result in routes.commands(hdf5("a.h5", {"B1": RAMP}, time=2), hdf5("b.h5", {"B2": -RAMP}, time=3)):
-        result.check_refused("B1", "B2")
-
-    for path, units in ("a.nc", "g/cm^3"), ("b.nc", "kg/m^3"):
-        field().assign_attrs(units=units).to_netcdf(path)
-    for result in routes.commands("--scale", 1000, "a.nc", "b.nc"):
-        result.check_refused()
-
-
 def test_netcdf_4_under_any_name_and_hdf5_after_a_user_block(routes):
     write_packed("NETCDF4", "f4", {})
     for result in routes.commands(Path("a.nc").rename("wrfout_d01")):
@@ -459,48 +185,10 @@ def test_packed_values_are_checked_unpacked_and_filled_as_stored(routes):
             dlvr.Volume(RAMP, scale=scale)
 
 
-def test_a_profile_named_like_time_leaves_its_axis_in_space(routes):
-    down = field(RAMP[::-1], z=[8.0, 6, 4, 2, 0], y=np.arange(4.0), x=np.arange(3.0), T=("z", np.arange(5.0)))
-    for result in routes.python_routes(down):
-        result.check(RAMP, spacing=[1, 1, 2])
-
-
-def test_a_staggered_field_is_placed_by_the_user(routes):
-    hdf5("a.h5", {"vx": RAMP[::-1], "x": [1, 3], "y": [0, 1, 2, 3], "z": [4, 3, 2, 1, 0]})
-    for result in routes.commands("a.h5"):
-        result.check_refused("--axes", "--spacing", "--origin")
-    for result in routes.commands("--axes", "zyx", "--spacing", "2,1,-1", "--origin=-1,-.5,-.5", "a.h5"):
-        result.check(RAMP, origin=[-1, -0.5, -0.5], spacing=[2, 1, 1])
-
-
-def test_a_series_has_its_files_unit_of_length(routes):
-    for units in "km", "m":
-        axes = {
-            name: (name, np.arange(n, dtype="f8"), {"units": units}) for name, n in zip("zyx", RAMP.shape, strict=True)
-        }
-        field(**axes).to_netcdf(f"{units}.nc")
-    for result in routes.commands("km.nc"):
-        result.check(RAMP, length_units="km")
-    for result in routes.commands("km.nc", "m.nc"):
-        result.check_refused("units")
-
-
 def test_unwritten_floats_with_an_offset_have_no_data(routes):
     write_packed("NETCDF4", "f8", {"add_offset": 256.0, "scale_factor": 0.5})
     for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
         result.check(np.where(RAMP == 1, np.nan, RAMP))
-
-
-def test_a_time_beside_the_array_comes_before_an_outer_groups(routes):
-    with h5py.File(hdf5("a.h5", {"run/late/rho": RAMP, "run/late/time": 5.0}), "a") as file:
-        file["run"].attrs["time"] = 0.0
-    for result in routes.commands("a.h5"):
-        result.check(RAMP, times=[5])
-
-
-def test_a_digit_in_a_dimensions_name_turns_nothing(routes):
-    xarray.Dataset({"rho": (("z2", "y2", "x2"), RAMP)}).to_netcdf("a.nc")
-    routes.python("a.nc").check(RAMP)
 
 
 def test_stated_units_do_not_let_other_units_in_unconverted(routes):
@@ -513,13 +201,6 @@ def test_stated_units_do_not_let_other_units_in_unconverted(routes):
     client.append("grams", dlvr.open_volume("g.h5"), times=[0], units="g/cm3", progress=False)
     with pytest.raises(dlvr.Refused, match="kg/m3"):
         client.append("grams", dlvr.open_volume("k.h5"), times=[1], units="g/cm3", progress=False)
-
-
-def test_a_groups_own_time_comes_before_the_files(routes):
-    with h5py.File(hdf5("a.h5", {"early/rho": RAMP, "time": 9.0}), "a") as file:
-        file["early"].attrs["time"] = 2.0
-    for result in routes.commands("a.h5"):
-        result.check(RAMP, times=[2])
 
 
 def test_a_contiguous_array_with_holes_is_refused(routes):
@@ -575,121 +256,6 @@ def test_a_zarr_array_with_a_background_that_has_lost_a_chunk_is_refused(routes)
     routes.python("store").check_refused("incomplete")
 
 
-def series_of(*names):
-    return [hdf5(f"{n}.h5", {name: RAMP + n}) for n, name in enumerate(names)]
-
-
-@pytest.mark.parametrize("names", [("B1", "B2"), ("Ni56", "Ni58"), ("vx1_0001", "vx2_0002"), ("B_1", "B_2")])
-def test_numbered_components_are_no_series(routes, names):
-    for result in routes.commands(*series_of(*names)):
-        result.check_refused(*names, "--field")
-    for result in routes.commands("--field", "one", *series_of(*names)):
-        result.check(RAMP, RAMP + 1)
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        ("t0", "t1"),
-        ("1", "2"),
-        ("rho_Step_1", "rho_Step_2"),
-        ("rho09", "rho10"),
-        ("rho100", "rho200"),
-        ("B1_t0.5", "B1_t1.0"),
-        ("rho_8", "rho_9", "rho_10"),
-    ],
-)
-def test_numbers_that_count_timesteps_make_a_series(routes, names):
-    for result in routes.commands(*series_of(*names)):
-        result.check(*(RAMP + n for n in range(len(names))))
-
-
-def test_times_make_a_series_only_of_names_that_may_count_them(routes):
-    for result in routes.commands("--times", "0,1", *series_of("rho_1", "rho_2")):
-        result.check(RAMP, RAMP + 1)
-    for result in routes.commands("--times", "0,1", *series_of("B1", "B2")):
-        result.check_refused("B1", "B2")
-
-
-@pytest.mark.parametrize("dims", [("x1", "x2", "x3"), ("x1v", "x2v", "x3v"), ("x2", "y2", "z2")])
-def test_three_numbered_dimensions_are_x_y_and_z(routes, dims):
-    for order in (0, 1, 2), (2, 1, 0), (1, 0, 2):
-        numbered = field(RAMP.T, dims, **{dims[0]: [0, 2, 4], dims[1]: np.arange(4), dims[2]: np.arange(5)})
-        for result in routes.every(numbered.transpose(*(dims[axis] for axis in order))):
-            result.check(RAMP, spacing=[2, 1, 1])
-
-
-@pytest.mark.parametrize("dims", [("x0", "x1", "x2"), ("k", "j", "x2"), ("x1", "x2", "k")])
-def test_fewer_numbered_dimensions_need_the_users_order(routes, dims):
-    for result in routes.python_routes(field(RAMP, dims)):
-        result.check_refused("--axes")
-    routes.python("--axes", "zyx", "a.nc").check(RAMP)
-
-
-@pytest.mark.parametrize("place", ["attribute", "array"])
-def test_an_array_of_xarray_has_only_the_time_of_its_coordinates(routes, place):
-    for time in 2, 1:
-        file = field(RAMP + time, z=np.arange(5.0)).to_dataset()
-        (file.assign_attrs if place == "attribute" else file.assign)(time=time).to_netcdf(f"{time}.nc")
-    routes.python("2.nc", "1.nc").check(RAMP + 1, RAMP + 2, times=[1, 2])
-    with xarray.open_dataset("2.nc") as file:
-        routes.upload(file.rho).check(RAMP + 2, times=[])
-        routes.upload(file.rho.assign_coords(time=file.time)).check(RAMP + 2, times=[2])
-
-
-def test_a_vectors_components_are_no_coordinates(routes):
-    z, y, x = -np.indices(RAMP.shape, "f4")
-    infall = {"step/velocity/x": x, "step/velocity/y": y, "step/velocity/z": z}
-    for result in routes.commands("--array", "velocity/x", hdf5("a.h5", infall)):
-        result.check(x, spacing=[1, 1, 1])
-    hdf5("b.h5", infall | {"step/x": [0, 2, 4], "step/y": [0, 1, 2, 3], "step/z": [4, 3, 2, 1, 0]})
-    with h5py.File("b.h5") as file:
-        zarr.copy_all(file, zarr.open_group("store", mode="w"))
-    for result in *routes.commands("--array", "velocity/z", "b.h5"), routes.python("--array", "velocity/z", "store"):
-        result.check(z[::-1], spacing=[2, 1, 1])
-
-
-@pytest.mark.parametrize("indexing", ["ij", "xy"])
-def test_a_mesh_of_coordinates_shows_the_order_of_the_axes(routes, indexing):
-    x, y, z = np.meshgrid([0, 2, 4], np.arange(4), np.arange(5), indexing=indexing)
-    hdf5("a.h5", {"rho": x // 2 + 10 * y + 100 * z, "X": x, "Y": y, "Z": z})
-    for result in routes.commands("--array", "rho", "a.h5"):
-        result.check(RAMP, spacing=[2, 1, 1])
-
-
-def test_coordinates_that_wrap_do_not_descend(routes):
-    field(z=[9.0, 8, 6, 3, 0], y=np.arange(4.0), x=[359.0, 0, 1]).to_netcdf("a.nc")
-    for result in routes.commands("--origin", "0,0,0", "--spacing", "1,1,1", "a.nc"):
-        result.check(RAMP[::-1])
-
-
-def test_numbers_with_a_point_must_not_be_sorted_as_text_or_as_versions(routes):
-    def load(numbers):
-        for n, number in enumerate(numbers.split()):
-            np.save(f"s{number}.npy", RAMP + n)
-        return routes.commands(*(f"s{number}.npy" for number in numbers.split()))
-
-    for result in *load("0.25 0.5 10.0 2.0"), *load("0.5 0.25 2.0 10.0"), *load("1.0 1.5 1.25 1.75"):
-        result.check_refused("order of time")
-        assert "ls -v" not in result.said
-    for result in load("3.1 3.10 3.2"):
-        result.check_refused("s3.10.npy", "ls -v")
-    for numbers in "0.25 0.5 10.0", "0.25 0.50 1.00", "3.2 3.9 3.10", "1.8 1.16 1.24", "2.0 1.5 1.25":
-        for result in load(numbers):
-            result.check(RAMP, RAMP + 1, RAMP + 2)
-
-
-@pytest.mark.parametrize("pattern", ["{}dim", "dim_{}", "{}s", "index_{}"])
-def test_names_that_differ_only_in_x_y_and_z(routes, pattern):
-    for result in routes.every(field(RAMP.T, tuple(map(pattern.format, "xyz")))):
-        result.check(RAMP)
-
-
-def test_short_names_of_angles_are_refused_too(routes):
-    for result in routes.python_routes(field(dims=("ph", "th", "r"))):
-        result.check_refused("curved")
-
-
 def test_a_float32_mark_in_float64_values(routes):
     values = np.where(RAMP == 1, 1e20, RAMP.astype("f8"))
     field(values).to_netcdf("a.nc", encoding={"rho": {"_FillValue": None}})
@@ -708,34 +274,9 @@ def test_openpmds_factors_give_si_units(routes):
     routes.python("a.h5").check(4 * RAMP, **facts)
 
 
-def test_a_stated_spacing_is_not_in_the_files_unit(routes):
-    axes = {name: (name, np.arange(n), {"units": "km"}) for name, n in zip("zyx", RAMP.shape, strict=True)}
-    field(**axes).to_netcdf("a.nc")
-    routes.upload(dlvr.open_volume("a.nc"), spacing=(1000,) * 3).check(RAMP, length_units="")
-    routes.upload(dlvr.open_volume("a.nc", length_units="m"), spacing=(1000,) * 3).check(RAMP, length_units="m")
-
-
-def test_time_does_not_stand_in_for_a_thin_axis(routes):
-    field(RAMP[:, :, None], ("time", *"zyx")).to_netcdf("a.nc")
-    routes.python("a.nc").check_refused("--first-axis-is-time")
-    for result in routes.commands("--first-axis-is-time", "a.nc"):
-        result.check(*RAMP[:, :, None])
-
-
-def test_a_field_named_like_an_axis_in_the_other_case_has_its_coordinates(routes):
-    hdf5("a.h5", {"Z": RAMP[::-1].T, "x": [0, 2, 4], "y": [0, 1, 2, 3], "z": [4, 3, 2, 1, 0]})
-    for result in routes.commands("a.h5"):
-        result.check(RAMP, spacing=[2, 1, 1])
-
-
 def test_a_mark_that_xarray_has_applied_is_not_applied_again(routes):
     field().to_netcdf("a.nc", encoding={"rho": {"_FillValue": np.float32(0)}})
     routes.upload(xarray.load_dataarray("a.nc").copy(data=RAMP)).check(RAMP)
-
-
-def test_a_timestep_may_be_counted_from_the_end(routes):
-    with h5py.File(hdf5("a.h5", {"rho": np.stack([-RAMP, RAMP])})) as file:
-        routes.upload(dlvr.Volume(file["rho"], at=-1)).check(RAMP)
 
 
 def packed_like_its_values(path, values, **attributes):
@@ -773,61 +314,6 @@ def test_of_the_least_packed_numbers_only_the_default_fill_is_no_data(routes, pr
         file["rho"].setncatts({"scale_factor": precision(0.003), "add_offset": precision(400.1)})
     for result in *routes.libraries("a.nc"), *routes.commands("a.nc"):
         result.check(np.where(stored == -32767, np.nan, stored * 0.003 + 400.1))
-
-
-def test_a_rising_array_named_time_gives_the_times_of_the_first_axis(routes):
-    values = np.stack([RAMP, -RAMP])
-    for result in routes.commands("--first-axis-is-time", hdf5("a.h5", {"rho": values, "time": [0.5, 0.75]})):
-        result.check(RAMP, -RAMP, times=[0.5, 0.75])
-    for other in [0.5, 0], [1, 2, 3]:
-        for result in routes.commands("--first-axis-is-time", hdf5("b.h5", {"rho": values, "time": other})):
-            result.check(RAMP, -RAMP, times=[])
-
-
-def test_float32_coordinates_far_from_zero_are_even(routes):
-    lines = {name: np.float32(6371e3 + 10.1 * np.arange(size)) for name, size in zip("zyx", RAMP.shape, strict=True)}
-    for result in routes.commands(hdf5("a.h5", {"rho": RAMP, **lines})):
-        result.check(RAMP, spacing=[10, 30.5 / 3, 40.5 / 4])
-    lines["z"][2] += 2
-    for result in routes.commands(hdf5("b.h5", {"rho": RAMP, **lines})):
-        result.check_refused("stretched")
-
-
-@pytest.mark.parametrize("other", [{"timestep": [400, 800, 1200]}, {"walltime": [3500.0, 20, 1800]}])
-@pytest.mark.parametrize("dimension", ["time", "record"])
-def test_no_other_coordinate_takes_the_place_of_time(routes, other, dimension):
-    values, times = [RAMP, 2 * RAMP, 3 * RAMP], [0.25, 0.5, 0.75]
-    for order in 1, -1:
-        lines = list((other | {"time": times}).items())[::order]
-        field(np.stack(values), (dimension, *"zyx"), **{name: (dimension, line) for name, line in lines}).to_netcdf("a")
-        routes.python("--first-axis-is-time", "a").check(*values, times=times)
-
-
-def test_a_walltime_alone_does_not_reorder_timesteps(routes):
-    field(np.stack([RAMP, -RAMP]), ("time", *"zyx"), walltime=("time", [3500.0, 20])).to_netcdf("a")
-    routes.python("--first-axis-is-time", "a").check(RAMP, -RAMP, times=[])
-
-
-@pytest.mark.parametrize(
-    ("start", "own", "marks"),
-    [("forecast_reference_time", "time", {}), ("time", "valid_time", {"standard_name": "time"})],
-)
-def test_a_forecast_has_its_own_time_and_not_that_of_its_start(routes, start, own, marks):
-    units = {"units": "hours since 2020-01-01"}
-    for n in 1, 2:
-        forecast = field(n * RAMP, **{start: ((), 0.0, units), own: ((), 6.0 * n, units | marks)})
-        forecast.encoding["coordinates"] = f"{start} {own}"
-        forecast.to_netcdf(f"{n}.nc")
-    routes.python("2.nc", "1.nc").check(RAMP, 2 * RAMP, times=[6, 12])
-
-
-@pytest.mark.parametrize("layers", [1, 0])
-def test_mass_fractions_in_layers_flip_nothing(routes, layers):
-    height = np.indices(RAMP.shape)[0] / 10
-    fractions = {"X": 0.3 + layers * height, "Y": np.full(RAMP.shape, 0.2), "Z": 0.5 - height}
-    place = "--origin", "0,0,0", "--spacing", "1,1,1"
-    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **fractions})):
-        result.check(RAMP)
 
 
 @pytest.mark.parametrize("option", ["--fill", "--time", "--times", "--origin"])
@@ -878,43 +364,6 @@ def test_a_computed_array_is_its_values(routes):
     assert np.isnan(routes.python("a.nc").timesteps[0][3:]).all()
 
 
-def with_spacing(routes, spacing):
-    return routes.commands("--array", "rho", "--origin", "0,0,0", f"--spacing={spacing}", "a.h5")
-
-
-@pytest.mark.parametrize("names", ["xyz", "XYZ"])
-def test_a_grid_that_is_turned_about_a_falling_z_is_flipped_once_the_user_says_so(routes, names):
-    k, j, i = np.indices(RAMP.shape, "f8")
-    mesh = dict(zip(names, (0.8 * i - 0.6 * j, 0.6 * i + 0.8 * j, -k), strict=True))
-    hdf5("a.h5", {"rho": RAMP, **mesh})
-    for result in with_spacing(routes, "1,1,1") + with_spacing(routes, "-1,1,1"):
-        result.check_refused("descends along z,", "negative")
-    for result in with_spacing(routes, "1,1,-1"):
-        result.check(RAMP[::-1], spacing=[1, 1, 1])
-
-
-def test_mass_fractions_need_no_options(routes):
-    metals = RAMP / 1000
-    fractions = {"X": 0.75 * (1 - metals), "Y": 0.25 * (1 - metals), "Z": metals}
-    for result in routes.commands("--array", "rho", hdf5("a.h5", {"rho": RAMP, **fractions})):
-        result.check(RAMP)
-
-
-@pytest.mark.parametrize(
-    ("dimension", "other", "own"),
-    [
-        ("snap", {"T": [300.0, 200]}, "sim_time"),
-        ("snap", {"T": [200.0, 300]}, "sim_time"),
-        ("time", {"time": [0, 1]}, "valid_time"),
-    ],
-)
-def test_neither_a_temperature_nor_a_counter_is_taken_for_time(routes, dimension, other, own):
-    lines = {name: (dimension, line) for name, line in other.items()}
-    lines[own] = dimension, [6.0, 12], {"standard_name": "time"} if own == "valid_time" else {}
-    field(np.stack([RAMP, -RAMP]), (dimension, *"zyx"), **lines).to_netcdf("a")
-    routes.python("--first-axis-is-time", "a").check(RAMP, -RAMP, times=[6, 12])
-
-
 @pytest.mark.parametrize("packing", [{}, {"scale_factor": 0.5}], ids=["plain", "packed"])
 @pytest.mark.parametrize("mark", [11, -999])
 def test_the_first_files_valid_range_takes_no_values_of_a_joined_one(routes, packing, mark):
@@ -940,52 +389,11 @@ def test_the_default_fill_is_no_data_after_where_or_astype(routes):
         routes.upload(computed).check(np.where(RAMP < 300, RAMP, np.nan))
 
 
-def test_the_first_files_valid_range_takes_no_values_of_a_renamed_join(routes):
-    for n in 1, 2:
-        field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc")
-    joined = xarray.concat([xarray.load_dataarray(f"{n}.nc") for n in (1, 2)], "time")
-    routes.upload(*joined.rename("density")).check_refused("joined")
-
-
 def test_the_first_files_valid_range_takes_no_values_of_a_join_in_groups(routes):
     for n in 1, 2:
         field(n * RAMP).assign_attrs(valid_max=np.float32(500 * n)).to_netcdf(f"{n}.nc", group="fine")
     joined = xarray.concat([xarray.load_dataarray(f"{n}.nc", group="fine") for n in (1, 2)], "time")
     routes.upload(*joined).check_refused("joined")
-
-
-def test_mass_fractions_in_per_cent_flip_nothing(routes):
-    metals = 3 - np.indices(RAMP.shape, "f8")[0] / 10
-    fractions = {"X": 0.75 * (100 - metals), "Y": 0.25 * (100 - metals), "Z": metals}
-    place = "--origin", "0,0,0", "--spacing", "1,1,1"
-    for result in routes.commands("--array", "rho", *place, hdf5("a.h5", {"rho": RAMP, **fractions})):
-        result.check(RAMP)
-
-
-@pytest.mark.parametrize("names", ["xyz", "XYZ"])
-@pytest.mark.parametrize("kind", ["layered in other units", "mixed", "mixed with gaps", "uniform"])
-def test_mass_fractions_of_any_kind_are_no_coordinates(routes, names, kind):
-    metals = (0.03 - np.indices(RAMP.shape)[0] / 1000 * (kind != "uniform")).astype("f4")
-    hydrogen = 0.7 - ("mixed" in kind) * np.random.default_rng(1).random(RAMP.shape, "f4") / 10
-    hydrogen[0, 0, 1] = np.nan if "gaps" in kind else hydrogen[0, 0, 1]
-    fractions = hydrogen, 1 - hydrogen - metals, metals / (0.0134 if "units" in kind else 1)
-    hdf5("a.h5", {"rho": RAMP, **dict(zip(names, fractions, strict=True))})
-    for place in [], ["--origin", "0,0,0", "--spacing", "1,1,1"]:
-        for result in routes.commands("--array", "rho", *place, "a.h5"):
-            result.check(RAMP, spacing=[1, 1, 1])
-
-
-@pytest.mark.parametrize("kind", ["turned", "polar"])
-def test_curved_coordinates_within_the_unit_cube_are_no_mass_fractions(routes, kind):
-    k, j, i = np.indices(RAMP.shape, "f8")
-    across = 0.8 * i - 0.6 * j + 1j * (0.6 * i + 0.8 * j) if kind == "turned" else i * np.exp(2j * np.pi * j / 3)
-    hdf5("a.h5", {"rho": RAMP, "X": 0.5 + across.real / 10, "Y": 0.5 + across.imag / 10, "Z": 1 - k / 4})
-    for result in routes.commands("--array", "rho", "a.h5"):
-        result.check_refused("curved")
-    for result in with_spacing(routes, "1,1,1"):
-        result.check_refused("descends along z,")
-    for result in with_spacing(routes, "1,1,-1"):
-        result.check(RAMP[::-1])
 
 
 def with_a_mark(scale=1, mark=-999):
@@ -1015,12 +423,6 @@ def test_a_zarr_array_that_stores_its_background_needs_every_chunk(routes):
     routes.python("store").check_refused("incomplete", "--sparse")
 
 
-def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
-    run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
-    zarr_without_empty_chunks(run, (2, 2, 4, 3))
-    routes.python("--first-axis-is-time", "store").check(*run)
-
-
 def test_a_zarr_array_that_ends_abruptly_at_the_faces_of_chunks_needs_the_users_word(routes):
     values = np.where(RAMP < 200, RAMP + 1, 0)
     zarr_without_empty_chunks(values, (2, 4, 3))
@@ -1037,103 +439,12 @@ def test_values_outside_the_valid_range_of_a_loaded_array_are_refused_with_cures
     routes.upload(dlvr.Volume(loaded, fill_values=[np.nan])).check(loaded)
 
 
-@pytest.mark.parametrize("is_layered", [True, False])
-def test_other_fields_named_x_y_and_z_flip_nothing(routes, is_layered):
-    k, j, i = np.indices(RAMP.shape, "f8")
-    mixing = 0 if is_layered else np.random.default_rng(1).random(RAMP.shape) / 10
-    hdf5("a.h5", {"rho": RAMP, "X": 0.7 - i / 100 - mixing, "Y": 0.5 - j**2 / 100 - mixing, "Z": 0.03 - k / 1000})
-    with h5py.File("a.h5") as file:
-        for result in *with_spacing(routes, "1,1,1"), routes.upload(file["rho"], spacing=(1, 1, 1)):
-            result.check_refused("x, y, z," if is_layered else "along z,", "other fields", "rename", "bare array")
-        routes.upload(file["rho"][...]).check(RAMP)
-    with h5py.File("a.h5", "a") as file:
-        file.move("Z", "metals")
-    for result in routes.commands("--array", "rho", "--axes", "zyx", "--spacing", "1,1,1", "a.h5"):
-        result.check(RAMP)
-
-
-def test_a_flip_beside_fields_named_x_y_and_z_is_recorded_as_the_users(routes):
-    mixed = np.random.default_rng(1).random((2, *RAMP.shape))
-    hdf5("a.h5", {"rho": RAMP, "X": mixed[0], "Y": mixed[1], "Z": 0.03 - np.indices(RAMP.shape)[0] / 1000})
-    for result in with_spacing(routes, "1,1,-1"):
-        result.check(RAMP[::-1])
-        assert result.dataset["conversion"]["flipped"] == "z"
-        assert result.dataset["conversion"]["turned_by_file"], "so that a dataset of 0.2.0 refuses it"
-
-
-@pytest.mark.parametrize("kind", ["lines", "PLUTO", "even mesh"])
-def test_what_can_only_be_coordinates_flips_without_being_asked(routes, kind):
-    k, j, i = np.indices(RAMP.shape, "f8")
-    grids = {
-        "lines": {"X": i[0, 0], "Y": j[0, :, 0], "Z": -(k[:, 0, 0] ** 2)},
-        "PLUTO": {"cell_coords/X": i + j, "cell_coords/Y": j, "cell_coords/Z": -(k**2)},
-        "even mesh": {"X": i, "Y": j, "Z": -k},
-    }
-    hdf5("a.h5", {"rho": RAMP, **grids[kind]})
-    for result in with_spacing(routes, "1,1,1"):
-        result.check(RAMP[::-1])
-
-
-def test_files_may_count_down_in_an_order_that_no_shell_gives(routes):
-    for z in 100, 20, 10, 6, 3:
-        np.save(f"z{z}.npy", RAMP + z)
-    for result in routes.commands("--times", "1,2,3", "z10.npy", "z6.npy", "z3.npy"):
-        result.check(RAMP + 10, RAMP + 6, RAMP + 3, times=[1, 2, 3])
-    for order in (100, 20, 3), (6, 3, 100, 20):
-        for result in routes.commands(*(f"z{z}.npy" for z in order)):
-            result.check_refused("order of time")
-
-
-def test_a_time_that_all_arrays_of_a_file_share_is_not_theirs(routes):
-    with h5py.File(hdf5("run.h5", {"t0/rho": RAMP, "t1/rho": RAMP + 1}, time=9.0)) as file:
-        routes.upload(file["t0/rho"], file["t1/rho"]).check(RAMP, RAMP + 1, times=[])
-
-
-def test_volumes_that_are_given_falling_times_keep_their_order(routes):
-    volumes = [dlvr.Volume(RAMP + z, time=z) for z in (6, 3, 0)]
-    routes.upload(*volumes).check(RAMP + 6, RAMP + 3, RAMP, times=[6, 3, 0])
-    volumes = [dlvr.open_volume(hdf5(f"z{z}.h5", {"rho": RAMP + z}, time=0.0), time=z) for z in (3, 0)]
-    routes.upload(*volumes).check(RAMP + 3, RAMP, times=[3, 0])
-    own = [dlvr.open_volume(hdf5(f"{n}.h5", {"rho": RAMP + n}, time=float(n))) for n in (2, 1)]
-    routes.upload(*own, spacing=(1, 1, -1)).check(RAMP[::-1] + 1, RAMP[::-1] + 2, times=[1, 2])
-
-
-def test_the_refusal_of_a_stretched_grid_says_where_the_spacing_goes(routes):
-    field(z=[0.0, 1, 4, 9, 16], y=np.arange(4.0), x=np.arange(3.0)).to_netcdf("a.nc")
-    with pytest.raises(dlvr.BadVolume, match=r"spacing= \(to open_volume"):
-        dlvr.open_volume("a.nc")
-    routes.upload(dlvr.open_volume("a.nc", spacing=(1, 1, 1))).check(RAMP)
-
-
 def test_an_array_in_a_newer_format_of_hdf5_is_no_broken_link(routes):
     with h5py.File(hdf5("a.h5", {"rho": RAMP})) as file:
         layout = b"\1" + file["rho"].id.get_offset().to_bytes(8, "little")
     Path("a.h5").write_bytes(Path("a.h5").read_bytes().replace(b"\3" + layout, b"\5" + layout))  # Its version.
     for choice in [], ["--array", "rho"]:
         routes.native(*choice, "a.h5").check_refused("newer HDF5")
-
-
-@pytest.mark.parametrize("order", ["zyx", "xyz", "yxz", "yzx", "xzy", "zxy"])
-def test_axes_may_be_stated_in_any_order(routes, order):
-    values = np.random.default_rng(1).random((35, 18, 21), "f4")
-    stored = values.transpose(["zyx".index(axis) for axis in order])
-    np.save("c.npy", stored.copy("C"))
-    np.save("f.npy", stored.copy("F"))
-    stored.tofile("raw")
-    for file in ["c.npy"], ["f.npy"], ["--shape", "21,18,35", "--type", "f4", "raw"], [hdf5("a.h5", {"rho": stored})]:
-        routes.native("--block", 16, "--axes", order, "--spacing", "1,-2,3", *file).check(values[:, ::-1])
-
-
-def test_the_files_of_one_moments_ranks_are_no_series(routes):
-    for rank in 0, 1:
-        hdf5(f"7.h5.{rank}", {"density": RAMP + rank}, t=[7.0])
-        hdf5(f"DD0007.cpu000{rank}", {f"Grid0000000{rank + 1}/Density": RAMP + rank})
-        np.save(f"rho_rank{rank}.npy", RAMP + rank)
-    for pattern in "7.h5.{}", "DD0007.cpu000{}", "rho_rank{}.npy":
-        files = pattern.format(0), pattern.format(1)
-        for result in routes.commands(*files):
-            result.check_refused("parts of one volume", "--times")
-        routes.native("--times", "1,2", *files).check(RAMP, RAMP + 1, times=[1, 2])
 
 
 def test_both_commands_say_what_they_understood(routes):
@@ -1191,13 +502,3 @@ def test_hdf5_that_is_cut_short_or_needs_an_absent_filter_is_refused(routes):
     for path, words in {"a.h5": ("401", "HDF5_PLUGIN_PATH"), "b.h5": ("truncated", "Copy it again")}.items():
         for result in routes.commands(path):
             result.check_refused(*words)
-
-
-def test_a_series_of_bov_headers_goes_by_its_times(routes):
-    for name, time in ("a", 2), ("b", 1), ("c", 1):
-        (RAMP + time).tofile(f"{name} é.raw")
-        header = f"TIME: {time}\nDATA_FILE: {name} é.raw\nDATA_SIZE: 3 4 5\nDATA_FORMAT: FLOAT\nBRICK_SIZE: 2 3 8"
-        Path(f"{name}.bov").write_bytes(header.encode())
-    for result in routes.commands("a.bov", "b.bov"):
-        result.check(RAMP + 1, RAMP + 2, times=[1, 2], spacing=[1, 1, 2])
-    routes.native("a.bov", "b.bov", "c.bov").check_refused("both state the time 1", "--times")
