@@ -14,6 +14,7 @@ from harness import Cluster, Node, etcdctl, wait_for
 from node_protocol import field
 
 HOMES, SUMMARIES = "dlvr/1/live/homes/", "dlvr/1/stored/summaries/"
+RECOVERING, LOST = "dlvr/1/live/directory/recovering", "dlvr/1/live/directory/lost"
 
 
 def records(member: Node, prefix: str) -> dict[str, bytes]:

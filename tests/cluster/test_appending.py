@@ -155,9 +155,6 @@ def test_recovery_brings_appended_timesteps_back(start_cluster):
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     cluster.wait_until_serving()
-    with pytest.raises(dlvr.Refused, match="dlvr recover"):
-        client.append("run", STEPS[3], time=3)
-    cluster.run("recover")
     client.append("run", STEPS[3], time=3)
     assert_has(client, "run", [0, 1, 2, 3])
 

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from harness import DLVR, Cluster, Node, StartCluster, wait_for
+from catalog_records import HOMES
+from harness import DLVR, Cluster, Node, StartCluster, etcdctl, wait_for
 from test_disks import files
 from test_forgetful_catalog import only_these_run, restore
 from test_unheard_holders import NO_REPAIR, leave_copies_without_receipts
@@ -193,20 +194,25 @@ def test_spare_copies_stay_until_a_restored_catalog_is_recovered(start_cluster: 
     Noise(cluster, side=1, name="forgotten").put_all()
     heir = cluster.node("h4")
     before = block_bytes_on(heir)
-    restore(cluster, cluster.holders[:3])
-    only_these_run(cluster, cluster.holders)
-    wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] == 3, "the sweeps")
+    restore(cluster, cluster.holders[:5])
+    Noise(cluster, side=3, name="swept").put_all()
+    assert block_bytes_on(heir) > before
+    cluster.run("dataset delete", "swept")
+    wait_for(lambda: block_bytes_on(heir) <= before, "a sweep")
     assert block_bytes_on(heir) == before
-    cluster.run("recover")
+    only_these_run(cluster, cluster.holders)
     wait_for(lambda: block_bytes_on(heir) < before, "the spare copy to go")
 
 
 def test_each_check_hands_on_more_of_many_forgotten_timesteps(start_cluster: StartCluster) -> None:
     cluster, timesteps = start_cluster(*NO_REPAIR, holders=3), 14
-    cluster.back_up(cluster.dir / "old.db")
     cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", timesteps)
+    cluster.gateways[0].kill()
+    wait_for(lambda: etcdctl(cluster.catalog[0], "del", "--prefix", HOMES).returncode == 0, "the records to go")
     cluster.run("down")
-    cluster.restore(cluster.dir / "old.db")
+    cluster.node("h0").wipe()  # No recovery takes two copies without a receipt by itself.
+    for receipts in files(cluster.holders, ".receipts"):
+        receipts.unlink()
     cluster.up("--holders", 5, "--rtt-ms", 300)
     cluster.run("drain", "--no-wait", "h1")
     checks = (cluster.call("POST", "/v1/holders/h1/drain/check") for _ in range(timesteps))

@@ -1,4 +1,4 @@
-"""What is loaded into a restored or emptied catalog before `dlvr recover` is right, or is refused."""
+"""What is loaded into a restored or emptied catalog is right, or is refused."""
 
 from __future__ import annotations
 
@@ -18,11 +18,10 @@ from catalog_records import lose_catalog
 from harness import Answer, Cluster, Node, StartCluster, dlvr, etcdctl, wait_for
 from node_protocol import BULK_LANE, call
 from read_back import noise, read_back
-from test_recovery import lose_catalog_and_take_name
-from uploads import Noise, block_bytes_on, is_saved
+from test_recovery import lose_catalog_and_take_name, write_off
+from uploads import Noise, block_bytes_on, is_saved, status_of
 
 SERIES = {"shape": [16, 16, 16], "block": 16, "timesteps": 1, "times": [0]}
-FORGETFUL, UNSURE = "dlvr/1/live/directory/forgetful", "dlvr/1/live/directory/unsure"
 
 
 def only_these_run(cluster: Cluster, holders: list[Node]) -> None:
@@ -36,7 +35,7 @@ def only_these_run(cluster: Cluster, holders: list[Node]) -> None:
 
 
 def restore(cluster: Cluster, holders: list[Node]) -> None:
-    """Follows the manual, up to the recovery. Only these holders are started."""
+    """Follows the manual. Only these holders are started."""
     for node in cluster.gateways + cluster.holders:
         node.kill()
     cluster.restore(cluster.dir / "old.db")
@@ -45,11 +44,27 @@ def restore(cluster: Cluster, holders: list[Node]) -> None:
     only_these_run(cluster, holders)
 
 
-def restore_unnoticed(cluster: Cluster, holders: list[Node]) -> None:
-    """As if the catalog and the gateways had all come back from old images, which leaves no sign."""
+def restore_without_the_others(cluster: Cluster, holders: list[Node]) -> None:
     restore(cluster, holders)
-    wait_for(lambda: etcdctl(cluster.catalog[0], "del", FORGETFUL).returncode == 0, "the mark to go")
-    cluster.gateways[0].restart()
+    write_off(cluster, [holder for holder in cluster.holders if holder not in holders], "--accept-loss")
+
+
+def take_images(cluster: Cluster) -> None:
+    for member in cluster.catalog:
+        member.snapshot()
+
+
+def put_images_back(cluster: Cluster, holders: list[Node]) -> None:
+    """They look intact, and the gateways are wiped, so only holders can know. Only these are started."""
+    for gateway in cluster.gateways:
+        gateway.wipe()
+    for holder in cluster.holders:
+        holder.restart() if holder in holders else holder.kill()
+    for member in cluster.catalog:
+        member.roll_back()
+        dlvr("catalog", "--config", member.config_file, "--trust-disk")
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
     cluster.wait_until_serving()
 
 
@@ -89,10 +104,8 @@ def test_an_append_never_takes_the_number_of_a_forgotten_timestep(start_cluster:
     cluster.back_up(cluster.dir / "old.db")
     append_and_save(cluster, 10)
     restore(cluster, holders=[])
-    assert append(cluster, 20).json().get("reason") == "too_few_holders"
+    assert append(cluster, 20).status == 503
     only_these_run(cluster, cluster.holders)
-    wait_for(lambda: append(cluster, 20).json()["reason"] == "not_recovered", "the holders' word")
-    cluster.run("recover")
     append_and_save(cluster, 20)
     assert ready_times(cluster) == [10, 20]
 
@@ -104,7 +117,7 @@ def test_blocks_never_come_back_under_another_time(start_cluster: StartCluster) 
     cluster.back_up(cluster.dir / "old.db")
     only_these_run(cluster, cluster.holders[:3])
     append_and_save(cluster, 10)
-    restore_unnoticed(cluster, cluster.holders[3:])
+    restore_without_the_others(cluster, cluster.holders[3:])
     wait_for(lambda: append(cluster, 20).status == 200, "the append")
     append_and_save(cluster, 30)
     only_these_run(cluster, cluster.holders)
@@ -126,10 +139,8 @@ def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
     wait_for(lambda: all(b"run" not in note.read_bytes() for note in cluster.dir.glob("data/*/*.dataset")), "the notes")
     restore(cluster, cluster.holders)
 
-    refused = cluster.run(*load, check=False)
-    assert refused.returncode != 0 and "dlvr recover" in refused.stderr
     put = cluster.call("PUT", "/v1/datasets/run/timesteps/0/blocks/0", values.tobytes())
-    assert (put.status, put.json()["reason"]) == (409, "not_recovered")
+    assert put.json()["reason"] in ("no_such_dataset", "not_recovered")
     assert "deleted again: run" in cluster.run("recover").stdout
     cluster.run(*load)
     cluster.run("recover")
@@ -145,7 +156,7 @@ def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluste
     cluster.run("dataset delete", "noise", check=False)  # It cannot tell a majority of the holders.
     notes = [note for holder in aware for note in holder.dir.glob("*.dataset")]
     wait_for(lambda: all(b"noise" not in note.read_bytes() for note in notes), "the notes")
-    restore_unnoticed(cluster, cluster.holders[3:])
+    restore_without_the_others(cluster, cluster.holders[3:])
     volume.put_all()
     only_these_run(cluster, cluster.holders)
     done = cluster.run("recover", check=False)
@@ -234,7 +245,7 @@ def test_other_bytes_are_refused_after_a_recovery_that_missed_the_last_copy(
     for holder in cluster.holders[1:3]:
         holder.wipe()
     restore(cluster, cluster.holders[1:])
-    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover").stdout
+    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover", check=False).stdout
     if holder_is == "back":
         only_these_run(cluster, cluster.holders)
     assert not is_saved(other.put(0))
@@ -267,13 +278,13 @@ def test_an_upload_waits_for_the_holders_that_may_have_its_block(start_cluster: 
     assert is_saved(saved.put(0))
     restore(cluster, cluster.holders[3:])
     assert other.put(0) == 503
-    Noise(cluster, side=1, name="newer-than-the-restore").put_all()
+    assert cluster.call("PUT", "/v1/datasets/run", SERIES).json()["reason"] == "recovering"
     only_these_run(cluster, cluster.holders[2:])
-    assert other.put(0) == 409
-    assert other.put(1) == 503
+    Noise(cluster, side=1, name="newer-than-the-restore").put_all()
+    assert (other.put(0), other.put(1)) == (503, 503)
     saved.assert_reads_back([0])
     only_these_run(cluster, cluster.holders)
-    assert is_saved(other.put(1))
+    assert other.put(0) == 409 and is_saved(other.put(1))
 
     cluster.run("recover", check=False)
     only_these_run(cluster, cluster.holders[3:])
@@ -301,8 +312,6 @@ def test_other_bytes_are_refused_after_all_members_are_put_back(start_cluster: S
             dlvr("catalog", "--config", member.config_file, "--trust-disk")
     for member in cluster.catalog:
         member.restart()
-    if sign == "the disks are copies":
-        wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "their mark")
     gateway.restart()
     cluster.wait_until_serving()
     assert Noise(cluster, side=2, seed=2).put(0) == 409
@@ -312,9 +321,9 @@ def test_other_bytes_are_refused_after_all_members_are_put_back(start_cluster: S
 def test_other_bytes_are_refused_after_a_loss_that_leaves_no_sign(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     saved = Noise(cluster, side=1, seed=1)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     saved.put_all()
-    restore_unnoticed(cluster, cluster.holders)
+    put_images_back(cluster, cluster.holders)
     assert Noise(cluster, side=1, seed=2).put(0) == 409
 
 
@@ -322,7 +331,7 @@ def test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign(start_
     """The upload is of an earlier timestep than the holder's newest receipt."""
     cluster = start_cluster("--set", "repair_grace_s=600")
     assert cluster.call("PUT", "/v1/datasets/run", {**SERIES, "timesteps": 2, "times": [10, 20]}).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
 
     def put(timestep: int, value: float) -> int:
         path = f"/v1/datasets/run/timesteps/{timestep}/blocks/0"
@@ -330,9 +339,11 @@ def test_one_copy_with_its_receipt_shows_a_loss_that_leaves_no_other_sign(start_
 
     only_these_run(cluster, cluster.holders[:3])
     assert is_saved(put(0, 10)) and is_saved(put(1, 20))
-    restore_unnoticed(cluster, cluster.holders[2:])
-    assert put(0, 30) == 409
+    put_images_back(cluster, cluster.holders[2:])
+    assert put(0, 30) == 503
     wait_for(lambda: ready_times(cluster) == [10, 20], "the director to recover the other timestep")
+    write_off(cluster, cluster.holders[:2])
+    assert put(0, 30) == 409
 
 
 def test_a_holder_starts_though_its_receipts_have_a_damaged_size(start_cluster: StartCluster) -> None:
@@ -364,7 +375,7 @@ def forget_a_block_beside_a_refused_upload(cluster: Cluster) -> tuple[Noise, Noi
     only_these_run(cluster, cluster.holders[:3])
     cluster.back_up(cluster.dir / "old.db")
     refused.put_all()  # With the next line, the same as an upload that is refused for want of a catalog.
-    restore_unnoticed(cluster, cluster.holders[3:])
+    restore_without_the_others(cluster, cluster.holders[3:])
     saved.put_all()
     restore(cluster, cluster.holders)
     return refused, saved
@@ -398,7 +409,8 @@ def test_a_block_comes_back_beside_what_a_refused_upload_left(start_cluster: Sta
 def test_what_a_refused_upload_left_does_not_replace_a_forgotten_block(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     refused, saved = forget_a_block_beside_a_refused_upload(cluster)
-    assert refused.put(0) == 409
+    assert refused.put(0) == 503
+    assert "Run `dlvr recover`" in status_of(cluster)["recovering_remark"]
     assert "different contents" in cluster.run("recover", check=False).stdout
     saved.put_all().assert_reads_back()
 
@@ -432,10 +444,9 @@ def test_a_holders_receipts_give_way_to_frames(start_cluster: StartCluster) -> N
 def test_other_bytes_are_refused_while_a_recovery_is_unfinished(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     saved = Noise(cluster, side=2, seed=1).put_all()
-    lose_catalog(cluster)
     packs = [pack for holder in cluster.holders for pack in holder.dir.glob("*.blocks")]
     with held_up(packs):
-        assert cluster.call("POST", "/v1/recovery").status < 300
+        lose_catalog(cluster)
         wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").status == 200, "the dataset")
         cluster.gateways[0].kill()
     cluster.gateways[0].restart()
@@ -450,8 +461,8 @@ def test_a_forgotten_datasets_name_is_not_given_out_again(start_cluster: StartCl
     cluster.back_up(cluster.dir / "old.db")
     saved = Noise(cluster, side=1).put_all()
     restore(cluster, cluster.holders) if loss == "restored" else lose_catalog(cluster)
-    created = cluster.call("PUT", "/v1/datasets/noise", {"shape": [16] * 3, "block": 16, "timesteps": 1})
-    assert (created.status, created.json()["reason"]) == (409, "not_recovered")
+    created = cluster.call("PUT", "/v1/datasets/noise", {"shape": [32] * 3, "block": 16, "timesteps": 1})
+    assert (created.status, created.json()["reason"]) == (409, "dataset_exists")
     Noise(cluster, side=1, name="another").put_all()
     cluster.run("recover")
     saved.assert_reads_back()
@@ -462,7 +473,8 @@ def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:
     volume = Noise(cluster, side=2).put_all()
     only_these_run(cluster, cluster.holders[1:])
     lose_catalog(cluster)
-    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover").stdout
+    assert f"no answer from: {cluster.holders[0].id}" in cluster.run("recover", check=False).stdout
+    assert volume.draws_whole()
     volume.assert_reads_back()
     only_these_run(cluster, cluster.holders)
     volume.wait_until_whole()
@@ -476,7 +488,9 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     # The same as an upload that reaches its holders, and is refused for want of a catalog.
     cluster.back_up(cluster.dir / "old.db")
     refused.put_all()
-    restore_unnoticed(cluster, late)
+    for receipts in cluster.dir.glob("data/*/*.receipts"):
+        receipts.unlink()
+    restore_without_the_others(cluster, late)
     saved.put_all()
     for holder in late:
         holder.kill()
@@ -486,11 +500,10 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     lose_catalog(cluster)
 
     done = cluster.run("recover", check=False)
-    assert saved.get(0).status == 404
-    assert done.returncode == 1 and all(holder.id in done.stderr for holder in late)
+    assert saved.get(0).json()["reason"] == "not_recovered"
+    assert done.returncode == 3 and status_of(cluster)["awaited_holders"] == sorted(holder.id for holder in late)
 
-    cluster.run("drain", "--no-wait", late[0].id)  # The operator gives them up, wrongly.
-    cluster.run("recover")
+    write_off(cluster, late, "--accept-loss")  # The operator gives them up, wrongly.
     refused.assert_reads_back()
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: all((holder.dir / "set-aside").exists() for holder in late), "the marks")
@@ -508,7 +521,7 @@ def test_a_revoked_name_hides_no_absent_holder_from_a_recovery(start_cluster: St
         holder.kill()
     lose_catalog(cluster)
     done = cluster.run("recover", check=False)
-    assert done.returncode == 1 and all(holder.id in done.stderr for holder in late)
+    assert done.returncode == 3 and status_of(cluster)["awaited_holders"] == sorted(holder.id for holder in late)
 
 
 def test_a_name_that_a_recovery_gave_outlasts_the_next_one(start_cluster: StartCluster) -> None:
@@ -521,6 +534,6 @@ def test_a_name_that_a_recovery_gave_outlasts_the_next_one(start_cluster: StartC
     notes = [note for note in cluster.dir.glob("data/*/*.dataset") if note.stem in old.name]
     wait_for(lambda: all(old.name.encode() in note.read_bytes() for note in notes), "the notes")
     lose_catalog(cluster)
-    cluster.run("recover")
+    assert f"{old.name}: it was named noise" in cluster.run("recover", check=False).stdout
     old.assert_reads_back()
     new.assert_reads_back()

@@ -6,6 +6,7 @@ import base64
 
 import pytest
 
+from catalog_records import HOMES, has_started, records
 from harness import Cluster, StartCluster, etcdctl, wait_for
 from member_proxy import proxies_for
 from uploads import Noise, block_bytes_on, is_saved, status_of
@@ -93,8 +94,9 @@ def test_a_deletion_at_the_compacted_revision_is_not_missed(start_cluster: Start
     )
     assert is_saved(noise.put(0))
     cluster.gateways[0].pause()
-    for member in cluster.catalog:  # Ends the paused gateway's watch.
+    for member in cluster.catalog:  # Ends the paused gateway's watch. A cold start would write to the catalog.
         member.restart()
+        wait_for(lambda member=member: has_started(member) and records(member, HOMES), "the member")
     tokens = "dlvr/1/live/directory/token/"
     forget_history(cluster, wait_for(lambda: revision_after(cluster, "del", "--prefix", tokens), "the catalog"))
     cluster.gateways[0].resume()
@@ -140,8 +142,9 @@ def test_a_gateway_catches_up_past_a_compaction(start_cluster: StartCluster) -> 
     noise = Noise(cluster)
     assert is_saved(noise.put(0, gateway=1))
     cluster.gateways[1].pause()
-    for member in cluster.catalog:  # Ends the paused gateway's watch.
+    for member in cluster.catalog:  # Ends the paused gateway's watch. A cold start would write to the catalog.
         member.restart()
+        wait_for(lambda member=member: has_started(member) and records(member, HOMES), "the member")
     wait_for(lambda: cluster.call("DELETE", "/v1/datasets/doomed").status in (200, 204, 404), "the catalog")
     noise.put_all()
     forget_history(cluster, wait_for(lambda: revision_after(cluster, "get", "none"), "the catalog"))

@@ -2,21 +2,20 @@
 
 from __future__ import annotations
 
-import time
-
-from catalog_records import HOMES, records
+from catalog_records import HOMES, LOST, records
 from harness import Cluster, StartCluster, wait_for
-from test_forgetful_catalog import FORGETFUL, UNSURE, only_these_run
+from test_forgetful_catalog import only_these_run
+from test_recovery import write_off
 from test_revocations_at_upgrades import ask_etcd, make_catalog_as_of_0_2_0, start
 from test_sessions import revoke, status_for, token_known_everywhere
-from uploads import Noise
+from uploads import Noise, status_of
 
 
 def restore_members(cluster: Cluster) -> None:
     cluster.restore(cluster.dir / "old.db")
     for member in cluster.catalog:
         member.restart()
-    wait_for(lambda: records(cluster.catalog[0], FORGETFUL), "the members' mark")
+    wait_for(lambda: LOST in records(cluster.catalog[0], LOST), "the members' mark")
 
 
 def test_other_bytes_are_refused_after_a_restore_that_no_gateway_can_notice(start_cluster: StartCluster) -> None:
@@ -73,14 +72,6 @@ def test_the_directors_recovery_goes_on_without_holders_that_are_long_gone(start
     start(cluster, gateway)
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").json().get("ready"), "the blocks to come back")
     noise.assert_reads_back()
-
-    def has_rested() -> bool:
-        runs = gateway.log.read_text().count("compared with the holders")
-        time.sleep(8)  # A run that has failed is repeated after 6 s.
-        return gateway.log.read_text().count("compared with the holders") == runs
-
-    wait_for(has_rested, "the director to stop trying")
-    assert records(cluster.catalog[0], UNSURE), "the absent holders may have more"
-    for holder in gone:
-        cluster.run("drain", holder.id, "--no-wait")
-    wait_for(lambda: not records(cluster.catalog[0], UNSURE), "the last recovery")
+    assert status_of(cluster)["awaited_holders"] == ["h0", "h1", "h2"], "they may have more"
+    write_off(cluster, gone, "--accept-loss")
+    assert not status_of(cluster)["recovering"]

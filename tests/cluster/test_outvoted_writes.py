@@ -8,7 +8,7 @@ from catalog_records import HOMES, put, records
 from harness import Cluster, StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise, status_of
 
-UNSURE, LOST_TOKENS = "dlvr/1/live/directory/unsure", "dlvr/1/live/directory/lost-token/"
+RECOVERING, LOST_TOKENS = "dlvr/1/live/directory/recovering", "dlvr/1/live/directory/lost-token/"
 
 
 @pytest.fixture(scope="module")
@@ -122,7 +122,7 @@ def test_a_token_whose_revocation_was_lost_with_it_stays_revoked(start_cluster: 
         node.roll_back() if node.role == "catalog" else node.kill()
     for member in cluster.catalog:
         member.restart()
-    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "the members' mark")
+    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", RECOVERING).stdout, "the members' mark")
     unaware.restart()
     cluster.wait_until_serving()
     wait_for(lambda: cluster.call("DELETE", "/v1/tokens/bob").status != 503, "an answer")
@@ -141,7 +141,7 @@ def test_no_token_is_noted_while_a_gateway_could_revoke_it_without_a_trace(start
     token = cluster.run("token create", "eve").stdout.strip()
     gateway.kill()
     wait_for(lambda: etcdctl(member, "del", "--prefix", directory + "token/").returncode == 0, "the revocation")
-    put(member, UNSURE, b"")
+    put(member, RECOVERING, b"")
     gateway.restart()
     cluster.wait_until_serving()
     assert cluster.call("GET", "/v1/user", token=token).status == 401
@@ -166,7 +166,7 @@ def test_what_a_refused_upload_left_does_not_become_saved(start_cluster: StartCl
         node.kill()
     for node in cluster.catalog[1:] + cluster.gateways + cluster.holders:
         node.restart()
-    wait_for(lambda: "recovery: noise" in cluster.gateways[0].log.read_text() or is_ready(noise), "the recovery")
+    wait_for(lambda: "recovering: noise" in cluster.gateways[0].log.read_text() or is_ready(noise), "the recovery")
     cluster.wait_until_serving()
     assert not is_ready(noise)
     Noise(cluster, side=1, seed=2).put_all().assert_reads_back()

@@ -1,4 +1,4 @@
-"""`dlvr recover` rebuilds the catalog from the holders."""
+"""A catalog that was lost or has gone back is rebuilt from the holders."""
 
 from __future__ import annotations
 
@@ -8,10 +8,9 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from catalog_records import SUMMARIES, lose_catalog, records
-from harness import Cluster, Json, StartCluster, http_call, wait_for
+from harness import Cluster, Json, Node, StartCluster, http_call, wait_for
 from record_release import BLOCK, GRID
 from test_upgrade import RELEASES, adopt, regions_are_whole
 from uploads import Noise, block_bytes_on, is_saved, move_copies_off, status_of
@@ -19,6 +18,16 @@ from uploads import Noise, block_bytes_on, is_saved, move_copies_off, status_of
 
 def datasets_of(cluster: Cluster, gateway: int = 0) -> dict[str, Json]:
     return {entry["name"]: entry for entry in cluster.call("GET", "/v1/datasets", gateway=gateway).json()}
+
+
+def await_recovery(cluster: Cluster) -> None:
+    wait_for(lambda: not status_of(cluster)["recovering"], "the catalog to recover")
+
+
+def write_off(cluster: Cluster, holders: list[Node], *options: str) -> str:
+    done = cluster.run("recover", "--write-off", ",".join(holder.id for holder in holders), *options, check=False)
+    assert done.returncode in (0, 3), done.stderr
+    return done.stdout
 
 
 def test_everything_comes_back_after_all_five_members_are_wiped(start_cluster: StartCluster) -> None:
@@ -38,14 +47,14 @@ def test_everything_comes_back_after_all_five_members_are_wiped(start_cluster: S
     regions = {path for holder in cluster.holders for path in holder.dir.glob("*.region")}
 
     lose_catalog(cluster)
-    assert datasets_of(cluster) == {}
-    assert "recovered 3 datasets and 219 blocks from 6 holders" in cluster.run("recover").stdout
+    await_recovery(cluster)
     assert datasets_of(cluster, gateway=1) == datasets
     assert records(cluster.catalog[0], SUMMARIES) == summaries
     noise.wait_until_whole(gateway=1)
     assert noise.draws_whole(gateway=1)
     assert all(gateway.metrics()["dlvr_repair_bytes_total"] == 0 for gateway in cluster.gateways)
     assert any(path.exists() for path in regions)
+    cluster.run("recover")
     assert "recovered 0 datasets and 0 blocks" in cluster.run("recover").stdout
 
 
@@ -70,7 +79,6 @@ def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluste
     wait_for(lambda: cluster.gateways[0].metrics()["dlvr_holders_ready"] == len(cluster.holders) - 1, "the others")
     health = [partial(http_call, gateway.status_url, "GET", "/healthz") for gateway in cluster.gateways]
     wait_for(lambda: [ask().status for ask in health] == [200, 503], "only the restarted one to serve")
-    wait_for(lambda: status_of(cluster)["repair"]["copies_unrecorded"] >= 3 * (26 + 8), "the status to show it")
     assert "deleted again: reborn" in cluster.run("recover").stdout
     assert datasets_of(cluster) == datasets
     for noise in moved, growing, reborn:
@@ -129,8 +137,8 @@ def test_blocks_that_were_moved_since_the_backup_are_readable_though_their_holde
 def test_a_recovery_keeps_a_name_whose_deletion_is_unsettled(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     noise = restore_after_half_of_the_holders_have_left(cluster, drains_end=False)
-    assert "`dlvr drain --no-wait`" in cluster.run("recover", check=False).stderr
-    # Three absent holders in two groups do not stop a recovery, but leave no majority to settle the deletion.
+    assert cluster.run("recover", check=False).returncode != 0
+    # Three absent holders leave no majority to settle the deletion.
     cluster.holders[2].restart()
     cluster.holders[3].kill()
     cluster.wait_until_serving()
@@ -156,7 +164,7 @@ def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster
     cluster.wait_until_serving()
     partial = cluster.run("recover", check=False)
     assert partial.returncode == 3 and "of its 27 blocks are saved" in partial.stdout
-    assert noise.get(0).status == 404
+    assert noise.get(0).json()["reason"] == "not_recovered"
 
     last.restart()
     cluster.wait_until_serving()
@@ -164,13 +172,20 @@ def test_one_copy_is_enough_and_a_holder_that_returns_adds_its_own(start_cluster
     noise.wait_until_whole()
 
 
-def test_the_status_does_not_count_a_recoverys_stand_ins_as_copies(start_cluster: StartCluster) -> None:
+def test_records_name_only_copies_that_exist(start_cluster: StartCluster) -> None:
+    """The other holder of the absent one's group is down too, so repair can make no third copy at first."""
     cluster = start_cluster("--set", "repair_grace_s=600")
-    absent = Noise(cluster, side=1).put_all().holders(0)[0]
-    absent.kill()
+    noise = Noise(cluster, side=1).put_all()
+    absent = noise.holders(0)[0]
+    (heir,) = (holder for holder in cluster.holders if holder.group == absent.group and holder is not absent)
+    for holder in absent, heir:
+        holder.kill()
     lose_catalog(cluster)
-    wait_for(lambda: status_of(cluster)["repair"]["current"], "the director's report")
-    cluster.run("recover", check=False)
+    assert "recovered 1 datasets and 1 blocks from 4 holders" in write_off(cluster, [absent, heir])
+    status = status_of(cluster)
+    assert sum(holder["copies"] for holder in status["holders"]) == len(noise.holders(0)) == 2
+    assert status["repair"]["blocks_short"] == 1
+    heir.restart()
 
     def is_said_to_be_whole() -> bool:
         repair = status_of(cluster)["repair"]
@@ -180,23 +195,19 @@ def test_the_status_does_not_count_a_recoverys_stand_ins_as_copies(start_cluster
     assert sum(block_bytes_on(holder) > 0 for holder in cluster.holders if holder is not absent) == 3
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the holders are audited only when it has ended")
 def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600")
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=3)
     cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 200)
-    max(cluster.holders, key=block_bytes_on).kill()
+    cluster.holders[0].kill()
     lose_catalog(cluster)
-    wait_for(lambda: status_of(cluster)["repair"]["current"], "the director's report")
-    cluster.call("POST", "/v1/recovery")
 
-    def has_ended() -> bool:
-        report, repair = cluster.call("GET", "/v1/recovery").json(), status_of(cluster)["repair"]
-        if report["state"] != "running":
-            return True
-        assert report["blocks"] < 50 or repair["blocks_short"] or not repair["current"]
-        return False
+    def has_all() -> bool:
+        status = status_of(cluster)
+        assert sum(holder["copies"] for holder in status["holders"]) == 2 * status["blocks"]
+        assert status["repair"]["blocks_short"] >= status["blocks"] and not status["repair"]["current"]
+        return status["blocks"] == 200
 
-    wait_for(has_ended, "it to end", pause_s=0.01)
+    wait_for(has_all, "the blocks", pause_s=0.01)
 
 
 def test_a_recovery_goes_on_if_a_dataset_is_deleted_meanwhile(start_cluster: StartCluster) -> None:
@@ -229,16 +240,17 @@ def test_the_losers_of_races_do_not_come_back(start_cluster: StartCluster) -> No
 
 
 def lose_catalog_and_take_name(old: Noise) -> Noise:
-    """It can be taken only while no holder tells of its bearer. Once one does, nothing is saved under it."""
+    """It can be taken only while no holder tells of its bearer, so they run on empty disks meanwhile."""
     cluster = old.cluster
     for holder in cluster.holders:
-        holder.kill()
-    lose_catalog(cluster)
+        holder.snapshot()
+        holder.wipe()
+    lose_catalog(cluster, restart_holders=True)
     new = Noise(cluster, side=old.side, seed=2)
     for holder in cluster.holders:
+        holder.roll_back()
         holder.restart()
     cluster.wait_until_serving()
-    assert new.put(0) == 409
     return new
 
 

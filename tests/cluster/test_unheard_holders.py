@@ -5,18 +5,20 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
-from catalog_records import lose_catalog
-from harness import Answer, Cluster, Node, StartCluster, etcdctl, wait_for
+from catalog_records import LOST, lose_catalog, records
+from harness import Answer, Cluster, Node, StartCluster, wait_for
 from test_forgetful_catalog import (
     SERIES,
-    UNSURE,
     append_and_save,
     only_these_run,
+    put_images_back,
     ready_times,
     restore,
-    restore_unnoticed,
+    restore_without_the_others,
+    take_images,
 )
-from uploads import Noise, is_saved
+from test_recovery import await_recovery, write_off
+from uploads import Noise, is_saved, status_of
 
 NO_REPAIR = "--set", "repair_grace_s=600"
 
@@ -31,6 +33,7 @@ def leave_the_last_copy_on_one_holder(cluster: Cluster) -> Node:
     late, *emptied = cluster.holders[:3]
     assert cluster.call("PUT", "/v1/datasets/run", {**SERIES, "timesteps": 3, "times": [10, 20, 30]}).status < 300
     cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     for timestep, holders in enumerate([[late, *emptied], [late, *cluster.holders[4:]]]):
         only_these_run(cluster, holders)
         wait_for(lambda timestep=timestep: is_saved(put(cluster, timestep, 10 + 10 * timestep).status), "the upload")
@@ -39,18 +42,18 @@ def leave_the_last_copy_on_one_holder(cluster: Cluster) -> Node:
     return late
 
 
-@pytest.mark.parametrize("case", ["restored", "no receipts", "no sign", "drained"])
+@pytest.mark.parametrize("case", ["restored", "no receipts", "no sign", "written off", "written off, no receipts"])
 def test_a_timestep_of_which_a_recovery_found_nothing_comes_back_with_its_holder(
     start_cluster: StartCluster, case: str
 ) -> None:
     cluster = start_cluster(*NO_REPAIR)
     late = leave_the_last_copy_on_one_holder(cluster)
-    (restore_unnoticed if case == "no sign" else restore)(cluster, cluster.holders[1:])
-    if case == "no receipts":  # As for a copy that repair has made.
+    (put_images_back if case == "no sign" else restore)(cluster, cluster.holders[1:])
+    if "no receipts" in case:  # As for a copy that repair has made.
         next(late.dir.glob("*.receipts")).unlink()
-    if case == "drained":
-        cluster.run("drain", "--no-wait", late.id)
-    cluster.run("recover")
+    if "written off" in case:
+        write_off(cluster, [late])
+    assert cluster.run("recover", check=False).returncode == (0 if "written off" in case else 3)
     only_these_run(cluster, cluster.holders)
     assert put(cluster, 0, 99).status == 409
     assert ready_times(cluster) == [10, 20]
@@ -60,43 +63,60 @@ def test_the_director_looks_again_when_the_holder_is_back(start_cluster: StartCl
     cluster = start_cluster(*NO_REPAIR)
     leave_the_last_copy_on_one_holder(cluster)
     restore(cluster, cluster.holders[1:])
-    cluster.run("recover")
+    assert cluster.run("recover", check=False).returncode == 3
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: ready_times(cluster) == [10, 20], "the block to come back")
-    wait_for(lambda: cluster.gateways[0].log.read_text().count("recovery has recorded") >= 2, "the end of that run")
+    await_recovery(cluster)
     only_these_run(cluster, cluster.holders[2:])
     assert is_saved(put(cluster, 2, 30).status)
 
 
-def test_only_new_blocks_of_older_datasets_wait_for_the_holder(start_cluster: StartCluster) -> None:
+def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
+    known = Noise(cluster, side=1, name="known").put_all()
     late = leave_the_last_copy_on_one_holder(cluster)
+    known.put_all()
     restore(cluster, cluster.holders[1:])
+    assert known.draws_whole()
     assert put(cluster, 0, 99).status == 503
-    assert f"until these are started or drained: {late.id}\n" in cluster.run("recover").stdout
+    for command in "recover", "status":
+        said = cluster.run(command, check=False).stdout
+        assert "recovering" in said and f"`dlvr recover --write-off {late.id}`" in said
     cluster.gateways[0].wipe()
     cluster.gateways[0].restart()
-    only_these_run(cluster, cluster.holders[2:])  # The recovery has heard the second one.
+    only_these_run(cluster, cluster.holders[2:])  # The second one has been listed.
     refused = put(cluster, 0, 99)
-    assert refused.status == 503 and f"({late.id})" in refused.json()["message"]
+    assert (refused.status, refused.json()["reason"]) == (503, "recovering")
+    assert f"--write-off {late.id}`" in refused.json()["message"]
+    status = status_of(cluster)
+    assert (status["recovering"], status["awaited_holders"], status["repair"]["current"]) == (True, [late.id], False)
+    unknown = "nameless", "run/timesteps/3", "run/timesteps/0/blocks/0", "run/timesteps/0/blocks/0/holders"
+    answers = [cluster.call("GET", f"/v1/datasets/{path}") for path in (*unknown, "run/timesteps/0/voxels")]
+    answers += [cluster.call("POST", "/v1/frames", known.request() | {"dataset": name}) for name in ("run", "nameless")]
+    assert {(answer.status, answer.json()["reason"]) for answer in answers} == {(409, "not_recovered")}
+    newer = Noise(cluster, side=1)
+    assert newer.get(0).status == 404
+    newer.put_all()
+
+    assert "no holder is named h9" in cluster.run("recover", "--write-off", "h0,h9", check=False).stderr
+    assert status_of(cluster)["recovering"]
+    cluster.run("recover", "--write-off", late.id)
     assert put(cluster, 1, 99).status == 409 and is_saved(put(cluster, 1, 20).status)
-    Noise(cluster, side=1).put_all()
-    cluster.run("drain", "--no-wait", late.id)
     assert is_saved(put(cluster, 2, 30).status)
+    assert cluster.call("GET", "/v1/datasets/nameless").status == 404
 
 
 def test_a_series_that_is_newer_than_the_loss_grows_without_the_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     cluster.back_up(cluster.dir / "old.db")
     restore(cluster, cluster.holders[1:])
-    cluster.run("recover")
+    assert cluster.run("recover", check=False).returncode == 3
     assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
     append_and_save(cluster, 10)
     assert ready_times(cluster) == [10]
 
 
 def test_a_catalog_that_has_lost_nothing_waits_for_no_holder(start_cluster: StartCluster) -> None:
-    """It starts without two members, so the director runs a recovery too."""
     cluster = start_cluster(*NO_REPAIR)
     volume = Noise(cluster, side=2)
     assert is_saved(volume.put(0))
@@ -106,8 +126,26 @@ def test_a_catalog_that_has_lost_nothing_waits_for_no_holder(start_cluster: Star
         node.restart()
     only_these_run(cluster, cluster.holders[2:])
     assert is_saved(volume.put(1))
-    assert "drained" not in cluster.run("recover", check=False).stdout
+    assert "recovering" not in cluster.run("recover", check=False).stdout
     volume.put_all().assert_reads_back()
+
+
+@pytest.mark.parametrize(("holders", "left"), [(7, "with the power"), (6, "long before")])
+def test_a_power_cut_ends_by_itself_though_holders_of_three_groups_stay_away(
+    start_cluster: StartCluster, holders: int, left: str
+) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=1", holders=holders)
+    volume, whole = Noise(cluster, side=2), Noise(cluster, name="whole").put_all()
+    for holder in cluster.holders[:3] if left == "long before" else []:
+        holder.kill()
+        whole.wait_until_whole()
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.catalog + cluster.gateways:
+        node.restart()
+    only_these_run(cluster, cluster.holders[3:])
+    wait_for(lambda: is_saved(volume.put(0)), "an upload")
+    await_recovery(cluster)
 
 
 def leave_copies_without_receipts(cluster: Cluster, volume: Noise) -> None:
@@ -119,7 +157,7 @@ def leave_copies_without_receipts(cluster: Cluster, volume: Noise) -> None:
         holder.kill()
         for receipts in holder.dir.glob("*.receipts"):
             receipts.unlink()
-    restore_unnoticed(cluster, cluster.holders[3:6])
+    restore_without_the_others(cluster, cluster.holders[3:6])
 
 
 def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(start_cluster: StartCluster) -> None:
@@ -130,38 +168,34 @@ def test_a_recovery_takes_no_refused_upload_while_the_saved_block_may_be_away(st
     cluster.holders[3].wipe()
     restore(cluster, cluster.holders[:4])
     done = cluster.run("recover", check=False)
-    assert (saved.get(0).status, refused.put(0)) == (404, 503)
-    assert done.returncode == 3 and "started or drained: h4, h5" in done.stdout
+    assert (saved.get(0).status, refused.put(0)) == (409, 503)
+    assert done.returncode == 3 and "started or written off: h4, h5" in done.stdout
     only_these_run(cluster, cluster.holders)
     wait_for(lambda: saved.get(0).status == 200, "the block")
     saved.assert_reads_back()
 
 
-def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_drained(start_cluster: StartCluster) -> None:
+def test_a_block_without_a_receipt_comes_back_once_the_absent_holder_is_written_off(
+    start_cluster: StartCluster,
+) -> None:
     cluster = start_cluster(*NO_REPAIR)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     leave_copies_without_receipts(cluster, saved)
     restore(cluster, cluster.holders[1:])
     cluster.run("recover", check=False)
     assert not is_saved(other.put(0))
-    cluster.run("drain", "--no-wait", "h0")
+    write_off(cluster, cluster.holders[:1])
     assert other.put(0) == 409
     saved.assert_reads_back()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the last holder of a third group cannot be drained"
-)
 def test_a_block_without_a_receipt_comes_back_though_one_of_three_groups_is_gone(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
     saved = Noise(cluster, side=1)
     leave_copies_without_receipts(cluster, saved)
     restore(cluster, [holder for holder in cluster.holders if holder.group != "g2"])
-    for name in "h2", "h5":
-        cluster.run("drain", "--no-wait", name, check=False)
-    cluster.run("recover", check=False)
-    if saved.get(0).status != 200:
-        pytest.fail("the block is kept back")
+    cluster.run("recover", "--write-off", "h2,h5")
+    saved.assert_reads_back()
 
 
 def test_a_block_that_repair_has_moved_beats_a_refused_upload(start_cluster: StartCluster) -> None:
@@ -193,16 +227,10 @@ def test_the_first_upload_heeds_the_receipt_of_another_timestep(start_cluster: S
         node.roll_back()
     for member in cluster.catalog:
         member.restart()
-    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", UNSURE).stdout, "the members' mark")
     cluster.gateways[0].restart()
     cluster.wait_until_serving()
     assert put(cluster, 0, 99).status == 503
-
-
-def put_off_audits(cluster: Cluster) -> None:
-    """For the 10 s that the gateway takes to depose another director."""
-    director = "put", "dlvr/1/live/directory/director", "absent"
-    wait_for(lambda: etcdctl(cluster.catalog[0], *director).returncode == 0, "another director")
+    assert LOST in records(cluster.catalog[0], LOST)
 
 
 @pytest.mark.parametrize("witness", ["block", "timestep", "dataset"])
@@ -212,7 +240,7 @@ def test_the_first_upload_heeds_the_receipt_of_another_dataset(start_cluster: St
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     if witness != "dataset":
         assert cluster.call("PUT", "/v1/datasets/run", SERIES).status < 300
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
     only_these_run(cluster, cluster.holders[3:])
@@ -221,10 +249,10 @@ def test_the_first_upload_heeds_the_receipt_of_another_dataset(start_cluster: St
         append_and_save(cluster, 10)
     else:
         assert is_saved(put(cluster, 0, 10).status)
-    restore_unnoticed(cluster, [])
-    put_off_audits(cluster)
+    put_images_back(cluster, [])
     only_these_run(cluster, cluster.holders[3:])
     assert other.put(0) == 503
+    assert LOST in records(cluster.catalog[0], LOST)
     only_these_run(cluster, cluster.holders)
     assert other.put(0) == 409
     saved.assert_reads_back()
@@ -237,7 +265,6 @@ def test_an_upload_finds_a_block_on_a_disk_that_has_just_come_back(start_cluster
     late.wipe()
     restore(cluster, cluster.holders)
     cluster.run("recover")
-    put_off_audits(cluster)
     late.roll_back()
     only_these_run(cluster, cluster.holders)
     assert put(cluster, 0, 99).status == 409
@@ -257,7 +284,6 @@ def test_an_upload_reads_the_receipts_of_a_holder_that_stalled_at_the_first_try(
         holder.wipe()
     restore(cluster, cluster.holders)
     cluster.run("recover", check=False)
-    put_off_audits(cluster)
     late.roll_back()
     only_these_run(cluster, cluster.holders)
     late.pause()
@@ -303,36 +329,36 @@ def test_a_recovery_waits_for_a_holder_whose_drain_had_not_ended(start_cluster: 
     else:
         only_these_run(cluster, others)
         lose_catalog(cluster)
-    assert f"started or drained: {leaving.id}\n" in cluster.run("recover", check=False).stdout
+    assert f"--write-off {leaving.id}`" in cluster.run("recover", check=False).stdout
+    assert other.put(0) == 503
+    write_off(cluster, [leaving])
     assert other.put(0) == 409
-    cluster.run("drain", "--no-wait", leaving.id)
-    assert "started or drained" not in cluster.run("recover", check=False).stdout
 
 
-def test_a_stale_note_of_a_drain_hides_no_absent_holder(start_cluster: StartCluster) -> None:
+def test_a_drain_writes_off_no_absent_holder(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
-    absent, stale, aware = cluster.holders[0], cluster.holders[3], cluster.holders[4]
+    absent, *others = cluster.holders
     Noise(cluster, side=1).put_all()
-    only_these_run(cluster, cluster.holders[1:])
+    only_these_run(cluster, others)
     cluster.run("drain", "--no-wait", absent.id)
-    wait_for(lambda: notes_as_drained(stale, absent) and notes_as_drained(aware, absent), "the notes of the drain")
-    stale.kill()
-    cluster.run("drain", "--cancel", absent.id)
-    wait_for(lambda: not notes_as_drained(aware, absent), "the note of its end")
-    for node in absent, *cluster.gateways:
-        node.kill()
-    stale.restart()
+    Noise(cluster, side=1, name="has-the-notes-sent")
     lose_catalog(cluster)
-    assert f"started or drained: {absent.id}" in cluster.run("recover", check=False).stdout
+    assert f"--write-off {absent.id}" in cluster.run("recover", check=False).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="all that runs is as if nothing had been saved")
-def test_other_bytes_are_refused_if_no_running_node_has_a_trace_of_the_block(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(*NO_REPAIR)
+@pytest.mark.parametrize("holders", [6, 9])
+def test_other_bytes_are_refused_if_no_running_node_has_a_trace_of_the_block(
+    start_cluster: StartCluster, holders: int
+) -> None:
+    cluster = start_cluster(*NO_REPAIR, holders=holders)
     saved, other = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
-    cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     only_these_run(cluster, cluster.holders[:3])
     saved.put_all()
-    restore_unnoticed(cluster, cluster.holders[3:])
-    if is_saved(other.put(0)):
-        pytest.fail("other bytes were saved")
+    put_images_back(cluster, cluster.holders[3:])
+    assert other.put(0) == 503
+    assert "--accept-loss" in write_off(cluster, cluster.holders[:3])
+    assert other.put(0) == 503
+    only_these_run(cluster, cluster.holders)
+    assert other.put(0) == 409
+    saved.assert_reads_back()

@@ -12,6 +12,7 @@
 #include "catalog/member/rejoin.h"
 #include "catalog/member/wal.h"
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/base/fault.h"
 
 namespace dlvr {
@@ -22,8 +23,17 @@ constexpr Duration kPause = std::chrono::milliseconds(100);
 // A gateway tells a restore by the catalog's record of its identity, which a back-up of 0.2.0 lacks.
 void mark_as_restored(const NodeConfig& config, const std::string& address, uint64_t cluster) {
   const std::string once = keys::kRestored + std::to_string(cluster);
-  commit_through_member(config, address,
-                        {.unchanged = {{once, 0}, {keys::kOrigin, 0}}, .puts = {{once}, {keys::kForgetful}}});
+  Txn txn{.unchanged = {{once, 0}, {keys::kOrigin, 0}}, .puts = {{once}, {keys::kEdition}}};
+  plan_loss(txn);
+  commit_through_member(config, address, std::move(txn));
+}
+
+// Disks that were put back as whole images look intact, so only the holders can tell whether these are the newest.
+void mark_as_cold_started(const NodeConfig& config, const std::string& address) {
+  Txn txn{.puts = {{keys::kEdition}}};
+  plan_check(txn);
+  commit_through_member(config, address, std::move(txn));
+  std::filesystem::remove(cold_start_mark(config));
 }
 
 }  // namespace
@@ -45,9 +55,7 @@ void care_for_started_member(const NodeConfig& config) {
         return;
       }
       if (is_from_snapshot(etcd_dir(config))) mark_as_restored(config, address, *cluster);
-      if (std::filesystem::exists(unsure_mark(config)))
-        commit_through_member(config, address, {.puts = {{keys::kUnsure}}});
-      std::filesystem::remove(unsure_mark(config));
+      if (std::filesystem::exists(cold_start_mark(config))) mark_as_cold_started(config, address);
       if (!promote_if_learner(config, address)) continue;
       return update_seats(config, address);
     } catch (const Fault& fault) {

@@ -5,8 +5,8 @@
 
 namespace dlvr {
 
-// Waits for a quorum. Then has the member promoted if it is a learner, and asks the gateways for a
-// recovery if its start was unsure (catalog/member/disk.h). It tells them of a restore that they cannot see. It runs as
+// Waits for a quorum. Then has the member promoted if it is a learner, and has the catalog
+// compared with the holders after a cold start. It tells the gateways of a restore that they cannot see. It runs as
 // etcd's child, and stops etcd if the quorum is of another catalog.
 void care_for_started_member(const NodeConfig& config);
 

@@ -89,7 +89,7 @@ struct Start {
 Start make_disk_fit_to_vote(const NodeConfig& config) {
   wait_for_own_ports(config);
   for (MemberDisk disk = inspect_disk(etcd_dir(config));;) {
-    const auto [quorum, is_unsure] = wait_for_quorum_or_turn(config, disk);
+    const auto [quorum, is_cold] = wait_for_quorum_or_turn(config, disk);
     if (disk.kind == MemberDisk::founding) return {disk.token, true};  // Even if late: it has never voted.
     if (disk.kind == MemberDisk::restored && !quorum) {
       unpack_snapshot(config, disk.token);
@@ -100,12 +100,12 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
       spdlog::warn("the others have another catalog than this member's disk, as after a restore");
     } else if (disk.kind == MemberDisk::intact) {
       if (quorum && !is_seated_here(config, *quorum)) continue;
-      if (is_unsure) {
-        write_private_text(unsure_mark(config), "");
+      if (is_cold) {
+        write_private_text(cold_start_mark(config), "");
         sync_folder(etcd_dir(config));
       }
       if (etcd_runs_on_disk(config, quorum)) {
-        return {.needs_aftercare = !quorum || std::filesystem::exists(unsure_mark(config))};
+        return {.needs_aftercare = !quorum || std::filesystem::exists(cold_start_mark(config))};
       }
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};

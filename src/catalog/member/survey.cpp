@@ -99,11 +99,11 @@ class Survey {
           continue;
         case StartStep::start:
           if (may_hear_of_removal()) break;
-          if (disk_.kind == MemberDisk::intact) co_return StartTurn{.is_unsure = is_unsure()};
+          if (disk_.kind == MemberDisk::intact) co_return StartTurn{.is_cold = true};
           spdlog::warn("too few members have an intact disk, and this one's copy is among the newest");
           stamp_disk(etcd_dir(config_));
           disk_.kind = MemberDisk::intact;
-          co_return StartTurn{.is_unsure = true};
+          co_return StartTurn{.is_cold = true};
         case StartStep::found:
         case StartStep::unpack:
           co_return StartTurn{};
@@ -121,11 +121,6 @@ class Survey {
   }
 
  private:
-  bool is_unsure() const {
-    const auto is_silent = [](const MemberState& other) { return !other.disk; };
-    return disk_.token.empty() && (waited_ >= kHeadStart || std::ranges::any_of(others_, is_silent));
-  }
-
   // A removed member that took the majority's last place would stop at once, and take it again at each start.
   bool may_hear_of_removal() const {
     size_t running = 0, unheard = 0;

@@ -16,7 +16,7 @@ struct ServingMember {
 
 struct StartTurn {
   std::optional<ServingMember> quorum;  // Without one, it is time to start etcd on the disk, or to unpack its snapshot.
-  bool is_unsure = false;               // Its disk is a copy, or an absent member may have a newer log.
+  bool is_cold = false;                 // It is to vote with a disk that no quorum has checked.
 };
 
 // Watches the others, and tells those who wait too what its disk holds. Updates `disk`.

@@ -20,6 +20,11 @@ bool overwrite(std::shared_ptr<Paged<T>>& whole, uint32_t page_number, const std
   return true;
 }
 
+Replicas filled(Replicas replicas) {
+  std::ranges::replace(replicas, kNoHolder, replicas[0]);
+  return replicas;
+}
+
 }  // namespace
 
 BlockTable::BlockTable(const TimestepKey& key, const Geometry& geometry, int cluster_edge)
@@ -29,6 +34,11 @@ BlockTable::BlockTable(const TimestepKey& key, const Geometry& geometry, int clu
       fingerprints_(std::make_shared<Paged<Fingerprint>>(geometry.block_count())),
       replicas_(std::make_shared<Paged<Replicas>>(geometry.block_count())) {}
 
+std::shared_ptr<const std::vector<Replicas>> BlockTable::shared_replicas() const {
+  if (without_vacancies_) return without_vacancies_;
+  return {replicas_, &replicas_->whole()};
+}
+
 void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision revision) {
   if (page_number >= page_count(replicas_->size())) throw damaged_record("a page beyond its timestep");
   const auto known = page_revisions_->find(page_number);
@@ -36,10 +46,20 @@ void BlockTable::merge(uint32_t page_number, const std::string& bytes, Revision 
   const ReplicasPage page = ReplicasPage::decode(bytes, page_size(replicas_->size(), page_number));
   saved_count_ +=
       std::ranges::count_if(page.replicas, is_saved) - std::ranges::count_if(replicas_->page(page_number), is_saved);
+  vacant_count_ += std::ranges::count_if(page.replicas, has_vacancy) -
+                   std::ranges::count_if(replicas_->page(page_number), has_vacancy);
   if (overwrite(fingerprints_, page_number, page.fingerprints) && is_complete()) {
     content_ = content_of(fingerprints_->whole());
   }
   overwrite(replicas_, page_number, page.replicas);
+  if (!is_complete() || !has_vacancies()) {
+    without_vacancies_.reset();
+  } else if (without_vacancies_) {
+    std::ranges::transform(page.replicas, &own(without_vacancies_)[size_t{page_number} * kPageBlocks], filled);
+  } else {
+    without_vacancies_ = std::make_shared<std::vector<Replicas>>(replicas_->size());
+    std::ranges::transform(replicas_->whole(), without_vacancies_->begin(), filled);
+  }
   own(page_revisions_)[page_number] = revision;
   revision_ = std::max(revision_, revision);
 }

@@ -24,8 +24,8 @@ class BlockTable {
   const Paged<Fingerprint>& fingerprints() const { return *fingerprints_; }
   // Test with is_saved().
   const Paged<Replicas>& replicas() const { return *replicas_; }
-  // Only once it is complete.
-  std::shared_ptr<const std::vector<Replicas>> shared_replicas() const { return {replicas_, &replicas_->whole()}; }
+  // For frames, and only once it is complete. A vacant place repeats the first holder.
+  std::shared_ptr<const std::vector<Replicas>> shared_replicas() const;
   // Their ids, rising. The table must outlive the view.
   auto saved_blocks() const {
     return replicas().blocks() | std::views::filter([this](BlockId block) { return is_saved(replicas()[block]); });
@@ -33,6 +33,7 @@ class BlockTable {
   BlockKey key_of(BlockId block) const { return {key_, block, fingerprints()[block]}; }
 
   BlockId saved_count() const { return saved_count_; }
+  bool has_vacancies() const { return vacant_count_ > 0; }
   bool is_complete() const { return saved_count_ == replicas_->size(); }
   // See content_of(). Only once it is complete.
   Fingerprint content() const { return content_; }
@@ -52,8 +53,9 @@ class BlockTable {
   int cluster_edge_;
   std::shared_ptr<Paged<Fingerprint>> fingerprints_;
   std::shared_ptr<Paged<Replicas>> replicas_;
+  std::shared_ptr<std::vector<Replicas>> without_vacancies_;  // While it is complete, and has some.
   std::shared_ptr<PageRevisions> page_revisions_ = std::make_shared<PageRevisions>();
-  BlockId saved_count_ = 0;
+  BlockId saved_count_ = 0, vacant_count_ = 0;
   Fingerprint content_ = 0;
   Revision revision_ = 0;
 };

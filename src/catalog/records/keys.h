@@ -29,12 +29,12 @@ inline const std::string kAdmins = kDirectory + "admin/";      // + a gateway's 
 inline const std::string kLostTokens = kDirectory + "lost-token/";  // + a revoked or replaced token's SHA-256: empty
 // + the SHA-256 of a user's name: a random word for each revocation of that user, whether a token was on record or not.
 inline const std::string kRevokedUsers = kDirectory + "revoked-user/";
-inline const std::string kRevocations = kDirectory + "recall/";  // + "SUBJECT/ID": record::Revocation
-inline const std::string kDamaged = kDirectory + "damaged/";     // + a member's address: its id in etcd, in decimal
-inline const std::string kRecovered = kDirectory + "recovered";  // Empty. Touching it has every holder audited.
-inline const std::string kUnsure = kDirectory + "unsure";        // Empty. A write may have been outvoted: recover.
-inline const std::string kForgetful = kDirectory + "forgetful";  // Empty. It may lack saved blocks, until a recovery.
-inline const std::string kUnheard = kDirectory + "unheard";      // record::Unheard
+inline const std::string kRevocations = kDirectory + "recall/";    // + "SUBJECT/ID": record::Revocation
+inline const std::string kDamaged = kDirectory + "damaged/";       // + a member's address: its id in etcd, in decimal
+inline const std::string kRecovered = kDirectory + "recovered";    // Empty. Touching it has every holder audited.
+inline const std::string kRecovering = kDirectory + "recovering";  // record::Recovering, while the catalog is.
+inline const std::string kLost = kDirectory + "lost";  // Empty. It is recovering, and is known to have gone back.
+inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
 inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
@@ -42,6 +42,10 @@ inline const std::string kSecret = kDirectory + "secret";  // Random. It hides r
 inline const std::string kFence = kDirectory + "fence";    // record::Fence
 inline const std::string kDirector = kDirectory + "director";  // A gateway's name, under a lease.
 inline const std::string kRepair = kDirectory + "repair";      // record::Repair
+
+// 0.3.0's marks of an unfinished recovery. A gateway that starts turns them into kRecovering.
+inline const std::string kUnsure = kDirectory + "unsure", kForgetful = kDirectory + "forgetful";
+inline const std::string kUnheard = kDirectory + "unheard";  // record::Unheard
 
 // Each of these is followed by "DATASET/TIMESTEP/", and the first two by a page's number.
 inline const std::string kReplicas = kLive + "homes/";             // record::HomesPage
@@ -51,7 +55,7 @@ inline const std::string kLayouts = "dlvr/1/stored/layout/";       // record::La
 // Empty. A user's change puts it under a short lease: see gateway/access/timely_edit.h.
 inline const std::string kInTime = "dlvr/1/stored/in-time";
 
-// + etcd's id of a catalog: empty. Its members have made it from a back-up, and have set kForgetful.
+// + etcd's id of a catalog: empty. Its members have made it from a back-up, and have set kLost.
 inline const std::string kRestored = "dlvr/1/stored/restored/";
 
 struct Page {

@@ -18,6 +18,10 @@ constexpr BlockId page_size(BlockId blocks, uint32_t page) {
   return std::min(kPageBlocks, blocks - page * kPageBlocks);
 }
 
+// In a place that a recovery has found no copy for, until repair fills it. The first place is never vacant.
+constexpr HolderId kNoHolder = UINT16_MAX;
+
+constexpr bool has_vacancy(const Replicas& replicas) { return replicas[1] == kNoHolder || replicas[2] == kNoHolder; }
 constexpr bool is_saved(const Replicas& replicas) { return replicas[0] != replicas[1]; }
 constexpr bool is_home(const Replicas& replicas, HolderId holder) {
   return is_saved(replicas) && (replicas[0] == holder || replicas[1] == holder || replicas[2] == holder);

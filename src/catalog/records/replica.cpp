@@ -109,13 +109,18 @@ void Directory::apply(const KeyValue& change) {
     edition = revision;
   } else if (change.key == keys::kRecovered) {
     recovered_revision = revision;
-  } else if (change.key == keys::kUnsure) {
-    unsure_revision = revision;
-  } else if (change.key == keys::kForgetful) {
-    forgetful_revision = revision;
-  } else if (change.key == keys::kUnheard) {
-    unheard = parsed<record::Unheard>(change);
-    unheard_revision = revision;
+  } else if (change.key == keys::kRecovering) {
+    recovering = change.deleted ? std::nullopt : std::optional(parsed<record::Recovering>(change));
+    if (recovering && recovering->since() == 0) recovering->set_since(revision);
+    recovering_revision = revision;
+  } else if (change.key == keys::kLost) {
+    is_lost = !change.deleted;
+  } else if (change.key == keys::kWriteOffs) {
+    write_offs = parsed<record::WriteOffs>(change);
+  } else if (change.key == keys::kUnsure || change.key == keys::kForgetful || change.key == keys::kUnheard) {
+    former_marks[change.key] = change.key != keys::kUnsure;
+    if (change.deleted || (change.key == keys::kUnheard && parsed<record::Unheard>(change).holders().empty()))
+      former_marks.erase(change.key);
   } else if (change.key == keys::kIdentity) {
     identity = change.value;
   } else if (change.key == keys::kSecret) {

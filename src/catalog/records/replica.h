@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -55,9 +56,11 @@ struct Directory {
   Revision director_revision = 0;
   record::Repair repair;
   Revision repair_revision = 0;
-  Revision recovered_revision = 0, unsure_revision = 0, forgetful_revision = 0;
-  record::Unheard unheard;
-  Revision unheard_revision = 0;
+  std::optional<record::Recovering> recovering;  // See catalog/records/recovering.h.
+  Revision recovering_revision = 0, recovered_revision = 0;
+  bool is_lost = false;
+  record::WriteOffs write_offs;
+  std::map<std::string, bool> former_marks;  // By key: whether it tells of a loss.
   std::string identity, origin, secret;
 };
 

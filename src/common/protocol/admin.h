@@ -93,9 +93,13 @@ struct ClusterStatus {
   std::map<std::string, DatasetStatus> datasets_by_name;
   nlohmann::json policy = nlohmann::json::object();    // The gateway's `policy` keys.
   std::map<std::string, int64_t> certificates_expire;  // See gateway/cluster/certificates.h.
+  bool recovering = false;                             // The catalog may lack saved data.
+  std::string recovering_remark;                       // For a person: what it waits for.
+  std::vector<std::string> awaited_holders;            // Those that it waits for, and that are down.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, catalog_up, catalog_members, catalog_seats, datasets,
                                                 blocks, blocks_counted, gateways, gateways_by_name, holders, repair,
-                                                regions, catalog_room, datasets_by_name, policy, certificates_expire)
+                                                regions, catalog_room, datasets_by_name, policy, certificates_expire,
+                                                recovering, recovering_remark, awaited_holders)
 
 }  // namespace dlvr

@@ -1,20 +1,9 @@
 #include "gateway/access/appending.h"
 
-#include <fmt/core.h>
-
 #include "catalog/records/keys.h"
 #include "gateway/access/datasets.h"
 
 namespace dlvr {
-namespace {
-
-// Only the holders can tell a restored catalog that a timestep's number has been given out.
-Async<> trade_notes(Context& context) {
-  const bool is_spread = co_await context.notes.spread(/*is_needed=*/true);
-  if (!is_spread) throw too_few_holders();
-}
-
-}  // namespace
 
 Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::string name, Appendix appendix,
                                                         Permit permit) {
@@ -23,10 +12,8 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
   if (permit.terms().dataset.value_or(id) != id) {
     throw Fault(FaultKind::conflict, "dataset_replaced", "the dataset has been deleted and made again in the meantime");
   }
-  co_await trade_notes(context);
-  co_await context.notes.require_undeleted(id);
-  const uint32_t on_holders = context.notes.most_timesteps(id);
-  co_await context.catalog.catch_up();
+  const bool has_holders = co_await context.notes.spread(/*is_needed=*/true);
+  if (!has_holders) throw too_few_holders();
 
   const auto current = [id](const Directory& directory) {
     if (DatasetPtr dataset = directory.find(id)) return dataset;
@@ -36,12 +23,6 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     const DatasetPtr dataset = current(directory);
     const uint32_t before = dataset->description.timesteps;
-    // Otherwise the holders' blocks of one time could be recovered under another.
-    if (on_holders > before) {
-      throw Fault(FaultKind::conflict, "not_recovered",
-                  fmt::format("holders know of {} timesteps, and the catalog of {}: run `dlvr recover` first",
-                              on_holders, before));
-    }
     DatasetEntry grown = *dataset;
     first = appendix.add_to(grown.description);
     if (grown.description.timesteps == before && grown.description.conversion == dataset->description.conversion)

@@ -4,6 +4,7 @@
 
 #include "catalog/records/checksum.h"
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/base/secret.h"
 #include "common/base/text_file.h"
 #include "common/node/token_hash.h"
@@ -71,11 +72,9 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
   if (directory.identity.empty() && !was_used) txn.puts.push_back({keys::kOrigin, identity});
   // A catalog of 0.2.0 looks just like its back-up, and a new cluster's like one that was founded again, unless this
   // gateway has run on another.
-  const bool may_be_restored = directory.identity.empty() && was_used;
   const bool is_another = directory.identity.empty() ? has_run_on_another(catalog) : directory.identity != identity;
-  // Even if they are there, since datasets that are newer than the marks count as whole.
-  if (is_another || has_gone_back(catalog)) txn.puts.push_back({keys::kForgetful});
-  if (may_be_restored || has_gone_back(catalog)) txn.puts.push_back({keys::kUnsure});
+  const StartSign otherwise = directory.identity.empty() ? StartSign::doubt : StartSign::none;
+  plan_start(directory, is_another || has_gone_back(catalog) ? StartSign::loss : otherwise, txn);
 }
 
 std::vector<record::SeenRecords::Token> CatalogMemory::forgotten_tokens() const {
@@ -151,7 +150,7 @@ Async<> CatalogMemory::remind(ClusterId catalog) {
 
   // Another gateway may have written so much since the loss that the revision does not show it.
   const Directory& marked = context_.catalog.directory();
-  const bool may_have_lost = marked.unsure_revision != 0 || marked.recovered_revision != seen_.recovered_revision();
+  const bool may_have_lost = marked.recovering || marked.recovered_revision != seen_.recovered_revision();
   const bool is_same_catalog = seen_.catalog() == catalog;
   if (is_same_catalog && may_have_lost) owe_tokens_of(seen_);
   co_await record_tokens_again();

@@ -16,7 +16,7 @@ class CatalogMemory {
   explicit CatalogMemory(Context& context);
 
   // Before the gateway serves. Marks a catalog that was restored, founded again or has gone back in time as
-  // keys::kForgetful. The last is given its tokens again. Throws if the catalog is down.
+  // keys::kLost. The last is given its tokens again. Throws if the catalog is down.
   Async<> remind(ClusterId catalog);
 
   // Whether the run before this one followed another catalog.

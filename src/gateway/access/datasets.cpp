@@ -55,11 +55,6 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     // A new id each time: an earlier attempt may have worked, and been deleted since.
     put({description, random_id(), edge}, directory, txn);
   };
-  co_await context.catalog.catch_up();
-  if (!context.catalog.directory().datasets.contains(description.name)) {
-    co_await context.notes.spread();
-    co_await context.notes.require_no_forgotten_bearer(description.name);
-  }
   while (true) {
     co_await revocations.settled(subject);
     co_await edit_in_time(context.catalog, plan);
@@ -88,7 +83,7 @@ Async<> delete_dataset(Context& context, Revocations& revocations, std::string n
     throw Fault(FaultKind::conflict, "dataset_replaced", "another dataset has that name now, and it is kept");
   }
   co_await delete_dataset(context, revocations, name, dataset, permit);
-  if (!dataset) throw no_such_dataset(name);
+  if (!dataset) throw context.denial(no_such_dataset(name));
 }
 
 // Repair's director has the holders drop the blocks.

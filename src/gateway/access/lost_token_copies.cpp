@@ -53,7 +53,7 @@ void LostTokenCopies::follow_directory() {
 bool LostTokenCopies::may_have_missed_some() const {
   const auto is_restored = [this](const auto& entry) { return entry.second.catalog() != session_.catalog_id(); };
   const Directory& directory = context_.catalog.directory();
-  return (session_.has_changed_catalog() || directory.forgetful_revision != 0 ||
+  return (session_.has_changed_catalog() || directory.is_lost ||
           std::ranges::any_of(directory.sessions, is_restored)) &&
          !is_half_of(session_.present_holders(), heard_);
 }

@@ -30,15 +30,14 @@ bool can_do_without(const Directory& directory, const std::string& holder) {
 
 }  // namespace
 
-Async<> set_draining(Catalog& catalog, const Roster& roster, std::string holder, bool draining, Permit permit) {
+Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit) {
   const std::function plan = [&](const Directory& directory, Txn& txn) {
     record::Holder record = record_of(directory, holder);
     if (record.revoked() && !draining) {
       throw Fault(FaultKind::conflict, "revoked",
                   holder + " has been drained or revoked, which is final: install its machine under a new name");
     }
-    const bool written_off = draining && roster.find(record.id())->has_failed();
-    if (record.revoked() || (record.draining() == draining && record.written_off() == written_off)) return;
+    if (record.revoked() || record.draining() == draining) return;
     permit.require_for(keys::kHolders + holder, directory);
     if (draining && !record.draining() && !can_do_without(directory, holder)) {
       throw Fault(FaultKind::conflict, "too_few_groups",
@@ -46,7 +45,6 @@ Async<> set_draining(Catalog& catalog, const Roster& roster, std::string holder,
     }
     record.set_draining(draining);
     record.set_emptying(draining);
-    record.set_written_off(written_off);
     txn.puts.push_back({keys::kHolders + holder, record.SerializeAsString()});
   };
   co_await edit_in_time(catalog, plan);

@@ -6,7 +6,7 @@
 
 namespace dlvr {
 
-Async<> set_draining(Catalog& catalog, const Roster& roster, std::string holder, bool draining, Permit permit);
+Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit);
 // Revokes a holder that has nothing that is needed. Throws if its record has changed since the revision `checked`.
 Async<> end_drain(Revocations& revocations, std::string holder, Revision checked, Permit permit);
 // Whether most holders in use, in three groups, have synced this holder's revocation. It then outlasts the catalog.

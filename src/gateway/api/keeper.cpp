@@ -17,6 +17,7 @@
 #include "gateway/blocks/reading_back.h"
 #include "gateway/blocks/saving.h"
 #include "gateway/cluster/status.h"
+#include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
@@ -69,7 +70,6 @@ struct Keeper::Parts {
         tokens(context, lease, revocations),
         write_grants(context, lost_keys),
         recovery(context, revocations),
-        forgotten(context),
         director(context),
         regions(context) {}
 
@@ -86,6 +86,7 @@ struct Keeper::Parts {
       co_await context.catalog.try_catch_up();
     } else {
       co_await context.catalog.catch_up_unless_down();
+      co_await recovery.await_first_pass();
     }
     co_await lease.require();
     co_return co_await find_same_dataset(context, path.dataset, path.dataset_id, path.timestep);
@@ -162,20 +163,22 @@ struct Keeper::Parts {
   }
 
   // Before a frame is told that its timestep is absent. While the catalog works, another gateway may have saved it.
-  Async<> catch_up_for(FrameLimit frame) {
+  // Gives false if the catalog is silent.
+  Async<bool> catch_up_for(FrameLimit frame) {
     const std::function catch_up = [this](size_t) -> Async<bool> {
       co_await context.catalog.catch_up_unless_down();
       co_return true;
     };
     const Time verdict = frame.arrived + kFramePatience;
-    if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return;
+    if (co_await result_by(frame.arrived + kFramePatience / 6, catch_up)) co_return true;
     // The suggested limit is a patient one, or a catalog that is always slow could never deny anything. Such a frame
     // gives the members their whole time to be heard, even if this gateway was late to see it.
     const bool is_patient = frame.limit_ms >= kPatientLimitMs;
     const Time heard_by = is_patient ? Clock::now() + kFramePatience * 5 / 6 : verdict;
-    if (co_await context.etcd.is_majority_silent(heard_by)) co_return;
+    if (co_await context.etcd.is_majority_silent(heard_by)) co_return false;
     const Time deadline = is_patient ? frame.arrived + std::chrono::milliseconds(frame.limit_ms) / 2 : verdict;
     if (!co_await result_by(deadline, catch_up)) throw no_time_for_catalog(frame);
+    co_return true;
   }
 
   // So that a frame can follow an upload at once, whatever the catalog does next.
@@ -193,9 +196,10 @@ struct Keeper::Parts {
     if (!timestep) co_await context.catalog.load(dataset->id);
     const BlockTable block_table = co_await context.block_table(dataset, or_first_ready(timestep, dataset->id));
     if (!block_table.is_complete()) {
-      throw Fault(FaultKind::conflict, "not_ready",
-                  fmt::format("timestep: only {} of its {} blocks are saved", block_table.saved_count(),
-                              block_table.geometry().block_count()));
+      throw context.denial({FaultKind::conflict, "not_ready",
+                            fmt::format("timestep: only {} of its {} blocks are saved", block_table.saved_count(),
+                                        block_table.geometry().block_count())},
+                           dataset);
     }
     ReadyTimestep ready{.replicas = block_table.shared_replicas()};
     ready.facts = co_await facts.get(block_table);
@@ -218,7 +222,6 @@ struct Keeper::Parts {
   Tokens tokens;
   WriteGrants write_grants;
   Recovery recovery;
-  ForgottenBlocks forgotten;
   Director director;
   RegionDirector regions;
 };
@@ -246,12 +249,18 @@ Async<ReadyTimestep> Keeper::ready_timestep(std::string name, std::optional<uint
   } catch (const Fault& fault) {
     if (fault.kind == FaultKind::unavailable) throw;
   }
+  bool is_answered = true;
   if (frame) {
-    co_await parts_->catch_up_for(*frame);
+    is_answered = co_await parts_->catch_up_for(*frame);
   } else {
     co_await parts_->context.catalog.catch_up_unless_down();
   }
-  co_return co_await parts_->known_timestep(name, timestep, frame);
+  try {
+    co_return co_await parts_->known_timestep(name, timestep, frame);
+  } catch (const Fault& fault) {
+    if (!is_answered && (fault.reason.starts_with("no_such_") || fault.reason == "not_ready")) throw from_memory(fault);
+    throw;
+  }
 }
 
 AwaitedSummaries Keeper::fetch_summaries(const std::string& name, std::optional<uint32_t> timestep) {
@@ -267,11 +276,19 @@ AwaitedSummaries Keeper::fetch_summaries(const std::string& name, std::optional<
 }
 
 Async<DatasetState> Keeper::create_dataset(Dataset description, Permit permit) {
+  co_await parts_->context.catalog.catch_up();
+  co_await parts_->recovery.await_first_pass();
+  if (!parts_->context.catalog.directory().datasets.contains(description.name))
+    co_await parts_->recovery.require_known_names();
   const DatasetPtr created = co_await dlvr::create_dataset(parts_->context, parts_->revocations, description, permit);
   co_return co_await state_of(parts_->context, created);
 }
 
 Async<std::pair<DatasetState, uint32_t>> Keeper::append(std::string name, Appendix appendix, Permit permit) {
+  co_await parts_->context.catalog.catch_up();
+  co_await parts_->recovery.await_first_pass();
+  const DatasetPtr dataset = parts_->context.known_dataset(name, 0);
+  co_await parts_->recovery.require_open(dataset);
   const auto grown = co_await append_timesteps(parts_->context, std::move(name), std::move(appendix), permit);
   DatasetState state = co_await state_of(parts_->context, grown.first);
   co_return std::pair(std::move(state), grown.second);
@@ -284,6 +301,7 @@ Async<DatasetState> Keeper::dataset(BlockPath path) {
 
 Async<std::vector<DatasetState>> Keeper::datasets() {
   co_await parts_->context.catalog.try_catch_up();
+  co_await parts_->recovery.await_first_pass();
   co_await parts_->lease.require();
   const auto by_name = parts_->context.catalog.directory().datasets;
   std::vector<DatasetState> states;
@@ -336,7 +354,8 @@ Async<void> Keeper::save_block(BlockPath path, std::string upload, Permit permit
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   const UploadTarget target{dataset, path.timestep, std::move(permit)};
   const BlockId last = path.last.value_or(path.block);
-  co_await parts_->forgotten.recover(dataset, path.timestep, uploaded_blocks(target.geometry(), path.block, last));
+  co_await require_not_forgotten(parts_->context, parts_->recovery, target,
+                                 uploaded_blocks(target.geometry(), path.block, last));
   co_await save_blocks(parts_->context, parts_->layouts, target, path.block, last, std::move(upload));
   co_await parts_->read_summaries_if_complete(target.key());
 }
@@ -360,7 +379,7 @@ Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {
 
 Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
   auto request = parse_wire<wire::IngestPlanRequest>(body, "body");
-  wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->forgotten, parts_->layouts,
+  wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->recovery, parts_->layouts,
                                                      parts_->write_grants, request, permit);
   if (const BlockTable* block_table = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
     const RegionProgress progress = parts_->regions.progress(*block_table);
@@ -374,7 +393,7 @@ Async<std::string> Keeper::commit_ingest(std::string body, Permit permit) {
   auto commit = parse_wire<wire::IngestCommit>(body, "body");
   const TimestepKey key{commit.dataset_id(), commit.timestep()};
   const wire::IngestReceipt receipt =
-      co_await dlvr::commit_ingest(parts_->context, parts_->forgotten, std::move(commit), permit);
+      co_await dlvr::commit_ingest(parts_->context, parts_->recovery, std::move(commit), permit);
   co_await parts_->read_summaries_if_complete(key);
   co_return receipt.SerializeAsString();
 }
@@ -413,16 +432,19 @@ std::vector<std::string> Keeper::gateways() const {
 Async<ClusterStatus> Keeper::status() {
   ClusterStatus status = co_await cluster_status(parts_->context);
   parts_->regions.report(status);
+  parts_->recovery.add_to(status);
   co_return status;
 }
 
 void Keeper::start_recovery(Permit permit) { parts_->recovery.start(std::move(permit)); }
 const RecoveryReport& Keeper::recovery() const { return parts_->recovery.report(); }
+Async<void> Keeper::write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit) {
+  return dlvr::write_off_holders(parts_->context, std::move(names), accepts_loss, std::move(permit));
+}
 
 Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
   if (draining) require_successors(parts_->context, holder);
-  co_await set_draining(parts_->context.catalog, parts_->context.roster, std::move(holder), draining,
-                        std::move(permit));
+  co_await set_draining(parts_->context.catalog, std::move(holder), draining, std::move(permit));
 }
 Async<DrainProgress> Keeper::check_drain(std::string holder, Permit permit) {
   const DrainProgress progress = co_await advance_drain(parts_->context, parts_->revocations, holder, permit);

@@ -112,6 +112,8 @@ class Keeper {
   // Starts rebuilding the catalog from the holders, unless that is under way here.
   void start_recovery(Permit permit);
   const RecoveryReport& recovery() const;
+  // See write_off_holders().
+  Async<void> write_off_holders(std::vector<std::string> names, bool accepts_loss, Permit permit);
 
   // Starts moving every copy off the holder, or calls that off.
   Async<void> drain(std::string holder, bool draining, Permit permit);

@@ -247,6 +247,21 @@ Async<Answer> start_recovery(Call& call) {
   return get_recovery(call);
 }
 
+Async<Answer> write_off_holders(Call& call) {
+  const auto parse = [&] {
+    const Json json = parse_json(call.body, "the write-off");
+    const JsonField field(json);
+    field.allow_only({"holders", "accept_loss"});
+    std::vector<std::string> names;
+    for (const JsonField& name : field["holders"].items()) names.push_back(name.text());
+    const std::optional<JsonField> accepts_loss = field.find("accept_loss");
+    return std::pair(names, accepts_loss && accepts_loss->boolean());
+  };
+  const auto asked = co_await call.off_loop(parse);
+  co_await call.api.keeper.write_off_holders(asked.first, asked.second, call.permit);
+  co_return done();
+}
+
 constexpr Route kRoutes[] = {
     {"GET", "/healthz", std::nullopt, Body::none, get_health},
     {"GET", "/*", std::nullopt, Body::none, get_file},
@@ -284,6 +299,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/holders/*/drain/check", Rights::admin, Body::none, check_drain},
     {"POST", "/v1/recovery", Rights::admin, Body::none, start_recovery},
     {"GET", "/v1/recovery", Rights::admin, Body::none, get_recovery},
+    {"POST", "/v1/recovery/write-offs", Rights::admin, Body::other, write_off_holders},
 };
 
 std::vector<std::string_view> segments_of(std::string_view path) {

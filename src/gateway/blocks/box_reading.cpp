@@ -143,8 +143,13 @@ class BoxReader {
 
 Async<std::string> read_box(Context& context, DatasetPtr dataset, uint32_t timestep, LevelBox box,
                             std::function<void()> still_wanted) {
-  BoxReader reader(context, std::move(dataset), timestep, box);
-  co_return co_await reader.read(std::move(still_wanted));
+  BoxReader reader(context, dataset, timestep, box);
+  try {
+    co_return co_await reader.read(std::move(still_wanted));
+  } catch (const Fault& fault) {
+    if (fault.reason == "not_ready") throw context.denial(fault, dataset);
+    throw;
+  }
 }
 
 }  // namespace dlvr

@@ -98,7 +98,7 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
 
 }  // namespace
 
-Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten, Layouts& layouts, WriteGrants& grants,
+Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layouts& layouts, WriteGrants& grants,
                                     wire::IngestPlanRequest request, Permit permit) {
   if (request.dataset_id() == 0) {
     throw Fault(FaultKind::bad_input, "bad_input", "this `dlvr` is older than the cluster. Upgrade the command.");
@@ -107,8 +107,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten
   const DatasetPtr dataset =
       co_await find_same_dataset(context, request.dataset(), request.dataset_id(), request.timestep());
   const UploadTarget target{dataset, request.timestep(), std::move(permit)};
-  co_await forgotten.recover(dataset, target.timestep, blocks_asked_for(request, target.geometry()));
-  co_await context.notes.require_undeleted(dataset->id);
+  co_await require_not_forgotten(context, recovery, target, blocks_asked_for(request, target.geometry()));
   wire::IngestPlan plan;
   if (!request.blocks().empty()) plan = co_await place_blocks(context, layouts, target, request);
   plan.set_dataset(dataset->id);
@@ -119,7 +118,7 @@ Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten
   co_return plan;
 }
 
-Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forgotten, wire::IngestCommit commit,
+Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, wire::IngestCommit commit,
                                          Permit permit) {
   if (commit.blocks_size() > kMaxCommitBlocks) {
     throw Fault(FaultKind::too_large, "too_large", "blocks: at most " + std::to_string(kMaxCommitBlocks) + " a commit");
@@ -135,9 +134,8 @@ Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forg
     require_wire(seen.insert(stored.block()).second, "a block is listed twice");
     changes.push_back(checked_change(stored, dataset->description.geometry, context.roster));
   }
-  co_await forgotten.recover(dataset, target.timestep, std::vector(seen.begin(), seen.end()));
+  co_await require_not_forgotten(context, recovery, target, std::vector(seen.begin(), seen.end()));
   const std::vector<Recorded> results = co_await record_upload(context, target, changes);
-  co_await context.notes.require_undeleted(dataset->id);
   wire::IngestReceipt receipt;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].conflict) receipt.add_conflicts(changes[i].block);

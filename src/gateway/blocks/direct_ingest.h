@@ -4,13 +4,13 @@
 #include "common/protocol/ingest.pb.h"
 #include "gateway/access/write_grants.h"
 #include "gateway/blocks/layouts.h"
-#include "gateway/recovery/forgotten_blocks.h"
+#include "gateway/recovery/recovery.h"
 
 namespace dlvr {
 
-Async<wire::IngestPlan> plan_ingest(Context& context, ForgottenBlocks& forgotten, Layouts& layouts, WriteGrants& grants,
+Async<wire::IngestPlan> plan_ingest(Context& context, Recovery& recovery, Layouts& layouts, WriteGrants& grants,
                                     wire::IngestPlanRequest request, Permit permit);
-Async<wire::IngestReceipt> commit_ingest(Context& context, ForgottenBlocks& forgotten, wire::IngestCommit commit,
+Async<wire::IngestReceipt> commit_ingest(Context& context, Recovery& recovery, wire::IngestCommit commit,
                                          Permit permit);
 
 }  // namespace dlvr

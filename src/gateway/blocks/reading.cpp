@@ -22,7 +22,8 @@ Async<SavedBlock> look_up(Context& context, DatasetPtr dataset, uint32_t timeste
   require_block(dataset->description.geometry, block);
   const BlockTable block_table = co_await context.block_table(dataset, timestep);
   if (!is_saved(block_table.replicas()[block])) {
-    throw Fault(FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block));
+    throw context.denial({FaultKind::not_found, "not_saved", fmt::format("block {} has not been saved", block)},
+                         dataset);
   }
   co_return SavedBlock{block_table.key_of(block), block_table.replicas()[block]};
 }

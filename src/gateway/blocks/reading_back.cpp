@@ -59,7 +59,6 @@ Async<std::set<BlockId>> lacking_copies(Context& context, BlockTable block_table
     lacking.insert(rest.begin(), rest.end());
   };
   co_await for_each_index(questions.size(), questions.size(), ask);
-  co_await context.notes.require_undeleted(block_table.key().dataset);
   co_return lacking;
 }
 

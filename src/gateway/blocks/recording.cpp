@@ -51,11 +51,11 @@ Async<> confirm(Context& context, const DatasetEntry& dataset, uint32_t timestep
 }
 
 void refuse_draining(const Roster& roster, const std::vector<BlockChange>& changes, const Indices& indices,
-                     std::vector<Recorded>& results) {
+                     HolderId adopted, std::vector<Recorded>& results) {
   for (const size_t index : indices) {
     for (const HolderId holder : changes[index].replicas) {
       const Roster::Member* member = roster.find(holder);
-      if (member && member->draining && !is_home(changes[index].from, holder))
+      if (member && member->draining && holder != adopted && !is_home(changes[index].from, holder))
         results[index].unconfirmed.push_back(holder);
     }
   }
@@ -64,12 +64,12 @@ void refuse_draining(const Roster& roster, const std::vector<BlockChange>& chang
 // `upload` is null for repair.
 Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset, uint32_t timestep,
                                             const UploadTarget* upload, std::vector<BlockChange> changes,
-                                            std::optional<uint64_t> confirmed_in) {
+                                            std::optional<uint64_t> confirmed_in, HolderId adopted) {
   const Attempt attempt = [&](Indices open, std::vector<Recorded>& results) -> Async<Indices> {
     const uint64_t round = confirmed_in.value_or(context.catalog.directory().fence.round());
     if (!confirmed_in) co_await confirm(context, *dataset, timestep, upload != nullptr, changes, open, results);
     confirmed_in.reset();
-    refuse_draining(context.roster, changes, open, results);
+    refuse_draining(context.roster, changes, open, adopted, results);
     std::erase_if(open, [&](size_t index) { return !results[index].unconfirmed.empty(); });
     if (upload) upload->require_standing(context.catalog.directory());
 
@@ -102,9 +102,9 @@ bool is_saved_alike(const BlockTable& block_table, const BlockChange& change) {
 }  // namespace
 
 Async<std::vector<Recorded>> confirm_and_record(Context& context, DatasetPtr dataset, uint32_t timestep,
-                                                std::vector<BlockChange> changes,
-                                                std::optional<uint64_t> confirmed_in) {
-  return record_changes(context, std::move(dataset), timestep, nullptr, std::move(changes), confirmed_in);
+                                                std::vector<BlockChange> changes, std::optional<uint64_t> confirmed_in,
+                                                HolderId adopted) {
+  return record_changes(context, std::move(dataset), timestep, nullptr, std::move(changes), confirmed_in, adopted);
 }
 
 Async<std::vector<Recorded>> record_upload(Context& context, UploadTarget target, std::vector<BlockChange> changes) {
@@ -119,7 +119,7 @@ Async<std::vector<Recorded>> record_upload(Context& context, UploadTarget target
       if (std::ranges::is_permutation(change.replicas, change.from)) change.replicas = change.from;
     }
     const std::vector<Recorded> outcomes =
-        co_await record_changes(context, target.dataset, target.timestep, &target, tried, std::nullopt);
+        co_await record_changes(context, target.dataset, target.timestep, &target, tried, std::nullopt, kNoHolder);
     Indices moved_meanwhile;
     for (size_t i = 0; i < open.size(); ++i) {
       results[open[i]] = outcomes[i];

@@ -80,7 +80,6 @@ Async<> save_cube(Context& context, const UploadTarget& target, PreparedBlocks p
     const Replicas replicas = co_await replica_writer->spread();
     for (BlockChange& change : changes) change.replicas = replicas;
     const std::vector<Recorded> results = co_await record_upload(context, target, changes);
-    co_await context.notes.require_undeleted(target.dataset->id);
     std::vector<BlockChange> unrecorded;
     for (size_t n = 0; n < changes.size(); ++n) {
       if (results[n].conflict) throw other_content(changes[n].block);
@@ -117,7 +116,6 @@ Async<> save_blocks(Context& context, Layouts& layouts, UploadTarget target, Blo
   const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
   const auto work = [&] { return prepare(block_table, cubes, blocks, std::exchange(upload, {})); };
   std::vector<PreparedBlocks> prepared = co_await run_on(bulk_threads(), work);
-  co_await context.notes.require_undeleted(target.dataset->id);
   for (const PreparedBlocks& cube : prepared) require_no_other_content(block_table, cube.batch);
 
   const std::shared_ptr<const Layout> layout = co_await layouts.get(target.dataset, target.timestep);

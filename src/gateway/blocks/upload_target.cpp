@@ -30,4 +30,11 @@ Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::opt
   co_return co_await context.find_dataset(std::move(name), timestep);
 }
 
+Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks) {
+  const BlockTable block_table = co_await context.block_table(target.dataset, target.timestep);
+  const auto is_on_record = [&](BlockId block) { return is_saved(block_table.replicas()[block]); };
+  co_await recovery.require_open(target.dataset, std::ranges::all_of(blocks, is_on_record));
+  target.require_standing(context.catalog.directory());
+}
+
 }  // namespace dlvr

@@ -5,6 +5,7 @@
 
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
+#include "gateway/recovery/recovery.h"
 
 namespace dlvr {
 
@@ -23,5 +24,8 @@ struct UploadTarget {
 
 // With an id, throws unless the dataset of that name is still that one. Catch up with the catalog first.
 Async<DatasetPtr> find_same_dataset(Context& context, std::string name, std::optional<DatasetId> id, uint32_t timestep);
+
+// Throws an unavailable Fault if the catalog may have forgotten that one of these blocks is saved, or deleted.
+Async<> require_not_forgotten(Context& context, Recovery& recovery, UploadTarget target, std::vector<BlockId> blocks);
 
 }  // namespace dlvr

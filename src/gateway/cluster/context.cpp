@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/records/recovering.h"
 #include "catalog/records/scrub.h"
 #include "common/net/grant.h"
 #include "common/protocol/convert.h"
@@ -39,12 +40,31 @@ Async<DatasetPtr> Context::find_dataset(std::string name, uint32_t timestep) {
 
 DatasetPtr Context::known_dataset(const std::string& name, uint32_t timestep) const {
   const auto found = catalog.directory().datasets.find(name);
-  if (found == catalog.directory().datasets.end()) throw no_such_dataset(name);
+  if (found == catalog.directory().datasets.end()) throw denial(no_such_dataset(name));
   if (const auto timesteps = found->second->description.timesteps; timestep >= timesteps) {
-    throw Fault(FaultKind::not_found, "no_such_timestep",
-                fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1));
+    throw denial({FaultKind::not_found, "no_such_timestep",
+                  fmt::format("timestep: there is no {}, as this dataset's last is {}", timestep, timesteps - 1)},
+                 found->second);
   }
   return found->second;
+}
+
+Fault Context::denial(const Fault& absence, const DatasetPtr& dataset) const {
+  if (dataset ? is_closed(catalog.directory(), *dataset) : catalog.directory().recovering.has_value()) {
+    return {FaultKind::conflict, "not_recovered",
+            fmt::format("{}, as far as the catalog knows. It is recovering: see `dlvr status`", absence.what())};
+  }
+  return catalog.is_up() ? absence : from_memory(absence);
+}
+
+Fault from_memory(const Fault& absence) {
+  return {absence.kind, "from_memory",
+          fmt::format("{}, as far as this gateway remembers. It does not reach the catalog", absence.what())};
+}
+
+int64_t unix_ms(Time time) {
+  const auto date = std::chrono::system_clock::now() - (Clock::now() - time);
+  return std::chrono::ceil<std::chrono::milliseconds>(date.time_since_epoch()).count();
 }
 
 Async<BlockTable> Context::block_table(DatasetPtr dataset, uint32_t timestep) {

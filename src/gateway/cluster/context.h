@@ -24,6 +24,8 @@ struct Context {
   Async<DatasetPtr> find_dataset(std::string name, uint32_t timestep);
   // The same, from the replica as it is.
   DatasetPtr known_dataset(const std::string& name, uint32_t timestep) const;
+  // What to answer in place of `absence`, which says that the replica lacks a dataset, or something of this one.
+  Fault denial(const Fault& absence, const DatasetPtr& dataset = nullptr) const;
   // Loads the timestep first, if need be.
   Async<BlockTable> block_table(DatasetPtr dataset, uint32_t timestep);
 
@@ -54,6 +56,11 @@ struct Context {
   std::map<std::pair<TimestepKey, int>, std::string> grants_;
   Time grants_expire_;
 };
+
+// The same denial, from a gateway that could not ask the catalog.
+Fault from_memory(const Fault& absence);
+
+int64_t unix_ms(Time time);
 
 // Throws a not_found Fault.
 void require_block(const Geometry& geometry, BlockId block);

@@ -1,10 +1,8 @@
 #include "gateway/cluster/note_sender.h"
 
-#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 #include "common/base/hash.h"
-#include "common/protocol/copy.h"
 
 namespace dlvr {
 namespace {
@@ -49,10 +47,7 @@ wire::DatasetNote note_of(const DatasetEntry& dataset) {
 
 NoteSender::NoteSender(Node& node, Catalog& catalog, Roster& roster, std::function<bool()> is_in_charge)
     : node_(node), catalog_(catalog), roster_(roster) {
-  node.fleet().on_connect([this](const FleetMember& member) {
-    noted_.erase(member.id);
-    awaited_until_.erase(member.id);
-  });
+  node.fleet().on_connect([this](const FleetMember& member) { noted_.erase(member.id); });
   catalog.on_edition([this] { follow_directory(); });
   spawn(node.loop(), run(std::move(is_in_charge)));
 }
@@ -62,8 +57,6 @@ void NoteSender::follow_directory() {
   // A recovery may have revived a dataset.
   if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
   times_digests_.clear();
-  on_record_.clear();
-  for (const auto& [name, dataset] : directory.datasets) on_record_.insert(dataset->id);
   holders_.Clear();
   for (const auto& [name, record] : directory.holders) {
     wire::HolderList::Holder& holder = *holders_.add_holders();
@@ -142,72 +135,6 @@ Async<bool> NoteSender::spread(bool is_needed) {
   }
 }
 
-uint32_t NoteSender::most_timesteps(DatasetId dataset) const {
-  uint32_t most = 0;
-  for (const auto& [holder, noted] : noted_) {
-    const auto found = noted.described.find(dataset);
-    if (found != noted.described.end()) most = std::max(most, found->second.version);
-  }
-  return most;
-}
-
-void NoteSender::match_receipts(Noted& noted) const {
-  std::erase_if(noted.unmatched_receipts, [this](const BlockKey& key) {
-    const BlockTable* block_table = catalog_.replica().find(key.of);
-    if (block_table == nullptr) return catalog_.directory().deleted.contains(key.of.dataset);
-    return key.block < block_table->replicas().size() && is_saved(block_table->replicas()[key.block]);
-  });
-}
-
-Async<std::set<BlockKey>> NoteSender::unmatched_receipts() {
-  for (const auto& [id, member] : roster_.members()) {
-    if (member.has_failed() || noted_.contains(id)) continue;
-    if (updating_.insert(id).second) spawn(node_.loop(), update(id));
-  }
-  const auto is_awaited = [this](HolderId id) {
-    return !noted_.contains(id) &&
-           Clock::now() < awaited_until_.try_emplace(id, Clock::now() + kSpreadPatience).first->second;
-  };
-  while (std::ranges::any_of(updating_, is_awaited)) co_await updated_.wait(Clock::now() + kLookAgain);
-  std::set<BlockKey> blocks;
-  for (auto& [holder, noted] : noted_) {
-    match_receipts(noted);
-    blocks.insert(noted.unmatched_receipts.begin(), noted.unmatched_receipts.end());
-  }
-  co_return blocks;
-}
-
-bool NoteSender::is_noted_as_deleted(DatasetId dataset) const {
-  return std::ranges::any_of(noted_, [dataset](const auto& holder) { return holder.second.deleted.contains(dataset); });
-}
-
-Async<> NoteSender::require_undeleted(DatasetId dataset) {
-  if (is_noted_as_deleted(dataset)) co_await catalog_.catch_up();
-  const DatasetPtr entry = catalog_.directory().find(dataset);
-  if (!entry) co_return;
-  if (!is_noted_as_deleted(dataset)) co_return co_await require_no_forgotten_bearer(entry->description.name);
-  throw Fault(FaultKind::conflict, "not_recovered",
-              fmt::format("the dataset \"{}\" was deleted, which the catalog has forgotten: run `dlvr recover`, or "
-                          "delete it again, and then load it anew",
-                          entry->description.name));
-}
-
-bool NoteSender::has_forgotten_bearer(const std::string& name) {
-  const auto bearers = unknown_.find(checksum_of(name));
-  if (bearers == unknown_.end()) return false;
-  const Directory& directory = catalog_.directory();
-  std::erase_if(bearers->second, [&](DatasetId id) { return directory.find(id) || directory.deleted.contains(id); });
-  return !std::ranges::all_of(bearers->second, [this](DatasetId id) { return is_noted_as_deleted(id); });
-}
-
-Async<> NoteSender::require_no_forgotten_bearer(std::string name) {
-  if (!has_forgotten_bearer(name)) co_return;
-  co_await catalog_.catch_up();
-  if (!has_forgotten_bearer(name)) co_return;
-  throw Fault(FaultKind::conflict, "not_recovered",
-              fmt::format("holders have a dataset \"{}\" that the catalog has forgotten: run `dlvr recover`", name));
-}
-
 bool NoteSender::is_up_to_date(HolderId holder, Revision edition) const {
   const auto noted = noted_.find(holder);
   return noted != noted_.end() && noted->second.edition >= edition;
@@ -245,13 +172,10 @@ Async<> NoteSender::send_missing(HolderId holder) {
     const wire::NotedDatasets& has = reply.message;
     Noted& noted = noted_[holder] = {.deleted = {has.deleted().begin(), has.deleted().end()},
                                      .holders_digest = holders_sent != 0 ? holders_sent : has.holders_digest()};
-    noted.unmatched_receipts = from_wire(has.newest_saved());
-    match_receipts(noted);
     for (const auto& [dataset, version] : has.described()) {
       noted.described[dataset] = {version, value_or_zero(has.fills(), dataset),
                                   value_or_zero(has.times_digests(), dataset),
                                   value_or_zero(has.name_checksums(), dataset)};
-      if (!on_record_.contains(dataset)) unknown_[noted.described[dataset].name_checksum].insert(dataset);
     }
   }
   if (Noted& noted = noted_.at(holder); missing(noted).ByteSizeLong() == 0)

@@ -19,8 +19,7 @@ inline Growth growth_of(const wire::DatasetNote& note) { return {note.version(),
 
 wire::DatasetNote note_of(const DatasetEntry& dataset);
 
-// Gives holders a copy of each dataset's record, of each deletion and of the list of holders, for `dlvr recover`. Their
-// answers show when the catalog has gone back in time.
+// Gives holders a copy of each dataset's record, of each deletion and of the list of holders, for a recovery.
 class NoteSender {
  public:
   // While `is_in_charge` gives true, it keeps every live holder up to date.
@@ -33,20 +32,6 @@ class NoteSender {
   // whether holders in three groups do. If `is_needed`, it waits for that while enough are up and only slow.
   Async<bool> spread(bool is_needed = false);
 
-  // The most timesteps that any holder's note gives the dataset, as far as holders have told this gateway.
-  uint32_t most_timesteps(DatasetId dataset) const;
-
-  // Of the blocks that were saved last of each dataset on each holder, those that the replica does not show. Waits a
-  // moment for holders that have yet to be asked.
-  Async<std::set<BlockKey>> unmatched_receipts();
-
-  // Throws a conflict if the catalog has the dataset, though a holder has said that it was deleted. A recovery would
-  // delete it again, with all that it had been given meanwhile. Its name must pass the next check too.
-  Async<> require_undeleted(DatasetId dataset);
-
-  // Throws a conflict if holders have said that the name is another dataset's, which the catalog has forgotten.
-  Async<> require_no_forgotten_bearer(std::string name);
-
  private:
   struct Noted {
     struct Description {
@@ -56,7 +41,6 @@ class NoteSender {
 
     std::map<DatasetId, Description> described;
     std::set<DatasetId> deleted;
-    std::vector<BlockKey> unmatched_receipts;
     uint64_t holders_digest = 0;
     Revision edition = 0;  // It lacks nothing of this edition of the directory.
   };
@@ -64,9 +48,6 @@ class NoteSender {
   void follow_directory();
   bool has_other_times(const Noted::Description& noted, const DatasetEntry& dataset);
   bool describes(const Noted& noted, const DatasetEntry& dataset);
-  void match_receipts(Noted& noted) const;
-  bool is_noted_as_deleted(DatasetId dataset) const;
-  bool has_forgotten_bearer(const std::string& name);
   bool needs(const Noted& noted, const DatasetEntry& dataset);
   bool is_up_to_date(HolderId holder, Revision edition) const;
   wire::KeepDatasetNotes missing(const Noted& noted);
@@ -78,12 +59,8 @@ class NoteSender {
   Node& node_;
   Catalog& catalog_;
   Roster& roster_;
-  std::map<HolderId, Noted> noted_;         // As each holder has said, on its present connection.
-  std::map<HolderId, Time> awaited_until_;  // For its first answer on that connection.
+  std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
-  std::set<DatasetId> on_record_;
-  // By their names' checksums: datasets that a holder has described, and that the replica did not have then.
-  std::map<uint64_t, std::set<DatasetId>> unknown_;
   wire::HolderList holders_;
   Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;

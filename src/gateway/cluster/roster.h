@@ -14,9 +14,9 @@
 
 namespace dlvr {
 
-// Whether no recovery waits for it: it may have been destroyed, or has been written off.
+// Whether no recovery waits for it: it may have been destroyed.
 inline bool is_released(const record::Holder& holder) {
-  return holder.revoked() || holder.written_off() || (holder.draining() && !holder.emptying());
+  return holder.revoked() || (holder.draining() && !holder.emptying());
 }
 
 // The holders, as the catalog records them and as this gateway finds them. Feeds the Fleet, and answers joins.

@@ -45,8 +45,8 @@ Async<Shortage> own_shortage(Context& context) {
   for (const auto& [id, member] : context.roster.members()) {
     if (member.has_failed()) down.push_back(id);
   }
-  if (down.empty()) co_return Shortage();
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  if (down.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return Shortage();
   const auto count = [&] { return count_shortage(block_tables, down); };
   co_return co_await run_on(context.workers, count);
 }
@@ -68,8 +68,8 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .seconds_left = repair.seconds_left(),
           .copies_unrecorded = repair.copies_unrecorded(),
           .copies_stuck = repair.copies_stuck(),
-          .current = catalog.is_up() && has_fresh_report(directory) && repair.holders_unchecked() == 0 &&
-                     repair.recovered_revision() == directory.recovered_revision};
+          .current = catalog.is_up() && !directory.recovering && has_fresh_report(directory) &&
+                     repair.holders_unchecked() == 0 && repair.recovered_revision() == directory.recovered_revision};
 }
 
 }  // namespace

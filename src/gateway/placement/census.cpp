@@ -19,18 +19,19 @@ std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tab
     }
   }
   std::map<HolderId, Holding> holdings;
-  for (size_t id = 0; id < by_id.size(); ++id) {
+  for (size_t id = 0; id < kNoHolder; ++id) {
     if (by_id[id].copies > 0) holdings[id] = by_id[id];
   }
   return holdings;
 }
 
 Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<const HolderId> down) {
-  if (down.empty()) return {};
   std::vector<char> is_down(UINT16_MAX + 1);
   for (const HolderId holder : down) is_down[holder] = true;
+  is_down[kNoHolder] = true;
   Shortage shortage;
   for (const BlockTable& block_table : block_tables) {
+    if (down.empty() && !block_table.has_vacancies()) continue;
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       const auto missing = std::ranges::count_if(replicas, [&](HolderId home) { return is_down[home]; });

@@ -33,6 +33,7 @@ struct Need {
   CubeId cube = 0;
   Replicas replicas{};
   int place = 0;
+  bool is_unreadable = false;     // No copy on record is live.
   std::vector<HolderId> sources;  // Live, with the blocks.
   auto operator<=>(const Need&) const = default;
 };
@@ -101,14 +102,19 @@ class Planner {
 
   // Fills in the sources on record, and the place to fill first.
   Places examine(BlockId block, uint64_t bytes, const std::vector<HolderId>& spares, Need& need) const {
+    const auto is_lost = [&](HolderId id) {
+      return id == kNoHolder || view_.findings.lost.contains({need.block_table->key(), block, id});
+    };
+    for (const HolderId id : need.replicas) {
+      if (view_.holder(id).presence == HolderView::live && !is_lost(id)) need.sources.push_back(id);
+    }
+    need.is_unreadable = need.sources.empty();
     Places places;
     for (int place = 0, worst = 0; place < kCopies; ++place) {
-      const HolderId id = need.replicas[place];
-      const HolderView& holder = view_.holder(id);
-      const bool lost = view_.findings.lost.contains({need.block_table->key(), block, id});
-      if (holder.presence == HolderView::live && !lost) need.sources.push_back(id);
+      const HolderView& holder = view_.holder(need.replicas[place]);
+      const bool lost = is_lost(need.replicas[place]);
       // No grace where a spare copy can take the place, which moves no bytes, or where one holds up a drain.
-      const auto takes_place = [&](HolderId spare) { return spare_fits(need.replicas, place, spare); };
+      const auto takes_place = [&](HolderId spare) { return spare_fits(need, place, spare); };
       const auto ends_grace = [&](HolderId spare) { return view_.holder(spare).draining || takes_place(spare); };
       const bool gone = holder.presence == HolderView::gone ||
                         (holder.presence == HolderView::absent && std::ranges::any_of(spares, ends_grace));
@@ -124,9 +130,11 @@ class Planner {
     return places;
   }
 
-  // A holder that has the copy needs no room for it.
-  bool spare_fits(const Replicas& replicas, int place, HolderId spare) const {
-    return view_.holder(spare).can_take(0) && fits_place(view_, replicas, place, spare);
+  // A holder that has the copy needs no room for it. A draining one will do if the block cannot be read otherwise.
+  bool spare_fits(const Need& need, int place, HolderId spare) const {
+    HolderView holder = view_.holder(spare);
+    if (need.is_unreadable) holder.draining = false;
+    return holder.can_take(0) && fits_place(view_, need.replicas, place, spare);
   }
 
   // Among the holders that could take this place.
@@ -156,12 +164,13 @@ class Planner {
                              [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
     if (sending_[job.sources[0]].is_full()) return;
     const uint64_t room_for = most_room(need.replicas, need.place) / bytes;
-    const std::optional<HolderId> spare = choose_spare(job, room_for == 0);
+    const std::optional<HolderId> spare = choose_spare(need, job, room_for == 0);
     if (!spare) job.blocks.resize(std::min<uint64_t>(blocks.size(), room_for));
     job.bytes = job.blocks.size() * bytes;
     const std::optional<HolderId> target = spare ? spare : choose_target(block_table, job);
     if (!target || receiving_[*target].is_full()) return;
     job.target = *target;
+    job.adopts_draining = view_.holder(job.target).draining;
     book(job);
     plan_.jobs.push_back(std::move(job));
   }
@@ -171,12 +180,12 @@ class Planner {
     return failed == view_.failed.end() ? std::nullopt : std::optional(failed->second.target);
   }
 
-  // A holder that came back with a copy. The one that failed last is tried again only as the last resort.
-  std::optional<HolderId> choose_spare(const CopyJob& job, bool is_last_resort) const {
+  // A holder that came back with a copy. One that failed last, or is draining, is only the last resort.
+  std::optional<HolderId> choose_spare(const Need& need, const CopyJob& job, bool is_last_resort) const {
     std::optional<HolderId> again;
     for (const HolderId id : job.sources) {
-      if (!spare_fits(job.replicas, job.place, id)) continue;
-      if (id != failed_target(job)) return id;
+      if (!spare_fits(need, job.place, id)) continue;
+      if (id != failed_target(job) && !view_.holder(id).draining) return id;
       if (is_last_resort) again = id;
     }
     return again;
@@ -226,8 +235,9 @@ const HolderView& RepairView::holder(HolderId id) const {
 
 bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder) {
   const auto differs = [&](int step) {
-    const int group = view.holder(replicas[(place + step) % kCopies]).group;
-    return group >= 0 && group != view.holder(holder).group;
+    const HolderId other = replicas[(place + step) % kCopies];
+    const int group = view.holder(other).group;
+    return other == kNoHolder || (group >= 0 && group != view.holder(holder).group);
   };
   return differs(1) && differs(2);
 }

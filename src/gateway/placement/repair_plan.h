@@ -51,6 +51,7 @@ struct CopyJob {
   HolderId target = 0;            // May be replicas[place] itself.
   std::vector<HolderId> sources;  // The least busy first.
   uint64_t bytes = 0;
+  bool adopts_draining = false;  // The target is draining, but has the blocks' only live copies.
 };
 
 using CubeKey = std::pair<TimestepKey, CubeId>;

@@ -1,7 +1,6 @@
 #include "gateway/placement/repair_plan.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 
@@ -125,15 +124,25 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyOnAFullHolderAndTriesItAgain) {
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 4);
 }
 
-// A known issue, and so an expected failure.
-TEST_F(RepairPlanTest, TheLastCopyIsNotAdoptedOnADrainingHolderThoughAllOthersAreFull) {
+TEST_F(RepairPlanTest, TheLastCopyIsAdoptedOnADrainingHolderIfAllOthersAreFull) {
   start(6, 3, 1, first_three);
   for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::gone;
   for (HolderView& holder : view.holders) holder.room_bytes = 0;
   view.holders[4].draining = true;
   view.findings.spare = {{kKey, 0, 4}};
-  const size_t jobs = plan_repair(view).jobs.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(jobs, 1), "jobs");
+  ASSERT_EQ(plan_repair(view).jobs.size(), 1);
+  EXPECT_EQ(plan_repair(view).jobs[0].target, 4);
+  view.holders[0].presence = HolderView::live;
+  EXPECT_THAT(plan_repair(view).jobs, IsEmpty());
+}
+
+TEST_F(RepairPlanTest, AVacantPlaceIsShortOfACopyAndIsFilledAtOnce) {
+  start(6, 3, 1, [](CubeId) { return Replicas{0, kNoHolder, kNoHolder}; });
+  const RepairPlan plan = plan_repair(view);
+  EXPECT_EQ(plan.blocks_short, 1);
+  EXPECT_EQ(plan.copies_to_make, 2);
+  EXPECT_EQ(plan.jobs.at(0).place, 1);
+  EXPECT_NE(plan.jobs.at(0).target % 3, 0);
 }
 
 TEST_F(RepairPlanTest, ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain) {

@@ -34,18 +34,14 @@ FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> co
   return found;
 }
 
-std::optional<Replicas> replicas_for(const FoundBlock& found, std::span<const Candidate> candidates,
-                                     const std::set<HolderId>& draining, uint64_t seed) {
-  std::vector<HolderId> holders = found.holders;
-  std::ranges::stable_partition(holders, [&](HolderId holder) { return !draining.contains(holder); });
-  Replicas wished;
-  wished.fill(holders.front());  // A holder that is named again is replaced.
+Replicas replicas_among(std::span<const Candidate> holders) {
+  Replicas replicas;
+  replicas.fill(kNoHolder);
   std::set<int> groups;
-  for (const HolderId holder : holders) {
-    const int group = std::ranges::find(candidates, holder, &Candidate::id)->group;
-    if (groups.size() < kCopies && groups.insert(group).second) wished[groups.size() - 1] = holder;
+  for (const Candidate& holder : holders) {
+    if (groups.size() < kCopies && groups.insert(holder.group).second) replicas[groups.size() - 1] = holder.id;
   }
-  return usable_replicas(wished, candidates, seed);
+  return replicas;
 }
 
 }  // namespace dlvr

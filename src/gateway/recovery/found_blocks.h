@@ -36,10 +36,7 @@ struct FoundBlocks {
 FoundBlocks choose_blocks(const BlockTable& on_record, std::vector<FoundCopy> copies,
                           const std::set<BlockKey>& superseded);
 
-// As many of the block's holders as lie in different groups, with the `draining` ones last. Others of `candidates` fill
-// the remaining places, and repair will give them their copies. `candidates` includes the block's holders. Nothing
-// without three groups.
-std::optional<Replicas> replicas_for(const FoundBlock& found, std::span<const Candidate> candidates,
-                                     const std::set<HolderId>& draining, uint64_t seed);
+// As many of a block's holders as lie in different groups, the earlier ones first. The other places stay vacant.
+Replicas replicas_among(std::span<const Candidate> holders);
 
 }  // namespace dlvr

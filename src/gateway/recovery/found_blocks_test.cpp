@@ -45,16 +45,12 @@ TEST(FoundBlocks, OneReceiptBeatsAnyNumberOfCopiesButNotAnotherReceipt) {
   EXPECT_THAT(found.disputed, ElementsAre(1));
 }
 
-TEST(FoundBlocks, ReplicasLieInThreeGroups) {
-  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
-  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 4}}, holders, {}, 1), (Replicas{0, 2, 4}));
-  EXPECT_EQ(replicas_for({.holders = {1, 4}}, holders, {}, 1), (Replicas{1, 4, 2}));
-  EXPECT_EQ(replicas_for({.holders = {1}}, std::span(holders).first(3), {}, 1), std::nullopt);
-}
-
-TEST(FoundBlocks, ADrainingHolderGoesOnRecordOnlyWhereNoOtherHasTheBlock) {
-  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {3, 2}, {4, 2}};
-  EXPECT_EQ(replicas_for({.holders = {0, 1, 2, 3, 4}}, holders, {0, 2, 3}, 1), (Replicas{1, 4, 2}));
+TEST(FoundBlocks, ReplicasAreCopiesThatExistInDifferentGroups) {
+  const std::vector<Candidate> holders = {{0, 0}, {1, 0}, {2, 1}, {4, 2}, {3, 2}, {5, 3}};
+  EXPECT_EQ(replicas_among(holders), (Replicas{0, 2, 4}));
+  EXPECT_EQ(replicas_among(std::span(holders).first(3)), (Replicas{0, 2, kNoHolder}));
+  EXPECT_EQ(replicas_among(std::span(holders).first(2)), (Replicas{0, kNoHolder, kNoHolder}));
+  EXPECT_TRUE(is_saved(replicas_among(std::span(holders).first(1))));
 }
 
 }  // namespace

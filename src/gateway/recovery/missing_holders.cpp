@@ -1,10 +1,9 @@
 #include "gateway/recovery/missing_holders.h"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/net/address.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
@@ -71,60 +70,68 @@ Async<> record_forgotten_holders(Context& context, const Permit& permit) {
   while (has_more) co_await context.catalog.edit(plan);
 }
 
-bool are_too_many_down(const Roster& roster) {
-  std::set<int> groups;
-  for (const auto& [id, member] : roster.members()) {
-    if (member.has_failed() && !member.released) groups.insert(member.group);
-  }
-  return groups.size() >= kCopies;
+Async<> write_off_holders(Context& context, std::vector<std::string> names, bool accepts_loss, Permit permit) {
+  co_await record_forgotten_holders(context, permit);
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    permit.require();
+    record::WriteOffs write_offs = directory.write_offs;
+    for (const std::string& name : names) {
+      if (!directory.holders.contains(name))
+        throw Fault(FaultKind::not_found, "no_such_holder", "no holder is named " + name);
+      const auto holder = static_cast<HolderId>(directory.holders.at(name).id());
+      if (directory.recovering ? !is_listed(directory, holder) : context.roster.find(holder)->has_failed())
+        (*write_offs.mutable_holders())[holder];
+    }
+    for (auto& [holder, write_off] : *write_offs.mutable_holders()) {
+      if (directory.is_lost) write_off.set_after_loss(true);
+      if (accepts_loss) write_off.set_loss_accepted(true);
+    }
+    txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
+  };
+  co_await context.catalog.edit(plan);
 }
 
-std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report) {
-  std::set<std::string> names;
+MissedHolders missed_holders(const Directory& directory, const RecoveryReport& report) {
+  MissedHolders missed;
   for (const std::string& name : report.absent_holders) {
-    if (!is_released(directory.holders.at(name))) names.insert(name);
+    const record::Holder& holder = directory.holders.at(name);
+    if (is_released(holder) || is_listed(directory, holder.id()) || is_written_off(directory, holder.id())) continue;
+    missed.names.insert(name);
+    missed.groups.insert(holder.group());
   }
-  return names;
+  return missed;
 }
 
-void require_few_absent(const Context& context, const RecoveryReport& report) {
-  const std::set<std::string> names = absent_in_use(context.catalog.directory(), report);
-  std::set<std::string> groups;
-  for (const std::string& name : names) groups.insert(context.catalog.directory().holders.at(name).group());
-  if (groups.size() < kCopies) return;
-  throw Fault(
-      FaultKind::unavailable, "too_few_holders",
-      fmt::format("holders in {} groups do not answer ({}), and may have the only copies of saved blocks. Start "
-                  "them, or `dlvr drain --no-wait` those that are gone for good",
-                  groups.size(), fmt::join(names, ", ")));
+record::Recovering dated(record::Recovering state, Time began) {
+  if (state.began_unix_ms() == 0) state.set_began_unix_ms(unix_ms(began));
+  return state;
 }
 
-std::vector<HolderId> unheard_holders(const Directory& directory, DatasetId dataset) {
-  const DatasetPtr entry = directory.find(dataset);
-  if (entry && entry->created <= directory.forgetful_revision) return holders_to_ask(directory);
-  if (!entry || entry->created > directory.unheard.since()) return {};
-  return {directory.unheard.holders().begin(), directory.unheard.holders().end()};
-}
-
-void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& txn) {
-  const bool is_forgetful = directory.forgetful_revision != 0;
-  record::Unheard unheard;
-  unheard.set_since(is_forgetful ? directory.forgetful_revision : directory.unheard.since());
-  for (const std::string& name : report.absent_holders) {
-    const uint32_t holder = directory.holders.at(name).id();
-    if (is_forgetful || std::ranges::count(directory.unheard.holders(), holder) > 0) unheard.add_holders(holder);
+RecoveryVerdict verdict_on(const Context& context, const record::Recovering& state) {
+  const Directory& directory = context.catalog.directory();
+  std::map<uint32_t, HolderStanding> by_id;
+  for (const uint32_t id : state.doubted()) by_id[id].listing = HolderStanding::doubted;
+  for (const uint32_t id : state.put_off()) by_id[id].listing = HolderStanding::put_off;
+  for (const uint32_t id : state.listed()) by_id[id].listing = HolderStanding::listed;
+  for (const auto& [id, write_off] : directory.write_offs.holders())
+    by_id[id].write_off = write_off.loss_accepted() ? HolderStanding::loss_accepted : HolderStanding::written_off;
+  const int64_t grace_ms = context.repair_grace() / std::chrono::milliseconds(1), now_ms = unix_ms(Clock::now());
+  for (const record::Repair::Absence& absence : directory.repair.absences()) {
+    const int64_t gone_ms = absence.since_unix_ms() + grace_ms;
+    if (gone_ms >= now_ms) continue;
+    by_id[absence.holder()].presence =
+        gone_ms < state.began_unix_ms() ? HolderStanding::long_gone : HolderStanding::gone;
   }
-  if (!is_forgetful && unheard.holders_size() == directory.unheard.holders_size()) return;
-  txn.puts.push_back({keys::kUnheard, unheard.SerializeAsString()});
-  txn.deletes.push_back({keys::kForgetful});
-}
-
-std::vector<std::string> awaited_holders(const Directory& directory) {
-  std::vector<std::string> names;
-  for (const auto& [name, holder] : directory.holders) {
-    if (!is_released(holder) && std::ranges::count(directory.unheard.holders(), holder.id()) > 0) names.push_back(name);
+  std::vector<HolderStanding> holders;
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.released) continue;
+    HolderStanding& holder = holders.emplace_back(by_id[id]);
+    holder.name = member.link->name;
+    holder.group = member.group;
+    holder.presence = member.has_failed() ? std::max(holder.presence, HolderStanding::absent) : HolderStanding::up;
   }
-  return names;
+  std::ranges::sort(holders, {}, &HolderStanding::name);
+  return judge_recovery(holders, directory.is_lost);
 }
 
 }  // namespace dlvr

@@ -1,4 +1,4 @@
-// The holders that a recovery cannot ask. See journal/bugs/recovery-records-a-refused-upload.md.
+// The holders that a recovery cannot ask.
 #pragma once
 
 #include <set>
@@ -6,31 +6,25 @@
 #include "common/protocol/recovery_report.h"
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
+#include "gateway/recovery/verdict.h"
 
 namespace dlvr {
 
 // Puts on record the holders that others have notes of, but that have not joined this catalog.
 Async<> record_forgotten_holders(Context& context, const Permit& permit);
 
-// Whether the holders that are known to be down are enough for the next to throw.
-bool are_too_many_down(const Roster& roster);
+// On the operator's word that their copies may be lost. It is undone for a holder that is listed after all.
+// `accepts_loss` is the same word for blocks that have all their copies on holders written off, now or earlier.
+Async<> write_off_holders(Context& context, std::vector<std::string> names, bool accepts_loss, Permit permit);
 
-// The names of those that it has missed, and that are not released.
-std::set<std::string> absent_in_use(const Directory& directory, const RecoveryReport& report);
+// Those that a pass has missed, and that may have what the catalog lacks.
+struct MissedHolders {
+  std::set<std::string> names, groups;
+};
+MissedHolders missed_holders(const Directory& directory, const RecoveryReport& report);
 
-// Throws if absent holders that are not released lie in three groups. All copies of a saved block may then be among
-// them, and what the others have may be an upload that was refused.
-void require_few_absent(const Context& context, const RecoveryReport& report);
-
-// The holders that may have the only copies of blocks that the catalog is known to have forgotten of this dataset: all
-// of them until a recovery has ended, and then those that it has not heard.
-std::vector<HolderId> unheard_holders(const Directory& directory, DatasetId dataset);
-
-// Ends keys::kForgetful, or shortens keys::kUnheard, after a recovery that has taken all that the holders had which
-// answered it.
-void plan_heard(const Directory& directory, const RecoveryReport& report, Txn& txn);
-
-// The names of those in keys::kUnheard that are not released.
-std::vector<std::string> awaited_holders(const Directory& directory);
+// Gives the state the time of its beginning, unless it has one.
+record::Recovering dated(record::Recovering state, Time began);
+RecoveryVerdict verdict_on(const Context& context, const record::Recovering& state);
 
 }  // namespace dlvr

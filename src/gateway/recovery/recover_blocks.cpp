@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
@@ -18,30 +19,30 @@ namespace {
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
 constexpr uint64_t kBytesForEachCall = 64 << 20;
 constexpr size_t kBlocksNamed = 10;
-constexpr Duration kReceiptsTimeout = std::chrono::seconds(60);
 
 class TimestepRecovery {
  public:
-  TimestepRecovery(Context& context, DatasetPtr dataset, uint32_t timestep, RecoveryReport& report)
+  TimestepRecovery(Context& context, DatasetPtr dataset, uint32_t timestep, HolderSurvey& survey,
+                   RecoveryReport& report)
       : context_(context),
         dataset_(std::move(dataset)),
         geometry_(dataset_->description.geometry),
         key_{dataset_->id, timestep},
+        survey_(survey),
         report_(report) {}
 
-  Async<> run(const Permit& permit, const std::vector<HolderId>& holders, const std::set<BlockKey>& superseded,
-              size_t fewest_groups) {
+  Async<> run(const Permit& permit, bool is_asked) {
+    const std::vector<HolderId>& holders = survey_.datasets.at(key_.dataset).timesteps.at(key_.timestep);
     const std::function list_one = [&](size_t i) { return list(holders[i]); };
     co_await for_each_index(holders.size(), holders.size(), list_one);
-    if (fewest_groups < kCopies) require_few_absent(context_, report_);
     const BlockTable before = co_await context_.block_table(dataset_, key_.timestep);
-    const auto choose = [&] { return choose_blocks(before, std::move(copies_), superseded); };
+    const auto choose = [&] { return choose_blocks(before, std::move(copies_), survey_.superseded); };
     FoundBlocks found = co_await run_on(context_.workers, choose);
     warn(found.disputed, "were uploaded with different contents, and nothing tells which was saved");
-    disputed_ = found.disputed.size();
-    std::erase_if(found.clear, [&](const FoundBlock& block) {
-      return !block.has_receipt && groups_with(block) < fewest_groups && !is_with_unheard(block);
-    });
+    if (!found.disputed.empty() && !is_asked) survey_.put_off.insert(holders.begin(), holders.end());
+    if (!is_asked && !context_.catalog.directory().is_lost)
+      std::erase_if(found.clear,
+                    [&](const FoundBlock& block) { return !block.has_receipt && has_vacancy(place(block)); });
     put_off_unproven(found.clear);
 
     std::vector<Wanted> wanted;
@@ -50,13 +51,8 @@ class TimestepRecovery {
     while (!wanted.empty()) wanted = co_await summarize_round(std::move(wanted));
     warn(unreadable_, "could not be read on any holder");
 
-    const std::vector<Candidate> candidates = candidates_beside(holders);
-    std::set<HolderId> draining;
-    for (const HolderId holder : holders) {
-      if (context_.roster.find(holder)->draining) draining.insert(holder);
-    }
-    const auto place = [&] { return changes_for(found.clear, candidates, draining); };
-    std::vector<BlockChange> changes = co_await run_on(context_.workers, place);
+    const auto plan = [&] { return changes_for(found.clear); };
+    std::vector<BlockChange> changes = co_await run_on(context_.workers, plan);
     permit.require();
     co_await mark_if_forgotten(found.clear);
     const std::vector<ChangeOutcome> outcomes =
@@ -69,55 +65,47 @@ class TimestepRecovery {
         fmt::format("{}: {} of its {} blocks are saved", title(), after.saved_count(), geometry_.block_count()));
   }
 
-  size_t disputed() const { return disputed_; }
-
  private:
   struct Wanted {
     const FoundBlock* found;
     std::vector<HolderId> untried;
   };
 
-  // A refused upload can leave three copies in two groups.
-  size_t groups_with(const FoundBlock& block) const {
-    std::set<int> groups;
-    for (const HolderId holder : block.holders) groups.insert(context_.roster.find(holder)->group);
-    return groups.size();
-  }
-
-  bool is_with_unheard(const FoundBlock& block) const {
-    const Directory& directory = context_.catalog.directory();
-    const auto& unheard = directory.unheard.holders();
-    return dataset_->created <= directory.unheard.since() &&
-           std::ranges::find_first_of(block.holders, unheard) != block.holders.end();
+  // A draining holder goes on record only where no other of its group has the block.
+  Replicas place(const FoundBlock& block) const {
+    std::vector<Candidate> holders;
+    holders.reserve(block.holders.size());
+    for (const HolderId holder : block.holders) holders.push_back({holder, groups_.at(holder)});
+    std::ranges::stable_partition(holders, [&](const Candidate& holder) { return !draining_.contains(holder.id); });
+    return replicas_among(holders);
   }
 
   // Without a receipt it may be what a refused upload has left, while the saved content is on an absent holder.
   void put_off_unproven(std::vector<FoundBlock>& blocks) {
     const Directory& directory = context_.catalog.directory();
-    const std::vector<HolderId> unheard = unheard_holders(directory, key_.dataset);
-    std::set<std::string> awaited = absent_in_use(directory, report_);
-    std::erase_if(awaited,
-                  [&](auto& name) { return std::ranges::count(unheard, directory.holders.at(name).id()) == 0; });
-    if (awaited.empty()) return;
-    const size_t count = std::erase_if(blocks, [](const FoundBlock& block) { return !block.has_receipt; });
+    const MissedHolders missed = missed_holders(directory, report_);
+    if (missed.groups.size() < (directory.is_lost ? 1 : kCopies)) return;
+    const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
+      if (!block.has_receipt) survey_.put_off.insert(block.holders.begin(), block.holders.end());
+      return !block.has_receipt;
+    });
     if (count == 0) return;
     report_.blocks_put_off += count;
-    report_.warnings.push_back(fmt::format(
-        "{}: nothing proves that {} blocks were saved, so they come back only when these are started or drained: {}",
-        title(), count, fmt::join(awaited, ", ")));
+    report_.warnings.push_back(
+        fmt::format("{}: nothing proves that {} blocks were saved, so they come back only when these are started or "
+                    "written off: {}",
+                    title(), count, fmt::join(missed.names, ", ")));
   }
 
   // A receipt for a block that is on no record proves a loss. Recording the block would take that sign away.
   Async<> mark_if_forgotten(std::span<const FoundBlock> blocks) {
     const std::function mark = [&](const Directory& directory, Txn& txn) {
-      if (!directory.find(key_.dataset) || dataset_->created <= directory.forgetful_revision) return;
+      if (!directory.find(key_.dataset) || directory.is_lost) return;
       const BlockTable now = context_.catalog.replica().block_table(*dataset_, key_.timestep);
       const auto shows_loss = [&](const FoundBlock& block) {
-        return block.has_receipt && summaries_.contains(block.block) && !is_saved(now.replicas()[block.block]) &&
-               !is_with_unheard(block);
+        return block.has_receipt && summaries_.contains(block.block) && !is_saved(now.replicas()[block.block]);
       };
-      if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss))
-        txn.puts = {{keys::kForgetful}, {keys::kUnsure}};
+      if (context_.catalog.replica().is_loaded(key_) && std::ranges::any_of(blocks, shows_loss)) plan_loss(txn);
     };
     if (std::ranges::any_of(blocks, &FoundBlock::has_receipt)) co_await context_.catalog.edit(mark);
   }
@@ -136,13 +124,11 @@ class TimestepRecovery {
   Async<> list(HolderId holder) {
     wire::TakeInventory request;
     *request.add_list() = to_wire(key_);
-    wire::ReadReceipts question;
-    *question.mutable_of() = to_wire(key_);
+    groups_[holder] = context_.roster.find(holder)->group;
+    if (context_.roster.find(holder)->draining) draining_.insert(holder);
     try {
       const wire::Inventory inventory = co_await context_.roster.take_inventory(holder, request);
-      const auto kept = co_await context_.roster.fetch<wire::ReceiptsKept>(holder, question, kReceiptsTimeout);
-      const std::vector<BlockKey> keys = from_wire(kept.message.blocks());
-      const std::set<BlockKey> receipts(keys.begin(), keys.end());
+      const std::set<BlockKey> receipts = co_await read_receipts(context_.roster, holder, key_);
       for (const BlockKey& key : from_wire(inventory.listed())) {
         copies_.push_back({key.block, key.fingerprint, holder, receipts.contains(key)});
       }
@@ -200,38 +186,13 @@ class TimestepRecovery {
     }
   }
 
-  // Those that could take a copy, and these, whatever their state. A record needs three groups, so if they have fewer,
-  // holders that are down or full stand in. An audit finds out whether those have the block.
-  std::vector<Candidate> candidates_beside(const std::vector<HolderId>& holders) const {
-    std::vector<Candidate> candidates = context_.roster.candidates(block_bytes(geometry_));
-    for (const HolderId id : holders) {
-      const Roster::Member& member = *context_.roster.find(id);
-      if (std::ranges::count(candidates, id, &Candidate::id) == 0)
-        candidates.push_back({id, member.group, member.speed()});
-    }
-    for (const bool draining : {false, true}) {
-      if (spans_three_groups(candidates)) break;
-      const std::vector<Candidate> present = candidates;
-      for (const auto& [id, member] : context_.roster.members()) {
-        if (member.draining == draining && std::ranges::count(present, member.group, &Candidate::group) == 0)
-          candidates.push_back({id, member.group, member.speed()});
-      }
-    }
-    return candidates;
-  }
-
   // No fence applies, since every holder is audited afterwards.
-  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, std::span<const Candidate> candidates,
-                                       const std::set<HolderId>& draining) const {
-    const Cubes cubes(geometry_, dataset_->cluster_edge);
+  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks) const {
     std::vector<BlockChange> changes;
     for (const FoundBlock& found : blocks) {
       const auto summary = summaries_.find(found.block);
       if (summary == summaries_.end()) continue;
-      const std::optional<Replicas> replicas =
-          replicas_for(found, candidates, draining, seed_of(key_, cubes.of(found.block)));
-      if (!replicas) throw too_few_holders();
-      changes.push_back({found.block, found.fingerprint, *replicas, UINT64_MAX, summary->second});
+      changes.push_back({found.block, found.fingerprint, place(found), UINT64_MAX, summary->second});
     }
     return changes;
   }
@@ -240,48 +201,43 @@ class TimestepRecovery {
   const DatasetPtr dataset_;
   const Geometry geometry_;
   const TimestepKey key_;
+  HolderSurvey& survey_;
   RecoveryReport& report_;
+  std::map<HolderId, int> groups_;  // These two are copies of the roster's, for the workers.
+  std::set<HolderId> draining_;
   std::vector<FoundCopy> copies_;
   std::map<BlockId, Summary> summaries_;
   std::vector<BlockId> unreadable_;
-  size_t disputed_ = 0;
 };
 
 }  // namespace
 
-Async<size_t> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
-                             RecoveryReport& report) {
+Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& survey, bool is_asked,
+                       RecoveryReport& report) {
   co_await context.catalog.load_all();
-  std::vector<std::pair<DatasetPtr, uint32_t>> open;
-  for (const auto& [id, found] : survey.datasets) {
-    const DatasetPtr dataset = context.catalog.directory().find(id);
-    for (const auto& [timestep, holders] : found.timesteps) {
-      const BlockTable* block_table = context.catalog.replica().find({id, timestep});
-      if (!dataset) continue;
-      if (timestep < dataset->description.timesteps) {
-        if (block_table == nullptr || !block_table->is_complete()) open.emplace_back(dataset, timestep);
-      } else if (!holders.empty()) {
-        report.warnings.push_back(fmt::format("{}: holders have blocks of timestep {}, but no description that has it",
-                                              dataset->description.name, timestep));
-      }
+  const Directory& directory = context.catalog.directory();
+  for (const auto& [name, dataset] : directory.datasets) {
+    for (const auto& [timestep, holders] : survey.datasets[dataset->id].timesteps) {
+      if (timestep < dataset->description.timesteps || holders.empty()) continue;
+      report.warnings.push_back(
+          fmt::format("{}: holders have blocks of timestep {}, but no description that has it", name, timestep));
     }
   }
+  const std::vector<TimestepKey> open = open_timesteps(context.catalog.replica(), survey);
   report.timesteps = open.size();
-  size_t disputed = 0;
   const std::function recover = [&](size_t i) -> Async<> {
-    const auto& [dataset, timestep] = open[i];
-    TimestepRecovery recovery(context, dataset, timestep, report);
-    try {
-      co_await recovery.run(permit, survey.datasets.at(dataset->id).timesteps.at(timestep), survey.superseded,
-                            fewest_groups);
-    } catch (const Fault& fault) {
-      if (fault.reason != "no_such_dataset") throw;  // It has been deleted meanwhile.
+    const DatasetPtr dataset = directory.find(open[i].dataset);
+    if (dataset && (is_asked || is_closed(directory, *dataset))) {
+      TimestepRecovery recovery(context, dataset, open[i].timestep, survey, report);
+      try {
+        co_await recovery.run(permit, is_asked);
+      } catch (const Fault& fault) {
+        if (fault.reason != "no_such_dataset") throw;  // It has been deleted meanwhile.
+      }
     }
     ++report.timesteps_done;
-    disputed += recovery.disputed();
   };
   co_await for_each_index(open.size(), kTimestepsAtOnce, recover);
-  co_return disputed;
 }
 
 Async<> ask_for_audits(Catalog& catalog) {

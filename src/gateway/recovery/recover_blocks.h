@@ -6,12 +6,11 @@
 namespace dlvr {
 
 // Records the blocks that holders have of the catalog's datasets, and that it lacks. A holder of each reads and checks
-// it, and makes its summary again. It changes no record of a saved block, and leaves out a block that fewer than
-// `fewest_groups` groups have, unless one has its receipt or is in keys::kUnheard. While a holder that may have a
-// forgotten block is absent, it puts off those with no receipt. Gives how many it has left out since holders have them
-// with different contents.
-Async<size_t> recover_blocks(Context& context, const Permit& permit, const HolderSurvey& survey, size_t fewest_groups,
-                             RecoveryReport& report);
+// it, and makes its summary again. It changes no record of a saved block. A block with no receipt needs copies in three
+// groups, unless a loss is known or the operator has asked. Adds to the survey's `put_off` the holders of those that
+// must wait for an absent holder, or for the operator.
+Async<> recover_blocks(Context& context, const Permit& permit, HolderSurvey& survey, bool is_asked,
+                       RecoveryReport& report);
 
 // Must follow that, since no fence has guarded those records.
 Async<> ask_for_audits(Catalog& catalog);

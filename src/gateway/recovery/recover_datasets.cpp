@@ -5,8 +5,10 @@
 #include <ranges>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/protocol/convert.h"
 #include "gateway/access/datasets.h"
+#include "gateway/recovery/missing_holders.h"
 
 namespace dlvr {
 namespace {
@@ -28,18 +30,15 @@ std::optional<std::string> name_yielded_by(const DatasetEntry& dataset) {
   return name;
 }
 
-bool is_absent(const Roster::Member& member, const RecoveryReport& report) {
-  return std::ranges::count(report.absent_holders, member.link->name) > 0;
-}
-
 // A deletion destroys voxels, so two holders that are wrong must not be enough. And if holders in three groups missed
 // it, a restored catalog may have saved blocks on them since.
-bool is_surely_deleted(const Roster& roster, const HolderSurvey::OfDataset& found, const RecoveryReport& report) {
+bool is_surely_deleted(const Context& context, const HolderSurvey::OfDataset& found, const RecoveryReport& report) {
   if (found.deleted.size() < kCopies) return false;
   const std::set<HolderId> aware(found.deleted.begin(), found.deleted.end());
   std::set<int> unaware_groups;
-  for (const auto& [id, member] : roster.members()) {
-    if (!aware.contains(id) && !(member.released && is_absent(member, report))) unaware_groups.insert(member.group);
+  for (const auto& [id, member] : context.roster.members()) {
+    const bool is_given_up = member.released || is_written_off(context.catalog.directory(), id);
+    if (!aware.contains(id) && !(is_given_up && is_absent(context, id, report))) unaware_groups.insert(member.group);
   }
   const auto is_with_the_aware = [&](const auto& timestep) {
     return std::ranges::all_of(timestep.second, [&](HolderId holder) { return aware.contains(holder); });
@@ -50,7 +49,13 @@ bool is_surely_deleted(const Roster& roster, const HolderSurvey::OfDataset& foun
 Async<> recover_deletions(Context& context, Revocations& revocations, const Permit& permit, const HolderSurvey& survey,
                           RecoveryReport& report) {
   for (const auto& [id, found] : survey.datasets) {
-    if (context.catalog.directory().deleted.contains(id) || !is_surely_deleted(context.roster, found, report)) continue;
+    if (found.deleted.empty() || context.catalog.directory().deleted.contains(id)) continue;
+    const bool is_sure = is_surely_deleted(context, found, report);
+    const std::function mark = [&, id = id](const Directory& directory, Txn& txn) {
+      if (!directory.is_lost && !directory.deleted.contains(id) && (is_sure || directory.find(id))) plan_loss(txn);
+    };
+    co_await context.catalog.edit(mark);
+    if (!is_sure) continue;
     if (const DatasetPtr dataset = context.catalog.directory().find(id)) {
       co_await delete_dataset(context, revocations, dataset->description.name, dataset, permit);
       report.deleted.push_back(dataset->description.name);
@@ -65,14 +70,16 @@ Async<> recover_deletions(Context& context, Revocations& revocations, const Perm
 
 // The holders that know a kept dataset as deleted would take no copies of it, and uploads would be refused. While a
 // holder is absent their notes stay, since it may yet confirm the deletion.
-Async<> revive_kept(Context& context, const HolderSurvey& survey, RecoveryReport& report) {
-  for (const auto& [id, member] : context.roster.members()) {
-    if (!member.released && is_absent(member, report)) co_return;
-  }
+Async<> revive_kept(Context& context, HolderSurvey& survey, RecoveryReport& report) {
+  const bool has_heard_all = missed_holders(context.catalog.directory(), report).names.empty();
   for (const auto& [id, found] : survey.datasets) {
     for (const HolderId holder : found.deleted) {
       const DatasetPtr kept = context.catalog.directory().find(id);
       if (!kept) break;
+      if (!has_heard_all) {
+        survey.put_off.insert(holder);
+        continue;
+      }
       wire::KeepDatasetNotes request;
       *request.add_notes() = note_of(*kept);
       request.set_revive(true);
@@ -185,14 +192,12 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
     std::optional<wire::DatasetNote> note;
     if (!newest) {
       note = co_await guess_note(context, id, found);
-      report.warnings.push_back(fmt::format(
-          "{}: no holder has its description, so it has lost its name, origin, spacing and labels", note->name()));
     } else if (newest != on_record) {
       note = note_of(*newest);
     }
     if (!found.deleted.empty()) {
-      report.warnings.push_back(fmt::format("{}: only some holders say that it was deleted, so it is kept",
-                                            on_record ? on_record->description.name : note->name()));
+      const std::string name = on_record ? on_record->description.name : note->name();
+      if (std::ranges::count(report.kept, name) == 0) report.kept.push_back(name);
     }
     if (note) notes.push_back(std::move(*note));
   }
@@ -200,17 +205,26 @@ Async<std::vector<wire::DatasetNote>> missing_notes(Context& context, HolderSurv
 }
 
 // Its blocks come later, and no upload may take their places meanwhile.
-void put_back(const std::string& name, const wire::DatasetNote& note, Txn& txn) {
+void put_back(const Directory& directory, const std::string& name, const wire::DatasetNote& note, Txn& txn) {
   txn.puts.push_back({keys::kDatasets + name, note.record()});
-  txn.puts.push_back({keys::kForgetful});
+  if (!directory.is_lost) return plan_loss(txn);
+  if (!directory.datasets.contains(name)) plan_closing(directory, txn);
+}
+
+void warn_of_names(const Directory& directory, RecoveryReport& report) {
+  for (const auto& [present, dataset] : directory.datasets) {
+    const std::string name = present.substr(0, present.rfind('-'));
+    if (stand_in_name(name, dataset->id) != present) continue;
+    report.warnings.push_back(
+        name == kUnknownName
+            ? present + ": no holder has its description, so it has lost its name, origin, spacing and labels"
+            : fmt::format("{}: it was named {}, as another dataset is. To give it that name, delete the other and run "
+                          "this again",
+                          present, name));
+  }
 }
 
 }  // namespace
-
-Async<> leave_out_other_times(Context& context, DatasetId dataset, HolderSurvey::OfDataset& found,
-                              RecoveryReport& report) {
-  co_await newest_description(context, dataset, found, report);
-}
 
 Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit, RecoveryReport& report) {
   std::map<std::string, std::vector<DatasetId>> claims;
@@ -225,7 +239,8 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
       permit.require();
       const DatasetPtr dataset = directory.find(claim.second[0]);
       if (!dataset || directory.datasets.contains(name) || revocations.is_pending("dataset/" + name)) return;
-      put_back(name, note_of(*dataset), txn);
+      txn.puts.push_back({keys::kDatasets + name, dataset->record});
+      if (is_closed(directory, *dataset)) plan_closing(directory, txn);
       txn.deletes.push_back(
           {keys::kDatasets + dataset->description.name});  // After the put, so replicas keep its blocks.
     };
@@ -233,6 +248,7 @@ Async<> give_names_back(Context& context, Revocations& revocations, const Permit
     const DatasetPtr renamed = context.catalog.directory().find(claim.second[0]);
     if (renamed && renamed->description.name == name) report.datasets.push_back(name);
   }
+  warn_of_names(context.catalog.directory(), report);
   if (!claims.empty()) co_await context.notes.spread();
 }
 
@@ -256,7 +272,7 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
         if (first_other_time(shorter->description, dataset_of(note, note.id())->description)) {
           throw Fault(FaultKind::conflict, "dataset_exists", shorter->description.name + " has grown meanwhile");
         }
-        return put_back(shorter->description.name, note, txn);
+        return put_back(directory, shorter->description.name, note, txn);
       }
       if (revocations.is_pending("dataset/" + note.name())) {
         throw Fault(FaultKind::unavailable, "unsettled", note.name() + " is being deleted: try again");
@@ -264,19 +280,13 @@ Async<> recover_datasets(Context& context, Revocations& revocations, const Permi
       const bool is_free = !is_contested && !directory.datasets.contains(note.name());
       name = is_free ? note.name() : stand_in_name(note.name(), note.id());
       if (directory.datasets.contains(name)) throw Fault(FaultKind::conflict, "dataset_exists", name + " is taken");
-      put_back(name, note, txn);
+      put_back(directory, name, note, txn);
     };
     co_await context.catalog.edit(plan);
-    if (name.empty()) continue;
-    report.datasets.push_back(name);
-    if (name != note.name()) {
-      report.warnings.push_back(fmt::format(
-          "{}: it was named {}, as another dataset is. To give it that name, delete the other and run this again", name,
-          note.name()));
-    }
+    if (!name.empty()) report.datasets.push_back(name);
   }
   co_await revive_kept(context, survey, report);
-  co_await context.notes.spread();
+  if (!notes.empty()) co_await context.notes.spread();
 }
 
 }  // namespace dlvr

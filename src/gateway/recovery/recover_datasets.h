@@ -12,11 +12,8 @@ namespace dlvr {
 Async<> recover_datasets(Context& context, Revocations& revocations, const Permit& permit, HolderSurvey& survey,
                          RecoveryReport& report);
 
-// Gives each dataset that has had to take another name its own, if that is free now and no other claims it.
+// Gives each dataset that has had to take another name its own, if that is free now and no other claims it. Warns of
+// the others.
 Async<> give_names_back(Context& context, Revocations& revocations, const Permit& permit, RecoveryReport& report);
-
-// Does only the last step of recover_datasets(), for one dataset.
-Async<> leave_out_other_times(Context& context, DatasetId dataset, HolderSurvey::OfDataset& found,
-                              RecoveryReport& report);
 
 }  // namespace dlvr

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/base/secret.h"
-#include "gateway/recovery/forgotten_blocks.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recover_blocks.h"
 #include "gateway/recovery/recover_datasets.h"
@@ -12,131 +12,170 @@
 namespace dlvr {
 namespace {
 
-// Holders that a catalog has forgotten join it within this time (holder/store/joiner.h). One that is late loses
-// nothing, but repair would copy its blocks needlessly.
-constexpr Duration kJoinsEndAfter = std::chrono::seconds(4);
-constexpr Duration kUnsureTurn = std::chrono::seconds(1), kPauseAfterFailure = std::chrono::seconds(5);
+using namespace std::chrono_literals;
+
+constexpr Duration kJoinsEndAfter = 4s;  // For holders that a catalog has forgotten: see holder/store/joiner.h.
+constexpr Duration kTurn = 50ms, kRetryPause = 5s;
+constexpr Duration kReadPatience = 10s, kWritePatience = 15s;  // Loaders wait 30 s for a gateway's answer.
+
+Fault still_recovering(std::string_view consequence, std::string_view remark) {
+  return {FaultKind::unavailable, "recovering",
+          fmt::format("the catalog is recovering, so {}: {}", consequence, remark)};
+}
 
 }  // namespace
 
-Recovery::Recovery(Context& context, Revocations& revocations) : context_(context), revocations_(revocations) {
+Recovery::Recovery(Context& context, Revocations& revocations)
+    : context_(context), revocations_(revocations), inspector_(context) {
   context.catalog.on_edition([this] {
     const size_t holders = context_.catalog.directory().holders.size();
     if (std::exchange(holders_, holders) != holders) holders_changed_ = Clock::now();
+    if (noticed_.has_value() == context_.catalog.directory().recovering.has_value()) return;
+    noticed_ = noticed_ ? std::nullopt : std::optional(Clock::now());
+    spdlog::info("the catalog {}", noticed_ ? "is recovering" : "has recovered");
   });
-  spawn(context.node.loop(), run_when_unsure());
+  context.node.metrics().gauge("dlvr_recovering", "Whether the catalog may lack saved data.",
+                               [&context] { return context.catalog.directory().recovering.has_value(); });
+  spawn(context.node.loop(), run());
 }
 
 void Recovery::start(Permit permit) {
-  if (report_.state == "running") return;
-  report_ = {.id = fmt::format("{:016x}", random_id()), .state = "running"};
-  spawn(context_.node.loop(), run(std::move(permit), Occasion::asked, 1, report_));
+  if (asked_) return;
+  asked_ = std::move(permit);
+  progress_.id = fmt::format("{:016x}", random_id());
+  progress_.state = "running";
 }
 
-Async<> Recovery::run_when_unsure() {
-  for (Revision looked_at = 0;;) {
-    co_await sleep_for(kUnsureTurn);
-    if (!context_.directs()) continue;
-    try {
-      co_await doubt_if_unheard_is_up();
-      const Revision now = context_.catalog.replica().revision();
-      if (now != looked_at) co_await run_if_unsure();
-      looked_at = now;
-      continue;
-    } catch (const Fault& fault) {
-      spdlog::debug("comparing the catalog with the holders: {}", fault.what());
-    }
-    co_await sleep_for(kPauseAfterFailure);
+RecoveryVerdict Recovery::verdict() const {
+  const std::optional<record::Recovering>& state = context_.catalog.directory().recovering;
+  if (!state) return {.is_over = true, .knows_names = true};
+  return verdict_on(context_, dated(*state, noticed_.value_or(Clock::now())));
+}
+
+std::string Recovery::remark() const {
+  return verdict().remark() + (trouble_.empty() ? "" : " (the last try failed: " + trouble_ + ")");
+}
+
+void Recovery::add_to(ClusterStatus& status) const {
+  status.recovering = context_.catalog.directory().recovering.has_value();
+  if (!status.recovering) return;
+  status.recovering_remark = remark();
+  status.awaited_holders = verdict().awaited;
+}
+
+Async<> Recovery::await_listing(Time deadline) {
+  while (context_.catalog.directory().recovering && context_.catalog.is_up() && Clock::now() < deadline) {
+    if (const RecoveryVerdict now = verdict(); now.to_list.empty() && !now.is_over && !are_holders_joining()) break;
+    co_await sleep_for(kTurn);
   }
 }
 
-Async<> Recovery::doubt_if_unheard_is_up() {
+Async<> Recovery::await_first_pass() { return await_listing(noticed_.value_or(Clock::now()) + kReadPatience); }
+
+Async<> Recovery::require_open(DatasetPtr dataset, bool is_repeat) {
   const Directory& directory = context_.catalog.directory();
-  std::set<HolderId> up;
-  for (const HolderId holder : directory.unheard.holders()) {
-    const Roster::Member& member = *context_.roster.find(holder);
-    if (member.link->connection && !member.has_failed()) up.insert(holder);
-  }
-  const std::function doubt = [](const Directory& /*directory*/, Txn& txn) { txn.puts.push_back({keys::kUnsure}); };
-  if (directory.forgetful_revision == 0 && !std::ranges::includes(returned_, up)) co_await context_.catalog.edit(doubt);
-  returned_ = std::move(up);
+  const Time deadline = Clock::now() + kWritePatience;
+  co_await inspector_.await_idle();
+  if (is_closed(directory, *dataset)) co_await await_listing(deadline);
+  if (is_closed(directory, *dataset) && (directory.is_lost || !is_repeat))
+    throw still_recovering("datasets from before that take no uploads", remark());
 }
 
-Async<> Recovery::run_if_unsure() {
-  const Revision asked = context_.catalog.directory().unsure_revision;
-  if (asked == 0) co_return;
-  const auto count_up = [this] {
-    return std::ranges::count_if(context_.roster.members(),
-                                 [](const auto& entry) { return !entry.second.has_failed() || entry.second.released; });
-  };
-  const int64_t up = count_up();
-  if (asked == unfinished_.first && up <= unfinished_.second) co_return;
-  spdlog::warn("the catalog may have lost writes, so it is compared with the holders");
-  RecoveryReport report;
-  const size_t fewest_groups = fewest_groups_to_recover(context_.catalog.directory());
-  co_await run(Permit::of_cluster(), Occasion::unsure, fewest_groups, report);
-  // Then no other run would get further, until a holder has come back or has been drained.
-  const bool lacks_holders = are_too_many_down(context_.roster);
-  const bool has_stopped_for_them = lacks_holders && fewest_groups < kCopies;
-  if (!report.failure.empty() && !has_stopped_for_them)
-    throw Fault(FaultKind::unavailable, "not_recovered", report.failure);
-  if (!lacks_holders) require_few_absent(context_, report);
-  for (const std::string& warning : report.warnings) spdlog::info("recovery: {}", warning);
-  if (lacks_holders || report.blocks_put_off > 0) {
-    unfinished_ = {asked, std::min(up, count_up())};
-    co_return;
-  }
-  if (context_.catalog.directory().forgetful_revision != 0) co_return;  // It has found a loss, so it runs again.
-  Txn done{.unchanged = {{keys::kUnsure, asked}}, .deletes = {{keys::kUnsure}}};
-  co_await context_.catalog.commit(std::move(done));
+Async<> Recovery::require_known_names() {
+  const Time deadline = Clock::now() + kWritePatience;
+  co_await inspector_.await_idle();
+  co_await await_listing(deadline);
+  if (!verdict().knows_names) throw still_recovering("a forgotten dataset may have that name", remark());
 }
 
-Async<> Recovery::run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
-  const Revision unheard_before = context_.catalog.directory().unheard_revision;
-  // A run that has left out copies that should come back strikes off no holder.
-  const std::function note_heard = [&](const Directory& directory, Txn& txn) {
-    if (report.blocks_put_off > 0) {
-      if (directory.unsure_revision == 0) txn.puts.push_back({keys::kUnsure});  // The director carries on.
-    } else if (fewest_groups == 1 ||
-               (directory.forgetful_revision == 0 && directory.unheard_revision == unheard_before)) {
-      plan_heard(directory, report, txn);
+bool Recovery::are_holders_joining() const { return Clock::now() < holders_changed_ + kJoinsEndAfter; }
+
+Async<> Recovery::run() {
+  std::pair<Revision, RecoveryVerdict> tried;  // Another pass would get no further, unless a holder failed to answer.
+  for (Time retry_at;; co_await sleep_for(kTurn)) {
+    const Directory& directory = context_.catalog.directory();
+    const bool is_ours = directory.recovering && context_.has_reminded_catalog &&
+                         (directory.is_lost ? context_.directs() : context_.catalog.is_up());
+    if (!asked_ && !is_ours) continue;
+    const std::pair now(directory.recovering_revision, verdict());
+    const bool has_failed = !trouble_.empty() || !now.second.to_list.empty();
+    if (!asked_ && now == tried && !(has_failed && Clock::now() >= retry_at)) continue;
+    tried = now;
+    co_await make_passes(asked_);
+    retry_at = Clock::now() + kRetryPause;
+  }
+}
+
+Async<> Recovery::make_passes(std::optional<Permit> asked) {
+  try {
+    for (bool is_done = false; !is_done;) is_done = co_await make_pass(asked);
+    trouble_.clear();
+  } catch (const Fault& fault) {
+    trouble_ = fault.what();
+    spdlog::info("recovering: {}", trouble_);
+  }
+  for (const std::string& warning : progress_.warnings) spdlog::info("recovering: {}", warning);
+  if (!asked) co_return;
+  asked_.reset();
+  report_ = std::exchange(progress_, {});
+  for (const std::string& name : report_.kept)
+    report_.warnings.push_back(name + ": only some holders say that it was deleted, so it is kept");
+  report_.failure = trouble_;
+  report_.state = trouble_.empty() ? "done" : "failed";
+  report_.awaited_holders = verdict().awaited;
+  if (context_.catalog.directory().recovering) report_.recovering_remark = verdict().remark();
+}
+
+// Gives false if it must be made again at once.
+Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
+  const Permit permit = asked.value_or(Permit::of_cluster());
+  const Directory& directory = context_.catalog.directory();
+  progress_.begin_pass();
+  co_await context_.catalog.catch_up();
+  const Revision began_in = directory.recovering_revision;
+  co_await record_forgotten_holders(context_, permit);
+  HolderSurvey survey = co_await survey_holders(context_, progress_);
+  co_await context_.catalog.catch_up();
+  if (are_holders_joining() && (directory.is_lost || has_newer_datasets(directory, survey))) {
+    co_await sleep_for(holders_changed_ + kJoinsEndAfter - Clock::now());
+    co_return false;
+  }
+  co_await recover_datasets(context_, revocations_, permit, survey, progress_);
+  if (!asked && directory.is_lost && !context_.directs()) co_return true;
+  if (asked) co_await give_names_back(context_, revocations_, permit, progress_);
+  const uint64_t blocks_before = progress_.blocks;
+  co_await recover_blocks(context_, permit, survey, asked.has_value(), progress_);
+  if (directory.is_lost || progress_.blocks > blocks_before) co_await ask_for_audits(context_.catalog);
+  co_return co_await record_pass(survey, began_in);
+}
+
+// Notes which holders are listed now, or ends the state. Gives false if someone has changed that meanwhile.
+Async<bool> Recovery::record_pass(const HolderSurvey& survey, Revision began_in) {
+  bool counts = true;
+  const std::function plan = [&](const Directory& directory, Txn& txn) {
+    counts = !directory.recovering || directory.recovering_revision == began_in;
+    if (!directory.recovering || !counts) return;
+    record::Recovering state = dated(*directory.recovering, noticed_.value_or(Clock::now()));
+    record::WriteOffs write_offs = directory.write_offs;
+    for (const HolderId holder : survey.answered) {
+      if (is_absent(context_, holder, progress_)) continue;
+      if (!survey.put_off.contains(holder) || !directory.is_lost) {
+        if (!is_listed(directory, holder)) state.add_listed(holder);
+        write_offs.mutable_holders()->erase(holder);
+      } else if (std::ranges::count(state.put_off(), holder) == 0) {
+        state.add_put_off(holder);
+      }
+    }
+    if (write_offs.holders_size() < directory.write_offs.holders_size())
+      txn.puts.push_back({keys::kWriteOffs, write_offs.SerializeAsString()});
+    if (verdict_on(context_, state).is_over) {
+      txn.deletes = {{keys::kRecovering}, {keys::kLost}};
+    } else if (state.SerializeAsString() != directory.recovering->SerializeAsString()) {
+      txn.puts.push_back({keys::kRecovering, state.SerializeAsString()});
     }
   };
-  try {
-    co_await recover(permit, occasion, fewest_groups, report);
-  } catch (const Fault& fault) {
-    report.failure = fault.what();
-  }
-  try {
-    if (report.timesteps > 0 || report.failure.empty()) co_await ask_for_audits(context_.catalog);
-    if (report.failure.empty()) co_await context_.catalog.edit(note_heard);
-  } catch (const Fault& fault) {
-    report.failure = fault.what();
-  }
-  if (report.failure.empty()) report.awaited_holders = awaited_holders(context_.catalog.directory());
-  report.state = report.failure.empty() ? "done" : "failed";
-  spdlog::info("recovery has recorded {} datasets and {} blocks. {}", report.datasets.size(), report.blocks,
-               report.failure);
-}
-
-Async<> Recovery::await_holders() {
-  while (Clock::now() < holders_changed_ + kJoinsEndAfter) {
-    co_await sleep_for(holders_changed_ + kJoinsEndAfter - Clock::now());
-  }
-}
-
-Async<> Recovery::recover(const Permit& permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report) {
-  co_await context_.catalog.catch_up();
-  co_await await_holders();
-  co_await record_forgotten_holders(context_, permit);
-  HolderSurvey survey = co_await survey_holders(context_, report);
-  if (report.holders == 0) throw Fault(FaultKind::unavailable, "too_few_holders", "no holder answers");
-  // Otherwise it takes only blocks with a receipt or with copies in three groups, as an upload's search does.
-  if (fewest_groups < kCopies) require_few_absent(context_, report);
-  co_await recover_datasets(context_, revocations_, permit, survey, report);
-  if (occasion == Occasion::asked) co_await give_names_back(context_, revocations_, permit, report);
-  co_await recover_blocks(context_, permit, survey, fewest_groups, report);
-  if (fewest_groups < kCopies) require_few_absent(context_, report);
+  co_await context_.catalog.edit(plan);
+  co_return counts;
 }
 
 }  // namespace dlvr

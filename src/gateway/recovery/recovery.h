@@ -1,41 +1,54 @@
 #pragma once
 
-#include <set>
+#include <optional>
 
 #include "common/protocol/recovery_report.h"
 #include "gateway/access/permit.h"
 #include "gateway/access/revocations.h"
+#include "gateway/recovery/inspector.h"
+#include "gateway/recovery/survey.h"
+#include "gateway/recovery/verdict.h"
 
 namespace dlvr {
 
-// Puts back on record whatever the holders have and the catalog lacks: see docs/storage.md. A run keeps no state
-// outside the catalog, so another, on any gateway, carries on where it ended. It is safe beside uploads and repair.
-// The director runs one by itself after the catalog has started without a member that may have had a newer log, or
-// has gone back in time, and when a holder is back that an earlier one missed.
+// Takes the catalog out of the state `recovering`: see docs/recovery.md. Each pass lists the holders that are up, and
+// records what they have and the catalog lacks. A pass keeps no state outside the catalog, and is safe beside another.
+// Every gateway makes passes while no loss is known, since those are cheap, and only the director after one.
 class Recovery {
  public:
   Recovery(Context& context, Revocations& revocations);
 
-  // Starts a run, unless one is under way.
+  // Asks for a pass on the operator's behalf. That also takes copies with no receipt, and gives names back.
   void start(Permit permit);
-  const RecoveryReport& report() const { return report_; }
+  const RecoveryReport& report() const { return asked_ ? progress_ : report_; }
+  void add_to(ClusterStatus& status) const;
+
+  // For a caller that would otherwise deny something. It waits only in the state's first seconds.
+  Async<> await_first_pass();
+  // These two wait a while for the holders that are up, and then throw an unavailable Fault. The first is before adding
+  // to a dataset, and lets a repeat of what is on record pass unless a loss is known. The second is before creating
+  // one. Catch up with the catalog first.
+  Async<> require_open(DatasetPtr dataset, bool is_repeat = false);
+  Async<> require_known_names();
 
  private:
-  enum class Occasion { asked, unsure };  // Only an operator's run renames datasets.
-
-  Async<> run_when_unsure();
-  Async<> doubt_if_unheard_is_up();
-  Async<> run_if_unsure();
-  Async<> run(Permit permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report);
-  Async<> await_holders();
-  Async<> recover(const Permit& permit, Occasion occasion, size_t fewest_groups, RecoveryReport& report);
+  RecoveryVerdict verdict() const;
+  std::string remark() const;
+  bool are_holders_joining() const;
+  Async<> await_listing(Time deadline);
+  Async<> run();
+  Async<> make_passes(std::optional<Permit> asked);
+  Async<bool> make_pass(const std::optional<Permit>& asked);
+  Async<bool> record_pass(const HolderSurvey& survey, Revision began_in);
 
   Context& context_;
   Revocations& revocations_;
-  RecoveryReport report_;
-  // The request that a run left open, and how many holders were up or released.
-  std::pair<Revision, int64_t> unfinished_;
-  std::set<HolderId> returned_;  // Unheard, but up, and a run has been asked for since.
+  Inspector inspector_;
+  RecoveryReport report_;    // Of the last pass that was asked for, with all that came before it.
+  RecoveryReport progress_;  // Since then.
+  std::optional<Permit> asked_;
+  std::string trouble_;          // Why the last pass failed.
+  std::optional<Time> noticed_;  // When this gateway first saw the state.
   size_t holders_ = 0;
   Time holders_changed_ = Clock::now();
 };

@@ -10,13 +10,13 @@ namespace {
 constexpr size_t kHoldersAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(60);
 
-Async<> ask(Roster& roster, HolderId holder, std::optional<TimestepKey> only, HolderSurvey& survey) {
+}  // namespace
+
+Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey) {
   const wire::KeepDatasetNotes no_notes;
   const wire::SetAside no_marks;
   const wire::TakeInventory totals_only;
   const wire::Inventory inventory = co_await roster.take_inventory(holder, totals_only);
-  const auto is_wanted = [&](const wire::TimestepDigest& digest) { return from_wire(digest.of()) == only; };
-  if (only && std::ranges::none_of(inventory.digests(), is_wanted)) co_return;
   const auto noted = co_await roster.call<wire::NotedDatasets>(holder, no_notes, Lane::control, kCallTimeout);
   const auto marked = co_await roster.call<wire::CopiesSetAside>(holder, no_marks, Lane::control, kCallTimeout);
   for (const BlockKey& key : from_wire(marked.message.superseded())) survey.superseded.insert(key);
@@ -31,9 +31,8 @@ Async<> ask(Roster& roster, HolderId holder, std::optional<TimestepKey> only, Ho
   for (const wire::TimestepDigest& digest : inventory.digests()) {
     survey.datasets[digest.of().dataset()].timesteps[digest.of().timestep()].push_back(holder);
   }
+  survey.answered.push_back(holder);
 }
-
-}  // namespace
 
 std::vector<HolderId> holders_to_ask(const Directory& directory) {
   std::vector<HolderId> holders;
@@ -43,12 +42,12 @@ std::vector<HolderId> holders_to_ask(const Directory& directory) {
   return holders;
 }
 
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report, std::optional<TimestepKey> only) {
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report) {
   const std::vector<HolderId> holders = holders_to_ask(context.catalog.directory());
   HolderSurvey survey;
   const std::function ask_one = [&](size_t i) -> Async<> {
     try {
-      co_await ask(context.roster, holders[i], only, survey);
+      co_await survey_holder(context.roster, holders[i], survey);
       ++report.holders;
     } catch (const Fault&) {
       note_absent(context, holders[i], report);
@@ -58,9 +57,45 @@ Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report, std
   co_return survey;
 }
 
+Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, TimestepKey timestep) {
+  wire::ReadReceipts question;
+  *question.mutable_of() = to_wire(timestep);
+  const auto kept = co_await roster.fetch<wire::ReceiptsKept>(holder, question, kCallTimeout);
+  const std::vector<BlockKey> keys = from_wire(kept.message.blocks());
+  co_return std::set<BlockKey>(keys.begin(), keys.end());
+}
+
+bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey) {
+  std::map<DatasetId, Growth> on_record;
+  for (const auto& [name, dataset] : directory.datasets) on_record[dataset->id] = growth_of(dataset->description);
+  return std::ranges::any_of(survey.datasets, [&](const auto& entry) {
+    const auto& [id, found] = entry;
+    if (!on_record.contains(id)) return !directory.deleted.contains(id);
+    const HolderSurvey::Version newest =
+        found.described.empty() ? HolderSurvey::Version() : found.described.rbegin()->first;
+    return !found.deleted.empty() || Growth(newest.timesteps, newest.fills) > on_record.at(id);
+  });
+}
+
+std::vector<TimestepKey> open_timesteps(const Replica& replica, const HolderSurvey& survey) {
+  std::vector<TimestepKey> open;
+  for (const auto& [name, dataset] : replica.directory().datasets) {
+    if (!survey.datasets.contains(dataset->id)) continue;
+    for (const auto& [timestep, holders] : survey.datasets.at(dataset->id).timesteps) {
+      const BlockTable* block_table = replica.find({dataset->id, timestep});
+      if (timestep < dataset->description.timesteps && (block_table == nullptr || !block_table->is_complete()))
+        open.emplace_back(dataset->id, timestep);
+    }
+  }
+  return open;
+}
+
+bool is_absent(const Context& context, HolderId holder, const RecoveryReport& report) {
+  return std::ranges::count(report.absent_holders, context.roster.find(holder)->link->name) > 0;
+}
+
 void note_absent(const Context& context, HolderId holder, RecoveryReport& report) {
-  const std::string& name = context.roster.find(holder)->link->name;
-  if (std::ranges::count(report.absent_holders, name) == 0) report.absent_holders.push_back(name);
+  if (!is_absent(context, holder, report)) report.absent_holders.push_back(context.roster.find(holder)->link->name);
 }
 
 }  // namespace dlvr

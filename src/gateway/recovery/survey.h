@@ -25,15 +25,25 @@ struct HolderSurvey {
 
   std::map<DatasetId, OfDataset> datasets;
   std::set<BlockKey> superseded;
+  std::vector<HolderId> answered;
+  std::set<HolderId> put_off;  // Those of them that have something which cannot be settled yet.
 };
 
 // Those that are not revoked.
 std::vector<HolderId> holders_to_ask(const Directory& directory);
 
-// Asks them all, and names in `report` those that do not answer. With `only`, it leaves out the holders that have no
-// block of that timestep.
-Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report, std::optional<TimestepKey> only = {});
+Async<> survey_holder(Roster& roster, HolderId holder, HolderSurvey& survey);
+// Asks them all, and names in `report` those that do not answer.
+Async<HolderSurvey> survey_holders(Context& context, RecoveryReport& report);
 
+Async<std::set<BlockKey>> read_receipts(Roster& roster, HolderId holder, TimestepKey timestep);
+
+// Whether holders know of a dataset, a timestep or a deletion that the directory lacks.
+bool has_newer_datasets(const Directory& directory, const HolderSurvey& survey);
+// The timesteps on record that are not whole, and that holders have blocks of.
+std::vector<TimestepKey> open_timesteps(const Replica& replica, const HolderSurvey& survey);
+
+bool is_absent(const Context& context, HolderId holder, const RecoveryReport& report);
 void note_absent(const Context& context, HolderId holder, RecoveryReport& report);
 
 }  // namespace dlvr

@@ -1,16 +1,8 @@
 #include "gateway/repair/absences.h"
 
+#include "gateway/cluster/context.h"
+
 namespace dlvr {
-namespace {
-
-using std::chrono::milliseconds;
-
-int64_t unix_ms(Time time) {
-  const auto date = std::chrono::system_clock::now() - (Clock::now() - time);
-  return std::chrono::ceil<milliseconds>(date.time_since_epoch()).count();
-}
-
-}  // namespace
 
 void Absences::take_over(const record::Repair& report) {
   since_unix_ms_.clear();
@@ -37,7 +29,7 @@ void Absences::add_to(record::Repair& report) const {
 
 Duration Absences::length(HolderId holder) const {
   const auto found = since_unix_ms_.find(holder);
-  return found == since_unix_ms_.end() ? Duration() : milliseconds(unix_ms(Clock::now()) - found->second);
+  return found == since_unix_ms_.end() ? Duration() : std::chrono::milliseconds(unix_ms(Clock::now()) - found->second);
 }
 
 }  // namespace dlvr

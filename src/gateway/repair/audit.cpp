@@ -67,7 +67,7 @@ Async<std::vector<BlockKey>> take_needed(Context& context, HolderId holder, cons
                                          std::vector<BlockKey>& spare, Time read_until) {
   const bool stays = !context.roster.find(holder)->draining;
   // A catalog that has forgotten may have yet to be told which of the homes were drained.
-  if (!context.has_reminded_catalog || (stays && context.catalog.directory().forgetful_revision != 0))
+  if (!context.has_reminded_catalog || (stays && context.catalog.directory().is_lost))
     co_return std::exchange(spare, {});
   if (Clock::now() >= read_until) co_return std::exchange(spare, {});
   std::vector<BlockKey> needed;
@@ -104,7 +104,6 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
     for (const BlockKey& key : sorted[CopyStanding::spare]) add_key(*drop.mutable_blocks(), key);
     for (const BlockKey& key : sorted[CopyStanding::other_content]) add_key(*aside.mutable_superseded(), key);
     for (const BlockKey& key : sorted[CopyStanding::unsaved]) add_key(*aside.mutable_unsaved(), key);
-    if (!sorted[CopyStanding::unsaved].empty()) audit.with_unsaved.insert(timestep);
     for (const BlockKey& key : doubtful) add_key(*aside.mutable_unsaved(), key);
   }
   if (!drop.blocks().empty() || !drop.datasets().empty()) {

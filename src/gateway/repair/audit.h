@@ -24,7 +24,6 @@ struct Audit {
   std::map<TimestepKey, std::vector<BlockKey>> listed;  // Of the timesteps that do not match the record.
   wire::Stamp stamp;                                    // Of that listing.
   std::set<DatasetId> deleted;                          // Datasets that it still has blocks of.
-  std::set<TimestepKey> with_unsaved;                   // It has copies of their blocks that are on no record.
   uint64_t of_unknown_datasets = 0, overdue = 0;        // Copies on no record. See wire::CopiesSetAside for the second.
   bool swept = false;                                   // sweep() got through.
 };

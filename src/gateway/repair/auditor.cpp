@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/recovery/forgotten_blocks.h"
-
 namespace dlvr {
 namespace {
 
@@ -34,7 +32,7 @@ Auditor::Auditor(Context& context, std::function<void()> on_findings)
     const Revision recovered = context_.catalog.directory().recovered_revision;
     if (std::exchange(deleted_datasets_, deleted) != deleted) due_.clear();
     if (std::exchange(recovered_, recovered) == recovered) return;
-    // A recovery records stand-ins for the holders that it missed.
+    // No fence has guarded a recovery's records.
     due_.clear();
     checked_.clear();
   });
@@ -163,7 +161,6 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   std::erase_if(findings_.spare, [&](const Copy& copy) { return audits.contains(copy.holder); });
   for (const auto& [holder, audit] : audits) {
     findings_.spare.insert(audit.spare.begin(), audit.spare.end());
-    if (!audit.with_unsaved.empty()) spawn(context_.node.loop(), look_for_receipts(holder, audit.with_unsaved));
     if (audit.swept) unrecorded_[holder] = audit.of_unknown_datasets + audit.overdue;
   }
   for (const HolderId holder : holders) {
@@ -177,20 +174,6 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     } else {
       check_by(holder, failed_.note_failure(holder, Clock::now()));
     }
-  }
-}
-
-// A holder may be back with another disk than a recovery has seen.
-Async<> Auditor::look_for_receipts(HolderId holder, std::set<TimestepKey> timesteps) {
-  try {
-    for (const TimestepKey& timestep : timesteps) {
-      const Directory& directory = context_.catalog.directory();
-      if (directory.forgetful_revision != 0 || doubted_.contains({holder, timestep})) continue;
-      const bool has_doubted = co_await doubt_if_forgotten(context_, holder, timestep);
-      if (has_doubted) doubted_.emplace(holder, timestep);
-    }
-  } catch (const Fault& fault) {
-    spdlog::debug("reading a holder's receipts: {}", fault.what());
   }
 }
 

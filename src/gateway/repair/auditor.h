@@ -30,7 +30,6 @@ class Auditor {
   void start_recheck();
   Async<> recheck(std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
-  Async<> look_for_receipts(HolderId holder, std::set<TimestepKey> timesteps);
   void replace_findings(const std::map<HolderId, Audit>& audits);
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
@@ -41,8 +40,6 @@ class Auditor {
   std::map<HolderId, Time> due_;         // A holder without an entry is due now.
   std::map<HolderId, Time> keep_until_;  // Frames under way may still ask it for copies that have moved away.
   std::map<HolderId, uint64_t> unrecorded_;
-  // Each asks for one recovery only, since that may leave the block out, and has the holder audited again.
-  std::set<std::pair<HolderId, TimestepKey>> doubted_;
   std::set<HolderId> checking_, checked_;
   Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.
   Time quiet_until_;           // No audit begins before then.

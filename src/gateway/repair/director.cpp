@@ -66,9 +66,7 @@ void Director::note_news() {
 bool Director::would_do_better() const {
   const Directory& directory = context_.catalog.directory();
   if (!context_.catalog.is_up() || !context_.catalog.replica().unloaded().empty()) return false;
-  if (has_fresh_report(directory)) return holders_reached(context_.roster) > directory.repair.holders_reached();
-  // A gateway of 0.2.0 signs no report and records no admin token, and it cannot reach the holders that this one does.
-  return !directory.admin_tokens.contains(directory.director) && holders_reached(context_.roster) > 0;
+  return has_fresh_report(directory) && holders_reached(context_.roster) > directory.repair.holders_reached();
 }
 
 void Director::take_over() {
@@ -166,7 +164,9 @@ Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
   const wire::Lacking lacking = co_await order_fetch(job, std::move(fetch));
   std::erase_if(changes, [&](auto& change) { return std::ranges::count(lacking.blocks(), change.block) > 0; });
 
-  const std::vector<Recorded> results = co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round);
+  const HolderId adopted = job.adopts_draining ? job.target : kNoHolder;
+  const std::vector<Recorded> results =
+      co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round, adopted);
   std::vector<BlockId> copied;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].done()) copied.push_back(changes[i].block);

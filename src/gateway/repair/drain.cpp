@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "common/base/hash.h"
 #include "common/net/parallel.h"
 #include "common/protocol/convert.h"
@@ -50,13 +51,8 @@ std::string obstacle(const Context& context) {
   const record::Repair& repair = context.catalog.directory().repair;
   if (repair.copies_stuck() > 0) return "no holder can take some copies: add one, or make room";
   if (repair.copies_to_make() > 0 || repair.blocks_short() == 0) return {};
-  if (context.catalog.directory().forgetful_revision == 0) return "waiting for holders that are down";
+  if (!context.catalog.directory().is_lost) return "waiting for holders that are down";
   return "waiting for holders that are down, or for `dlvr recover`, since the catalog may have forgotten a deletion";
-}
-
-bool may_have_forgotten_blocks_of(const Directory& directory, HolderId holder) {
-  return directory.forgetful_revision != 0 || directory.unsure_revision != 0 ||
-         std::ranges::count(directory.unheard.holders(), holder) > 0;
 }
 
 // Its disk cannot be listed, so any block that is short of copies may have one there.

@@ -13,6 +13,12 @@ namespace {
 constexpr Duration kPoll = std::chrono::milliseconds(200), kProgressInterval = std::chrono::seconds(5);
 constexpr int kExitWithWarnings = 3;
 
+struct RecoverOptions {
+  AccessOptions access;
+  std::vector<std::string> write_off;
+  bool accept_loss = false;
+};
+
 RecoveryReport await_end(Client& client) {
   const auto call = [&](const char* method) -> RecoveryReport {
     return nlohmann::json(client.call_json(method, "/v1/recovery"));
@@ -34,8 +40,12 @@ void print_names(const char* label, std::vector<std::string> names) {
   if (!names.empty()) fmt::print("{}: {}\n", label, fmt::join(names, ", "));
 }
 
-void recover(const AccessOptions& access) {
-  Client client(access.access());
+void recover(const RecoverOptions& options) {
+  Client client(options.access.access());
+  if (!options.write_off.empty() || options.accept_loss) {
+    const Json write_off = {{"holders", options.write_off}, {"accept_loss", options.accept_loss}};
+    client.call_json("POST", "/v1/recovery/write-offs", write_off);
+  }
   const Time began = Clock::now();
   const RecoveryReport report = await_end(client);
   fmt::print("recovered {} datasets and {} blocks from {} holders in {:.1f} s\n", report.datasets.size(), report.blocks,
@@ -43,21 +53,30 @@ void recover(const AccessOptions& access) {
   print_names("datasets", report.datasets);
   print_names("deleted again", report.deleted);
   print_names("no answer from", report.absent_holders);
-  print_names("older datasets take no new blocks until these are started or drained", report.awaited_holders);
   for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);
   if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
-  if (!report.warnings.empty()) throw CLI::RuntimeError(kExitWithWarnings);
+  const bool is_over = report.recovering_remark.empty();
+  fmt::print("{}\n", is_over ? "the catalog has all that those holders have, and takes uploads"
+                             : "the catalog is still recovering: " + report.recovering_remark);
+  if (!report.warnings.empty() || !is_over) throw CLI::RuntimeError(kExitWithWarnings);
 }
 
 const Command kRecover(Topic::operating, [](CLI::App& program) {
-  const auto access = std::make_shared<AccessOptions>();
+  const auto options = std::make_shared<RecoverOptions>();
   CLI::App& command = *program.add_subcommand("recover", "Rebuild a lost or outdated catalog from the holders' disks");
-  access->add_to(command);
+  options->access.add_to(command);
+  command
+      .add_option("--write-off", options->write_off, "Stop waiting for these holders, whose copies may then be lost")
+      ->delimiter(',')
+      ->type_name("HOLDER,...");
+  command.add_flag("--accept-loss", options->accept_loss,
+                   "Go on even if the holders that are written off may have all copies of some blocks");
   command.footer(
-      "First start the catalog's members, empty or restored, and then restart the gateways. It is safe to repeat.\n"
-      "Exits with 3 if it has warnings, such as a timestep that is not whole.\n\n"
-      "Example:\n  dlvr down --dir demo && dlvr up --dir demo && dlvr recover --dir demo");
-  command.callback([access] { recover(*access); });
+      "The cluster recovers by itself once the catalog's members run, empty or restored, and the gateways are\n"
+      "restarted. This waits for that, and says what is left. It is safe to repeat. It exits with 3 if the catalog is\n"
+      "still recovering, or if it has warnings, such as a timestep that is not whole.\n\n"
+      "Examples:\n  dlvr recover --dir demo\n  dlvr recover --dir demo --write-off h2");
+  command.callback([options] { recover(*options); });
 });
 
 }  // namespace

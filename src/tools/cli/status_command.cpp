@@ -43,9 +43,15 @@ void print_catalog(const ClusterStatus& status) {
   const auto is_up = [](const auto& member) { return member.second == "up"; };
   const size_t listed = status.catalog_members.size(), seats = std::max<size_t>(status.catalog_seats, listed);
   fmt::print("catalog   {}; {} of {} members vote; {} of {} used\n",
-             status.catalog_up ? "up" : "DOWN: frames go on, but uploads and repair wait",
+             !status.catalog_up  ? "DOWN: frames go on, but uploads and repair wait"
+             : status.recovering ? "recovering"
+                                 : "up",
              std::ranges::count_if(status.catalog_members, is_up), seats, in_units(status.catalog_room.used_bytes),
              in_units(status.catalog_room.limit_bytes));
+  if (status.recovering) {
+    fmt::print("          it may lack saved data, so older datasets take no uploads\n          {}\n",
+               status.recovering_remark);
+  }
   if (status.catalog_room.full) fmt::print("          FULL: uploads are refused until you delete a dataset\n");
   for (const auto& member : status.catalog_members) {
     const char* cure = member.second == "damaged" ? ": start it again, and it is replaced" : "";
@@ -119,14 +125,15 @@ std::string work_of(const ClusterStatus& status) {
   if (repair.copies_to_make > 0)
     return fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left);
   if (repair.blocks_short > 0 || repair.copies_stuck > 0) return "waiting for holders to come back or to join";
+  if (status.recovering) return "nothing to do for the blocks on record";
   return repair.current ? "nothing to do" : "checking the holders' disks";
 }
 
 void print_repair(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
   fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n",
-             figure(status.blocks, status.blocks_counted), status.datasets, figure(repair.blocks_short, repair.current),
-             figure(repair.blocks_unreadable, repair.current));
+             figure(status.blocks, status.blocks_counted && !status.recovering), status.datasets,
+             figure(repair.blocks_short, repair.current), figure(repair.blocks_unreadable, repair.current));
   if (repair.copies_unrecorded > 0) {
     fmt::print("          holders have {} copies of blocks that are on no record: `dlvr recover` takes them back\n",
                repair.copies_unrecorded);

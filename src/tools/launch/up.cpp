@@ -31,13 +31,15 @@ constexpr Duration kStatusTimeout = 5s;
 // Both count from the last sign of progress.
 constexpr Duration kGiveUpAfter = 120s;
 constexpr Duration kStopExpectingNodesAfter = 20s;
-constexpr Duration kPortPatience = 5s;     // A node that was just killed may still have its ports.
-constexpr Duration kRegistersWithin = 3s;  // For a retired gateway that someone has just restarted.
+constexpr Duration kPortPatience = 5s;         // A node that was just killed may still have its ports.
+constexpr Duration kRegistersWithin = 3s;      // For a retired gateway that someone has just restarted.
+constexpr Duration kChecksHoldersWithin = 3s;  // A catalog that has lost something takes longer, and serves meanwhile.
 constexpr size_t kLogTailBytes = 1500;
 
 struct Progress {
   std::string problem;  // Empty if the gateway is healthy.
   int64_t ready_holders = 0;
+  bool is_recovering = false;
 };
 
 Progress ask_progress(const NodeConfig& gateway) {
@@ -45,7 +47,8 @@ Progress ask_progress(const NodeConfig& gateway) {
     const StatusAnswer health = ask_status(gateway.status_listen, {"/healthz"}, kStatusTimeout);
     const std::string metrics = ask_status(gateway.status_listen, {"/metrics"}, kStatusTimeout).text;
     constexpr std::string_view kReady = "\ndlvr_holders_ready ";
-    return {health.status == 200 ? "" : health.text, std::stoll(metrics.substr(metrics.find(kReady) + kReady.size()))};
+    return {health.status == 200 ? "" : health.text, std::stoll(metrics.substr(metrics.find(kReady) + kReady.size())),
+            metrics.find("\ndlvr_recovering 1") != std::string::npos};
   } catch (const Fault& fault) {
     return {fault.what()};
   }
@@ -251,8 +254,7 @@ class Launch {
     int64_t most_ready = 0;
     for (Time progressed = Clock::now();; std::this_thread::sleep_for(kPoll)) {
       require_all_alive();
-      const auto [problem, ready] = ask_progress(gateway);
-      if (problem.empty() && sees_all(gateway, ready)) return;
+      const auto [problem, ready, is_recovering] = ask_progress(gateway);
       if (!problem.empty() && Clock::now() > progressed + kRegistersWithin && is_retired(gateway)) {
         return fmt::print(stderr, "dlvr: {} is retired, and serves nobody until it is restarted\n", gateway.name);
       }
@@ -260,6 +262,7 @@ class Launch {
       most_ready = std::max(most_ready, ready);
       const std::string state = fmt::format("{} sees {} of {} holders. {}", gateway.name, ready, holders, problem);
       const Duration stalled = Clock::now() - progressed;
+      if (problem.empty() && sees_all(gateway, ready) && (!is_recovering || stalled > kChecksHoldersWithin)) return;
       // In a cluster that has served before, some holders may be unfit to serve.
       if (!first_start_ && problem.empty() && ready > 0 && stalled > kStopExpectingNodesAfter)
         return fmt::print(stderr, "dlvr: {}\n", state);

@@ -1,0 +1,88 @@
+#include "catalog/records/recovering.h"
+
+#include <gmock/gmock.h>
+
+#include "catalog/records/keys.h"
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+
+class RecoveringTest : public testing::Test {
+ protected:
+  RecoveringTest() {
+    for (const int id : {0, 1, 2}) directory.holders[std::to_string(id)].set_id(id);
+  }
+
+  void commit() {
+    ++revision;
+    for (const auto& put : txn.puts) directory.apply({.key = put.key, .value = put.value, .revision = revision});
+    for (const auto& range : txn.deletes) directory.apply({.key = range.key, .revision = revision, .deleted = true});
+    txn = {};
+  }
+
+  Directory directory;
+  Txn txn;
+  Revision revision = 10;
+};
+
+TEST_F(RecoveringTest, ClosesOnlyOlderDatasets) {
+  const DatasetEntry older{.created = 5}, newer{.created = 15};
+  plan_start(directory, StartSign::none, txn);
+  EXPECT_TRUE(txn.puts.empty());
+  plan_check(txn);
+  commit();
+  revision = 20;
+  plan_listing(directory, {1}, txn);
+  commit();
+  EXPECT_TRUE(is_closed(directory, older));
+  EXPECT_FALSE(is_closed(directory, newer));
+  plan_closing(directory, txn);
+  commit();
+  EXPECT_TRUE(is_closed(directory, newer));
+}
+
+TEST_F(RecoveringTest, OneHoldersNewsNeedsOnlyThatHolderUntilItProvesALoss) {
+  plan_listing(directory, {1}, txn);
+  commit();
+  EXPECT_THAT(directory.recovering.value().listed(), ElementsAre(0, 2));
+  EXPECT_FALSE(directory.is_lost);
+  plan_loss(txn);
+  commit();
+  EXPECT_TRUE(may_have_forgotten_blocks_of(directory, 0));
+  plan_check(txn);
+  commit();
+  EXPECT_TRUE(directory.is_lost);
+}
+
+TEST_F(RecoveringTest, AHolderThatWasWrittenOffAfterALossResumesIt) {
+  (*directory.write_offs.mutable_holders())[1].set_after_loss(true);
+  (*directory.write_offs.mutable_holders())[2].set_after_loss(true);
+  plan_listing(directory, {1}, txn);
+  commit();
+  EXPECT_TRUE(directory.is_lost);
+  EXPECT_THAT(directory.recovering.value().listed(), ElementsAre(0));
+}
+
+TEST_F(RecoveringTest, CarriesOnWhatAnEarlierReleaseLeftUnfinished) {
+  record::Unheard one;
+  one.add_holders(1);
+  const std::vector<std::tuple<std::string, std::string, bool, bool>> cases = {
+      {keys::kUnheard, "", false, false},
+      {keys::kUnheard, one.SerializeAsString(), true, true},
+      {keys::kUnsure, "", true, false},
+      {keys::kForgetful, "", true, true}};
+  for (const auto& [key, value, is_recovering, is_lost] : cases) {
+    directory = {};
+    directory.apply({.key = key, .value = value, .revision = 1});
+    plan_start(directory, StartSign::none, txn);
+    commit();
+    EXPECT_EQ(directory.recovering.has_value(), is_recovering) << key;
+    EXPECT_EQ(directory.is_lost, is_lost) << key;
+    EXPECT_TRUE(directory.former_marks.empty());
+  }
+}
+
+}  // namespace
+}  // namespace dlvr

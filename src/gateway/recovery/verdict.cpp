@@ -1,0 +1,78 @@
+#include "gateway/recovery/verdict.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "image/score/timestep.h"
+
+namespace dlvr {
+namespace {
+
+using enum HolderStanding::Listing;
+using enum HolderStanding::Presence;
+using enum HolderStanding::WriteOff;
+
+bool has_answered(const HolderStanding& holder) { return holder.listing >= put_off; }
+bool is_silent(const HolderStanding& holder) { return !has_answered(holder); }
+bool is_needed(const HolderStanding& holder) { return holder.listing != listed && holder.write_off == kept; }
+bool is_given_up(const HolderStanding& holder) { return holder.listing != listed && holder.write_off != kept; }
+
+bool may_return_soon(const HolderStanding& holder) {
+  return is_silent(holder) && holder.presence < gone && holder.write_off != loss_accepted;
+}
+
+bool counts_against_majority(const HolderStanding& holder) {
+  return is_silent(holder) && holder.presence != long_gone && holder.write_off != loss_accepted;
+}
+
+bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&)) {
+  std::set<int> groups;
+  for (const HolderStanding& holder : holders) {
+    if (is_one(holder)) groups.insert(holder.group);
+  }
+  return groups.size() >= kCopies;
+}
+
+}  // namespace
+
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost) {
+  RecoveryVerdict verdict;
+  const bool risks_blocks = could_have_all_copies(holders, is_given_up);
+  bool has_doubt = false;
+  for (const HolderStanding& holder : holders) {
+    if (holder.presence == up && is_silent(holder)) verdict.to_list.push_back(holder.name);
+    if (holder.presence != up && is_needed(holder)) verdict.awaited.push_back(holder.name);
+    if (risks_blocks && is_given_up(holder) && holder.write_off == written_off)
+      verdict.need_accepting.push_back(holder.name);
+    has_doubt |= holder.listing == doubted && is_needed(holder) && may_return_soon(holder);
+  }
+  const auto answered = std::ranges::count_if(holders, has_answered);
+  const bool has_majority = answered > std::ranges::count_if(holders, counts_against_majority);
+  const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, is_silent);
+  const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_return_soon));
+  const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
+  verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
+  verdict.knows_names = would_show_any_block || has_majority;  // Every holder that is up is told of a new dataset.
+  return verdict;
+}
+
+std::string RecoveryVerdict::remark() const {
+  if (!awaited.empty() && !is_over) {
+    return fmt::format("{}waiting for holders that are down. Start them, or run `dlvr recover --write-off {}`",
+                       to_list.empty() ? "" : "listing the holders' disks, and ", fmt::join(awaited, ","));
+  }
+  if (!to_list.empty() || is_over) return "listing the holders' disks";
+  if (!need_accepting.empty()) {
+    return fmt::format(
+        "the holders that are written off ({}) may have all copies of some blocks. Start them, or run `dlvr recover "
+        "--accept-loss`",
+        fmt::join(need_accepting, ", "));
+  }
+  return knows_names ? "holders have different contents for some blocks. Run `dlvr recover`, which names them"
+                     : "waiting for a holder to join";
+}
+
+}  // namespace dlvr

@@ -1,0 +1,52 @@
+// Decides when the state `recovering` ends. No I/O, and no clock. See journal/recovering.md.
+//
+// A saved block leaves its receipt on three holders in three groups. After a known loss two of them may have been wiped
+// too, so every holder must be listed or written off. After a cold start with no sign of a loss, any one receipt would
+// be such a sign. So it is enough that the unlisted holders cannot have all three. Nor are those waited for that repair
+// counts as gone, once most holders have shown no sign.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+namespace dlvr {
+
+// A holder that may have saved blocks.
+struct HolderStanding {
+  enum Listing {
+    unlisted,
+    doubted,  // Unlisted, and it has shown something that the catalog lacks.
+    put_off,  // It has answered, but nothing tells yet whether some of its copies were saved.
+    listed,
+  };
+  enum Presence {
+    up,
+    absent,
+    gone,       // For repair's grace period.
+    long_gone,  // Even when the state began.
+  };
+  enum WriteOff { kept, written_off, loss_accepted };
+
+  std::string name;
+  int group = 0;
+  Listing listing = unlisted;
+  Presence presence = up;
+  WriteOff write_off = kept;
+};
+
+struct RecoveryVerdict {
+  bool is_over = false;
+  bool knows_names = false;                 // Enough holders have answered for a dataset's name to count as free.
+  std::vector<std::string> to_list;         // They are up, and have yet to answer.
+  std::vector<std::string> awaited;         // They are down, and neither listed nor written off.
+  std::vector<std::string> need_accepting;  // They are written off, and may have all copies of a block.
+
+  // For a person: what it waits for, and what ends that.
+  std::string remark() const;
+  bool operator==(const RecoveryVerdict&) const = default;
+};
+
+RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_lost);
+
+}  // namespace dlvr

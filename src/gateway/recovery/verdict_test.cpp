@@ -1,0 +1,107 @@
+#include "gateway/recovery/verdict.h"
+
+#include <gmock/gmock.h>
+
+namespace dlvr {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using enum HolderStanding::Listing;
+using enum HolderStanding::Presence;
+using enum HolderStanding::WriteOff;
+
+class Verdicts : public testing::Test {
+ protected:
+  // Holder i is in group i mod 3. The first `away` are not listed.
+  void start(int count, int away, HolderStanding::Presence presence = absent) {
+    holders.clear();
+    for (int i = 0; i < count; ++i)
+      holders.push_back({std::to_string(i), i % 3, i < away ? unlisted : listed, i < away ? presence : up});
+  }
+  RecoveryVerdict after_cold_start() const { return judge_recovery(holders, false); }
+  RecoveryVerdict after_loss() const { return judge_recovery(holders, true); }
+
+  std::vector<HolderStanding> holders;
+};
+
+TEST_F(Verdicts, ACatalogWithoutHoldersKnowsNothing) {
+  EXPECT_FALSE(after_cold_start().is_over);
+  EXPECT_FALSE(after_cold_start().knows_names);
+  EXPECT_EQ(after_cold_start().remark(), "waiting for a holder to join");
+  start(2, 2);
+  EXPECT_FALSE(after_cold_start().is_over);
+}
+
+TEST_F(Verdicts, ALossWaitsForEveryHolderHoweverLongItIsAway) {
+  start(600, 1, long_gone);
+  EXPECT_FALSE(after_loss().is_over);
+  EXPECT_TRUE(after_loss().knows_names);
+  EXPECT_THAT(after_loss().remark(), HasSubstr("`dlvr recover --write-off 0`"));
+  holders[0].presence = up;
+  EXPECT_FALSE(after_loss().is_over);
+  EXPECT_THAT(after_loss().to_list, ElementsAre("0"));
+  holders[0].listing = listed;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
+TEST_F(Verdicts, AHolderThatWasListedMayLeave) {
+  start(6, 0);
+  for (HolderStanding& holder : holders) holder.presence = absent;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
+TEST_F(Verdicts, AWholeGroupOrTwoCanBeWrittenOff) {
+  start(3, 2);
+  holders[0].write_off = written_off;
+  EXPECT_THAT(after_loss().awaited, ElementsAre("1"));
+  holders[1].write_off = written_off;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
+TEST_F(Verdicts, WritingOffThreeGroupsMustBeAcceptedForEachHolder) {
+  start(6, 3);
+  holders[0].write_off = holders[1].write_off = loss_accepted;
+  holders[2].write_off = written_off;
+  EXPECT_FALSE(after_loss().is_over);
+  EXPECT_THAT(after_loss().remark(), HasSubstr("--accept-loss"));
+  holders[2].write_off = loss_accepted;
+  EXPECT_TRUE(after_loss().is_over);
+}
+
+TEST_F(Verdicts, CopiesThatArePutOffKeepItOpenEnded) {
+  start(6, 0);
+  holders[4].listing = put_off;
+  EXPECT_FALSE(after_loss().is_over);
+  EXPECT_THAT(after_loss().to_list, ElementsAre());
+}
+
+TEST_F(Verdicts, AColdStartEndsOnceTheUnlistedCannotHaveAllCopies) {
+  start(3, 2);
+  EXPECT_TRUE(after_cold_start().is_over);
+  holders[0].listing = doubted;
+  EXPECT_FALSE(after_cold_start().is_over);
+  holders[0].presence = gone;
+  EXPECT_TRUE(after_cold_start().is_over);
+}
+
+TEST_F(Verdicts, AColdStartWaitsForAMinorityOnlyAsLongAsRepairDoes) {
+  start(600, 30);
+  EXPECT_FALSE(after_cold_start().is_over);
+  EXPECT_TRUE(after_cold_start().knows_names);
+  start(600, 30, gone);
+  EXPECT_TRUE(after_cold_start().is_over);
+}
+
+TEST_F(Verdicts, AColdStartWaitsForHalfOfTheHoldersUnlessTheyHadGoneBefore) {
+  start(6, 3, gone);
+  EXPECT_FALSE(after_cold_start().is_over);
+  EXPECT_FALSE(after_cold_start().knows_names);
+  for (const int id : {0, 1, 2}) holders[id].write_off = written_off;
+  EXPECT_FALSE(after_cold_start().is_over);
+  start(60, 54, long_gone);
+  EXPECT_TRUE(after_cold_start().is_over);
+}
+
+}  // namespace
+}  // namespace dlvr
