@@ -5,11 +5,9 @@ from __future__ import annotations
 from pathlib import Path
 
 import h5py
-import netCDF4
 import numpy as np
 import pytest
 import xarray
-import zarr
 
 import dlvr
 from import_routes import RAMP, Routes, field, hdf5
@@ -43,28 +41,6 @@ def test_plutos_coordinates_and_time(routes):
         result.check_refused("stretched")
     for result in write("node_coords", x * np.cos(y / 9), x * np.sin(y / 9), z):
         result.check_refused("curved")
-
-
-def write_packed(model, dtype, attributes):
-    """The voxel that holds 1 is never written."""
-    with netCDF4.Dataset("a.nc", "w", format=model) as file:
-        for name, size in zip("zyx", RAMP.shape, strict=True):
-            file.createDimension(name, size)
-        variable = file.createVariable("rho", dtype, tuple("zyx"))
-        variable.set_auto_maskandscale(False)
-        variable.setncatts(attributes)
-        stored = ((RAMP - attributes.get("add_offset", 0)) / attributes.get("scale_factor", 1)).astype("i8")
-        variable[:] = np.where(RAMP == 1, variable[:], stored.astype(dtype))
-
-
-def test_a_timestep_with_no_data_is_never_saved_in_silence(routes):
-    write_packed("NETCDF4", "f4", {"valid_min": np.float32(1000)})
-    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
-        result.check_refused("every value is outside", "valid_min")
-    np.save("empty.npy", RAMP * np.nan)
-    for result in routes.commands("empty.npy"):
-        result.check(RAMP * np.nan)
-        assert "empty.npy has no data at all" in result.said
 
 
 def test_files_are_put_in_the_order_of_their_own_times(routes):
@@ -152,10 +128,6 @@ def test_a_groups_own_time_comes_before_the_files(routes):
         file["early"].attrs["time"] = 2.0
     for result in routes.commands("a.h5"):
         result.check(RAMP, times=[2])
-
-
-def zarr_without_empty_chunks(values, chunks):
-    zarr.array(values, chunks=chunks, store="store", overwrite=True, write_empty_chunks=False)
 
 
 def series_of(*names):
@@ -283,12 +255,6 @@ def test_neither_a_temperature_nor_a_counter_is_taken_for_time(routes, dimension
     lines[own] = dimension, [6.0, 12], {"standard_name": "time"} if own == "valid_time" else {}
     field(np.stack([RAMP, -RAMP]), (dimension, *"zyx"), **lines).to_netcdf("a")
     routes.python("--first-axis-is-time", "a").check(RAMP, -RAMP, times=[6, 12])
-
-
-def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
-    run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
-    zarr_without_empty_chunks(run, (2, 2, 4, 3))
-    routes.python("--first-axis-is-time", "store").check(*run)
 
 
 def test_files_may_count_down_in_an_order_that_no_shell_gives(routes):

@@ -502,3 +502,19 @@ def test_hdf5_that_is_cut_short_or_needs_an_absent_filter_is_refused(routes):
     for path, words in {"a.h5": ("401", "HDF5_PLUGIN_PATH"), "b.h5": ("truncated", "Copy it again")}.items():
         for result in routes.commands(path):
             result.check_refused(*words)
+
+
+def test_a_timestep_with_no_data_is_never_saved_in_silence(routes):
+    write_packed("NETCDF4", "f4", {"valid_min": np.float32(1000)})
+    for result in *routes.commands("a.nc"), *routes.libraries("a.nc"):
+        result.check_refused("every value is outside", "valid_min")
+    np.save("empty.npy", RAMP * np.nan)
+    for result in routes.commands("empty.npy"):
+        result.check(RAMP * np.nan)
+        assert "empty.npy has no data at all" in result.said
+
+
+def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
+    run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
+    zarr_without_empty_chunks(run, (2, 2, 4, 3))
+    routes.python("--first-axis-is-time", "store").check(*run)
