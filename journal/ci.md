@@ -1,0 +1,67 @@
+# Where CI's half hour went
+
+At 0.3.0 (`0255c1a`), `.ci/run` took 25 to 30 minutes on 32 cores. It linted, built, and ran the two test suites, one after another.
+The figures below are single runs on a 32-core EPYC virtual machine that had other work too, so they can be off by a third or more.
+
+## The floor
+
+| stage | core-seconds | how that is known |
+|---|---|---|
+| Cold build | 4,300 | Ninja's logs: 3,400 for `dlvr`, 900 for the tests and benchmarks |
+| clang-tidy 19 | 5,000 | Estimated: 2.45 times version 22's, the ratio on every 30th file |
+| Unit tests | 130 | Measured. One program, `render`, took most of a minute. |
+| 1,296 Python and cluster tests | 6,800 | Measured, with every node that they start. They lasted 9,900 s in all. |
+
+That is 16,200 core-seconds, or 8.5 minutes of 32 cores. The rest was idleness: eight workers need 20 minutes for 9,900 s of tests, and use under
+six cores for it. The fuzzers' second build was a wrong guess: CI only compiles their 13 files.
+
+## What was changed
+
+| change | its own gain | method |
+|---|---|---|
+| 24 workers instead of 8 | 1,303 s to 505 s | The measured times, replayed through xdist's rule |
+| Files that share a cluster start first | 505 s to 445 s | The same |
+| clang-tidy 22 | 285 to 116 core-seconds; about 90 s of a run | 18 files. All files took 2,045 core-seconds. |
+| Lint on idle cores | About 80 s: all that was left of it | Computed |
+| Each unit-test program in four shards | The longest job falls from about 55 s to 27 s, which is one test | Measured |
+| Generated sources have their own targets | The slowest file of `api` waits for 15 steps, not 247 | `ninja -t commands`; not timed |
+| A finished test's nodes are killed together | 0.7 s to 0.45 s for each of 539 clusters; 6 s of a run | Two tests |
+| A passed test's files are deleted | 6.2 GB less left on disk | `du` |
+
+No single check made clang-tidy slow: the dearest took 8%. Every check walked all of Asio, JSON and the standard library in each file, and its findings
+there were then thrown away. Version 22 skips system headers. On a file with 19 planted faults, in a header, a template, a coroutine and a `TEST`, both
+versions gave the same 19 findings. It has 19 new checks, of which five are off, since they object to global strings, fixed seeds and the like.
+
+## Keeping timed tests steady
+
+`nice` was the first idea for the linters, and is not enough. With autogroups, Linux shares cores out among sessions first, and `dlvr up` gives each node its own.
+This is how long 10 ms of work took after a sleep, beside 16 busy loops on two cores:
+
+| the loops are | median, ms | worst of 40 |
+|---|---|---|
+| in the same session | 102 | 110 |
+| in another session | 14 | 17 |
+| in another, with `SCHED_IDLE` | 14 | 18 |
+| in another, with `SCHED_IDLE` and a session niceness of 19 | 10 | 14 |
+| absent | 10 | 10 |
+
+So the linters run as in the fourth row. The first row was the place of all pytest's workers, their browsers and commands, and every node that a test had restarted.
+With 28 workers and a load average near 150, two of 1,296 tests failed, both on a late refusal. Workers and restarted nodes now have their own sessions.
+That this was the cause is likely, but not shown: with six workers on three cores, no answer was late with or without the workers' sessions.
+
+Unit tests keep a core each. With three to a core, `MoreHoldersThanAreDialledAtOnceAreAllMet` did not finish its 300 handshakes in time.
+
+## What was not taken
+
+| option | gain | why not |
+|---|---|---|
+| A precompiled header for g++ | 2 to 3 s on each of three files of 8 to 22 s | It takes 20 s to make, before anything else can start, and is 244 MB. |
+| Asio compiled separately | 1 to 2 s on the same files | About 10 s of a run, and it changes what is inlined on the frame path. |
+| A precompiled header for clang-tidy | 0 to 3 s a file | Lint no longer adds to the run. |
+| Unity builds | Not tried | Files' private names would collide. |
+| Tidying only what changed | Not tried | CI must check all code. |
+| Exact longest-first order | 30 s | It needs a list of times, which goes stale. |
+| pytest without its plug-ins | None | |
+
+What is left is the build, and the cluster tests' waits for leases and elections. An idle cluster costs 0.3 to 0.4 cores, three quarters of it in its five etcd members,
+and holds 615 MB of disk that they preallocate.
