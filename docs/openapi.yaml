@@ -351,6 +351,19 @@ paths:
     get:
       summary: How that is getting on (admin rights)
       responses: *recovery
+  /v1/recovery/write-offs:
+    post:
+      summary: Stop waiting for holders, as `dlvr recover --write-off` does (admin rights)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [holders]
+              properties:
+                holders: {type: array, items: {type: string}}
+                accept_loss: {type: boolean, description: Even if they may have all copies of some blocks.}
+      responses: *done
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -575,6 +588,9 @@ components:
       type: object
       properties:
         catalog_up: {type: boolean}
+        recovering: {type: boolean, description: The catalog may lack saved data.}
+        recovering_remark: {type: string, description: "For a person: what it waits for."}
+        awaited_holders: {type: array, items: {type: string}}
         catalog_members: {type: object, additionalProperties: {enum: [up, joining, down]}}
         catalog_seats: {type: integer, description: "The voters on etcd's own record, or 0 if no member has told yet."}
         catalog_room:

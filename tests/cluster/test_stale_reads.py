@@ -82,3 +82,19 @@ def test_a_slow_catalog_makes_nothing_seem_absent(cluster: Cluster, leader: Memb
         time.sleep(2)
         leader.skips, leader.delay_s = False, 0
         assert answer.result().status == 200
+
+
+def test_a_denial_from_memory_says_so(cluster: Cluster, leader: MemberProxy) -> None:
+    noise = Noise(cluster, side=1)
+
+    def denials() -> list[tuple[int, str]]:
+        frames = noise.request(), noise.request() | {"timestep": 1}, noise.request() | {"dataset": "new"}
+        answers = [cluster.call("POST", "/v1/frames", frame, gateway=1) for frame in frames]
+        answers += [cluster.call("GET", path, gateway=1) for path in ("/v1/datasets/new", noise.path(0))]
+        return [(answer.status, answer.json()["reason"]) for answer in answers]
+
+    statuses, reasons = zip(*denials(), strict=True)
+    assert reasons == ("not_ready", "no_such_timestep", "no_such_dataset", "no_such_dataset", "not_saved")
+    cluster.catalog[0].pause()
+    wait_for(lambda: is_saved(noise.put(0)), "the upload")
+    assert denials() == [(status, "from_memory") for status in statuses]

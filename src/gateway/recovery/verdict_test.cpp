@@ -69,7 +69,7 @@ TEST_F(Verdicts, WritingOffThreeGroupsMustBeAcceptedForEachHolder) {
   EXPECT_TRUE(after_loss().is_over);
 }
 
-TEST_F(Verdicts, CopiesThatArePutOffKeepItOpenEnded) {
+TEST_F(Verdicts, CopiesThatArePutOffKeepItGoing) {
   start(6, 0);
   holders[4].listing = put_off;
   EXPECT_FALSE(after_loss().is_over);
