@@ -54,8 +54,7 @@ def test_everything_comes_back_after_all_five_members_are_wiped(start_cluster: S
     assert noise.draws_whole(gateway=1)
     assert all(gateway.metrics()["dlvr_repair_bytes_total"] == 0 for gateway in cluster.gateways)
     assert any(path.exists() for path in regions)
-    cluster.run("recover")
-    assert "recovered 0 datasets and 0 blocks" in cluster.run("recover").stdout
+    assert "6 holders are listed, and the catalog has 219 blocks in 3 datasets" in cluster.run("recover").stdout
 
 
 def test_what_happened_since_an_old_backup_comes_back(start_cluster: StartCluster) -> None:
@@ -181,7 +180,7 @@ def test_records_name_only_copies_that_exist(start_cluster: StartCluster) -> Non
     for holder in absent, heir:
         holder.kill()
     lose_catalog(cluster)
-    assert "recovered 1 datasets and 1 blocks from 4 holders" in write_off(cluster, [absent, heir])
+    assert "put back: noise" in write_off(cluster, [absent, heir])
     status = status_of(cluster)
     assert sum(holder["copies"] for holder in status["holders"]) == len(noise.holders(0)) == 2
     assert status["repair"]["blocks_short"] == 1

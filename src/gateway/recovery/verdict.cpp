@@ -61,8 +61,9 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
 
 std::string RecoveryVerdict::remark() const {
   if (!awaited.empty() && !is_over) {
-    return fmt::format("{}waiting for holders that are down. Start them, or go on without their copies: `dlvr recover --write-off {}`",
-                       to_list.empty() ? "" : "listing the holders' disks, and ", fmt::join(awaited, ","));
+    return fmt::format(
+        "{}waiting for holders that are down. Start them, or go on without their copies: `dlvr recover --write-off {}`",
+        to_list.empty() ? "" : "listing the holders' disks, and ", fmt::join(awaited, ","));
   }
   if (!to_list.empty() || is_over) return "listing the holders' disks";
   if (!need_accepting.empty()) {

@@ -40,11 +40,6 @@ TEST(DatasetNotes, OnlyAHigherVersionOrADeletionReplacesANote) {
   EXPECT_TRUE(noted.described().empty());
 }
 
-std::vector<BlockKey> newest_in(Receipts receipts, wire::NotedDatasets noted = {}) {
-  receipts.complete(noted);
-  return from_wire(noted.newest_saved());
-}
-
 TEST(Receipts, OutlastAPowerCutAndATornWriteButNotTheirDataset) {
   const BlockKey old{{7, 0}, 1, 10}, newest{{7, 1}, 0, 11}, repeated{{7, 0}, 2, 12};
   FaultyDisk disk;
@@ -58,11 +53,11 @@ TEST(Receipts, OutlastAPowerCutAndATornWriteButNotTheirDataset) {
   Receipts(disk).keep(second);
   disk.restart_after_power_cut();
   EXPECT_THAT(from_wire(Receipts(disk).read({7, 0}).blocks()), ElementsAre(old, repeated));
-  EXPECT_THAT(newest_in(Receipts(disk)), ElementsAre(newest));
+  EXPECT_THAT(from_wire(Receipts(disk).read({7, 1}).blocks()), ElementsAre(newest));
 
   wire::NotedDatasets deleted;
   deleted.add_deleted(7);
-  EXPECT_THAT(newest_in(Receipts(disk), deleted), IsEmpty());
+  Receipts(disk).complete(deleted);
   EXPECT_THAT(disk.list(), IsEmpty());
 }
 

@@ -67,10 +67,7 @@ Receipts::Receipts(Disk& disk) : disk_(disk) {
     if (!name.ends_with(kSuffix)) continue;
     DatasetId dataset = 0;
     std::from_chars(name.data(), name.data() + name.size(), dataset, 16);
-    std::optional<BlockKey>& newest = newest_[dataset];
-    for (const Receipt& receipt : receipts_in(disk, dataset)) {
-      if (receipt.is_repeat == 0) newest = receipt.key(dataset);
-    }
+    datasets_.insert(dataset);
   }
 }
 
@@ -82,8 +79,7 @@ void Receipts::keep(const wire::KeepReceipts& request) {
       Receipt receipt{key.of.timestep, key.block, key.fingerprint, is_repeat};
       receipt.sum = receipt.right_sum();
       by_dataset[key.of.dataset].push_back(receipt);
-      std::optional<BlockKey>& newest = newest_[key.of.dataset];
-      if (!is_repeat) newest = key;
+      datasets_.insert(key.of.dataset);
     }
   }
   try {
@@ -101,17 +97,14 @@ wire::ReceiptsKept Receipts::read(const TimestepKey& timestep) const {
   return kept;
 }
 
-void Receipts::complete(wire::NotedDatasets& noted) {
+void Receipts::complete(const wire::NotedDatasets& noted) {
   const std::lock_guard lock(mutex_);
   for (const DatasetId dataset : noted.deleted()) {
     try {
-      if (newest_.erase(dataset) > 0) disk_.remove(name_of(dataset));
+      if (datasets_.erase(dataset) > 0) disk_.remove(name_of(dataset));
     } catch (const std::system_error& error) {
       spdlog::warn("could not clear away {}", error.what());
     }
-  }
-  for (const auto& [dataset, newest] : newest_) {
-    if (newest) add_key(*noted.mutable_newest_saved(), *newest);
   }
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
 #include <mutex>
-#include <optional>
+#include <set>
 
 #include "common/protocol/evidence.pb.h"
 #include "common/volume/keys.h"
@@ -24,13 +23,13 @@ class Receipts {
   // Leaves out those that are damaged or unreadable.
   wire::ReceiptsKept read(const TimestepKey& timestep) const;
 
-  // Drops the receipts of the datasets that `noted` has as deleted, and adds the newest block of each other one.
-  void complete(wire::NotedDatasets& noted);
+  // Drops the receipts of the datasets that `noted` has as deleted.
+  void complete(const wire::NotedDatasets& noted);
 
  private:
   Disk& disk_;
   mutable std::mutex mutex_;
-  std::map<DatasetId, std::optional<BlockKey>> newest_;  // Of each dataset that has a file.
+  std::set<DatasetId> datasets_;  // Those that have a file.
 };
 
 }  // namespace dlvr

@@ -5,6 +5,7 @@
 
 #include "common/protocol/recovery_report.h"
 #include "tools/cli/command.h"
+#include "common/protocol/admin.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -46,15 +47,14 @@ void recover(const RecoverOptions& options) {
     const Json write_off = {{"holders", options.write_off}, {"accept_loss", options.accept_loss}};
     client.call_json("POST", "/v1/recovery/write-offs", write_off);
   }
-  const Time began = Clock::now();
   const RecoveryReport report = await_end(client);
-  fmt::print("recovered {} datasets and {} blocks from {} holders in {:.1f} s\n", report.datasets.size(), report.blocks,
-             report.holders, to_seconds(Clock::now() - began));
-  print_names("datasets", report.datasets);
+  if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
+  const ClusterStatus status = nlohmann::json(client.call_json("GET", "/v1/status"));
+  fmt::print("{} holders are listed, and the catalog has {} blocks in {} datasets\n", report.holders, status.blocks, status.datasets);
+  print_names("put back", report.datasets);
   print_names("deleted again", report.deleted);
   print_names("no answer from", report.absent_holders);
   for (const std::string& warning : report.warnings) fmt::print("warning: {}\n", warning);
-  if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
   const bool is_over = report.recovering_remark.empty();
   fmt::print("{}\n", is_over ? "the catalog has all that those holders have, and takes uploads"
                              : "the catalog is still recovering: " + report.recovering_remark);

@@ -134,7 +134,7 @@ void print_repair(const ClusterStatus& status) {
   fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n",
              figure(status.blocks, status.blocks_counted && !status.recovering), status.datasets,
              figure(repair.blocks_short, repair.current), figure(repair.blocks_unreadable, repair.current));
-  if (repair.copies_unrecorded > 0) {
+  if (repair.copies_unrecorded > 0 && repair.current) {
     fmt::print("          holders have {} copies of blocks that are on no record: `dlvr recover` takes them back\n",
                repair.copies_unrecorded);
   }
