@@ -271,7 +271,7 @@ def test_a_dataset_gets_its_name_back_once_that_is_free(start_cluster: StartClus
     lose_catalog_and_take_name(old)
     assert cluster.run("recover", check=False).returncode == 3
     cluster.run("dataset delete", "noise")
-    assert "datasets: noise" in cluster.run("recover").stdout
+    assert "put back: noise" in cluster.run("recover").stdout
     for gateway in 0, 1:
         old.assert_reads_back(gateway=gateway)
         wait_for(lambda gateway=gateway: old.draws_whole(gateway), "a frame")

@@ -3,9 +3,9 @@
 
 #include <thread>
 
+#include "common/protocol/admin.h"
 #include "common/protocol/recovery_report.h"
 #include "tools/cli/command.h"
-#include "common/protocol/admin.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -50,7 +50,8 @@ void recover(const RecoverOptions& options) {
   const RecoveryReport report = await_end(client);
   if (report.state != "done") throw std::runtime_error(report.failure + ". Running this again carries on from here");
   const ClusterStatus status = nlohmann::json(client.call_json("GET", "/v1/status"));
-  fmt::print("{} holders are listed, and the catalog has {} blocks in {} datasets\n", report.holders, status.blocks, status.datasets);
+  fmt::print("{} holders are listed, and the catalog has {} blocks in {} datasets\n", report.holders, status.blocks,
+             status.datasets);
   print_names("put back", report.datasets);
   print_names("deleted again", report.deleted);
   print_names("no answer from", report.absent_holders);
