@@ -117,14 +117,6 @@ SCENARIOS = {
         volume=("--shape", 256, "--block", 128),
     ),
     "hot": Scenario("--slowdown 1:2", Traffic(0, 0), also=[close.remake_hot]),
-    "blend": Scenario(
-        "--slowdown 2:10 --gateway-mbit 30 --set policy.schedule=blenders:8",
-        Traffic(2, 1, (2000, 3000, 5000), ((800, 613), (1024, 768), (700, 9)), change=close.layered_view),
-        faults="",
-        pixels=512,
-        also=[close.fail_blenders],
-        volume=("--shape", 192, "--block", 32),
-    ),
     "idle": Scenario(traffic=Traffic(0, 0), faults="", also=[trials.follow_advice]),
     # Streams that cannot fail over go only to the first two gateways.
     "retire": Scenario(traffic=Traffic(2, 0, LIMITS_MS, SIZES), gateways=3, also=[trials.retire, *trials.CLIENTS]),
@@ -169,8 +161,6 @@ def keep_frames(record: Record, broken: list[str]) -> None:
 
 def audit(cluster: Cluster, scenario: Scenario, seed: int) -> list[str]:
     cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *scenario.volume)
-    if close.fail_blenders in scenario.also:
-        wait_for(lambda: all(one.metrics()["dlvr_blenders_ready"] >= 8 for one in cluster.gateways), "the blenders")
     record = Record(cluster)
     holders = partial(trouble, record, scenario.faults.split(), scenario.most_out)
     gateways = partial(trouble_gateways, record, scenario.gateway_faults.split())

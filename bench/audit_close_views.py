@@ -1,4 +1,4 @@
-"""Views and faults for audit.py that aim at borrowers, lenders and blenders."""
+"""Views and faults for audit.py that aim at borrowers and lenders."""
 
 from __future__ import annotations
 
@@ -22,11 +22,6 @@ def close_view(dice: random.Random) -> Json:
     focus = dice.choice([[128, 128, 128], [90, 100, 160], [170, 127, 80]])
     camera = {"focus": focus, "zoom": dice.choice([4, 8, 20]), "azimuth_deg": dice.choice([0, 10, 95])}
     return {"camera": camera, "timestep": 0}
-
-
-def layered_view(dice: random.Random) -> Json:
-    camera = {"zoom": dice.choice([1.5, 2.5]), "azimuth_deg": dice.randrange(360)}
-    return {"camera": camera, "transfer": {"layers": dice.choice([3, 6])}, "background": [0.1, 0, dice.random()]}
 
 
 def readings(nodes: list[Node], metric: str) -> dict[Node, float]:
@@ -56,13 +51,6 @@ def fail_busy(record: Record, metrics: list[str], dice: random.Random, end: floa
 
 def fail_loans(record: Record, dice: random.Random, end: float) -> Iterator[str]:
     fail_busy(record, ["dlvr_holder_borrowed_bytes", "dlvr_holder_lent_bytes"], dice, end)
-    yield from ()
-
-
-def fail_blenders(record: Record, dice: random.Random, end: float) -> Iterator[str]:
-    fail_busy(record, ["dlvr_holder_band_parts"], dice, end)
-    for metric in "dlvr_pictures_sealed_total", "dlvr_pictures_blended_total", "dlvr_bands_taken_over_total":
-        print(f"({metric}: {sum(readings(record.cluster.gateways, metric).values()):.0f})")
     yield from ()
 
 

@@ -2,7 +2,6 @@
 #include "allowing_faults.h"
 #include "common/base/check.h"
 #include "common/protocol/report_wire.h"
-#include "image/bands/screen_band.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace dlvr;
@@ -13,9 +12,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     BrickLists lists;
     for (int n = 0; n < 2; ++n) lists.apply(change);
     DLVR_CHECK(std::ranges::is_sorted(lists.bricks()->warm) && std::ranges::is_sorted(lists.bricks()->coming));
-  });
-  with_message<wire::BlendedBand>(input, [&](const wire::BlendedBand& message) {
-    from_wire({message, Attachment(nullptr, std::as_bytes(input))}, 1, 2);
   });
   return 0;
 }

@@ -1,12 +1,9 @@
-// No bytes from a holder make the compositor, or a blender of bands, touch memory that is not its own.
+// No bytes from a holder make the compositor touch memory that is not its own.
 #include <hwy/targets.h>
 
 #include <thread>
 
-#include "allowing_faults.h"
 #include "common/base/check.h"
-#include "flipped.h"
-#include "image/bands/screen_band.h"
 #include "image/composite/compose.h"
 #include "image/composite/packed_stripe.h"
 
@@ -33,33 +30,12 @@ void in_turn(int count, const std::function<void(int)>& job) {
   while (count-- > 0) job(count);
 }
 
-// The input's last bytes change the band's description.
-void blend_band(const std::string& part) {
-  wire::OpenBand good;
-  good.set_width(kWidth);
-  good.set_height(kHeight);
-  good.set_end_stripe(stripe_count(kHeight));
-  good.mutable_background()->Resize(3, 0.5);
-  const std::vector<uint8_t> flips(part.rbegin(), part.rend());
-  with_message<wire::OpenBand>(flipped(good.SerializeAsString(), flips), [&](const wire::OpenBand& description) {
-    ScreenBand band(description);
-    wire::Routes routes;
-    routes.add_end_stripes(description.end_stripe());
-    wire::Seal list;
-    list.add_ids(0);
-    list.add_stripes(~StripeMask{0});
-    band.add(0, Attachment::of(split_by_band(part, routes).front()));
-    if (const auto sealed = band.seal(list)) sealed->blend(in_turn);
-  });
-}
-
 void compose(std::string_view bytes) {
   const std::string fitting = with_fitting_header(bytes);
   DLVR_CHECK(is_well_formed(fitting, kWidth, kHeight));
   std::vector<Layer> layers{{fitting, ~StripeMask{0}}};
   if (is_well_formed(bytes, kWidth, kHeight)) layers.push_back({bytes, ~StripeMask{0}});
   compose_png({.width = kWidth, .height = kHeight}, layers, "{}", in_turn);
-  blend_band(fitting);
 }
 
 }  // namespace
@@ -67,7 +43,6 @@ void compose(std::string_view bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size < sizeof(dlvr::StripeHeader) || size > 100'000) return 0;
-  google::protobuf::SetLogHandler(nullptr);
   static const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   hwy::SetSupportedTargetsForTest(targets[data[0] % targets.size()]);
   // A new thread has new scratch room, which ends where this input's bounds do.

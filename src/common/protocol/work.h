@@ -101,9 +101,7 @@ struct TaskResult {
   ResultKind kind = ResultKind::drawn;
   StripeMask stripes = 0;  // Those in `packed`, whatever the kind.
   std::string packed;
-  float effort = 0;  // What they took.
-  // Known only at the gateway: the size of stripes that went to blenders. `packed` then only refers to them.
-  size_t bytes_elsewhere = 0;
+  float effort = 0;              // What they took.
   std::vector<BlockId> lacking;  // If it is absent: the task's whole blocks that its holder does not have.
 };
 

@@ -258,7 +258,6 @@ TaskResult from_wire(wire::TaskResult message) {
           message.stripes(),
           std::move(*message.mutable_packed()),
           static_cast<float>(bounded(message.effort(), 1e14)),
-          0,
           {message.lacking().begin(), message.lacking().end()}};
 }
 

@@ -186,7 +186,7 @@ Duration Delivery::compose_time(const Frame& frame) const {
 bool Delivery::is_worth_drafting(const Frame& frame) const {
   const size_t least_bytes = frame.floor_bytes ? frame.bytes : 0;
   const Duration doubt = latest_start(frame, least_bytes) - latest_start(frame, frame.shot.most_bytes());
-  if (frame.seal_time || is_slow_to_compose(frame) || is_crowded_out(frame)) return true;
+  if (is_slow_to_compose(frame) || is_crowded_out(frame)) return true;
   if (deadline_for(frame, frame.shot.most_bytes()) < earliest_timeout(frame.ticket.frame)) return true;
   return doubt > std::min(Reserve::kSafety, frame.time_allowed() / 20) + compose_time(frame);
 }
@@ -213,8 +213,6 @@ Time Delivery::drawing_deadline(FrameId id) const {
       bytes = draft == frame.made.end() ? 0 : kDraftGrowth * draft->second.size();
     }
     deadline = last_hope(frame, bytes) - reserve_.margin() - compose_time(frame);
-  } else if (frame.seal_time) {
-    deadline = latest_start(frame, kMostGrowth * frame.bytes) - reserve_.margin() - *frame.seal_time;
   }
   // A frame with little time cannot afford the whole allowance for loss. Nor can one that keeps much for the loop's
   // lag.
@@ -259,25 +257,21 @@ Delivery::Draft Delivery::wants_draft(FrameId id, bool is_floor_over, Time now) 
     return now < frame.next_draft ? Draft::none : ask(Draft::floor, Evidence::holes);
   }
   if (frame.evidence != Evidence::none) {
-    return now < frame.next_draft || is_outdated(frame) || frame.seal_time ? Draft::none
-                                                                           : ask(Draft::best, Evidence::refinement);
+    return now < frame.next_draft || is_outdated(frame) ? Draft::none : ask(Draft::best, Evidence::refinement);
   }
   if (!is_worth_drafting(frame)) return Draft::none;
   if (!is_floor_over) return frame.is_floor_late ? ask(Draft::floor, Evidence::holes) : Draft::none;
   const Time safe = last_safe_moment(frame);
   const bool lets_preview_go =
       frame.has_seq && (!frame.floor_bytes || frame.made.contains(preview)) && !has_room_for(frame, frame.bytes, now);
-  if (now > safe || lets_preview_go || frame.seal_time) return ask(Draft::floor, Evidence::floor);
+  if (now > safe || lets_preview_go) return ask(Draft::floor, Evidence::floor);
   const Duration ahead = is_slow_to_compose(frame) ? compose_time(frame) : Reserve::kSafety / 2;
   return now + ahead > safe ? ask(Draft::best, Evidence::refinement) : Draft::none;
 }
 
 bool Delivery::needs_floor(FrameId id, Time at) const {
   const Frame& frame = frames_.at(id);
-  const bool has_draft = has_whole_draft(frame);
-  // A seal that began any later would come too late.
-  if (frame.seal_time) return !has_draft && !frame.is_floor_late;
-  return !has_draft && is_worth_drafting(frame) && at > last_safe_moment(frame);
+  return !has_whole_draft(frame) && is_worth_drafting(frame) && at > last_safe_moment(frame);
 }
 
 void Delivery::begin_compose(FrameId id, PngKind kind, Time now) { frames_.at(id).composing[kind] = now; }
@@ -286,7 +280,7 @@ void Delivery::put(Png png, Time now) {
   Frame& frame = frames_.at(png.frame);
   const size_t bytes = png.bytes.size();
   const auto begun = frame.composing.extract(png.kind);
-  if (begun && !(frame.seal_time && png.kind == PngKind::final)) {
+  if (begun) {
     reserve_.note_composed(frame.shot.pixels, now - begun.mapped());
   }
   frame.last_png_bytes = bytes;

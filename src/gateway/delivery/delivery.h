@@ -61,8 +61,6 @@ class Delivery {
   // Whether a picture taken `at` that time could be too large, with no draft to fall back on. Then the frame must not
   // end before its floor is over.
   bool needs_floor(FrameId frame, Time at) const;
-  // Other nodes make its final picture, in about this time or never. So its floor is its one draft.
-  void note_blended(FrameId frame, Duration seal_time) { frames_.at(frame).seal_time = seal_time; }
   // Whether a preview of it would delay no final picture, its own included.
   bool has_room_for_preview(FrameId frame, Time now) const;
   // When it must be at the client.
@@ -127,7 +125,6 @@ class Delivery {
     std::optional<Duration> most_pushed;  // Once admitted: how much of its time later frames' slots may take.
     bool lacks_time = false;
     Evidence evidence = Evidence::none, drafting = Evidence::none;  // From the last draft, and from the one to come.
-    std::optional<Duration> seal_time;
     bool is_floor_late = false;  // It was not over by the usual deadline, and has not been sized since.
     bool may_be_late = false;    // Its floor is still out, or was late.
     bool is_draft_unfinished = false;

@@ -248,19 +248,6 @@ TEST_F(DeliveryTest, ALinkThatSeemsToCollapseDoesNotEndACrowdsFloorsAtTheirStart
   EXPECT_GT(delivery.drawing_deadline(frames[0]), kStart + 1s);
 }
 
-TEST_F(DeliveryTest, AFrameThatIsBlendedElsewhereFallsBackOnItsFloorInTime) {
-  const FrameId frame = ask(open(kWide));
-  const Time usual = delivery.drawing_deadline(frame);
-  delivery.note_blended(frame, 400ms);
-  EXPECT_LT(delivery.drawing_deadline(frame), usual - 350ms);
-  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-  make(frame, draft, 300'000);
-  EXPECT_EQ(delivery.wants_draft(frame, true, now += 1s), Draft::none);
-  delivery.begin_compose(frame, final, now);
-  EXPECT_EQ(wait_for_png().kind, final);
-  EXPECT_LT(now, kStart + 2150ms);
-}
-
 TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
   const FrameId frame = ask(open(kWide));
   const Time before = delivery.drawing_deadline(frame);

@@ -46,8 +46,7 @@ FrameService::FrameService(Node& node)
       result_bytes_(node.metrics().counter("dlvr_result_bytes_total", "Their partial images.")),
       tick_timer_(node.loop()),
       workers_(thread_count(16)),
-      composer_(node.loop(), thread_count(16)),
-      blending_(node, scheduler_, workers_) {
+      composer_(node.loop(), thread_count(16)) {
   watch_fleet();
   add_metrics(node.metrics());
   node.router().on<wire::Padding>(Role::holder, [](const Incoming<wire::Padding>&) {});
@@ -122,11 +121,11 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
   results_.add();
   result_bytes_.add(result.packed.size());
   const View* view = scheduler_.view_of(result.frame);
-  if (view && !PartReference::from(result.packed) && !is_well_formed(result.packed, view->width, view->height)) {
+  if (view && !is_well_formed(result.packed, view->width, view->height)) {
     spdlog::warn("{} sent a malformed partial image", from.name);
     result = {result.frame, result.task, ResultKind::absent};
   }
-  blending_.take(from.id, std::move(result));
+  scheduler_.take(from.id, std::move(result), Clock::now());
 }
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
@@ -145,16 +144,11 @@ void FrameService::spread(FrameId frame, const View& view, const RankedView& ran
   for (auto& [holder, tasks] : spreader_.note_view(ranked_view, timestep, scheduler_.fleet(), frame, Clock::now())) {
     const Order order{0, std::make_shared<const Subject>(facts.key, facts.geometry, view, facts.content),
                       std::move(tasks)};
-    send_order(holder, order);
+    this->order(holder, order);
   }
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
-  blending_.route(holder, order);
-  send_order(holder, order);
-}
-
-void FrameService::send_order(HolderId holder, const Order& order) {
   const std::optional<Order> with_tickets = loan_desk_.with_tickets(holder, order);
   const wire::Order message = lines_[holder].encoder.encode(with_tickets ? *with_tickets : order);
   send(holder, message, message.view().transfer().points_size() * sizeof(double));
@@ -184,7 +178,6 @@ void FrameService::compose(FrameId frame, Picture picture) {
   const auto done = [this, frame, kind = picture.kind](std::string png) {
     scheduler_.composed(frame, kind, std::move(png), Clock::now());
   };
-  if (Blending::is_elsewhere(picture)) return blending_.compose(frame, std::move(picture), done);
   composer_.compose(frame, std::move(picture), done);
 }
 
@@ -204,7 +197,6 @@ Async<> FrameService::keep_ticking() {
     if (link.is_congested(Clock::now())) fleet_.note_congestion();
     scheduler_.tick(Clock::now());
     pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
-    blending_.tick();
     composer_.drop_ended([this](FrameId frame) { return !scheduler_.view_of(frame); });
   }
 }

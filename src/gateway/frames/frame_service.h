@@ -5,7 +5,6 @@
 
 #include "common/node/node.h"
 #include "common/protocol/work_wire.h"
-#include "gateway/blending/blending.h"
 #include "gateway/frames/composer.h"
 #include "gateway/frames/link_probe.h"
 #include "gateway/frames/loan_desk.h"
@@ -34,10 +33,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   };
 
   void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) override;
-  std::optional<BlendingOffer> offer_blending(FrameId frame, std::shared_ptr<const RankedView> ranked_view,
-                                              Duration time_left) override {
-    return blending_.offer(frame, std::move(ranked_view), time_left);
-  }
   void order(HolderId holder, const Order& order) override;
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
   void compose(FrameId frame, Picture picture) override;
@@ -50,7 +45,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   void take_result(const FleetMember& from, TaskResult result);
   template <class Message>
   void send(HolderId holder, const Message& message, size_t paced_bytes = 0);
-  void send_order(HolderId holder, const Order& order);
   Async<> keep_ticking();
 
   Node& node_;
@@ -65,7 +59,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   asio::steady_timer tick_timer_;
   asio::thread_pool workers_;  // Its own, so that no upload stands before a frame.
   Composer composer_;
-  Blending blending_;
 };
 
 }  // namespace dlvr

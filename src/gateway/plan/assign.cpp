@@ -262,7 +262,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     sharing.soonest = std::max(sharing.soonest, now + holder.round_trip + from_seconds(ends_s));
     sharing.demand[kHolders] += share.seconds * holder.speed / capacity_;
     sharing.demand[kDisks] += share.disk_seconds * holder.speed / capacity_;
-    sharing.demand[kGatewayLink] += link_share(priority) * share.part * bytes(estimate) / fleet_.link.bytes_per_s();
+    sharing.demand[kGatewayLink] += share.part * bytes(estimate) / fleet_.link.bytes_per_s();
     sharing.demand[kGatewayLoop] += fleet_.loop.task_s();
     sharing.shares.push_back(std::move(share));
   }

@@ -24,9 +24,6 @@ struct PieceEstimate {
   bool is_finer_than(const PieceEstimate& other) const { return counts > other.counts; }
 };
 
-// Floors and backups always come to the gateway.
-constexpr bool is_blendable(Priority priority) { return priority != Priority::urgent; }
-
 struct Drawer {
   HolderId holder = 0;
   Level region = 0;  // As in Task.
@@ -106,10 +103,6 @@ class Assigner {
     return holders_[holder].standing == Standing::well && !silent_groups_.contains(holders_[holder].group);
   }
 
-  // What a byte of this priority's results counts for on the gateway's link: less than 1 if they go to blenders.
-  double link_share(Priority priority) const { return is_blendable(priority) ? blended_share_ : 1; }
-  void set_blended_share(double share) { blended_share_ = share; }
-
   const RankedView& ranked_view() const { return ranked_view_; }
   double capacity() const { return capacity_; }  // The fleet's, when the frame began.
   const Tuning& tuning() const { return fleet_.tuning; }
@@ -134,7 +127,7 @@ class Assigner {
   const FleetModel& fleet_;
   const std::shared_ptr<const Rates> rates_;
   std::vector<HolderModel>& holders_;
-  double capacity_, blended_share_ = 1;
+  double capacity_;
   uint64_t seed_;
   std::vector<HolderId> shunned_;
   std::set<size_t> silent_groups_;

@@ -22,8 +22,6 @@ PassPlan Planner::plan_level(Level level, const PassTerms& terms) const {
   return try_cuts({}, Cuts::all_at(level), terms);
 }
 
-CutChoice Planner::quote(const Tariff& tariff) const { return choose(cut_terms({}, tariff)); }
-
 Seconds Planner::demand_of_full_detail() const {
   CutTerms terms = cut_terms({}, {});
   terms.least = terms.most;
@@ -43,7 +41,7 @@ CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff&
       byte_read += std::pow(holder.speed / capacity, 2) * holder.reads.cold[0].disk_s;
   }
   if (!may_be_large(timestep_.facts->geometry, 0, 0)) byte_read = 0;
-  CutTerms terms{tariff, {1 / capacity, byte_read, blended_share_ / fleet_.link.bytes_per_s(), fleet_.loop.task_s()}};
+  CutTerms terms{tariff, {1 / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()}};
   if (before.empty()) return terms;
 
   const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
@@ -62,7 +60,6 @@ CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff&
 PassPlan Planner::try_cuts(std::span<const PieceEstimate> before, const Cuts& cuts, const PassTerms& terms) const {
   std::vector<HolderModel> holders = fleet_.holders();
   Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed);
-  assigner.set_blended_share(blended_share_);
   std::vector<PieceEstimate> changed;
   std::vector<size_t> kept;
   if (before.empty() && ranked_view_.whole().size() > 0)

@@ -12,9 +12,6 @@ class Planner {
   Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet)
       : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet) {}
 
-  // See Assigner::link_share.
-  void set_blended_share(double share) { blended_share_ = share; }
-
   // The whole view at one level.
   PassPlan plan_level(Level level, const PassTerms& terms) const;
 
@@ -23,8 +20,6 @@ class Planner {
   std::optional<PassPlan> plan_finer(std::span<const PieceEstimate> before, const Tariff& tariff,
                                      const PassTerms& terms) const;
 
-  // What a first pass would come to, without asking who draws it. Far quicker than a plan.
-  CutChoice quote(const Tariff& tariff) const;
   Seconds demand_of_full_detail() const;
 
  private:
@@ -36,7 +31,6 @@ class Planner {
   const RankedView& ranked_view_;
   const ReadyTimestep& timestep_;
   const FleetModel& fleet_;
-  double blended_share_ = 1;
 };
 
 }  // namespace dlvr

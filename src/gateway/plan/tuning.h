@@ -45,13 +45,6 @@ struct Tuning {
   double patience = 0.5;  // Urgent work is overdue once it has taken this share longer than expected.
   double overdue = 0.15;  // Other work is allowed this share of its frame's time on top of that.
 
-  // Blending on other nodes.
-  // `blenders` is the most that share one frame. With 8, a gateway on 100 Mbit/s gained 21 dB on one machine, but on
-  // separate machines it lost 10 dB of the median, so it is off. Try it on a narrow gateway link where holders reach
-  // each other quickly. See journal/blending.md.
-  double blenders = 0;
-  double blended_bytes = 0.5;  // A second of their links costs as much as this share of one of the gateway's.
-
   // Admission and drags.
   double backlog_margin = 2;     // A pass must fit though the backlog were this many times what it seems.
   double delay_margin = 3;       // It must also fit though it were this many times as overdue as other floors now are.

@@ -70,7 +70,6 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     Task task = task_for(drawing, share);
     task.id = attempts_.size();
     task.priority = sharing.priority;
-    task.thrifty &= assigner_.link_share(task.priority) == 1;  // Blenders are shorter of time than of bytes.
     // A first try is due early, so that its holder hands it back while there is time to do something about it.
     const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
     const Time end = std::max(times_.finish, times_.earliest_timeout);
@@ -78,7 +77,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
                          task.effort, task.bytes, is_early});
-    expect_bytes(task.priority, task.bytes);
+    fleet_.link.expect(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
@@ -95,14 +94,10 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
   }
 }
 
-void Dispatcher::expect_bytes(Priority priority, double bytes) {
-  fleet_.link.expect(priority, assigner_.link_share(priority) * bytes);
-}
-
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
   out_[attempt.priority == Priority::urgent] -= attempt.effort;
-  expect_bytes(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
+  fleet_.link.expect(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
   fleet_.loop.end(attempt.priority);
 }
 
@@ -140,11 +135,11 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   if (attempt.holder != holder || !attempt.owed) return std::nullopt;
   Drawing& drawing = drawings_[attempt.drawing];
 
-  const size_t bytes = std::max(result.packed.size(), result.bytes_elsewhere);
+  const size_t bytes = result.packed.size();
   const double part = 1.0 * std::popcount(result.stripes & attempt.owed) / std::popcount(attempt.stripes);
   effort_surprise_.observe(result.effort, part * attempt.effort);
   bytes_surprise_.observe(bytes, part * attempt.bytes);
-  expect_bytes(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
+  fleet_.link.expect(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
   attempt.effort_seen += result.effort;
   attempt.bytes_seen += bytes;
   if (const StripeMask fresh = result.stripes & attempt.owed & ~drawing.done) {

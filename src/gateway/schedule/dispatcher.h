@@ -126,7 +126,6 @@ class Dispatcher {
 
  private:
   Task task_for(const Drawing& drawing, const Share& share) const;
-  void expect_bytes(Priority priority, double bytes);
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);
   void cancel_needless(const Drawing& drawing);

@@ -65,11 +65,6 @@ Tariff FrameWork::tariff(Time now) const {
   return tariff;
 }
 
-void FrameWork::blend_elsewhere(double link_share) {
-  planner_.set_blended_share(link_share);
-  dispatcher_.assigner().set_blended_share(link_share);
-}
-
 void FrameWork::begin(PassPlan floor, Time now) {
   floor_link_s_ = floor.demand[kGatewayLink];
   // A finer pass's orders would share the link with the floor's.

@@ -41,8 +41,6 @@ class FrameWork {
   // How far behind their forecasts the holders that still owe that floor were when last heard, if it is urgent.
   Duration floor_delay() const;
 
-  // Before begin(): its finer passes go to blenders. See Assigner::link_share.
-  void blend_elsewhere(double link_share);
   void begin(PassPlan floor, Time now);
   // It can no longer be refused. So whatever its share, what would be a hole is now drawn before others' detail.
   void commit() { recovery_.allow_urgency(); }

@@ -46,8 +46,6 @@ constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
     {"rescue", &Tuning::rescue},
     {"patience", &Tuning::patience},
     {"overdue", &Tuning::overdue},
-    {"blenders", &Tuning::blenders},
-    {"blended-bytes", &Tuning::blended_bytes},
     {"backlog-margin", &Tuning::backlog_margin},
     {"drag-step", &Tuning::drag_step},
     {"drag-share", &Tuning::drag_share},

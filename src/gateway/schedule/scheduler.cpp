@@ -127,13 +127,6 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   }
   if (!admit(*frame, ranked_view->ranking(), floor, now)) return;
   streams_.at(frame->stream).pace.note_floor(demand, backlog, fleet_.tuning, now);
-  const FrameWork::Wishes& wishes = frame->work->wishes();
-  if (wishes.refine_from && !wishes.patient && !wishes.beyond_share) {
-    if (const auto offer = host_.offer_blending(id, ranked_view, delivery_.drawing_deadline(id) - now)) {
-      frame->work->blend_elsewhere(offer->link_share);
-      delivery_.note_blended(id, offer->seal_time);
-    }
-  }
   update_times(*frame);
   frame->work->begin(std::move(floor), now);
   frame->state = State::on_trial;

@@ -13,23 +13,12 @@
 
 namespace dlvr {
 
-struct BlendingOffer {
-  Duration seal_time{};   // From taking the picture to having its PNG.
-  double link_share = 1;  // See Assigner::link_share.
-};
-
 // None of these may call back into the scheduler before it returns.
 class SchedulerHost {
  public:
   virtual ~SchedulerHost() = default;
   // Answer with Scheduler::ranked.
   virtual void rank(FrameId frame, const View& view, const ReadyTimestep& timestep) = 0;
-  // Whether other nodes will blend this frame's results, but for urgent ones. Nothing else changes for the
-  // scheduler, but that a picture with such results may never be composed.
-  virtual std::optional<BlendingOffer> offer_blending(FrameId, std::shared_ptr<const RankedView>,
-                                                      Duration /*time_left*/) {
-    return std::nullopt;
-  }
   virtual void order(HolderId holder, const Order& order) = 0;
   virtual void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) = 0;
   // Answer with Scheduler::composed.

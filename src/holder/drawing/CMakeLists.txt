@@ -1,1 +1,1 @@
-dlvr_folder(drawing USES blender composite lending node queue render store)
+dlvr_folder(drawing USES composite lending node queue render store)

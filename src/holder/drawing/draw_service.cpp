@@ -55,9 +55,7 @@ DrawService::DrawService(Node& node, Store& store)
       brick_cache_(node.config().holder.cache_mb << 20),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
       draw_threads_(usable_cores(), brick_cache_, bricks_, throttle_, [this] { send_answers_soon(); }),
-      uplink_(node.endpoint(), draw_threads_),
-      bands_(node, std::bind_front(&DrawThreads::run_ahead, &draw_threads_)),
-      part_router_(node, bands_) {
+      uplink_(node.endpoint(), draw_threads_) {
   add_routes(node.router());
   add_metrics(node.metrics());
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {
@@ -238,7 +236,6 @@ void DrawService::send_answers() {
     for (const BlockKey& block : answer.suspects) {
       if (!store_.has(block)) answer.result.lacking.push_back(block.block);
     }
-    part_router_.divert(gateway->second.connection, answer.result);
     results[{answer.requester, answer.is_urgent ? Lane::urgent : Lane::frame}].push_back(std::move(answer.result));
   }
   for (auto& [way, own] : results) {

@@ -4,7 +4,6 @@
 
 #include "common/node/node.h"
 #include "common/protocol/report_wire.h"
-#include "holder/blender/part_router.h"
 #include "holder/drawing/uplink_watch.h"
 #include "holder/lending/borrower.h"
 #include "holder/lending/own_tiles.h"
@@ -65,8 +64,6 @@ class DrawService {
   Throttle throttle_;
   DrawThreads draw_threads_;
   UplinkWatch uplink_;
-  BandService bands_;
-  PartRouter part_router_;
   BorrowedTiles borrowed_{brick_cache_};
   LendingService lending_{node_, borrowed_, own_tiles(store_, std::bind_front(&BrickReader::tiles_for, &bricks_)),
                           [this] { throttle_.pace(std::chrono::milliseconds(50)); }};

@@ -116,7 +116,7 @@ DrawThreads::SpellTimer DrawThreads::start_timer(Lock& lock) {
 
 void DrawThreads::work(const std::stop_token& stop, int number) {
   const auto is_wanted = [&] { return number < processor_.threads(); };
-  const auto has_turn = [this] { return measured_ && !overtaken_ && queue_.has_work(); };
+  const auto has_turn = [this] { return measured_ && queue_.has_work(); };
   const auto has_work = [&] { return has_turn() || Clock::now() < counting_until_; };
   Lock lock(mutex_);
   if (number == 0) measure(lock);
@@ -171,7 +171,7 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
 void DrawThreads::pause_turn(const Job& job, SpellTimer& timer) {
   throttle_.pace();
   Lock lock(mutex_);
-  const auto is_overtaken = [&] { return !stopping_ && !overtaken_ && queue_.has_work_before(job); };
+  const auto is_overtaken = [&] { return !stopping_ && queue_.has_work_before(job); };
   if (!is_overtaken()) return;
   --running_;
   lock.unlock();
@@ -282,16 +282,6 @@ void DrawThreads::count_cores(Lock& lock) {
     }
   }
   counting_until_ = {};
-}
-
-void DrawThreads::run_ahead(int count, const std::function<void(int)>& piece) {
-  with_queue([this](DrawQueue&) { overtaken_ = true; });
-  throttle_.resume();
-  for (int index = 0; index < count; ++index) {
-    piece(index);
-    throttle_.pace();
-  }
-  with_queue([this](DrawQueue&) { overtaken_ = false; });
 }
 
 void DrawThreads::give_way() {

@@ -33,9 +33,6 @@ class DrawThreads {
     return processor_.cores();
   }
 
-  // Runs pieces of other work on this thread, at the holder's pace. No turn of drawing begins meanwhile.
-  void run_ahead(int count, const std::function<void(int)>& piece);
-
   // For the threads of other work, between its pieces: lets frames go first, though not for ever.
   void give_way();
 
@@ -74,7 +71,7 @@ class DrawThreads {
   ProcessorMeter processor_;
   int running_ = 0;  // Threads in a turn or a probe.
   double probe_effort_ = 0, effort_since_probe_ = 0;
-  bool measured_ = false, stopping_ = false, overtaken_ = false;
+  bool measured_ = false, stopping_ = false;
   Time counting_until_, counted_;  // While cores are counted, all threads probe.
   Time other_work_seen_, other_work_due_;
   std::vector<std::jthread> drawers_, readers_;

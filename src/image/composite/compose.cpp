@@ -11,6 +11,9 @@ namespace {
 // Finding the stripes of this many layers is one job. It is bound by cache misses.
 constexpr size_t kLayersPerShelf = 256;
 
+// One job blends and encodes this many stripes.
+constexpr int kStripesPerBand = 4;
+
 // What lies behind a pixel that lets this much through adds at most 0.02 of a level.
 constexpr float kUnseen = 0.02F / 255;
 
@@ -112,15 +115,6 @@ bool is_well_formed(std::string_view packed, int width, int height) {
     if (header.columns() < 1 || header.last_column >= column_count(width)) return false;
   }
   return packed.empty();
-}
-
-std::vector<PngBand> compose_bands(const View& view, std::span<const Layer> layers, int first_stripe, int end_stripe,
-                                   const ParallelFor& parallel_for) {
-  const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
-  std::vector<PngBand> bands((end_stripe - first_stripe + kStripesPerBand - 1) / kStripesPerBand);
-  parallel_for(static_cast<int>(bands.size()),
-               [&](int n) { bands[n] = compose_band(view, shelves, first_stripe / kStripesPerBand + n); });
-  return bands;
 }
 
 std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,

@@ -25,13 +25,6 @@ struct Layer {
 // Whether `packed` is a run of whole packed stripes that lie inside the image. Quick: it does not unpack pixels.
 bool is_well_formed(std::string_view packed, int width, int height);
 
-// One job blends and encodes this many stripes.
-constexpr int kStripesPerBand = 4;
-
-// As compose_png, for some stripes alone. The first is the first of a band.
-std::vector<PngBand> compose_bands(const View& view, std::span<const Layer> layers, int first_stripe, int end_stripe,
-                                   const ParallelFor& parallel_for);
-
 // Blends well-formed layers, the nearest first, over the view's background. Returns an 8-bit RGB PNG that carries
 // `manifest_json`, compressed, in its maNF chunk.
 std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,

@@ -1,1 +1,0 @@
-dlvr_folder(blending USES bands node schedule)

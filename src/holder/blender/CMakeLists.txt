@@ -1,1 +1,0 @@
-dlvr_folder(blender USES bands node)

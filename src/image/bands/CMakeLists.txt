@@ -1,1 +1,0 @@
-dlvr_folder(bands USES composite net protocol)
