@@ -20,7 +20,7 @@ void check_task(const Subject& subject, const Task& task) {
   DLVR_CHECK(subject.geometry.grid().contains(task.blocks) && std::ssize(*task.levels) == task.blocks.count());
   const size_t drawn = task.levels->size() - std::ranges::count(*task.levels, kMissing);
   DLVR_CHECK(task.region || task.fingerprints.size() == drawn);
-  DLVR_CHECK(task.first_stripe >= 0 && task.end_stripe <= stripe_count(subject.view.height));
+  DLVR_CHECK(task.first_stripe >= 0 && task.end_stripe <= stripe_count(subject.view.rays().height));
 }
 
 void check_order(const Order& order) {

@@ -21,12 +21,16 @@ struct FrameRequest {
   uint32_t timestep = 0;
   int limit_ms = 0;
   View view;
-  bool full_detail = false;  // Aim at level 0 whatever the load, using only time that interactive frames leave.
+  bool full_detail = false;    // Aim at level 0 whatever the load, using only time that interactive frames leave.
+  bool every_ray = false;      // The final frame has a ray for each pixel.
+  bool allow_smaller = false;  // A PNG may have one pixel for each ray.
   // JSON: the camera and the transfer function as they were given, where that was not in full. Empty if both were.
   std::string shorthand;
   // Identifies the timestep's voxels, and where they lie. Empty in the frames of 0.2.0.
   std::string data;
   std::string dataset_id;  // As in its dataset's description. Empty likewise.
+
+  bool needs_every_ray() const { return every_ray || full_detail; }
 };
 
 enum class EventKind { timeout, failure };
@@ -44,19 +48,21 @@ struct Event {
 // What kept a final frame from full detail.
 struct LimitedBy {
   std::string cause;  // limit, load, disk, link, gateway or failed_holders.
-  int better_limit_ms = 0;
 };
 
 struct Manifest {
   FrameRequest request;
   std::optional<int64_t> seq;  // Only on a stream.
   bool final = true;
+  std::optional<Size> fewer_rays;
   // The visible blocks, the most important first.
   std::vector<BlockId> ids;
   std::vector<float> scores;
   std::vector<Level> levels;
   std::vector<Event> events;
   std::optional<LimitedBy> limited_by;
+
+  Size rays() const { return fewer_rays.value_or(request.view.pixels()); }
 };
 
 // Defined in manifest.cpp.

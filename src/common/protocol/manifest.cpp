@@ -88,6 +88,13 @@ Event read_event(const JsonField& field) {
           static_cast<int>(field["ended_ms"].integer(INT32_MIN, INT32_MAX))};
 }
 
+std::optional<Size> read_fewer_rays(const JsonField& field, Size pixels) {
+  const auto sides = field.items(2, 2);
+  const Size rays{static_cast<int>(sides[0].integer(1, pixels.width)),
+                  static_cast<int>(sides[1].integer(1, pixels.height))};
+  return rays == pixels ? std::nullopt : std::optional(rays);
+}
+
 [[noreturn]] void refuse_frame(const char* problem) {
   throw Fault(FaultKind::bad_input, "bad_frame", std::string("not a dlvr frame: ") + problem);
 }
@@ -116,8 +123,8 @@ std::string to_json_text(const Manifest& manifest) {
   if (!manifest.request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(manifest.request.dataset_id);
   if (manifest.seq) text += R"(,"seq":)" + std::to_string(*manifest.seq);
   text += manifest.final ? R"(,"final":true)" : R"(,"final":false)";
-  if (const auto& by = manifest.limited_by)
-    text += R"(,"limited_by":)" + dump(Json{{"cause", by->cause}, {"better_limit_ms", by->better_limit_ms}});
+  text += fmt::format(R"(,"rays":[{},{}])", manifest.rays().width, manifest.rays().height);
+  if (const auto& by = manifest.limited_by) text += R"(,"limited_by":)" + dump(Json{{"cause", by->cause}});
   append_list(text += R"(,"blocks":{"id":)", manifest.ids, IntegerPrinter());
   append_list(text += R"(,"score":)", manifest.scores, ScorePrinter());
   append_list(text += R"(,"level":)", manifest.levels, IntegerPrinter());
@@ -139,8 +146,9 @@ Manifest manifest_from_json(const Json& json) {
   if (const auto id = field.find("dataset_id")) manifest.request.dataset_id = id->text();
   if (const auto seq = field.find("seq")) manifest.seq = seq->integer(INT64_MIN, INT64_MAX);
   manifest.final = field["final"].boolean();
-  if (const auto by = field.find("limited_by"))
-    manifest.limited_by = {(*by)["cause"].text(), static_cast<int>((*by)["better_limit_ms"].integer(0, kMaxLimitMs))};
+  if (const auto rays = field.find("rays"))
+    manifest.fewer_rays = read_fewer_rays(*rays, manifest.request.view.pixels());
+  if (const auto by = field.find("limited_by")) manifest.limited_by = {(*by)["cause"].text()};
   manifest.ids = read_numbers<BlockId>(blocks["id"], 0, UINT32_MAX);
   manifest.levels = read_numbers<Level>(blocks["level"], kMissing, kCoarsest);
   manifest.scores = read_numbers<float>(blocks["score"], 0, FLT_MAX);

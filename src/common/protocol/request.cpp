@@ -31,12 +31,14 @@ std::vector<TransferPoint> read_points(const JsonField& field) {
 FrameRequest request_from_json(const Json& json) {
   const JsonField field(json);
   field.allow_only({"dataset", "timestep", "limit_ms", "width", "height", "camera", "transfer", "clip", "background",
-                    "full_detail"});
+                    "full_detail", "every_ray", "allow_smaller"});
   FrameRequest request;
   request.dataset = field["dataset"].text();
   request.timestep = field["timestep"].integer(0, UINT32_MAX);
   request.limit_ms = field["limit_ms"].integer(kMinLimitMs, kMaxLimitMs);
   if (const auto full_detail = field.find("full_detail")) request.full_detail = full_detail->boolean();
+  if (const auto every_ray = field.find("every_ray")) request.every_ray = every_ray->boolean();
+  if (const auto allow_smaller = field.find("allow_smaller")) request.allow_smaller = allow_smaller->boolean();
 
   View& view = request.view;
   view.width = field["width"].integer(1, kMaxImageSide);
@@ -84,6 +86,8 @@ Json to_json(const FrameRequest& request) {
                {"background", view.background}};
   if (view.clip) json["clip"] = {{"min", to_json(view.clip->min)}, {"max", to_json(view.clip->max)}};
   if (request.full_detail) json["full_detail"] = true;
+  if (request.every_ray) json["every_ray"] = true;
+  if (request.allow_smaller) json["allow_smaller"] = true;
   return json;
 }
 

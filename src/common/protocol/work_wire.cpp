@@ -47,6 +47,10 @@ void encode_view(const View& view, wire::View& message) {
   for (const Vec3& v : {view.camera.position, view.camera.target, view.camera.up}) add(*message.mutable_camera(), v);
   message.set_orthographic(view.camera.lens == Lens::orthographic);
   message.set_opening(view.camera.opening);
+  if (view.fewer_rays) {
+    message.add_fewer_rays(view.fewer_rays->width);
+    message.add_fewer_rays(view.fewer_rays->height);
+  }
   if (view.clip) {
     add(*message.mutable_clip(), view.clip->min);
     add(*message.mutable_clip(), view.clip->max);
@@ -59,6 +63,7 @@ View decode_view(const wire::View& message, const Transfer& transfer) {
   view.camera = {vec_at(message.camera(), 0), vec_at(message.camera(), 3), vec_at(message.camera(), 6),
                  message.orthographic() ? Lens::orthographic : Lens::perspective, message.opening()};
   if (message.clip_size()) view.clip = Box{vec_at(message.clip(), 0), vec_at(message.clip(), 3)};
+  if (message.fewer_rays_size() == 2) view.fewer_rays = {message.fewer_rays(0), message.fewer_rays(1)};
   validate(view);
   return view;
 }
@@ -131,7 +136,7 @@ std::vector<Lender> decode_lenders(const wire::Task& message) {
 
 Task decode_task(const wire::Task& message, const Subject& subject) {
   require_wire(message.priority() < kPriorities && message.stripes() && message.first_stripe() < message.end_stripe() &&
-                   message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.height)),
+                   message.end_stripe() <= static_cast<uint32_t>(stripe_count(subject.view.rays().height)),
                "task");
   const IndexBox blocks = decode_blocks(message, subject.geometry);
   return {.id = message.id(),

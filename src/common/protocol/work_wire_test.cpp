@@ -127,9 +127,9 @@ TEST(WorkWire, RefusesMalformedTasks) {
 
 TEST(WorkWire, AResultArrivesAsItWasSentUnlessItsKindIsUnknown) {
   const std::string packed("a\0\xFF", 3);
-  wire::TaskResult message = to_wire(TaskResult{5, 6, ResultKind::declined, ~StripeMask{1}, packed, 2.5, 0, {7, 9}});
-  EXPECT_THAT(from_wire(message), testing::FieldsAre(5, 6, ResultKind::declined, ~StripeMask{1}, packed, 2.5, 0,
-                                                     testing::ElementsAre(7, 9)));
+  wire::TaskResult message = to_wire(TaskResult{5, 6, ResultKind::declined, ~StripeMask{1}, packed, 2.5, {7, 9}});
+  EXPECT_THAT(from_wire(message),
+              testing::FieldsAre(5, 6, ResultKind::declined, ~StripeMask{1}, packed, 2.5, testing::ElementsAre(7, 9)));
   message.set_kind(256);
   EXPECT_THROW(from_wire(message), Fault);
 }

@@ -30,8 +30,8 @@ TileChooser::TileChooser(const Geometry& geometry, const View& view)
       rule_(view.transfer, length(drawn_.max - drawn_.min), std::ranges::max(geometry.spacing)),
       camera_(view.camera),
       axes_(view.camera),
-      width_(view.width),
-      height_(view.height) {}
+      width_(view.rays().width * view.ray_aspect()),
+      height_(view.rays().height) {}
 
 TileSelection TileChooser::choose(const TileIndex& index, Level level, const IndexBox& blocks,
                                   const StripeRange& stripes) const {

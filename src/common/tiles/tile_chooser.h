@@ -33,7 +33,7 @@ class TileChooser {
   PrecisionRule rule_;
   Camera camera_;
   CameraAxes axes_;
-  double width_, height_;
+  double width_, height_;  // In rows of rays.
 };
 
 }  // namespace dlvr

@@ -1,4 +1,5 @@
 // A partial image is drawn, sent and blended in stripes of rows, so that several holders or threads can share it.
+// It has one pixel for each ray.
 #pragma once
 
 #include <cstdint>

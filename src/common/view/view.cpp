@@ -53,6 +53,9 @@ void validate(const Transfer& transfer) {
 void validate(const View& view) {
   require(view.width >= 1 && view.width <= kMaxImageSide, "width", "must be from 1 to 4096");
   require(view.height >= 1 && view.height <= kMaxImageSide, "height", "must be from 1 to 4096");
+  const auto [columns, rows] = view.rays();
+  require(columns >= 1 && columns <= view.width && rows >= 1 && rows <= view.height, "rays",
+          "must be from 1 to the pixels");
   validate_camera(view.camera);
   validate(view.transfer);
   require(!view.clip || (is_finite(view.clip->min) && is_finite(view.clip->max)), "clip", "must be finite");

@@ -38,6 +38,13 @@ struct Transfer {
   bool operator==(const Transfer&) const = default;
 };
 
+struct Size {
+  int width = 0, height = 0;
+
+  double area() const { return 1.0 * width * height; }
+  bool operator==(const Size&) const = default;
+};
+
 // All that decides a picture, besides the data and the levels.
 struct View {
   int width = 0, height = 0;
@@ -45,6 +52,12 @@ struct View {
   Transfer transfer;
   std::optional<Box> clip;
   Rgb background{};
+  std::optional<Size> fewer_rays;  // They are spread evenly over the pixels. A request's view has none.
+
+  Size pixels() const { return {width, height}; }
+  Size rays() const { return fewer_rays.value_or(pixels()); }
+  // The distance between columns of rays, over that between rows.
+  double ray_aspect() const { return 1.0 * width * rays().height / (1.0 * height * rays().width); }
   bool operator==(const View&) const = default;
 };
 

@@ -6,6 +6,18 @@
 #include "image/composite/compose.h"
 
 namespace dlvr {
+namespace {
+
+View view_of_png(const Manifest& manifest) {
+  const View& asked = manifest.request.view;
+  const Size size = manifest.request.allow_smaller ? manifest.rays() : asked.pixels();
+  return {.width = size.width,
+          .height = size.height,
+          .background = asked.background,
+          .fewer_rays = manifest.request.allow_smaller ? std::nullopt : manifest.fewer_rays};
+}
+
+}  // namespace
 
 void Composer::compose(FrameId frame, Picture picture, std::function<void(std::string)> done) {
   auto& dropped = dropped_[frame];
@@ -22,7 +34,7 @@ void Composer::compose(FrameId frame, Picture picture, std::function<void(std::s
         if (!*dropped) job(index);
       });
     };
-    std::string png = compose_png(picture.manifest.request.view, layers, to_json_text(picture.manifest), in_parallel);
+    std::string png = compose_png(view_of_png(picture.manifest), layers, to_json_text(picture.manifest), in_parallel);
     if (*dropped) return;
     spdlog::debug("{}; composed {} bytes in {:.0f} ms", describe(picture), png.size(),
                   1000 * to_seconds(Clock::now() - start));

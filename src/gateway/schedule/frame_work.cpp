@@ -205,14 +205,12 @@ Picture FrameWork::final_picture(size_t pass, Time now) const {
 // longest.
 LimitedBy FrameWork::limited_by(const Manifest& manifest) const {
   const Seconds demand = planner_.demand_of_full_detail();
-  const double better_s = 2.5 * std::max(std::ranges::max(demand), to_seconds(times_.finish - times_.arrived));
-  const int better_ms = std::min<double>(100 * std::ceil(10 * better_s), kMaxLimitMs);
-  if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders", 0};
+  if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders"};
   Seconds cost{};
   for (int resource = 0; resource < kResources; ++resource)
     cost[resource] = demand[resource] * (1 + last_prices_[resource]);
   const std::array causes{last_prices_[kHolders] > 0 ? "load" : "limit", "disk", "link", "gateway"};
-  return {causes[std::ranges::max_element(cost) - cost.begin()], better_ms};
+  return {causes[std::ranges::max_element(cost) - cost.begin()]};
 }
 
 }  // namespace dlvr

@@ -165,17 +165,9 @@ TEST_F(HolderFaults, ACoarseFrameSaysWhatLimitedIt) {
   request(2);
   const LimitedBy slow = run_to_end(all_draw).limited_by.value_or(LimitedBy());
   EXPECT_EQ(slow.cause, "limit");
-  EXPECT_GT(slow.better_limit_ms, 2000);
   for (const HolderId holder : {0, 1, 2}) kill(holder);
   request(3, 2100);
   EXPECT_EQ(run_to_end(all_draw).limited_by.value_or(LimitedBy()).cause, "failed_holders");
-}
-
-TEST_F(HolderFaults, ABetterLimitAllowsForTheTimeThatDeliveryTakes) {
-  add_test_holders(scheduler.fleet(), 4e6);
-  send_time = 1700ms;
-  request(std::nullopt);
-  EXPECT_GT(run_to_end(all_draw).limited_by.value_or(LimitedBy()).better_limit_ms, 2000);
 }
 
 TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {

@@ -206,9 +206,6 @@ void Scheduler::compose(Frame& frame, Picture picture, PngKind kind, Time now) {
   picture.manifest.request = frame.request;
   picture.manifest.seq = frame.seq;
   picture.manifest.final = kind != PngKind::preview;
-  // Its work knows only the time for drawing, which on a narrow link is a small part of the limit.
-  if (auto& by = picture.manifest.limited_by; by && by->better_limit_ms > 0)
-    by->better_limit_ms = std::min(std::max(by->better_limit_ms, 2 * frame.request.limit_ms), kMaxLimitMs);
   host_.compose(frame.id, std::move(picture));
 }
 

@@ -1,7 +1,7 @@
 dlvr_folder(composite USES view LINKS hwy::hwy PkgConfig::deflate ZLIB::ZLIB TEST_USES render verify)
 
-# Its loops over pixels are left to the compiler's vectoriser.
-set_source_files_properties(compose.cpp PROPERTIES COMPILE_OPTIONS -O3)
+# Their loops over pixels are left to the compiler's vectoriser.
+set_source_files_properties(compose.cpp ray_image.cpp PROPERTIES COMPILE_OPTIONS -O3)
 
 # A square root is then one instruction.
 set_source_files_properties(codec.cpp PROPERTIES COMPILE_OPTIONS -fno-math-errno)

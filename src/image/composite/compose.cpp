@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "image/composite/blend.h"
+#include "image/composite/ray_image.h"
 
 namespace dlvr {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 constexpr size_t kLayersPerShelf = 256;
 
 // One job blends and encodes this many stripes.
-constexpr int kStripesPerBand = 4;
+constexpr int kStripesPerBand = 4, kBandRows = kStripesPerBand * kStripeRows;
 
 // What lies behind a pixel that lets this much through adds at most 0.02 of a level.
 constexpr float kUnseen = 0.02F / 255;
@@ -83,18 +84,32 @@ void put_over_background(std::span<const PixelQuad> canvas, const View& view, st
   }
 }
 
-PngBand compose_band(const View& view, std::span<const Shelf> shelves, int band) {
-  const int first_row = band * kStripesPerBand * kStripeRows;
-  const int rows = std::min(kStripesPerBand * kStripeRows, view.height - first_row);
-  const size_t row_bytes = 3 * view.width;
-  std::vector<uint8_t> rgb(rows * row_bytes);
+// Fills the rows that `rgb` has room for. The first is a stripe's first.
+void blend_rows(const View& view, std::span<const Shelf> shelves, int first_row, std::span<uint8_t> rgb) {
+  const size_t stripe_bytes = size_t{3} * view.width * kStripeRows;
   std::vector<PixelQuad> canvas(column_count(view.width) * kQuadsPerColumn);
-  for (int y = 0; y < rows; y += kStripeRows) {
-    blend_stripe(shelves, (first_row + y) / kStripeRows, canvas);
-    put_over_background(canvas, view,
-                        std::span(rgb).subspan(y * row_bytes, std::min(kStripeRows, rows - y) * row_bytes));
+  for (int index = first_row / kStripeRows; !rgb.empty(); ++index) {
+    const std::span<uint8_t> rows = rgb.first(std::min(stripe_bytes, rgb.size()));
+    blend_stripe(shelves, index, canvas);
+    put_over_background(canvas, view, rows);
+    rgb = rgb.subspan(rows.size());
   }
-  return encode_band(rgb, view.width);
+}
+
+int band_count(int height) { return (stripe_count(height) + kStripesPerBand - 1) / kStripesPerBand; }
+
+RayImage blend_rays(const View& view, std::span<const Shelf> shelves, const ParallelFor& parallel_for) {
+  RayImage image(view);
+  const Size rays = view.rays();
+  parallel_for(band_count(rays.height), [&](int band) {
+    std::vector<PixelQuad> canvas(column_count(rays.width) * kQuadsPerColumn);
+    const int end = std::min((band + 1) * kStripesPerBand, stripe_count(rays.height));
+    for (int index = band * kStripesPerBand; index < end; ++index) {
+      blend_stripe(shelves, index, canvas);
+      image.put_stripe(index, canvas);
+    }
+  });
+  return image;
 }
 
 std::vector<Shelf> shelve_all(std::span<const Layer> layers, int height, const ParallelFor& parallel_for) {
@@ -121,13 +136,17 @@ std::string compose_png(const View& view, std::span<const Layer> layers, std::st
                         const ParallelFor& parallel_for) {
   const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
   std::string manifest_chunk;
-  std::vector<PngBand> bands((stripe_count(view.height) + kStripesPerBand - 1) / kStripesPerBand);
+  const auto rays = view.fewer_rays ? std::optional(blend_rays(view, shelves, parallel_for)) : std::nullopt;
+  std::vector<PngBand> bands(band_count(view.height));
   parallel_for(static_cast<int>(bands.size()) + 1, [&](int job) {
     if (job == 0) {
       manifest_chunk = encode_manifest(manifest_json);
-    } else {
-      bands[job - 1] = compose_band(view, shelves, job - 1);
+      return;
     }
+    const int first_row = (job - 1) * kBandRows;
+    std::vector<uint8_t> rgb(size_t{3} * view.width * std::min(kBandRows, view.height - first_row));
+    rays ? rays->enlarge(first_row, rgb) : blend_rows(view, shelves, first_row, rgb);
+    bands[job - 1] = encode_band(rgb, view.width);
   });
   return assemble_png(view.width, view.height, manifest_chunk, bands);
 }

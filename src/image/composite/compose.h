@@ -25,8 +25,8 @@ struct Layer {
 // Whether `packed` is a run of whole packed stripes that lie inside the image. Quick: it does not unpack pixels.
 bool is_well_formed(std::string_view packed, int width, int height);
 
-// Blends well-formed layers, the nearest first, over the view's background. Returns an 8-bit RGB PNG that carries
-// `manifest_json`, compressed, in its maNF chunk.
+// Blends well-formed layers, the nearest first, over the view's background, and enlarges its rays to its pixels.
+// Returns an 8-bit RGB PNG that carries `manifest_json`, compressed, in its maNF chunk.
 std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
                         const ParallelFor& parallel_for);
 

@@ -20,8 +20,8 @@ constexpr int64_t kStepsBetweenPauses = 1 << 14;
 // A ray that the vector kernel takes to lie in a face must lie in it here too, or no block would own it.
 StageRay ray_through(const Stage& stage, PixelPlace pixel) {
   const CameraAxes& axes = stage.axes;
-  const Vec3 aside =
-      stage.pixel_size * ((pixel.x - stage.centre_column) * axes.right + (stage.centre_row - pixel.y) * axes.up);
+  const Vec3 aside = stage.column_pitch * (pixel.x - stage.centre_column) * axes.right +
+                     stage.row_pitch * (stage.centre_row - pixel.y) * axes.up;
   const Vec3 direction = stage.orthographic ? axes.forward : unit(axes.forward + aside);
   StageRay ray{.steepest_first = {0, 1, 2}};
   for (int axis = 0; axis < 3; ++axis) {

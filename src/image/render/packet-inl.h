@@ -158,12 +158,12 @@ template <bool kOrthographic>
 DLVR_PASS void aim_columns(const Stage& stage, const Stripe& stripe, Packet* HWY_RESTRICT packets) {
   constexpr int kPixels = kQuadsPerColumn * kQuadPixels, kGroups = kPixels / kDoubleLanes;
   const Aim aim(stage);
-  const Doubles size = splat_double(stage.pixel_size);
+  const Doubles size = splat_double(stage.column_pitch);
   double across[kPixels], ys[kPixels];
   for (int n = 0; n < kPixels; ++n) {
     across[n] = stripe.first_column * kQuadSide + n % kQuadSide - stage.centre_column;
     const int row = stripe.index * kStripeRows + n / kQuadSide;
-    ys[n] = (stage.centre_row - row) * stage.pixel_size;
+    ys[n] = (stage.centre_row - row) * stage.row_pitch;
   }
   const int columns = stripe.quads.size() / kQuadsPerColumn;
   for (int column = 0; column < columns; ++column, packets += kPacketsPerColumn) {

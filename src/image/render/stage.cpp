@@ -58,12 +58,13 @@ Stage::Stage(const Geometry& geometry, const View& view, const IndexBox& blocks)
       block_edge(geometry.block),
       axes(view.camera),
       step_length(std::ranges::min(geometry.spacing)),
-      centre_column((view.width - 1) / 2.0),
-      centre_row((view.height - 1) / 2.0),
-      pixel_size(2 * axes.half_height / view.height / (orthographic ? step_length : 1)),
+      centre_column((view.rays().width - 1) / 2.0),
+      centre_row((view.rays().height - 1) / 2.0),
+      row_pitch(2 * axes.half_height / view.rays().height / (orthographic ? step_length : 1)),
+      column_pitch(row_pitch * view.ray_aspect()),
       corner_(blocks.low),
-      width_(view.width),
-      height_(view.height) {
+      width_(view.rays().width),
+      height_(view.rays().height) {
   const IndexBox voxels = geometry.voxels_of(blocks);
   const auto to_voxels = [&](const Vec3& point, int axis) {
     return in_voxels(geometry, point, axis) - voxels.low[axis];
@@ -116,8 +117,8 @@ void Stage::front_to_back(int axis, int low, int high, Visit visit) const {
 void Stage::find_blocks(int stripe_index, std::vector<Index3>& found) const {
   const int top = stripe_index * kStripeRows;
   if (top > rows_.last || top + kStripeRows <= rows_.first) return;
-  const auto image_x = [&](double column) { return (column - centre_column) * pixel_size; };
-  const auto image_y = [&](double row) { return (centre_row - row) * pixel_size; };
+  const auto image_x = [&](double column) { return (column - centre_column) * column_pitch; };
+  const auto image_y = [&](double row) { return (centre_row - row) * row_pitch; };
   std::array frustum{
       frustum_side(1, -1, image_y(top - kOutlineSlack)),
       frustum_side(1, 1, image_y(top + kStripeRows - 1 + kOutlineSlack)), frustum_side(0, 1, image_x(-kOutlineSlack)),
@@ -155,7 +156,7 @@ Stage::PixelRange Stage::outline() const {
   PixelRange rows{kEndless, -kEndless};
   for (const Vec3& corner : corners_in_view({{}, size_})) {
     if (!(corner[2] > 0)) return {0, height_ - 1.0};
-    const double row = centre_row - corner[1] / (corner[2] * pixel_size);
+    const double row = centre_row - corner[1] / (corner[2] * row_pitch);
     rows = {std::min(rows.first, row - kOutlineSlack), std::max(rows.last, row + kOutlineSlack)};
   }
   return rows;
@@ -166,10 +167,11 @@ Columns Stage::columns_of(const Box& box, int stripe_index) const {
   std::array<Vec3, 8> corners = corners_in_view(box);
   const Columns all{0, static_cast<int16_t>((width_ + kQuadSide - 1) / kQuadSide)};
   const double middle_row = stripe_index * kStripeRows + (kStripeRows - 1) / 2.0;
+  const double columns_per_row = row_pitch / column_pitch;
   for (Vec3& corner : corners) {
     if (!(corner[2] > 0)) return all;
-    const double scale = 1 / (corner[2] * pixel_size);
-    corner = {{centre_column + corner[0] * scale, centre_row - middle_row - corner[1] * scale}};
+    const double scale = 1 / (corner[2] * row_pitch);
+    corner = {{centre_column + corner[0] * scale * columns_per_row, centre_row - middle_row - corner[1] * scale}};
     if (!(std::abs(corner[0]) + std::abs(corner[1]) < kFarOutsidePixels)) return all;
   }
   constexpr double kReach = (kStripeRows - 1) / 2.0 + kOutlineSlack;
@@ -201,12 +203,12 @@ Box Stage::bounds_of(const IndexBox& blocks) const {
 }
 
 double Stage::widest_pitch_in(const Box& box) const {
-  if (orthographic) return pixel_size;
+  if (orthographic) return wider_pitch();
   Vec3 farthest{};
   for (int axis = 0; axis < 3; ++axis) {
     farthest[axis] = std::max(eye[axis] - box.min[axis], box.max[axis] - eye[axis]) / voxels_per_step[axis];
   }
-  return pixel_size * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
+  return wider_pitch() * (length(farthest) + (1 << kCoarsest));  // A last step may reach that far outside.
 }
 
 double Stage::longest_time() const {
@@ -216,7 +218,7 @@ double Stage::longest_time() const {
 }
 
 double Stage::pitch_at(const Vec3& position) const {
-  return pixel_size * (orthographic ? 1 : std::abs(dot(camera_rows_[2], position - eye)));
+  return wider_pitch() * (orthographic ? 1 : std::abs(dot(camera_rows_[2], position - eye)));
 }
 
 }  // namespace dlvr

@@ -2,6 +2,7 @@
 // level-0 steps from a point just before the scene, so that single precision is enough for any camera.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -55,7 +56,8 @@ class Stage {
   Vec3 voxels_per_step{};
   double step_length;  // In the dataset's units.
   double centre_column, centre_row;
-  double pixel_size;  // In steps, and under perspective at a distance of one step.
+  // Between neighbouring rays, in steps, and under perspective at a distance of one step.
+  double row_pitch, column_pitch;
   // Whole steps of the coarsest level, so that every level's steps still end at whole times.
   double skipped_steps = 0;
   // The one of y and z along which a packet's samples lie closer together.
@@ -73,6 +75,8 @@ class Stage {
   // Those of the part of `box` inside the clip box, in steps from the eye: to the right, up and forward. Without
   // perspective the last is 1.
   std::array<Vec3, 8> corners_in_view(Box box) const;
+
+  double wider_pitch() const { return std::max(row_pitch, column_pitch); }
 
   // The rows that the scene may cover.
   PixelRange outline() const;

@@ -1,0 +1,94 @@
+#include "image/composite/ray_image.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+namespace dlvr {
+namespace {
+
+using Floats = float __attribute__((vector_size(16)));
+using Ints = int32_t __attribute__((vector_size(16)));
+
+constexpr float kStepsPerLevel = 256;
+
+// Rows are filtered in runs of this many channels, which the compiler turns into vectors.
+constexpr size_t kRun = 16;
+
+// Written so that a damaged stripe's NaN becomes 0.
+template <class T>
+T clamped_level(T level) {
+  const T positive = level > 0 ? level : T{};
+  return positive < 255 ? positive : T{} + 255;
+}
+
+}  // namespace
+
+RayImage::Taps::Taps(int pixel, int pixels, int rays) {
+  const double place = (pixel + 0.5) * rays / pixels - 0.5, before = std::floor(place);
+  for (int n = 0; n < 4; ++n) {
+    const double ray = before - 1 + n, x = std::abs(ray - place);
+    at[n] = std::clamp(static_cast<int>(ray), 0, rays - 1);
+    weight[n] = static_cast<float>(x < 1 ? (1.5 * x - 2.5) * x * x + 1 : ((2.5 - 0.5 * x) * x - 4) * x + 2);
+  }
+}
+
+RayImage::RayImage(const View& view)
+    : pixels_(view.pixels()), rays_(view.rays()), colours_(static_cast<size_t>(rays_.area())) {
+  std::ranges::copy(view.background, background_.begin());
+  columns_.reserve(pixels_.width);
+  for (int x = 0; x < pixels_.width; ++x) columns_.emplace_back(x, pixels_.width, rays_.width);
+}
+
+void RayImage::put_stripe(int index, std::span<const PixelQuad> quads) {
+  const Floats background{background_[0], background_[1], background_[2]};
+  const int top = index * kStripeRows;
+  for (int y = 0; y < std::min(kStripeRows, rays_.height - top); ++y) {
+    for (int x = 0; x < rays_.width; ++x) {
+      const PixelQuad& quad = quads[x / kQuadSide * kQuadsPerColumn + y / kQuadSide];
+      const int n = y % kQuadSide * kQuadSide + x % kQuadSide;
+      const Floats colour = Floats{quad.red[n], quad.green[n], quad.blue[n]} + (1 - quad.alpha[n]) * background;
+      const Ints steps = __builtin_convertvector(kStepsPerLevel * clamped_level(255 * colour) + 0.5F, Ints);
+      colours_[(top + y) * rays_.width + x] = __builtin_convertvector(steps, Colour);
+    }
+  }
+}
+
+// Three channels a pixel, and room for a last run.
+std::vector<float> RayImage::widened_row(int row) const {
+  std::vector<Floats> rays(rays_.width);
+  for (int x = 0; x < rays_.width; ++x) {
+    const Ints steps = __builtin_convertvector(colours_[row * rays_.width + x], Ints);
+    rays[x] = __builtin_convertvector(steps, Floats) / kStepsPerLevel;
+  }
+  std::vector<float> wide(3 * columns_.size() + kRun);
+  for (float* out = wide.data(); const auto& [at, weight] : columns_) {
+    const Floats sum =
+        weight[0] * rays[at[0]] + weight[1] * rays[at[1]] + weight[2] * rays[at[2]] + weight[3] * rays[at[3]];
+    std::memcpy(out, &sum, sizeof sum);
+    out += 3;
+  }
+  return wide;
+}
+
+void RayImage::enlarge(int first_row, std::span<uint8_t> rgb) const {
+  const size_t row_bytes = 3 * columns_.size();
+  std::array<std::vector<float>, 4> wide;  // The last rows of rays, by their number.
+  int next = 0;
+  for (int y = first_row; !rgb.empty(); ++y, rgb = rgb.subspan(row_bytes)) {
+    const auto [at, weight] = Taps(y, pixels_.height, rays_.height);
+    for (next = std::max(next, at.front()); next <= at.back(); ++next) wide[next % 4] = widened_row(next);
+    const float *a = wide[at[0] % 4].data(), *b = wide[at[1] % 4].data();
+    const float *c = wide[at[2] % 4].data(), *d = wide[at[3] % 4].data();
+    for (size_t start = 0; start < row_bytes; start += kRun) {
+      std::array<uint8_t, kRun> run;
+      for (size_t n = 0, from = start; n < kRun; ++n, ++from) {
+        const float level = weight[0] * a[from] + weight[1] * b[from] + weight[2] * c[from] + weight[3] * d[from];
+        run[n] = static_cast<int>(clamped_level(level + 0.5F));
+      }
+      std::memcpy(&rgb[start], run.data(), std::min(kRun, row_bytes - start));
+    }
+  }
+}
+
+}  // namespace dlvr
