@@ -120,8 +120,8 @@ void FrameService::take_news(const FleetMember& from, HolderNews& news) {
 void FrameService::take_result(const FleetMember& from, TaskResult result) {
   results_.add();
   result_bytes_.add(result.packed.size());
-  const View* view = scheduler_.view_of(result.frame);
-  if (view && !is_well_formed(result.packed, view->width, view->height)) {
+  const std::optional<Size> rays = scheduler_.rays_of(result.frame, result.task);
+  if (rays && !is_well_formed(result.packed, rays->width, rays->height)) {
     spdlog::warn("{} sent a malformed partial image", from.name);
     result = {result.frame, result.task, ResultKind::absent};
   }
@@ -197,7 +197,7 @@ Async<> FrameService::keep_ticking() {
     if (link.is_congested(Clock::now())) fleet_.note_congestion();
     scheduler_.tick(Clock::now());
     pacer_.release(scheduler_.pngs_sent_by(), Clock::now());
-    composer_.drop_ended([this](FrameId frame) { return !scheduler_.view_of(frame); });
+    composer_.drop_ended([this](FrameId frame) { return scheduler_.has_ended(frame); });
   }
 }
 

@@ -76,15 +76,18 @@ PieceEstimate Assigner::estimate(const Piece& piece, const Cuts& cuts) const {
     estimate.best_rank = std::min(estimate.best_rank, entry.rank);
     estimate.first_stripe = std::min<int>(estimate.first_stripe, block.first_stripe);
     estimate.end_stripe = std::max<int>(estimate.end_stripe, block.end_stripe);
-    estimate.raw_effort += block.effort[level];
+    const BlockEstimate cast = ranked_view_.estimate(entry.rank, cuts.grid);
+    estimate.raw_effort += cast.effort[level];
     estimate.pixels += block.pixels;
-    estimate.error += block.error[level];
+    estimate.error += cast.error[level];
     estimate.missing_error += block.missing_error;
     largest = std::max<double>(largest, block.pixels);
   }
   estimate.finest = cuts.level(estimate.best_rank);
+  std::tie(estimate.first_stripe, estimate.end_stripe) =
+      ranked_view_.stripes_in(cuts.grid, estimate.first_stripe, estimate.end_stripe);
   estimate.stripes = stripes_between(estimate.first_stripe, estimate.end_stripe);
-  estimate.pixels = pixels_of_piece(estimate.pixels, largest, piece.size());
+  estimate.pixels = ray_share(cuts.grid) * pixels_of_piece(estimate.pixels, largest, piece.size());
   estimate.raw_effort += kEffortPerPixel * estimate.pixels + 1;
   return estimate;
 }
@@ -151,10 +154,10 @@ std::array<double, kStripePeriod> Assigner::part_by_bit(const PieceEstimate& est
   std::vector<double> changes(estimate.end_stripe + 1);
   for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
     const RankedBlock& block = ranked_view_.ranking()[entry.rank];
-    const double each =
-        block.effort[estimate.cuts.level(entry.rank)] / std::max(block.end_stripe - block.first_stripe, 1);
-    changes[block.first_stripe] += each;
-    changes[block.end_stripe] -= each;
+    const auto [first, end] = ranked_view_.stripes_in(estimate.cuts.grid, block.first_stripe, block.end_stripe);
+    const double each = block.effort[estimate.cuts.level(entry.rank)] / std::max(end - first, 1);
+    changes[first] += each;
+    changes[end] -= each;
   }
   std::array<double, kStripePeriod> parts{};
   double effort = 1, total = 0;

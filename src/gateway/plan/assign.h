@@ -72,11 +72,12 @@ class Assigner {
         seed_(seed) {}
 
   PieceEstimate estimate(const Piece& piece, const Cuts& cuts) const;
+  PieceEstimate at_coarsest(const PieceEstimate& of) const { return estimate(of.piece, {.grid = of.cuts.grid}); }
   double effort(const PieceEstimate& estimate) const {
-    return estimate.raw_effort * (*rates_)[estimate.finest].effort.factor();
+    return estimate.raw_effort * (*rates_)[estimate.cuts.grid][estimate.finest].effort.factor();
   }
   double bytes(const PieceEstimate& estimate) const {
-    return estimate.pixels * (*rates_)[estimate.finest].bytes_per_pixel.factor();
+    return estimate.pixels * (*rates_)[estimate.cuts.grid][estimate.finest].bytes_per_pixel.factor();
   }
 
   // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
@@ -108,8 +109,8 @@ class Assigner {
   const Tuning& tuning() const { return fleet_.tuning; }
   // About how long the whole view at the coarsest level would fill the gateway's link. It counts for more the dearer
   // that is.
-  double floor_link_seconds() const {
-    return expected_bytes(ranked_view_.marks().back(), kCoarsest, *rates_) / fleet_.link.bytes_per_s() *
+  double floor_link_seconds(RayGrid grid) const {
+    return expected_bytes(ranked_view_.marks().back(), grid, kCoarsest, *rates_) / fleet_.link.bytes_per_s() *
            (1 + fleet_.prices.log_price(kGatewayLink));
   }
 

@@ -43,7 +43,7 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
   const double longest_s =
       std::max(tuning.floor_piece,
                terms.priority == Priority::urgent ? 0 : tuning.fine_piece * to_seconds(terms.target - terms.now)) +
-      tuning.link_weight * assigner.floor_link_seconds();
+      tuning.link_weight * assigner.floor_link_seconds(cuts.grid);
   // On a swamped fleet every piece is late. Splitting them all would stop the gateway for seconds, and gain nothing.
   int late_splits_left = 32;
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};

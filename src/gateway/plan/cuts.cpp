@@ -10,24 +10,26 @@ namespace {
 
 constexpr size_t kSurveySteps = 16, kMostRounds = 4;
 
+// For one grid. Of the pass before, it can keep nothing unless that has the same.
 class CutOptimizer {
  public:
-  CutOptimizer(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates, const CutTerms& terms)
-      : marks_(ranked_view.marks()), terms_(terms) {
+  CutOptimizer(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates, const CutTerms& terms,
+               RayGrid grid)
+      : marks_(ranked_view.marks()), terms_(terms), grid_(grid), has_same_grid_(grid == terms.least.grid) {
     for (Level level = 0; level < kLevels; ++level) {
       for (const RankedView::Mark& mark : marks_) steps_[level].push_back(step_to(mark, level, geometry, rates));
       if (level == kCoarsest) continue;
       const auto last_within = [&](Rank rank) -> size_t {
         return std::ranges::upper_bound(marks_, rank, {}, &RankedView::Mark::rank) - marks_.begin() - 1;
       };
-      least_[level] = last_within(terms.least.ends[level]);
-      most_[level] = std::max(last_within(terms.most.ends[level]), least_[level]);
+      least_[level] = has_same_grid_ ? last_within(terms.least.ends[level]) : 0;
+      most_[level] = std::max(last_within(terms.most[grid].ends[level]), least_[level]);
     }
   }
 
   CutChoice choose() const {
     const Choice best = improve(survey());
-    CutChoice choice{{}, best.sum.demand, best.sum.error};
+    CutChoice choice{{.grid = grid_}, best.sum.demand, best.sum.error, best.loss};
     for (Level level = 0; level < kCoarsest; ++level) choice.cuts.ends[level] = marks_[best.ends[level]].rank;
     return choice;
   }
@@ -53,14 +55,16 @@ class CutOptimizer {
   Step step_to(const RankedView::Mark& mark, Level level, const Geometry& geometry, const Rates& rates) const {
     const auto change = [&](auto at) { return at(level) - (level < kCoarsest ? at(level + 1) : 0); };
     const auto [pieces, pixels] = mark.added[level];
-    const double effort = change([&](Level at) { return rates[at].effort.factor() * mark.effort[at]; }) +
-                          kEffortPerPixel * pixels + kEffortPerTask * pieces;
+    const double effort = change([&](Level at) { return rates[grid_][at].effort.factor() * mark.effort[grid_][at]; }) +
+                          kEffortPerPixel * ray_share(grid_) * pixels + kEffortPerTask * pieces;
     const double bytes_read =
-        mark.rank * change([&](Level at) { return std::pow(geometry.block >> at, 3) * sizeof(float); });
+        mark.rank * change([&](Level at) {
+          return 1.0 * sizeof(float) * (geometry.block * geometry.block * geometry.block >> 3 * at);
+        });
     const UnitCosts& costs = terms_.costs;
-    return {change([&](Level at) { return mark.error[at]; }),
-            {costs.effort * effort, costs.byte_read * bytes_read, costs.byte_sent * expected_bytes(mark, level, rates),
-             costs.piece * pieces}};
+    return {change([&](Level at) { return mark.error[grid_][at]; }),
+            {costs.effort * effort, costs.byte_read * bytes_read,
+             costs.byte_sent * expected_bytes(mark, grid_, level, rates), costs.piece * pieces}};
   }
 
   // It first moves the cuts into their bounds.
@@ -68,15 +72,15 @@ class CutOptimizer {
     for (Level level = 0; level < kCoarsest; ++level)
       ends[level] = std::clamp(ends[level], least_[level], most_[level]);
     Step sum = steps_[kCoarsest].back();
-    const bool is_first_pass = terms_.redrawn.empty();
+    const bool is_first_pass = terms_.redrawn.empty() || !has_same_grid_, stays = has_same_grid_ && ends == least_;
     for (double& seconds : sum.demand) seconds *= is_first_pass ? 1 : terms_.redrawn[ends.back()];
     for (Level level = 0; level < kCoarsest; ++level) {
       const Step& step = steps_[level][ends[level]];
       sum.error += step.error;
       for (int resource = 0; resource < kResources; ++resource) sum.demand[resource] += step.demand[resource];
     }
-    if (ends == least_ && !is_first_pass) sum.demand = {};
-    if (ends != least_ && !terms_.tariff.has_room_for(sum.demand)) return {ends, sum, HUGE_VAL};
+    if (stays && !is_first_pass) sum.demand = {};
+    if (!stays && !terms_.tariff.has_room_for(sum.demand)) return {ends, sum, HUGE_VAL};
     return {ends, sum, terms_.tariff.harm(sum.error) + terms_.tariff.cost(sum.demand)};
   }
 
@@ -115,6 +119,8 @@ class CutOptimizer {
 
   const std::vector<RankedView::Mark>& marks_;
   const CutTerms& terms_;
+  const RayGrid grid_;
+  const bool has_same_grid_;
   std::array<std::vector<Step>, kLevels> steps_;
   Ends least_{}, most_{};
 };
@@ -127,13 +133,21 @@ Cuts Cuts::no_finer_than(Level least) const {
   return cuts;
 }
 
-double expected_bytes(const RankedView::Mark& mark, Level level, const Rates& rates) {
-  return rates[level].bytes_per_pixel.factor() * mark.added[level].pixels;
+double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, const Rates& rates) {
+  return rates[grid][level].bytes_per_pixel.factor() * ray_share(grid) * mark.added[level].pixels;
 }
 
 CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,
                       const CutTerms& terms) {
-  return CutOptimizer(ranked_view, geometry, rates, terms).choose();
+  const auto best_with = [&](RayGrid grid) { return CutOptimizer(ranked_view, geometry, rates, terms, grid).choose(); };
+  CutChoice best = best_with(terms.least.grid);
+  for (RayGrid grid = terms.densest; grid <= terms.sparsest; ++grid) {
+    if (terms.tariff.harm(ranked_view.marks().back().error[grid][0]) > best.loss) break;
+    if (grid == terms.least.grid) continue;
+    const CutChoice other = best_with(grid);
+    if (std::tie(other.loss, grid) < std::tie(best.loss, best.cuts.grid) && std::isfinite(other.loss)) best = other;
+  }
+  return best;
 }
 
 }  // namespace dlvr

@@ -1,4 +1,5 @@
-// Which level each block gets. Under the order rule that is three cut points in the ranking.
+// How many rays a pass casts, and which level each block gets. Under the order rule that is three cut points in the
+// ranking.
 #pragma once
 
 #include "gateway/plan/fleet_model.h"
@@ -9,6 +10,7 @@ namespace dlvr {
 struct Cuts {
   // The blocks before ends[L] are at level L or finer. It never falls. All zero is the floor.
   std::array<Rank, kCoarsest> ends{};
+  RayGrid grid = 0;
 
   Level level(Rank rank) const { return (rank >= ends[0]) + (rank >= ends[1]) + (rank >= ends[2]); }
   bool is_floor() const { return ends.back() == 0; }
@@ -27,7 +29,8 @@ struct CutTerms {
   Tariff tariff;
   UnitCosts costs;
   Cuts least;  // Those of the pass before, which can be kept for nothing.
-  Cuts most = Cuts::all_at(0);
+  RayGrid densest = 0, sparsest = 0;
+  std::vector<Cuts> most = std::vector(kRayGrids, Cuts::all_at(0));  // By grid.
   // By mark: the share of a floor that has to be drawn if the blocks up to there leave level 3. Empty for all of it.
   std::vector<double> redrawn;
 };
@@ -36,10 +39,11 @@ struct CutChoice {
   Cuts cuts;
   Seconds demand{};
   double error = 0;  // The mean squared error that it leaves.
+  double loss = 0;   // Its harm and its cost together.
 };
 
 // About what the blocks up to a mark add to the link by reaching this level.
-double expected_bytes(const RankedView::Mark& mark, Level level, const Rates& rates);
+double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, const Rates& rates);
 
 // The cuts with the least harm and cost together, of those that there is room for. Without any, it gives `least`.
 CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,

@@ -56,7 +56,7 @@ CutTerms terms_of(double effort_per_s, double price = 0) {
 }
 
 CutChoice choose(const RankedView& ranked_view, const CutTerms& terms) {
-  return choose_cuts(ranked_view, kGeometry, Rates{Rate(), Rate(), Rate(), Rate()}, terms);
+  return choose_cuts(ranked_view, kGeometry, first_rates(), terms);
 }
 
 TEST(Cuts, GiveEachRankItsLevel) {
@@ -75,7 +75,7 @@ TEST(ChooseCuts, NoOtherCutsDoBetter) {
     const RankedView ranked_view = uneven_ranked_view(seed);
     CutTerms terms = terms_of(2e5 + 3e4 * seed, seed % 20 * 100);
     terms.tariff.steepness = seed % 3 * 2;
-    if (seed % 5 == 0) terms.most = {{2, 5, 9}};
+    if (seed % 5 == 0) terms.most[0] = {{2, 5, 9}};
     const auto loss = [&](const Cuts& cuts) {
       const Outcome outcome = outcome_of(ranked_view, cuts);
       const Seconds demand{outcome.effort * terms.costs.effort};
@@ -83,7 +83,7 @@ TEST(ChooseCuts, NoOtherCutsDoBetter) {
                                                       : INFINITY;
     };
     const CutChoice choice = choose(ranked_view, terms);
-    const std::vector<Cuts> all = all_cuts_within(terms.most);
+    const std::vector<Cuts> all = all_cuts_within(terms.most[0]);
     ASSERT_EQ(std::ranges::count(all, choice.cuts), 1);
     EXPECT_LE(loss(choice.cuts), loss(std::ranges::min(all, {}, loss)) * (1 + 1e-9));
     EXPECT_NEAR(choice.demand[kHolders], outcome_of(ranked_view, choice.cuts).effort * terms.costs.effort, 1e-9);

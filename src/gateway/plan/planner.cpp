@@ -6,7 +6,8 @@
 namespace dlvr {
 namespace {
 
-constexpr int kMostTrials = 8;
+// In the first trials, what is late may yet be in time with fewer rays.
+constexpr int kMostTrials = 10, kTrialsOfGrids = 3;
 
 // Scales the unit costs so that they would have predicted what the cover came to.
 void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found) {
@@ -19,12 +20,13 @@ void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found)
 }  // namespace
 
 PassPlan Planner::plan_level(Level level, const PassTerms& terms) const {
-  return try_cuts({}, Cuts::all_at(level), terms);
+  return try_cuts({}, {Cuts::all_at(level).ends, densest_}, terms);
 }
 
 Seconds Planner::demand_of_full_detail() const {
   CutTerms terms = cut_terms({}, {});
-  terms.least = terms.most;
+  terms.least = Cuts::all_at(0);
+  terms.sparsest = 0;
   return choose(terms).demand;
 }
 
@@ -42,6 +44,8 @@ CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff&
   }
   if (!may_be_large(timestep_.facts->geometry, 0, 0)) byte_read = 0;
   CutTerms terms{tariff, {1 / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()}};
+  terms.least.grid = terms.densest = densest_;
+  terms.sparsest = sparsest_;
   if (before.empty()) return terms;
 
   const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
@@ -60,6 +64,7 @@ CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff&
 PassPlan Planner::try_cuts(std::span<const PieceEstimate> before, const Cuts& cuts, const PassTerms& terms) const {
   std::vector<HolderModel> holders = fleet_.holders();
   Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed);
+  if (!before.empty() && before.front().cuts.grid != cuts.grid) before = {};
   std::vector<PieceEstimate> changed;
   std::vector<size_t> kept;
   if (before.empty() && ranked_view_.whole().size() > 0)
@@ -114,15 +119,20 @@ std::optional<PassPlan> Planner::plan_finer(std::span<const PieceEstimate> befor
   const auto loss = [&](const CutChoice& choice) { return tariff.harm(choice.error) + tariff.cost(choice.demand); };
   CutChoice choice = choose(terms);
   for (int trial = 1; trial <= kMostTrials && choice.cuts != terms.least; ++trial) {
+    const RayGrid grid = choice.cuts.grid;
     PassPlan plan = try_cuts(before, choice.cuts, pass);
     plan.error = choice.error;
     plan.trials = trial;
-    const std::optional<Rank> late = first_too_late(plan, terms.least, pass);
+    const std::optional<Rank> late = first_too_late(plan, grid == terms.least.grid ? terms.least : Cuts(), pass);
     if (late) {
       // A lower cut also lightens the pieces before it, so the first trials go only half of the way.
       const Level level = std::min<Level>(choice.cuts.level(*late), kCoarsest - 1);
       const Rank end = trial < 3 ? std::midpoint(*late, choice.cuts.ends[level]) : *late;
-      for (Level finer = 0; finer <= level; ++finer) terms.most.ends[finer] = std::min(terms.most.ends[finer], end);
+      for (Cuts& most : std::span(terms.most).first(trial <= kTrialsOfGrids ? grid + 1 : kRayGrids)) {
+        for (Level finer = 0; finer <= level; ++finer) most.ends[finer] = std::min(most.ends[finer], end);
+      }
+      if (trial > kTrialsOfGrids || choice.cuts.is_floor())
+        terms.densest = std::max<RayGrid>(terms.densest, grid + choice.cuts.is_floor());
     }
     calibrate(terms.costs, choice.demand, plan.demand);
     const CutChoice tried{choice.cuts, plan.demand, choice.error};

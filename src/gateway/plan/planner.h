@@ -9,14 +9,15 @@ namespace dlvr {
 
 class Planner {
  public:
-  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet)
-      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet) {}
+  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet, RayGrid densest = 0,
+          RayGrid sparsest = 0)
+      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), densest_(densest), sparsest_(sparsest) {}
 
   // The whole view at one level.
   PassPlan plan_level(Level level, const PassTerms& terms) const;
 
-  // The best cuts that the tariff allows and the holders can meet, if they are worth more than the pass before. That
-  // one is given by its pieces, and may be none.
+  // The best grid and cuts that the tariff allows and the holders can meet, if they are worth more than the pass
+  // before. That one is given by its pieces, and may be none.
   std::optional<PassPlan> plan_finer(std::span<const PieceEstimate> before, const Tariff& tariff,
                                      const PassTerms& terms) const;
 
@@ -31,6 +32,7 @@ class Planner {
   const RankedView& ranked_view_;
   const ReadyTimestep& timestep_;
   const FleetModel& fleet_;
+  const RayGrid densest_, sparsest_;
 };
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/base/hash.h"
+#include "common/view/stripe.h"
 
 namespace dlvr {
 namespace {
@@ -26,23 +27,6 @@ std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera,
   return keys;
 }
 
-// Closest together at the head of the ranking, where blocks matter most.
-std::vector<RankedView::Mark> make_marks(const Ranking& ranking) {
-  std::vector<RankedView::Mark> marks(1);
-  RankedView::Mark sums;
-  for (uint64_t n = 1; n <= kMarks; ++n) {
-    for (; sums.rank < ranking.size() * n * n / (kMarks * kMarks); ++sums.rank) {
-      const RankedBlock& block = ranking[sums.rank];
-      for (Level level = 0; level < kLevels; ++level) {
-        sums.error[level] += block.error[level];
-        sums.effort[level] += block.effort[level];
-      }
-    }
-    if (sums.rank > marks.back().rank) marks.push_back(sums);
-  }
-  return marks;
-}
-
 Style style_of(const TimestepFacts& facts, const Transfer& transfer) {
   return checksum(std::as_bytes(std::span(transfer.points)), facts.key.dataset);
 }
@@ -51,10 +35,13 @@ Style style_of(const TimestepFacts& facts, const Transfer& transfer) {
 
 RankedView::RankedView(const TimestepFacts& facts, const View& view)
     : RankedView(facts.geometry, view.camera, facts.ranker.rank(view), style_of(facts, view.transfer),
-                 std::span(view.transfer.points).size_bytes()) {}
+                 std::span(view.transfer.points).size_bytes(), view.pixels()) {}
 
-RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes)
-    : ranking_(std::move(ranking)), style_(style), style_bytes_(style_bytes), marks_(make_marks(ranking_)) {
+RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style, size_t style_bytes,
+                       Size pixels)
+    : ranking_(std::move(ranking)), style_(style), style_bytes_(style_bytes), pixels_(pixels), model_(geometry) {
+  for (RayGrid grid = 0; grid <= dlvr::sparsest_grid(pixels); ++grid)
+    fewer_rays_.push_back(fewer_rays_of(pixels, grid));
   const std::array keys{depth_keys(geometry, camera, 0), depth_keys(geometry, camera, 1),
                         depth_keys(geometry, camera, 2)};
   const IndexBox grid = geometry.grid();
@@ -65,7 +52,36 @@ RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking r
   }
   std::ranges::sort(entries_, {}, &Entry::depth_key);
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
+  add_marks();
   add_layers(geometry.block);
+}
+
+// A block can reach almost to the rows of pixels beside its own.
+std::pair<int, int> RankedView::stripes_in(RayGrid grid, int first, int end) const {
+  if (grid == 0) return {first, end};
+  const int rows = fewer_rays_[grid]->height;
+  const auto stripe_at = [&](int pixel_row) {
+    return std::clamp(((2 * pixel_row + 1) * rows - pixels_.height) / (2 * pixels_.height), 0, rows - 1) / kStripeRows;
+  };
+  return {stripe_at(first * kStripeRows - 1), stripe_at(end * kStripeRows) + 1};
+}
+
+// Closest together at the head of the ranking, where blocks matter most.
+void RankedView::add_marks() {
+  marks_.resize(1);
+  Mark sums;
+  for (uint64_t n = 1; n <= kMarks; ++n) {
+    for (; sums.rank < ranking_.size() * n * n / (kMarks * kMarks); ++sums.rank) {
+      for (RayGrid grid = 0; grid <= sparsest_grid(); ++grid) {
+        const BlockEstimate block = estimate(sums.rank, grid);
+        for (Level level = 0; level < kLevels; ++level) {
+          sums.error[grid][level] += block.error[level];
+          sums.effort[grid][level] += block.effort[level];
+        }
+      }
+    }
+    if (sums.rank > marks_.back().rank) marks_.push_back(sums);
+  }
 }
 
 void RankedView::add_layers(int block) {

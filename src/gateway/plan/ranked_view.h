@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/plan/rates.h"
+#include "image/score/fewer_rays.h"
 #include "image/score/timestep.h"
 
 namespace dlvr {
@@ -41,16 +42,17 @@ class RankedView {
     void operator+=(const Layers& more) { pieces += more.pieces, pixels += more.pixels; }
   };
 
-  // Sums over the ranking's first `rank` blocks, if all were drawn at each level.
+  // Sums over the ranking's first `rank` blocks, if all were drawn with each grid at each level.
   struct Mark {
     Rank rank = 0;
-    std::array<double, kLevels> error{}, effort{};
+    std::array<std::array<double, kLevels>, kRayGrids> error{}, effort{};
     // The partial images that they add by reaching each level. A finer level lies in smaller regions, so a region's
-    // first such block splits it, and the others cost no more.
+    // first such block splits it, and the others cost no more. Their pixels are those of grid 0.
     std::array<Layers, kLevels> added{};
   };
 
-  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0);
+  RankedView(const Geometry& geometry, const Camera& camera, Ranking ranking, Style style = 0, size_t style_bytes = 0,
+             Size pixels = {});
   // Ranks the view.
   RankedView(const TimestepFacts& facts, const View& view);
 
@@ -61,6 +63,12 @@ class RankedView {
   std::span<const Entry> entries(const Piece& piece) const {
     return std::span(entries_).subspan(piece.begin, piece.size());
   }
+
+  RayGrid sparsest_grid() const { return fewer_rays_.size() - 1; }
+  const std::optional<Size>& fewer_rays(RayGrid grid) const { return fewer_rays_[grid]; }
+  BlockEstimate estimate(Rank rank, RayGrid grid) const { return model_.estimate(ranking_[rank], grid); }
+  // The stripes of a grid that can show what lies in these stripes of grid 0. Both are from the first up to the end.
+  std::pair<int, int> stripes_in(RayGrid grid, int first, int end) const;
 
   // Where a plan may cut the ranking, from 0 to its length.
   const std::vector<Mark>& marks() const { return marks_; }
@@ -73,11 +81,15 @@ class RankedView {
 
  private:
   Piece piece_of(uint32_t begin, uint32_t end, int edge) const;
+  void add_marks();
   void add_layers(int block);
 
   Ranking ranking_;
   Style style_;
   size_t style_bytes_;
+  Size pixels_;
+  FewerRaysModel model_;
+  std::vector<std::optional<Size>> fewer_rays_;
   std::vector<Entry> entries_;
   std::vector<Mark> marks_;
   Piece whole_;

@@ -120,7 +120,7 @@ TEST(RankedView, MarksSumTheRankingFromNothingToAllOfIt) {
     for (const RankedView::Mark& mark : ranked_view.marks()) {
       double effort = 0;
       for (Rank rank = 0; rank < mark.rank; ++rank) effort += ranked_view.ranking()[rank].effort[1];
-      EXPECT_DOUBLE_EQ(mark.effort[1], effort);
+      EXPECT_DOUBLE_EQ(mark.effort[0][1], effort);
     }
   }
 }

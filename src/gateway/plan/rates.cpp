@@ -1,11 +1,12 @@
 #include "gateway/plan/rates.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace dlvr {
 namespace {
 
-constexpr double kKeptPerObservation = 0.9995, kWeightOfOtherLevels = 0.05;
+constexpr double kKeptPerObservation = 0.9995, kWeightOfOthers = 0.05;
 constexpr size_t kKeptStyles = 64;
 
 }  // namespace
@@ -14,6 +15,13 @@ void Correction::observe(double actual, double expected) {
   // One holder's word, true or not, moves the ratio only so far.
   actual_ = kKeptPerObservation * actual_ + std::min(actual, 20 * factor() * expected);
   expected_ = kKeptPerObservation * expected_ + expected;
+}
+
+// Rays that lie further apart differ more.
+Rates first_rates() {
+  Rates rates;
+  for (RayGrid grid = 0; grid < kRayGrids; ++grid) rates[grid].fill(Rate(1, 2 * std::pow(pitch_of(grid), 0.7)));
+  return rates;
 }
 
 const std::shared_ptr<Rates>& RateBook::find(Style style) const {
@@ -25,23 +33,23 @@ void RateBook::meet(Style style) {
   std::shared_ptr<Rates> rates = find(style);
   if (rates == all_) {
     rates = std::make_shared<Rates>(*all_);
-    for (Rate& rate : *rates) rate = Rate(rate.effort.factor(), rate.bytes_per_pixel.factor());
+    for (Rate& rate : std::views::join(*rates)) rate = Rate(rate.effort.factor(), rate.bytes_per_pixel.factor());
   }
   std::erase_if(recent_, [&](const auto& entry) { return entry.first == style; });
   recent_.emplace_front(style, std::move(rates));
   if (recent_.size() > kKeptStyles) recent_.pop_back();
 }
 
-void RateBook::observe(Style style, Level finest, const Outcome& outcome) {
+void RateBook::observe(Style style, RayGrid grid, Level finest, const Outcome& outcome) {
   const auto teach = [&](Rates& rates) {
-    // What surprises at one level mostly would at the others, which may not have been tried yet.
-    const double surprise = outcome.effort / (rates[finest].effort.factor() * outcome.effort_expected);
-    for (Level level = 0; level < kLevels && outcome.effort_expected > 0; ++level) {
-      Correction& effort = rates[level].effort;
-      const double weight = outcome.effort_expected * (level == finest ? 1 : kWeightOfOtherLevels);
-      effort.observe(surprise * effort.factor() * weight, weight);
+    // What surprises at one level and grid mostly would at the others, which may not have been tried yet.
+    Rate& own = rates[grid][finest];
+    const double surprise = outcome.effort / (own.effort.factor() * outcome.effort_expected);
+    for (Rate& rate : std::views::join(rates)) {
+      const double weight = outcome.effort_expected * (&rate == &own ? 1 : kWeightOfOthers);
+      if (weight > 0) rate.effort.observe(surprise * rate.effort.factor() * weight, weight);
     }
-    rates[finest].bytes_per_pixel.observe(outcome.bytes, outcome.pixels);
+    own.bytes_per_pixel.observe(outcome.bytes, outcome.pixels);
   };
   teach(*all_);
   if (const std::shared_ptr<Rates>& own = find(style); own != all_) teach(*own);

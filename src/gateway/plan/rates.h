@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "common/base/ids.h"
+#include "common/view/ray_grid.h"
 
 namespace dlvr {
 
@@ -21,7 +22,7 @@ class Correction {
   double actual_, expected_;
 };
 
-// For tasks with the same finest level.
+// For tasks with the same grid and finest level.
 struct Rate {
   explicit Rate(double effort = 1, double bytes_per_pixel = 2)
       : effort(effort, 1e6), bytes_per_pixel(bytes_per_pixel, 1e5) {}
@@ -29,7 +30,10 @@ struct Rate {
   Correction effort, bytes_per_pixel;
 };
 
-using Rates = std::array<Rate, kLevels>;
+using Rates = std::array<std::array<Rate, kLevels>, kRayGrids>;
+
+// Before any task has been seen.
+Rates first_rates();
 
 // Names a dataset under one transfer function.
 using Style = uint64_t;
@@ -43,13 +47,13 @@ class RateBook {
   struct Outcome {
     double effort = 0, effort_expected = 0, bytes = 0, pixels = 0;
   };
-  void observe(Style style, Level finest, const Outcome& outcome);
+  void observe(Style style, RayGrid grid, Level finest, const Outcome& outcome);
 
  private:
   // Gives the rates of all for a style that is not kept.
   const std::shared_ptr<Rates>& find(Style style) const;
 
-  std::shared_ptr<Rates> all_ = std::make_shared<Rates>(Rates{Rate(), Rate(), Rate(), Rate()});
+  std::shared_ptr<Rates> all_ = std::make_shared<Rates>(first_rates());
   std::deque<std::pair<Style, std::shared_ptr<Rates>>> recent_;  // The newest first.
 };
 

@@ -7,10 +7,10 @@ namespace {
 
 void teach(RateBook& book, Style style, double bytes_per_pixel) {
   book.meet(style);
-  for (int task = 0; task < 500; ++task) book.observe(style, 0, {1e6, 1e6, bytes_per_pixel * 1e5, 1e5});
+  for (int task = 0; task < 500; ++task) book.observe(style, 0, 0, {1e6, 1e6, bytes_per_pixel * 1e5, 1e5});
 }
 
-double bytes_per_pixel(const RateBook& book, Style style) { return (*book.of(style))[0].bytes_per_pixel.factor(); }
+double bytes_per_pixel(const RateBook& book, Style style) { return (*book.of(style))[0][0].bytes_per_pixel.factor(); }
 
 TEST(RateBook, KeepsStylesApartAndStartsANewOneBetweenThem) {
   RateBook book;
@@ -25,13 +25,13 @@ TEST(RateBook, KeepsStylesApartAndStartsANewOneBetweenThem) {
 TEST(RateBook, AStyleThatFollowsACostlyOneLearnsItsFinestLevelFromTheOthers) {
   RateBook book;
   book.meet(1);
-  for (int task = 0; task < 2000; ++task) book.observe(1, task % kLevels, {30e6, 1e6, 1e5, 1e5});
+  for (int task = 0; task < 2000; ++task) book.observe(1, 0, task % kLevels, {30e6, 1e6, 1e5, 1e5});
   book.meet(2);
-  ASSERT_GT((*book.of(2))[0].effort.factor(), 20);
+  ASSERT_GT((*book.of(2))[0][0].effort.factor(), 20);
   for (Level level = kLevels - 1; level > 0; --level) {
-    for (int task = 0; task < 100; ++task) book.observe(2, level, {1e6, 1e6, 1e5, 1e5});
+    for (int task = 0; task < 100; ++task) book.observe(2, 0, level, {1e6, 1e6, 1e5, 1e5});
   }
-  EXPECT_LT((*book.of(2))[0].effort.factor(), 10);
+  EXPECT_LT((*book.of(2))[0][0].effort.factor(), 10);
 }
 
 TEST(RateBook, ForgetsTheStylesThatHaveLongestGoneUnused) {

@@ -90,7 +90,7 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     if (is_hedge) totals_.hedged += task.effort;
     drawing.tasks.push_back(task.id);
     task.priority = std::min(task.priority, Priority::background);
-    outgoing_.tasks[share.by.holder].push_back(std::move(task));
+    outgoing_.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
   }
 }
 
@@ -152,7 +152,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   if (!attempt.owed) {
     const PieceEstimate& estimate = drawing.estimate;
     fleet_.rates.observe(
-        ranked_view_.style(), estimate.finest,
+        ranked_view_.style(), estimate.cuts.grid, estimate.finest,
         {attempt.effort_seen, attempt.part * estimate.raw_effort, attempt.bytes_seen, attempt.part * estimate.pixels});
     end(attempt);
   } else if (result.kind == ResultKind::declined) {

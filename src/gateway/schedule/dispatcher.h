@@ -77,7 +77,7 @@ struct WorkTotals {
 
 // What is to go out to each holder.
 struct Outgoing {
-  std::map<HolderId, std::vector<Task>> tasks;
+  std::map<std::pair<HolderId, RayGrid>, std::vector<Task>> tasks;
   std::map<HolderId, std::vector<TaskId>> cancels;
 };
 

@@ -25,7 +25,7 @@ FrameWork::FrameWork(std::shared_ptr<const RankedView> ranked_view, ReadyTimeste
       one_level_(policy.one_level),
       wishes_(wishes),
       seed_(seed),
-      planner_(*ranked_view_, timestep_, fleet),
+      planner_(*ranked_view_, timestep_, fleet, wishes.densest, wishes.sparsest),
       dispatcher_(*ranked_view_, timestep_, times, fleet, totals, seed),
       passes_(*ranked_view_, dispatcher_),
       recovery_(dispatcher_, passes_, fleet, times, {policy.hedging, wishes.floor, wishes.full_detail}) {
@@ -74,8 +74,8 @@ void FrameWork::begin(PassPlan floor, Time now) {
 }
 
 void FrameWork::add_pass(PassPlan plan, Time now) {
-  if (plan.cuts.level(std::max<size_t>(ranked_view_->ranking().size(), 1) - 1) == 0 || ranked_view_->ranking().empty())
-    refine_at_.reset();
+  const size_t blocks = ranked_view_->ranking().size();
+  if (blocks == 0 || (plan.cuts.level(blocks - 1) == 0 && plan.cuts.grid == wishes_.densest)) refine_at_.reset();
   bytes_ += plan.bytes;
   passes_.add_pass(std::move(plan), now);
   review_all(now);
@@ -112,6 +112,11 @@ void FrameWork::refine(Time now) {
 void FrameWork::stop_refining() {
   refine_at_.reset();
   passes_.drop_from(1);
+}
+
+std::optional<RayGrid> FrameWork::grid_of(TaskId task) const {
+  if (task >= dispatcher_.attempts().size()) return std::nullopt;
+  return dispatcher_.drawing(dispatcher_.attempts()[task].drawing).estimate.cuts.grid;
 }
 
 void FrameWork::take(HolderId holder, TaskResult result, Time now) {
@@ -196,7 +201,8 @@ Picture FrameWork::final_picture(size_t pass, Time now) const {
   Picture picture = passes_.picture(pass, times_.arrived, now);
   for (int resource = 0; resource < kResources; ++resource)
     picture.log_prices[resource] = fleet_.prices.log_price(static_cast<Resource>(resource));
-  if (std::ranges::any_of(picture.manifest.levels, [](Level level) { return level != 0; }))
+  if (picture.manifest.fewer_rays ||
+      std::ranges::any_of(picture.manifest.levels, [](Level level) { return level != 0; }))
     picture.manifest.limited_by = limited_by(picture.manifest);
   return picture;
 }

@@ -14,6 +14,7 @@ class FrameWork {
  public:
   struct Wishes {
     bool full_detail = false;
+    RayGrid densest = 0, sparsest = 0;
     bool patient = false;       // It can wait for interactive frames.
     bool beyond_share = false;  // Its detail waits for others': its user has another frame, or see RefusedTrials.
     Priority floor = Priority::urgent;  // At most.
@@ -63,6 +64,8 @@ class FrameWork {
   Picture floor_picture(Time now) const { return final_picture(0, now); }
   Picture preview(Time now) const { return passes_.picture(0, times_.arrived, now); }
 
+  // Nothing for a task that it has not ordered.
+  std::optional<RayGrid> grid_of(TaskId task) const;
   Outgoing take_outgoing() { return dispatcher_.take_outgoing(); }
 
  private:

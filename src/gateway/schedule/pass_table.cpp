@@ -41,7 +41,8 @@ SlotId PassTable::add_slot(size_t pass, DrawingId drawing) {
 }
 
 void PassTable::add_pass(PassPlan plan, Time now) {
-  const std::vector<SlotId> before = passes_.empty() ? std::vector<SlotId>() : slots_of(passes_.size() - 1);
+  const bool has_same_grid = !passes_.empty() && passes_.back().plan.cuts.grid == plan.cuts.grid;
+  const std::vector<SlotId> before = has_same_grid ? slots_of(passes_.size() - 1) : std::vector<SlotId>();
   std::map<std::pair<uint32_t, uint32_t>, SlotId> by_piece;
   for (const SlotId id : before) by_piece[{planned(id).estimate.piece.begin, planned(id).estimate.piece.end}] = id;
   Pass& pass = passes_.emplace_back();
@@ -117,7 +118,7 @@ double PassTable::effort_of_backups(size_t pass) const {
   double effort = 0;
   for (const SlotId id : slots_of(pass)) {
     if (slots_[id].pass == pass && !best(id))
-      effort += kEffortPerTask + assigner.effort(assigner.estimate(planned(id).estimate.piece, {}));
+      effort += kEffortPerTask + assigner.effort(assigner.at_coarsest(planned(id).estimate));
   }
   return effort;
 }
@@ -138,6 +139,7 @@ Picture PassTable::picture(size_t pass, Time arrived, Time now) const {
   picture.plan = plan(pass);
   count_tasks(dispatcher_, picture);
   Manifest& manifest = picture.manifest;
+  manifest.fewer_rays = ranked_view_.fewer_rays(plan(pass).cuts.grid);
   for (const RankedBlock& block : ranked_view_.ranking()) {
     manifest.ids.push_back(block.id);
     manifest.scores.push_back(block.score);

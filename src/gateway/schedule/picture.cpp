@@ -11,9 +11,9 @@ std::string describe(const TaskFigures& tasks) {
 }
 
 std::string describe(const PassPlan& plan) {
-  return fmt::format("cuts {} for an error of {:.1f}, taking {:.3f} s, in {} trials, at priority {}",
-                     fmt::join(plan.cuts.ends, " "), plan.error, fmt::join(plan.demand, " "), plan.trials,
-                     static_cast<int>(plan.priority));
+  return fmt::format("grid {}, cuts {} for an error of {:.1f}, taking {:.3f} s, in {} trials, at priority {}",
+                     plan.cuts.grid, fmt::join(plan.cuts.ends, " "), plan.error, fmt::join(plan.demand, " "),
+                     plan.trials, static_cast<int>(plan.priority));
 }
 
 }  // namespace

@@ -61,6 +61,10 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
     policy.hedging = HedgeRule::none;
     return true;
   }
+  if (double grid = 0; is("grid:", kRayGrids - 1, grid)) {
+    policy.one_grid = static_cast<RayGrid>(grid);
+    return true;
+  }
   if (word == "no-hedging" || word == "resend-all") {
     policy.hedging = word == "no-hedging" ? HedgeRule::none : HedgeRule::all;
     return true;
@@ -79,9 +83,10 @@ SchedulePolicy parse_policy(const std::string& text) {
   SchedulePolicy policy;
   for (const std::string& word : words) {
     if (!apply(word, policy)) {
-      throw Fault(FaultKind::bad_input, "bad_config",
-                  "policy.schedule: '" + word +
-                      "' is not default, no-hedging, resend-all, level:N, or NAME:N for a number of the scheduler");
+      throw Fault(
+          FaultKind::bad_input, "bad_config",
+          "policy.schedule: '" + word +
+              "' is not default, no-hedging, resend-all, level:N, grid:N, or NAME:N for a number of the scheduler");
     }
   }
   return policy;

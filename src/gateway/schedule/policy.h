@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/base/ids.h"
+#include "common/view/ray_grid.h"
 #include "gateway/plan/tuning.h"
 
 namespace dlvr {
@@ -16,7 +17,8 @@ enum class HedgeRule {
 
 struct SchedulePolicy {
   HedgeRule hedging = HedgeRule::priced;
-  std::optional<Level> one_level;  // A baseline: every block at this level, waiting for all of them.
+  std::optional<Level> one_level;   // A baseline: every block at this level, waiting for all of them.
+  std::optional<RayGrid> one_grid;  // A baseline: every frame that allows it has this grid, or its sparsest.
   Tuning tuning;
 };
 

@@ -17,9 +17,12 @@ Scheduler::Frame* Scheduler::find(FrameId frame) {
   return found == frames_.end() ? nullptr : &found->second;
 }
 
-const View* Scheduler::view_of(FrameId frame) const {
+std::optional<Size> Scheduler::rays_of(FrameId frame, TaskId task) const {
   const auto found = frames_.find(frame);
-  return found == frames_.end() ? nullptr : &found->second.request.view;
+  if (found == frames_.end() || !found->second.work) return std::nullopt;
+  const std::optional<RayGrid> grid = found->second.work->grid_of(task);
+  const Size pixels = found->second.request.view.pixels();
+  return grid ? std::optional(fewer_rays_of(pixels, *grid).value_or(pixels)) : std::nullopt;
 }
 
 StreamId Scheduler::open(const std::string& user, FrameSink& sink, Time /*now*/) {
@@ -77,7 +80,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
 
-FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, Time now) {
+FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, const RankedView& ranked_view, Time now) {
   const std::string& user = streams_.at(frame.stream).user;
   const bool patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs;
   bool is_further = false;
@@ -91,7 +94,11 @@ FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, Time now) {
   }
   const bool is_repeat = refused_trials_.is_repeat(frame.trial, now);
   const bool floor_waits = is_repeat || (is_further && (patient || further_floors >= kMostFurtherFloors));
+  const RayGrid sparsest =
+      frame.request.needs_every_ray() ? 0 : std::min(ranked_view.sparsest_grid(), policy_.one_grid.value_or(kRayGrids));
   return {.full_detail = frame.request.full_detail,
+          .densest = policy_.one_grid ? sparsest : RayGrid(),
+          .sparsest = sparsest,
           .patient = patient,
           .beyond_share = is_further || is_repeat,
           .floor = floor_waits  ? Priority::background
@@ -104,15 +111,13 @@ FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, Time now) {
 void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
-  const TimestepFacts& facts = *frame->timestep.facts;
-  frame->subject = std::make_shared<const Subject>(facts.key, facts.geometry, frame->request.view, facts.content);
   fleet_.rates.meet(ranked_view->style());
   const Seconds backlog = fleet_.backlog(Priority::normal, now);
   fleet_.prices.note_arrival(backlog);
   frame->trial = {streams_.at(frame->stream).user, frame->stream, ranked_view->style(), frame->request.limit_ms};
   for (const RankedBlock& block : ranked_view->ranking()) frame->trial.effort += block.effort[kCoarsest];
   frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            wishes_of(*frame, now), seed_ + (id << 16));
+                                            wishes_of(*frame, *ranked_view, now), seed_ + (id << 16));
   if (!survives_task_count(*frame, now)) return;
   PassPlan floor = frame->work->plan_floor(now);
   Seconds demand = floor.demand;
@@ -242,9 +247,19 @@ void Scheduler::deliver(Time now) {
   }
 }
 
+const std::shared_ptr<const Subject>& Scheduler::subject_of(Frame& frame, RayGrid grid) {
+  if (frame.subjects[grid]) return frame.subjects[grid];
+  const TimestepFacts& facts = *frame.timestep.facts;
+  View view = frame.request.view;
+  view.fewer_rays = fewer_rays_of(view.pixels(), grid);
+  return frame.subjects[grid] =
+             std::make_shared<const Subject>(facts.key, facts.geometry, std::move(view), facts.content);
+}
+
 void Scheduler::send_orders(Frame& frame) {
   Outgoing outgoing = frame.work->take_outgoing();
-  for (auto& [holder, tasks] : outgoing.tasks) host_.order(holder, {frame.id, frame.subject, std::move(tasks)});
+  for (auto& [to, tasks] : outgoing.tasks)
+    host_.order(to.first, {frame.id, subject_of(frame, to.second), std::move(tasks)});
   for (const auto& [holder, tasks] : outgoing.cancels) host_.cancel(holder, frame.id, tasks);
 }
 

@@ -40,8 +40,9 @@ class Scheduler {
   const WorkTotals& totals() const { return totals_; }
   size_t frame_count() const { return frames_.size(); }
   Time pngs_sent_by() const { return delivery_.sent_by(); }
-  // Null once the frame has ended.
-  const View* view_of(FrameId frame) const;
+  bool has_ended(FrameId frame) const { return !frames_.contains(frame); }
+  // Those that a task was ordered with. Nothing if its result would be ignored.
+  std::optional<Size> rays_of(FrameId frame, TaskId task) const;
 
   // See FrameSource and FrameStream.
   StreamId open(const std::string& user, FrameSink& sink, Time now);
@@ -79,7 +80,7 @@ class Scheduler {
     Preview preview = Preview::none;
     size_t passes_drafted = 0;
     bool is_forced = false;  // It lacked time, but its refusal would have been late.
-    std::shared_ptr<const Subject> subject;
+    std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
     RefusedTrials::Trial trial;
     std::unique_ptr<FrameWork> work;
 
@@ -99,11 +100,12 @@ class Scheduler {
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
-  FrameWork::Wishes wishes_of(const Frame& frame, Time now);
+  FrameWork::Wishes wishes_of(const Frame& frame, const RankedView& ranked_view, Time now);
   void update_times(Frame& frame);
   void advance(Frame& frame, Time now);
   void compose(Frame& frame, Picture picture, PngKind kind, Time now);
   void deliver(Time now);
+  static const std::shared_ptr<const Subject>& subject_of(Frame& frame, RayGrid grid);
   void send_orders(Frame& frame);
   void supersede(Frame& frame);
   void end(Frame& frame);

@@ -16,6 +16,7 @@ struct SentTask {
   FrameId frame = 0;
   Task task;
   size_t index = 0;  // Among all that were sent. It stands for the packed stripes.
+  Size rays;
   bool answered = false, declined = false, cancelled = false;
 
   bool is_open() const { return !answered && !cancelled; }
@@ -139,7 +140,8 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   }
 
   void order(HolderId holder, const Order& order) override {
-    for (const Task& task : order.tasks) sent.push_back({holder, order.frame, task, sent.size()});
+    for (const Task& task : order.tasks)
+      sent.push_back({holder, order.frame, task, sent.size(), order.subject->view.rays()});
   }
 
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override {
@@ -165,13 +167,15 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   void expect_drawn_as_listed(FrameId frame, const Picture& picture, Rank rank) const {
     const RankedBlock& block = ranked_view->ranking()[rank];
     const Level listed = picture.manifest.levels[rank];
-    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe) {
+    const auto [first, end] = ranked_view->stripes_in(picture.plan.cuts.grid, block.first_stripe, block.end_stripe);
+    for (int stripe = first; stripe < end; ++stripe) {
       int times_blended = 0;
       for (const PackedPart& part : picture.parts) {
         const SentTask& task = sent[std::stoul(*part.packed)];
         if (level_in(task, block.id) == kMissing || !(part.stripes & stripe_bit(stripe))) continue;
         ++times_blended;
         ASSERT_TRUE(task.frame == frame && level_in(task, block.id) == listed) << "block " << block.id;
+        ASSERT_EQ(task.rays, picture.manifest.rays());
       }
       ASSERT_EQ(times_blended, listed == kMissing ? 0 : 1) << "block " << block.id << ", stripe " << stripe;
     }

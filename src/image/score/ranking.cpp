@@ -63,6 +63,12 @@ std::vector<Listed> list_blocks(const IndexBox& grid, const Projection& projecti
   return listed;
 }
 
+bool is_on_edge(const Index3& at, const IndexBox& box) {
+  int faces = 0;
+  for (int axis = 0; axis < 3; ++axis) faces += at[axis] == box.low[axis] || at[axis] + 1 == box.high[axis];
+  return faces >= 2;
+}
+
 // What lies around a block, on its rays.
 struct Setting {
   float exposure = 0.5f;  // The share of its squared error that reaches the picture.
@@ -105,6 +111,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   for (float& effort : std::views::reverse(block.effort)) coarser = effort = bounded(effort, coarser);
   block.pixels =
       bounded(footprint.rays * std::min(looks.clouds[listed.look].covered * std::max(setting.structure, 1.0f), 1.0f));
+  block.pitch = std::min(bounded(footprint.pixel_size * layout.block_edge), 1e6f);
   block.first_stripe = footprint.rect.top / kStripeRows;
   block.end_stripe = footprint.rect.bottom / kStripeRows + 1;
 
@@ -194,6 +201,7 @@ Ranking Ranker::rank(const View& view) const {
     if (const Glimpse& glimpse = survey.glimpses[block.look]; glimpse.seen_weight > 0) setting = setting_of(glimpse);
     const Float4 exact_share = exact.of(block.at, state_->summaries[block.id], looks->shown[block.look].sensitivity);
     blocks.push_back(assess(block, setting, *looks, survey, layout, exact_share));
+    blocks.back().is_on_edge = is_on_edge(block.at, projection.blocks());
     blocks.back().score *= 1 - kTilt * blocks.size() / listed.size();
   }
   return sorted_by_score(blocks);

@@ -22,6 +22,8 @@ struct RankedBlock {
   float pixels = 0;                     // How many pixels it is expected to tint.
   float seen = 1;                       // The share of its level-0 tiles that the view is expected to need.
   uint16_t first_stripe = 0, end_stripe = 0;  // Every stripe that it can touch lies in this range.
+  float pitch = 1;                            // Between neighbouring pixels' rays there, in voxels.
+  bool is_on_edge = false;                    // Of the volume or the clip box, which shows as a sharp line.
 };
 
 // The visible blocks, the highest score first.

@@ -16,6 +16,7 @@ struct Receipt {
   IndexBox blocks;
   uint64_t levels_checksum = 0;
   StripeMask stripes = 0;
+  Size rays;
 
   std::string packed() const {
     std::string text(bytes, 0);

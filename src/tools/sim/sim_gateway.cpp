@@ -18,6 +18,12 @@ constexpr double kPngBytesPerPixel = 1, kOrderBytes = 250, kTaskBytes = 120;
 
 constexpr Rank kUnlisted = ~Rank{0};
 
+RayGrid grid_of(const RankedView& ranked_view, const std::optional<Size>& fewer_rays) {
+  RayGrid grid = 0;
+  while (ranked_view.fewer_rays(grid) != fewer_rays) ++grid;
+  return grid;
+}
+
 }  // namespace
 
 SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holders)
@@ -34,7 +40,7 @@ SimGateway::SimGateway(SimWorld& world, int index, std::deque<SimHolder>& holder
 
 void SimGateway::tick() {
   scheduler_.tick(world_.timeline.now());
-  std::erase_if(truths_, [this](const auto& entry) { return !scheduler_.view_of(entry.first); });
+  std::erase_if(truths_, [this](const auto& entry) { return scheduler_.has_ended(entry.first); });
   world_.timeline.after(to_seconds(Scheduler::kTick), [this] { tick(); });
 }
 
@@ -73,18 +79,20 @@ Expense SimGateway::expense(const Job& job) const {
   const auto truth = truths_.find(job.frame);
   const Task& task = job.task;
   if (truth == truths_.end()) return {task.effort, 0};
+  const RankedView& ranked_view = *truth->second.ranked_view;
+  const RayGrid grid = grid_of(ranked_view, job.subject->view.fewer_rays);
   Expense expense;
   int blocks = 0;
   for (int64_t n = 0; n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;
     const Rank rank = truth->second.rank_of[world_.geometry.block_id(task.blocks.at(n))];
-    const RankedBlock& block = truth->second.ranked_view->ranking()[rank];
+    const RankedBlock& block = ranked_view.ranking()[rank];
+    const auto [first, end] = ranked_view.stripes_in(grid, block.first_stripe, block.end_stripe);
     int stripes = 0;
-    for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe)
-      stripes += (task.stripes & stripe_bit(stripe)) != 0;
-    const double part = static_cast<double>(stripes) / std::max(block.end_stripe - block.first_stripe, 1);
-    expense.effort += part * block.effort[(*task.levels)[n]];
-    expense.pixels += part * block.pixels;
+    for (int stripe = first; stripe < end; ++stripe) stripes += (task.stripes & stripe_bit(stripe)) != 0;
+    const double part = static_cast<double>(stripes) / std::max(end - first, 1);
+    expense.effort += part * ranked_view.estimate(rank, grid).effort[(*task.levels)[n]];
+    expense.pixels += part * ray_share(grid) * block.pixels;
     ++blocks;
   }
   expense.pixels /= std::cbrt(blocks);
@@ -133,11 +141,12 @@ void SimGateway::compose(FrameId frame, Picture picture) {
   Violations inversions;
   SimFrame seen{.excused = check_order_rule(manifest, picture.kind == PngKind::draft ? inversions : world_.violations)};
   seen.breaks_order = !inversions.empty();
+  const RayGrid grid = grid_of(*truth.ranked_view, manifest.fewer_rays);
   for (Rank rank = 0; rank < manifest.levels.size(); ++rank) {
     const Level level = manifest.levels[rank];
     ++(level == kMissing ? seen.missing : seen.blocks[level]);
     const RankedBlock& block = truth.ranked_view->ranking()[rank];
-    seen.error += level == kMissing ? block.missing_error : block.error[level];
+    seen.error += level == kMissing ? block.missing_error : truth.ranked_view->estimate(rank, grid).error[level];
     seen.floor_error += block.error[kCoarsest];
   }
   if (world_.scenario.trace) {
@@ -164,12 +173,14 @@ void SimGateway::check_parts(FrameId frame, const Picture& picture, const Truth&
   for (const PackedPart& part : picture.parts) {
     for (const Receipt& receipt : Receipt::all_in(*part.packed)) {
       auto& [levels, stripes] = drawn.try_emplace(receipt.blocks, receipt.levels_checksum, 0).first->second;
-      if (receipt.frame != frame || receipt.timestep != manifest.request.timestep) fail("a part of another view");
+      if (receipt.frame != frame || receipt.timestep != manifest.request.timestep || receipt.rays != manifest.rays())
+        fail("a part of another view");
       if (levels != receipt.levels_checksum || (stripes & receipt.stripes & part.stripes))
         fail("a part is drawn twice");
       stripes |= receipt.stripes & part.stripes;
     }
   }
+  const RayGrid grid = grid_of(*truth.ranked_view, manifest.fewer_rays);
   size_t covered = 0;
   for (const auto& [blocks, drawing] : drawn) {
     std::vector<Level> levels(blocks.count(), kMissing);
@@ -179,7 +190,8 @@ void SimGateway::check_parts(FrameId frame, const Picture& picture, const Truth&
       levels[n] = manifest.levels[rank];
       ++covered;
       const RankedBlock& block = truth.ranked_view->ranking()[rank];
-      for (int stripe = block.first_stripe; stripe < block.end_stripe; ++stripe) {
+      const auto [first, end] = truth.ranked_view->stripes_in(grid, block.first_stripe, block.end_stripe);
+      for (int stripe = first; stripe < end; ++stripe) {
         if (!(drawing.second & stripe_bit(stripe))) return fail("a stripe is lacking");
       }
     }

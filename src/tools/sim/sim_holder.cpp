@@ -169,7 +169,8 @@ double SimHolder::draw(Slice& slice) {
               job.subject->timestep.timestep,
               task.blocks,
               checksum(std::as_bytes(std::span(*task.levels))),
-              slice.stripes}
+              slice.stripes,
+              job.subject->view.rays()}
           .packed();
   return decoded_bytes;
 }
