@@ -395,7 +395,7 @@ def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cl
     coarse = browser.wait_for_frame()
     browser["save"].click()
     frame = Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t*.png"), None), "the download"))
-    assert browser["why-text"].text == frame.why_coarse.partition(".")[0] + "."
+    assert browser["why-text"].text == frame.why_coarse != ""
     browser.driver.save_screenshot(str(browser.folder / "why.png"))
     limit_ms = round(1000 * float(browser["limit"].get_attribute("value")))
     browser["allow"].click()
