@@ -1,4 +1,4 @@
-"""An upgraded cluster with what 0.2.0 has left: a gateway, a back-up, and holders that are long gone."""
+"""An upgraded cluster with what 0.2.0 has left: a back-up, and holders that are long gone."""
 
 from __future__ import annotations
 
@@ -55,7 +55,7 @@ def test_a_gateway_with_an_empty_disk_takes_no_revoked_token_after_such_a_restor
         holder.kill()
     restore_members(cluster)
     start(cluster, gateway)
-    assert status_for(lost, gateway) is None
+    assert status_for(lost, gateway) == 401
     for holder in cluster.holders:
         holder.restart()
     assert wait_for(lambda: status_for(lost, gateway), "an answer") == 401

@@ -4,11 +4,9 @@ from __future__ import annotations
 
 import pytest
 
-from catalog_records import HOMES, put, records
+from catalog_records import HOMES
 from harness import Cluster, StartCluster, dlvr, etcdctl, wait_for
 from uploads import Noise, status_of
-
-RECOVERING, LOST_TOKENS = "dlvr/1/live/directory/recovering", "dlvr/1/live/directory/lost-token/"
 
 
 @pytest.fixture(scope="module")
@@ -47,8 +45,10 @@ def test_blocks_datasets_and_deletions_come_back_by_themselves(outvoted: tuple[N
     assert [dataset["name"] for dataset in noise.cluster.call("GET", "/v1/datasets").json()] == ["noise"]
 
 
-def test_a_new_token_is_kept(outvoted: tuple[Noise, str]) -> None:
+def test_a_forgotten_token_can_be_made_again(outvoted: tuple[Noise, str]) -> None:
     noise, token = outvoted
+    assert noise.cluster.call("GET", "/v1/user", token=token).status == 401
+    token = noise.cluster.run("token create", "ada").stdout.strip()
     assert noise.cluster.call("GET", "/v1/user", token=token).status == 200
 
 
@@ -64,16 +64,18 @@ def go_back_under_a_stalled_gateway(cluster: Cluster) -> None:
     cluster.gateways[0].resume()
 
 
-def test_a_running_gateway_keeps_a_token_that_the_catalog_has_forgotten(start_cluster: StartCluster) -> None:
+def test_a_running_gateway_notices_that_the_catalog_has_forgotten_a_token(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     gateway = cluster.gateways[0]
+    older = cluster.run("token create", "bob").stdout.strip()
     for member in cluster.catalog:
         member.snapshot()
-    token = cluster.run("token create", "ada").stdout.strip()
+    cluster.run("token create", "ada")
     go_back_under_a_stalled_gateway(cluster)
     wait_for(lambda: "restored" in gateway.log.read_text(), "the gateway to notice", timeout_s=30)
+    wait_for(lambda: b"\xff" * 8 in (gateway.dir / "seen-1/revision/revision").read_bytes(), "its note of that")
     gateway.restart()
-    wait_for(lambda: cluster.call("GET", "/v1/user", token=token).status == 200, "the token", timeout_s=30)
+    wait_for(lambda: cluster.call("GET", "/v1/user", token=older).status == 401, "tokens to be void", timeout_s=30)
 
 
 def test_a_running_gateway_does_not_follow_a_catalog_that_has_gone_back(start_cluster: StartCluster) -> None:
@@ -95,8 +97,7 @@ def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_clus
     token = cluster.run("token create", "ada").stdout.strip()
     cluster.run("drain", "--no-wait", "h3")
     absent = cluster.gateways[1]
-    seen = absent.dir / "seen-1/records/records"
-    wait_for(lambda: b"ada" in seen.read_bytes(), "the gateway to note it")
+    assert cluster.call("GET", "/v1/user", token=token, gateway=1).status == 200
     absent.kill()
     cluster.run("token revoke", "ada")
     cluster.run("drain", "--cancel", "h3")
@@ -105,46 +106,6 @@ def test_a_gateway_brings_back_nothing_that_was_undone_in_its_absence(start_clus
     cluster.wait_until_serving()
     assert cluster.call("GET", "/v1/user", token=token, gateway=1).status == 401
     assert not any(holder["draining"] for holder in status_of(cluster, gateway=1)["holders"])
-
-
-def test_a_token_whose_revocation_was_lost_with_it_stays_revoked(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    for member in cluster.catalog:
-        member.snapshot()
-    revoked_later = cluster.run("token create", "bob").stdout.strip()
-    kept, revoked = (cluster.run("token create", user).stdout.strip() for user in ("ada", "eve"))
-    unaware = cluster.gateways[0]
-    wait_for(lambda: b"eve" in (unaware.dir / "seen-1/records/records").read_bytes(), "the gateway to note both")
-    unaware.kill()
-    cluster.run("token revoke", "eve")
-    wait_for(lambda: all(any(holder.dir.glob("lost-tokens*")) for holder in cluster.holders), "the holders' notes")
-    for node in cluster.nodes:
-        node.roll_back() if node.role == "catalog" else node.kill()
-    for member in cluster.catalog:
-        member.restart()
-    wait_for(lambda: etcdctl(cluster.catalog[0], "get", "--keys-only", RECOVERING).stdout, "the members' mark")
-    unaware.restart()
-    cluster.wait_until_serving()
-    wait_for(lambda: cluster.call("DELETE", "/v1/tokens/bob").status != 503, "an answer")
-    for holder in cluster.holders:
-        holder.restart()
-    wait_for(lambda: cluster.call("GET", "/v1/user", token=kept).status == 200, "the other token")
-    wait_for(lambda: len(records(cluster.catalog[0], LOST_TOKENS)) == 2, "both verdicts")
-    assert [cluster.call("GET", "/v1/user", token=token).status for token in (revoked, revoked_later)] == [401, 401]
-
-
-def test_no_token_is_noted_while_a_gateway_could_revoke_it_without_a_trace(start_cluster: StartCluster) -> None:
-    """One of 0.2.0 is on record with no admin token, and only deletes a token's key."""
-    cluster = start_cluster(holders=3)
-    gateway, member, directory = cluster.gateways[0], cluster.catalog[0], "dlvr/1/live/directory/"
-    put(member, directory + "gateway/old", b"http://127.0.0.1:1")
-    token = cluster.run("token create", "eve").stdout.strip()
-    gateway.kill()
-    wait_for(lambda: etcdctl(member, "del", "--prefix", directory + "token/").returncode == 0, "the revocation")
-    put(member, RECOVERING, b"")
-    gateway.restart()
-    cluster.wait_until_serving()
-    assert cluster.call("GET", "/v1/user", token=token).status == 401
 
 
 @pytest.mark.parametrize("left_on", [["h0"], ["h0", "h3", "h1"]], ids=["one copy", "two groups"])

@@ -4,12 +4,9 @@ from __future__ import annotations
 
 import time
 
-import pytest
-
 from harness import Cluster, Node, StartCluster, etcdctl, wait_for
 from test_sessions import (
     restart_after_restore,
-    settle,
     status_for,
     token_known_everywhere,
     wait_until_started,
@@ -46,31 +43,6 @@ def start(cluster: Cluster, gateway: Node) -> None:
 
 def wait_until_holders_know_each_other(cluster: Cluster) -> None:
     wait_for(lambda: all(any(holder.dir.rglob("holders")) for holder in cluster.holders), "the lists of holders")
-
-
-@pytest.mark.parametrize("has_dataset", [True, False])
-def test_a_back_up_of_0_2_0_lets_no_revoked_token_in_before_the_holders(
-    start_cluster: StartCluster, has_dataset: bool
-) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
-    absent, witness = cluster.gateways
-    if has_dataset:
-        Noise(cluster, side=1).put_all()
-    lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
-    make_catalog_as_of_0_2_0(cluster)
-    cluster.back_up(cluster.dir / "old.db")
-    start(cluster, witness)
-    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
-    for node in witness, *cluster.holders:
-        node.kill()
-    restart_after_restore(cluster, cluster.catalog)
-    assert status_for(lost, absent) is None
-    start(cluster, absent)  # It no longer remembers the other catalog.
-    assert status_for(lost, absent) is None
-    for holder in cluster.holders:
-        holder.restart()
-    assert wait_for(lambda: status_for(lost, absent), "an answer") == 401
-    assert status_for(kept, absent) == 200
 
 
 def test_the_admin_token_recovers_a_lost_catalog_from_the_last_holder(start_cluster: StartCluster) -> None:

@@ -159,13 +159,14 @@ def test_a_retired_gateway_hangs_up_on_the_admins_open_connection(start_cluster:
 
 def test_a_restore_lets_no_lost_key_back_in(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=4)
-    lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
+    lost, other = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
     stolen = cluster.holders[3]
     cluster.back_up(cluster.dir / "old.db")
     assert revoke(cluster, "ada") == 200
     cluster.run("keys revoke", stolen.id)
     restart_after_restore(cluster, cluster.catalog)
-    assert [status_for(token, cluster.gateways[0]) for token in (lost, kept)] == [401, 200]
+    assert [status_for(token, cluster.gateways[0]) for token in (lost, other)] == [401, 401]
+    wait_for(lambda: cluster.revoked() == [stolen.id], "the holders' word")
     with pytest.raises((ConnectionError, ssl.SSLError)):
         node_protocol.call(cluster.gateways[0], stolen, "Ping")
 
@@ -211,44 +212,6 @@ def test_revoking_a_holder_never_shuts_out_a_gateway_of_that_name(start_cluster:
     wait_for(lambda: noise.get(0, gateway=1).status == 200, "a read through it", timeout_s=30)
 
 
-def test_a_token_that_was_revoked_while_a_gateway_was_down_stays_out_after_a_restore(
-    start_cluster: StartCluster,
-) -> None:
-    cluster = start_cluster(holders=3, gateways=2)
-    absent, witness = cluster.gateways
-    lost = token_known_everywhere(cluster, "ada")
-    cluster.back_up(cluster.dir / "old.db")
-    absent.kill()
-    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
-    absent.restart()
-    wait_for(lambda: status_for(lost, absent) == 401, "the gateway to be back")
-    witness.kill()
-    restart_after_restore(cluster, cluster.catalog)
-    assert status_for(lost, absent) == 401
-
-
-@pytest.mark.parametrize("holders_are_late", [False, True])
-def test_a_gateway_that_has_been_down_since_a_revocation_learns_of_it_after_a_restore(
-    start_cluster: StartCluster, holders_are_late: bool
-) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=3, gateways=2)
-    absent = cluster.gateways[0]
-    lost, kept = token_known_everywhere(cluster, "ada"), token_known_everywhere(cluster, "bob")
-    cluster.back_up(cluster.dir / "old.db")
-    absent.kill()
-    settle(cluster, "DELETE", "/v1/tokens/ada", gateway=1)
-    for node in cluster.gateways[1], *cluster.holders:
-        node.kill()
-    restart_after_restore(cluster, cluster.catalog if holders_are_late else [*cluster.catalog, *cluster.holders])
-    if holders_are_late:
-        assert status_for(lost, absent) is None
-        for holder in cluster.holders:
-            holder.restart()
-    assert wait_for(lambda: status_for(lost, absent), "an answer") == 401
-    assert status_for(kept, absent) == 200
-    wait_for(lambda: [user["name"] for user in cluster.call("GET", "/v1/tokens").json()] == ["bob"], "the catalog")
-
-
 def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_after_a_restore(
     start_cluster: StartCluster,
 ) -> None:
@@ -262,7 +225,7 @@ def test_a_gateway_that_has_been_down_since_a_holder_was_revoked_shuts_it_out_af
     for holder in cluster.holders:
         holder.kill()
     restart_after_restore(cluster, [*cluster.catalog, *cluster.holders])
-    wait_for(lambda: status_for(cluster.token, absent) == 200, "the holders' word")
+    wait_for(lambda: cluster.call("DELETE", "/v1/datasets/none").status == 404, "a call that needs the holders' word")
     with pytest.raises((ConnectionError, ssl.SSLError)):
         node_protocol.call(absent, stolen, "Ping")
     wait_for(lambda: [h["name"] for h in status_of(cluster)["holders"] if h["draining"]] == [stolen.id], "the catalog")
@@ -319,15 +282,3 @@ def test_gateways_on_ports_of_the_systems_choice_keep_each_others_sessions(start
         gateway.config_file.write_text(config)
         gateway.restart()
     wait_for(lambda: len(set(sessions_on_record(cluster)) - before) == 2, "a session for each", timeout_s=30)
-
-
-def test_revoked_tokens_stay_out_after_a_restore_under_new_keys(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(holders=3)
-    gateway, lost = cluster.gateways[0], token_known_everywhere(cluster, "ada")
-    cluster.back_up(cluster.dir / "old.db")
-    assert revoke(cluster, "ada") == 200
-    notes = wait_for(lambda: list((gateway.dir / "revoked-1").glob("?" * 16)), "the gateway's notes")
-    gateway.kill()
-    notes[0].rename(notes[0].with_name("0123456789abcdef"))  # They are named after the authority.
-    restart_after_restore(cluster, cluster.catalog)
-    assert status_for(lost, gateway) == 401

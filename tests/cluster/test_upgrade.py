@@ -10,6 +10,7 @@ import pytest
 
 from harness import Cluster, StartCluster, manifest_of, wait_for
 from record_release import BLOCK, DRAINED, DRAINING, GRID
+from test_revocations_at_upgrades import DIRECTORY, ask_etcd
 from uploads import Noise, copies_on, status_of
 
 RELEASES = Path(__file__).with_name("releases")
@@ -17,9 +18,16 @@ WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
 
 
 def adopt(cluster: Cluster, stored: Path) -> None:
-    """etcd's own files name their peers' ports, so the catalog comes as a back-up."""
+    """etcd's own files name their peers' ports, so the catalog comes as a back-up, less the signs of a restore."""
     cluster.down()
     cluster.restore(stored / "catalog.db")
+    for member in cluster.catalog:
+        member.restart()
+    if not ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "origin"):
+        wait_for(lambda: ask_etcd(cluster, "get", "--keys-only", DIRECTORY + "tokens-void"), "the members' mark")
+    for key in "identity", "lost", "tokens-void":
+        ask_etcd(cluster, "del", DIRECTORY + key)
+    cluster.gateways[0].wipe()
     for holder in cluster.holders:
         holder.wipe()
         shutil.copytree(stored / holder.id, holder.dir, dirs_exist_ok=True)

@@ -27,21 +27,19 @@ inline const std::string kGateways = kDirectory + "gateway/";  // + name: its UR
 inline const std::string kSessions = kDirectory + "session/";  // + its id: record::Session
 inline const std::string kAdmins = kDirectory + "admin/";      // + a gateway's name: its last admin token's SHA-256
 inline const std::string kLostTokens = kDirectory + "lost-token/";  // + a revoked or replaced token's SHA-256: empty
-// + the SHA-256 of a user's name: a random word for each revocation of that user, whether a token was on record or not.
-inline const std::string kRevokedUsers = kDirectory + "revoked-user/";
-inline const std::string kRevocations = kDirectory + "recall/";    // + "SUBJECT/ID": record::Revocation
-inline const std::string kDamaged = kDirectory + "damaged/";       // + a member's address: its id in etcd, in decimal
-inline const std::string kRecovered = kDirectory + "recovered";    // Empty. Touching it has every holder audited.
-inline const std::string kRecovering = kDirectory + "recovering";  // record::Recovering, while the catalog is.
+inline const std::string kRevocations = kDirectory + "recall/";     // + "SUBJECT/ID": record::Revocation
+inline const std::string kDamaged = kDirectory + "damaged/";        // + a member's address: its id in etcd, in decimal
+inline const std::string kRecovered = kDirectory + "recovered";     // Empty. Touching it has every holder audited.
+inline const std::string kRecovering = kDirectory + "recovering";   // record::Recovering, while the catalog is.
 inline const std::string kLost = kDirectory + "lost";  // Empty. It is recovering, and is known to have gone back.
 inline const std::string kWriteOffs = kDirectory + "write-offs";  // record::WriteOffs
 inline const std::string kIdentity =
     kDirectory + "identity";                               // etcd's id of this catalog. A back-up has an earlier one.
 inline const std::string kOrigin = kDirectory + "origin";  // Its first identity. One that 0.2.0 founded has none.
-inline const std::string kSecret = kDirectory + "secret";  // Random. It hides records that holders keep.
-inline const std::string kFence = kDirectory + "fence";    // record::Fence
-inline const std::string kDirector = kDirectory + "director";  // A gateway's name, under a lease.
-inline const std::string kRepair = kDirectory + "repair";      // record::Repair
+inline const std::string kTokensVoid = kDirectory + "tokens-void";  // Empty. Users' tokens that are older are void.
+inline const std::string kFence = kDirectory + "fence";             // record::Fence
+inline const std::string kDirector = kDirectory + "director";       // A gateway's name, under a lease.
+inline const std::string kRepair = kDirectory + "repair";           // record::Repair
 
 // 0.3.0's marks of an unfinished recovery. A gateway that starts turns them into kRecovering.
 inline const std::string kUnsure = kDirectory + "unsure", kForgetful = kDirectory + "forgetful";

@@ -11,6 +11,7 @@ void plan_check(Txn& txn) { txn.puts.push_back({keys::kRecovering}); }
 void plan_loss(Txn& txn) {
   plan_check(txn);
   txn.puts.push_back({keys::kLost});
+  txn.puts.push_back({keys::kTokensVoid});
 }
 
 void plan_start(const Directory& directory, StartSign sign, Txn& txn) {

@@ -7,7 +7,7 @@ namespace dlvr {
 
 // The catalog may have gone back, so every holder is to be listed, and until then every present dataset is closed.
 void plan_check(Txn& txn);
-// The same, when it is known to have gone back.
+// The same, when it is known to have gone back. That voids all users' tokens.
 void plan_loss(Txn& txn);
 // What a gateway finds when it starts.
 enum class StartSign { none, doubt, loss };

@@ -63,6 +63,16 @@ void note_change(Directory& directory, const KeyValue& change) {
   }
 }
 
+// In a reading of the directory the mark follows all tokens, since its key sorts after theirs.
+void void_older_tokens(Directory& directory) {
+  std::erase_if(directory.users, [&](const auto& user) {
+    if (directory.last_change_of(keys::kTokens + user.first) > directory.tokens_void_revision) return false;
+    directory.void_users.insert(user);
+    directory.lost_tokens.insert(user.first);
+    return true;
+  });
+}
+
 Directory directory_of(const std::vector<KeyValue>& records) {
   Directory directory;
   for (const KeyValue& entry : records) directory.apply(entry);
@@ -123,8 +133,9 @@ void Directory::apply(const KeyValue& change) {
       former_marks.erase(change.key);
   } else if (change.key == keys::kIdentity) {
     identity = change.value;
-  } else if (change.key == keys::kSecret) {
-    secret = change.value;
+  } else if (change.key == keys::kTokensVoid) {
+    tokens_void_revision = revision;
+    void_older_tokens(*this);
   } else if (change.key == keys::kOrigin) {
     origin = change.value;
   } else if (change.key == keys::kFence) {
@@ -140,6 +151,8 @@ void Directory::apply(const KeyValue& change) {
     deleted.insert(*dataset);
   } else if (change.key.starts_with(keys::kLostTokens)) {
     lost_tokens.insert(change.key.substr(keys::kLostTokens.size()));
+  } else if (change.deleted && change.key.starts_with(keys::kTokens)) {
+    void_users.erase(change.key.substr(keys::kTokens.size()));
   }
   note_change(*this, change);
   update(datasets, keys::kDatasets, change, decode_dataset);
@@ -151,7 +164,6 @@ void Directory::apply(const KeyValue& change) {
   update(sessions, keys::kSessions, change,
          [](auto&, const KeyValue& entry) { return parsed<record::Session>(entry); });
   update(admin_tokens, keys::kAdmins, change, as_text);
-  update(revoked_users, keys::kRevokedUsers, change, as_text);
   update(gateway_urls, keys::kGateways, change, as_text);
   update(damaged_members, keys::kDamaged, change, as_text);
 }

@@ -39,11 +39,11 @@ struct Directory {
   std::set<DatasetId> deleted;
   std::map<std::string, record::Holder> holders;  // Never removed, so the next id is their number.
   std::map<std::string, User> users;              // By their token's hash.
+  std::map<std::string, User> void_users;         // Those older than keys::kTokensVoid, which count as lost.
   std::map<std::string, std::string> gateway_urls;
   std::map<std::string, record::Session> sessions;
   std::map<std::string, std::string> admin_tokens;        // Their hashes, by gateway. Never removed.
   std::set<std::string> lost_tokens;                      // The hashes of those revoked or replaced. Never removed.
-  std::map<std::string, std::string> revoked_users;       // See keys::kRevokedUsers. Never removed.
   std::map<std::string, record::Revocation> revocations;  // Those not yet settled, by "SUBJECT/ID".
   std::map<std::string, std::string> damaged_members;     // Their ids, by address.
   Revision edition = 0;
@@ -61,7 +61,8 @@ struct Directory {
   bool is_lost = false;
   record::WriteOffs write_offs;
   std::map<std::string, bool> former_marks;  // By key: whether it tells of a loss.
-  std::string identity, origin, secret;
+  std::string identity, origin;
+  Revision tokens_void_revision = 0;
 };
 
 class Replica {

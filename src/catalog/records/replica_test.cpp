@@ -111,6 +111,21 @@ TEST(Replica, IsNotContinuedByACatalogThatHasLostAToken) {
   EXPECT_TRUE(replica.is_continued_by({edition(9), {keys::kLostTokens + "ada", "", 9}}));
 }
 
+TEST(Replica, VoidsOnlyTheTokensThatAreOlderThanTheMark) {
+  record::Token token;
+  token.set_rights("read");
+  std::vector<KeyValue> records = {{keys::kTokensVoid, "", 6},
+                                   {keys::kTokens + "old", token.SerializeAsString(), 5},
+                                   {keys::kTokens + "new", token.SerializeAsString(), 7}};
+  std::ranges::sort(records, {}, &KeyValue::key);  // As etcd gives them.
+  Replica replica;
+  replica.reset(records, 7);
+  EXPECT_EQ(replica.directory().lost_tokens, std::set<std::string>{"old"});
+  EXPECT_TRUE(replica.directory().users.contains("new") && !replica.directory().users.contains("old"));
+  replica.follow({{keys::kTokensVoid, "", 8}});
+  EXPECT_TRUE(replica.directory().users.empty());
+}
+
 TEST(Replica, KeepsServingAfterAResetButMustLoadAgain) {
   Replica replica;
   replica.reset({}, 1);

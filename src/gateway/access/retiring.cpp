@@ -1,13 +1,7 @@
 #include "gateway/access/retiring.h"
 
-#include <spdlog/spdlog.h>
-
 #include "catalog/records/keys.h"
-#include "common/net/grant.h"
-#include "common/net/parallel.h"
 #include "common/protocol/dataset.h"
-#include "common/protocol/lost_tokens.h"
-#include "gateway/access/holder_quorum.h"
 #include "gateway/access/revoking.h"
 #include "gateway/access/timely_edit.h"
 
@@ -67,29 +61,6 @@ Async<> end_drain(Revocations& revocations, std::string holder, Revision checked
     return revocation;
   };
   co_await revocations.withdraw("holder/" + holder, plan);
-}
-
-Async<bool> is_revocation_kept(Context& context, const Session& session, std::string holder) {
-  record::Revocation revocation;
-  revocation.set_holder(holder);
-  wire::KeepLostTokens request;
-  (*request.mutable_revoked_holders())[holder] =
-      sign_grant(context.node.endpoint().credentials(), revocation, std::chrono::years(10));
-  const Witnesses present = session.present_holders();
-  const std::vector<HolderId> asked(present.begin(), present.end());
-  std::set<HolderId> keepers;
-  std::set<int> groups;
-  const std::function tell = [&](size_t n) -> Async<> {
-    try {
-      co_await context.roster.call<wire::LostTokens>(asked[n], request, Lane::control, std::chrono::seconds(5));
-      keepers.insert(asked[n]);
-      groups.insert(context.roster.find(asked[n])->group);
-    } catch (const Fault& fault) {
-      spdlog::debug("telling a holder of a revocation: {}", fault.what());
-    }
-  };
-  co_await for_each_index(asked.size(), asked.size(), tell);
-  co_return is_majority_of(present, keepers) && groups.size() >= kCopies;
 }
 
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit) {

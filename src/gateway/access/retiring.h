@@ -9,8 +9,6 @@ namespace dlvr {
 Async<> set_draining(Catalog& catalog, std::string holder, bool draining, Permit permit);
 // Revokes a holder that has nothing that is needed. Throws if its record has changed since the revision `checked`.
 Async<> end_drain(Revocations& revocations, std::string holder, Revision checked, Permit permit);
-// Whether most holders in use, in three groups, have synced this holder's revocation. It then outlasts the catalog.
-Async<bool> is_revocation_kept(Context& context, const Session& session, std::string holder);
 Async<> revoke_holder(Revocations& revocations, std::string holder, Permit permit);
 // On the operator's word that those processes are gone. This one's own session stays.
 Async<> write_off_sessions(Catalog& catalog, const Session& own, std::string gateway, Permit permit);

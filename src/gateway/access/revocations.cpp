@@ -54,8 +54,7 @@ Fault unsettled(const Directory& directory, const std::string& subject) {
 
 }  // namespace
 
-Revocations::Revocations(Context& context, const Session& session, LostKeys& lost_keys)
-    : context_(context), session_(session), lost_keys_(lost_keys) {
+Revocations::Revocations(Context& context, const Session& session) : context_(context), session_(session) {
   context.node.fleet().on_connect([this](const FleetMember& member) { greet(member.id); });
   context.catalog.on_edition([this] {
     if (greeting_ || !session_.is_on_record()) return;
@@ -76,7 +75,6 @@ Async<> Revocations::withdraw(std::string subject, Plan plan) {
     if (!all_have_heard(directory, *revocation)) put_revocation(subject, *revocation, txn);
   };
   co_await edit_in_time(context_.catalog, with_revocation);
-  co_await lost_keys_.saved();
   co_await settled(subject);
 }
 

@@ -18,7 +18,7 @@ class Revocations {
  public:
   using Plan = std::function<std::optional<record::Revocation>(const Directory&, Txn&)>;
 
-  Revocations(Context& context, const Session& session, LostKeys& lost_keys);
+  Revocations(Context& context, const Session& session);
 
   // Catalog::edit, for a plan that gives a revocation whenever it changes something. Then waits as settled() does.
   // `subject` names what is taken away, as in "dataset/nova".
@@ -46,7 +46,6 @@ class Revocations {
 
   Context& context_;
   const Session& session_;
-  LostKeys& lost_keys_;
   std::map<std::string, Pending> pending_;  // By key. Those that are being spread.
   std::optional<wire::SignedRevocation> greeting_;
 };

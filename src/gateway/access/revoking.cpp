@@ -42,15 +42,6 @@ void record_admin_token(const Directory& directory, const std::string& gateway, 
   for (const std::string& other : replaced) put_revocation("admin/" + other, remove_token(other, txn), txn);
 }
 
-void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn) {
-  if (const auto user = directory.users.find(hash); user != directory.users.end()) {
-    spdlog::warn("the catalog has forgotten that {}'s token was revoked, so it is revoked again", user->second.name);
-    return put_revocation("user/" + user->second.name, remove_token(hash, txn), txn);
-  }
-  if (directory.lost_tokens.contains(hash)) return;
-  txn.puts.push_back({keys::kLostTokens + hash});
-}
-
 bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn) {
   const auto holder = directory.holders.find(name);
   if (holder != directory.holders.end() && holder->second.revoked()) return false;

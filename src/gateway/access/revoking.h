@@ -15,10 +15,8 @@ record::Revocation remove_token(const std::string& hash, Txn& txn);
 // (common/node/catalog_terms.h). Revokes every other: a gateway with old keys may still run on its holders' lease.
 void record_admin_token(const Directory& directory, const std::string& gateway, const std::string& hash, Txn& txn);
 
-// For a lost token that the catalog may have forgotten. Adds whatever it lacks, revocations included.
-void revoke_token_again(const Directory& directory, const std::string& hash, Txn& txn);
-
-// The same for a holder. If it gives true, it may have taken the next holder's id, so add no other.
+// For a revocation that the catalog may have forgotten. If it gives true, it may have taken the next holder's id, so
+// add no other.
 bool revoke_holder_again(const Directory& directory, const std::string& name, Txn& txn);
 
 // Gives it an id, and adds its record. `subject` names what is taken away, as in "dataset/nova".

@@ -34,9 +34,8 @@ void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
 
 }  // namespace
 
-Session::Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory)
+Session::Session(Context& context, CatalogMemory& memory)
     : context_(context),
-      lost_keys_(lost_keys),
       memory_(memory),
       place_(context.node),
       admin_hash_(admin_token_hash(context.node.config())),
@@ -107,7 +106,6 @@ Async<> Session::keep() {
     }
     try {
       if (!has_begun_) {
-        co_await lost_keys_.revoke_again();
         const Snapshot snapshot = co_await catalog.etcd().read(anything);
         catalog_id_ = snapshot.cluster;
         co_await memory_.remind(catalog_id_);

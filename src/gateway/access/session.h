@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "gateway/access/catalog_memory.h"
-#include "gateway/access/lost_keys.h"
 #include "gateway/access/place.h"
 #include "gateway/access/roll_call.h"
 
@@ -22,7 +21,7 @@ namespace dlvr {
 // one, as soon as it reaches the catalog, and serves out its lease meanwhile.
 class Session {
  public:
-  Session(Context& context, LostKeys& lost_keys, CatalogMemory& memory);
+  Session(Context& context, CatalogMemory& memory);
 
   const std::string& id() const { return id_; }
   // Of the admin token that the catalog's authority was made for.
@@ -38,8 +37,6 @@ class Session {
   BootTime last_read_on_record() const { return is_retired_ || has_lost_catalog() ? BootTime() : last_read_on_record_; }
   // Whether its catalog has been restored or founded again. Only a restart helps.
   bool has_lost_catalog() const { return context_.catalog.was_replaced(); }
-  // Whether that happened before this run.
-  bool has_changed_catalog() const { return memory_.has_run_on_another(catalog_id_); }
 
   // Each list that the catalog may have for this session: there are several while a change is in doubt.
   std::vector<Witnesses> possible_witnesses() const;
@@ -64,7 +61,6 @@ class Session {
   bool is_from_this_place(const record::Session& session) const;
 
   Context& context_;
-  LostKeys& lost_keys_;
   CatalogMemory& memory_;
   const Place place_;
   const std::string admin_hash_;

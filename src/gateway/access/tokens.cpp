@@ -1,6 +1,7 @@
 #include "gateway/access/tokens.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
@@ -15,8 +16,8 @@ constexpr Duration kAdminPatience = std::chrono::milliseconds(100);
 // A frame is refused within 200 ms. A catalog that answers sooner than the first is spared a roll call.
 constexpr Duration kRollCallAfter = std::chrono::milliseconds(20), kSilencePatience = std::chrono::milliseconds(130);
 
-std::optional<std::string> hash_for(const Directory& directory, const std::string& name) {
-  for (const auto& [hash, user] : directory.users) {
+std::optional<std::string> hash_for(const std::map<std::string, User>& users, const std::string& name) {
+  for (const auto& [hash, user] : users) {
     if (user.name == name) return hash;
   }
   return std::nullopt;
@@ -40,12 +41,23 @@ Async<> catch_up_for_frame(Catalog& catalog, std::string hash) {
 
 }  // namespace
 
-Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations)
+Tokens::Tokens(Context& context, const Lease& lease, Revocations& revocations, RevocationCopies& copies)
     : catalog_(context.catalog),
       lease_(lease),
       revocations_(revocations),
       admin_hash_(context.node.config().gateway.admin_token_file.empty() ? "" : lease.session().admin_hash()),
-      copies_(context, lease.session()) {}
+      copies_(copies) {
+  catalog_.on_edition([this] { log_void_tokens(); });
+}
+
+void Tokens::log_void_tokens() {
+  const Directory& directory = catalog_.directory();
+  if (std::exchange(logged_voiding_, directory.tokens_void_revision) == directory.tokens_void_revision) return;
+  for (const auto& [hash, user] : directory.void_users) {
+    spdlog::warn("a token is void, since the catalog was restored or has gone back: `dlvr token create {} --rights {}`",
+                 user.name, to_string(user.rights));
+  }
+}
 
 Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
   const std::string hash = hash_of_token(token);
@@ -53,7 +65,7 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
-    if (!permit.is_revoked() && kind == CallKind::loading) co_await copies_.require_heard_for_loading();
+    if (!permit.is_revoked() && kind == CallKind::loading) co_await copies_.require_heard("too_few_holders");
     if (!permit.is_revoked()) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token", "this admin token has been replaced, and cannot be put back");
   }
@@ -67,7 +79,11 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
     }
     co_await lease_.require();
   }
-  if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard();
+  if (catalog_.directory().users.contains(hash)) co_await copies_.require_heard(kCutOff);
+  if (catalog_.directory().void_users.contains(hash)) {
+    throw Fault(FaultKind::unauthenticated, "bad_token",
+                "this token is void, since the cluster's catalog was restored or has gone back: ask for a new one");
+  }
   const auto found = catalog_.directory().users.find(hash);
   if (found == catalog_.directory().users.end() || copies_.is_lost(hash)) {
     throw Fault(FaultKind::unauthenticated, "bad_token", "the token is missing, unknown or revoked");
@@ -82,12 +98,13 @@ Async<std::string> Tokens::create(User user, Permit permit) {
   record.set_user(user.name);
   record.set_rights(to_string(user.rights));
   const std::function plan = [&](const Directory& directory, Txn& txn) {
-    const std::optional<std::string> existing = hash_for(directory, user.name);
+    const std::optional<std::string> existing = hash_for(directory.users, user.name);
     if (existing == hash_of_token(token)) return;
     permit.require();
     if (existing) throw Fault(FaultKind::conflict, "user_exists", user.name + " has a token already: revoke it first");
     permit.require_for(keys::kTokens + hash_of_token(token), directory);
     txn.puts.push_back({keys::kTokens + hash_of_token(token), record.SerializeAsString()});
+    if (const auto former = hash_for(directory.void_users, user.name)) remove_token(*former, txn);
   };
   co_await edit_in_time(catalog_, plan);
   co_return token;
@@ -95,9 +112,10 @@ Async<std::string> Tokens::create(User user, Permit permit) {
 
 Async<> Tokens::revoke(std::string user, Permit permit) {
   co_await catalog_.catch_up();
-  const std::optional<std::string> hash = hash_for(catalog_.directory(), user);
+  std::optional<std::string> hash = hash_for(catalog_.directory().users, user);
+  if (!hash) hash = hash_for(catalog_.directory().void_users, user);
   const Revocations::Plan plan = [&](const Directory& directory, Txn& txn) -> std::optional<record::Revocation> {
-    if (!hash || !directory.users.contains(*hash)) return std::nullopt;
+    if (!hash || !(directory.users.contains(*hash) || directory.void_users.contains(*hash))) return std::nullopt;
     permit.require_for(keys::kTokens + *hash, directory);
     return remove_token(*hash, txn);
   };

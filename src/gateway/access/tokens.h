@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "gateway/access/lease.h"
-#include "gateway/access/lost_token_copies.h"
 #include "gateway/access/permit.h"
+#include "gateway/access/revocation_copies.h"
 #include "gateway/access/revocations.h"
 
 namespace dlvr {
@@ -14,21 +14,22 @@ namespace dlvr {
 // Users' tokens. The catalog has only their hashes. See Keeper for the calls.
 class Tokens {
  public:
-  Tokens(Context& context, const Lease& lease, Revocations& revocations);
+  Tokens(Context& context, const Lease& lease, Revocations& revocations, RevocationCopies& copies);
 
   Async<Permit> authenticate(std::string token, CallKind kind);
   Async<std::string> create(User user, Permit permit);
   Async<> revoke(std::string user, Permit permit);
   Async<std::vector<User>> users();
-  // See LostTokenCopies::spread.
-  Async<> spread_lost_keys() { return copies_.spread(); }
 
  private:
+  void log_void_tokens();
+
   Catalog& catalog_;
   const Lease& lease_;
   Revocations& revocations_;
   std::string admin_hash_;  // Empty if this gateway has no admin token.
-  LostTokenCopies copies_;
+  RevocationCopies& copies_;
+  Revision logged_voiding_ = 0;
 };
 
 }  // namespace dlvr

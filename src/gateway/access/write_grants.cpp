@@ -18,7 +18,7 @@ uint64_t writer_id(const std::string& token_hash) { return checksum(std::as_byte
 
 }  // namespace
 
-WriteGrants::WriteGrants(Context& context, const LostKeys& lost_keys) : context_(context), lost_keys_(lost_keys) {
+WriteGrants::WriteGrants(Context& context) : context_(context) {
   context.node.fleet().on_connect([this](const FleetMember& member) { spawn(context_.node.loop(), tell(member.id)); });
   context.catalog.on_edition([this] {
     const wire::Writers now = writers();
@@ -30,7 +30,7 @@ WriteGrants::WriteGrants(Context& context, const LostKeys& lost_keys) : context_
 
 wire::Writers WriteGrants::writers() const {
   wire::Writers writers;
-  for (const std::string& hash : lost_keys_.tokens()) writers.add_lost(writer_id(hash));
+  for (const std::string& hash : context_.catalog.directory().lost_tokens) writers.add_lost(writer_id(hash));
   for (const auto& [name, holder] : context_.catalog.directory().holders) {
     if (holder.revoked()) writers.add_revoked_holders(name);
   }

@@ -3,7 +3,6 @@
 #include <map>
 #include <string>
 
-#include "gateway/access/lost_keys.h"
 #include "gateway/access/permit.h"
 #include "gateway/cluster/context.h"
 
@@ -13,7 +12,7 @@ namespace dlvr {
 // is lost: so this also keeps every holder told of those (wire::Writers).
 class WriteGrants {
  public:
-  WriteGrants(Context& context, const LostKeys& lost_keys);
+  explicit WriteGrants(Context& context);
 
   // It lasts at least Context::kGrantLifetime.
   std::string grant(const TimestepKey& timestep, const Permit& permit);
@@ -26,7 +25,6 @@ class WriteGrants {
   Async<> tell(HolderId holder);
 
   Context& context_;
-  const LostKeys& lost_keys_;
   wire::Writers told_;
   // Signing takes a millisecond of the loop, so grants are used again for a while.
   std::map<std::pair<TimestepKey, std::string>, std::string> grants_;

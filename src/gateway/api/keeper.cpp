@@ -7,7 +7,6 @@
 #include "common/protocol/frame_json.h"
 #include "gateway/access/appending.h"
 #include "gateway/access/datasets.h"
-#include "gateway/access/record_copies.h"
 #include "gateway/access/retiring.h"
 #include "gateway/access/tokens.h"
 #include "gateway/blocks/box_reading.h"
@@ -60,15 +59,14 @@ struct Keeper::Parts {
   Parts(Node& node, asio::thread_pool& workers)
       : context(node, workers, bulk_threads()),
         facts(node.loop(), workers, context.catalog, node.config().gateway.summaries_mb << 20),
-        lost_keys(context),
         memory(context),
-        record_copies(context, memory),
-        session(context, lost_keys, memory),
+        session(context, memory),
         lease(context, session),
-        revocations(context, session, lost_keys),
+        revocations(context, session),
         layouts(context),
-        tokens(context, lease, revocations),
-        write_grants(context, lost_keys),
+        revocation_copies(context, session),
+        tokens(context, lease, revocations, revocation_copies),
+        write_grants(context),
         recovery(context, revocations),
         director(context),
         regions(context) {}
@@ -212,13 +210,12 @@ struct Keeper::Parts {
 
   Context context;
   FactsCache facts;
-  LostKeys lost_keys;
   CatalogMemory memory;
-  RecordCopies record_copies;
   Session session;
   Lease lease;
   Revocations revocations;
   Layouts layouts;
+  RevocationCopies revocation_copies;
   Tokens tokens;
   WriteGrants write_grants;
   Recovery recovery;
@@ -404,14 +401,10 @@ Async<Permit> Keeper::authenticate(std::string token, CallKind kind) {
 Async<std::vector<User>> Keeper::users() { return parts_->tokens.users(); }
 
 Async<std::string> Keeper::create_token(User user, Permit permit) {
-  std::string token = co_await parts_->tokens.create(std::move(user), std::move(permit));
-  co_await parts_->memory.saved();
-  co_await parts_->record_copies.spread();
-  co_return token;
+  return parts_->tokens.create(std::move(user), std::move(permit));
 }
 
 Async<void> Keeper::revoke_token(std::string user, Permit permit) {
-  co_await parts_->memory.revoke_forgotten(user);
   co_await parts_->tokens.revoke(std::move(user), std::move(permit));
   co_await parts_->write_grants.tell_holders();
 }
@@ -449,14 +442,14 @@ Async<void> Keeper::drain(std::string holder, bool draining, Permit permit) {
 Async<DrainProgress> Keeper::check_drain(std::string holder, Permit permit) {
   const DrainProgress progress = co_await advance_drain(parts_->context, parts_->revocations, holder, permit);
   if (!progress.done) co_return progress;
-  const bool is_final = co_await is_revocation_kept(parts_->context, parts_->session, holder);
-  if (is_final) co_return progress;
+  co_await parts_->revocation_copies.spread();
+  if (parts_->revocation_copies.are_kept()) co_return progress;
   co_return DrainProgress{.remark = "waiting until most holders, in three groups, have noted that it has left"};
 }
 Async<bool> Keeper::revoke_holder(std::string holder, Permit permit) {
   co_await dlvr::revoke_holder(parts_->revocations, holder, std::move(permit));
   co_await parts_->write_grants.tell_holders();
-  co_await parts_->tokens.spread_lost_keys();
+  co_await parts_->revocation_copies.spread();
   co_return !parts_->context.catalog.directory().holders.at(holder).address().empty();
 }
 Async<void> Keeper::write_off_gateway(std::string gateway, Permit permit) {

@@ -1,7 +1,6 @@
 #include "holder/store/evidence_service.h"
 
 #include "common/base/fault.h"
-#include "common/base/hash.h"
 #include "common/protocol/convert.h"
 #include "holder/store/note_file.h"
 #include "image/score/summary.h"
@@ -23,18 +22,6 @@ void serve(Node& node, StorageWorkers& workers, Work kind, Answer answer, Lane r
     co_return co_await workers.write(work);
   };
   node.router().serve<Request, Reply>(Role::gateway, handler, reply_lane);
-}
-
-// Only the thread of notes may call this.
-wire::RecordCopy trade_record_copy(Disk& disk, const wire::TradeRecordCopy& request) {
-  constexpr const char* kFileName = "records";
-  wire::RecordCopy kept;
-  if (!read_note(disk, kFileName, kept)) kept.Clear();
-  if (request.has_copy() && request.replaces() == checksum(std::as_bytes(std::span(kept.copy())))) {
-    kept.set_copy(request.copy());
-    write_note(disk, kFileName, kept);
-  }
-  return kept;
 }
 
 wire::Geometry geometry_of(const Store& store, DatasetId dataset) {
@@ -87,9 +74,6 @@ EvidenceService::EvidenceService(Node& node, StorageWorkers& workers)
       node, workers, Work::reads, [this](const auto& call) { return receipts_.read(from_wire(call.of())); },
       Lane::bulk);
   serve<wire::ReadHolderList>(node, workers, Work::notes, [this](const auto& /*call*/) { return holders_.read(); });
-  serve<wire::TradeRecordCopy>(
-      node, workers, Work::notes,
-      [&workers](const auto& call) { return trade_record_copy(workers.store.disk(), call); }, Lane::bulk);
   serve<wire::ReadDatasetNote>(node, workers, Work::reads, [this](const auto& call) { return notes_.read(call.id()); });
   serve<wire::SetAside>(node, workers, Work::writes,
                         [this](const auto& call) { return marks_.apply(call, std::chrono::system_clock::now()); });

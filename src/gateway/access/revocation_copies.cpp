@@ -1,9 +1,9 @@
-#include "gateway/access/lost_token_copies.h"
+#include "gateway/access/revocation_copies.h"
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records/recovering.h"
 #include "gateway/access/holder_quorum.h"
-#include "gateway/access/lease.h"
 #include "gateway/access/revoking.h"
 
 namespace dlvr {
@@ -16,21 +16,17 @@ constexpr Duration kSpreadPatience = 1s, kHearingPatience = 3s, kEditPause = 300
 constexpr Duration kSignatureLifetime = 24h * 3650;
 constexpr int kHashesForEachCall = 200;
 
-Fault unheard(const std::string& reason) {
-  return {FaultKind::unavailable, reason, "since the catalog was restored, too few holders have said what was revoked"};
-}
-
 }  // namespace
 
-LostTokenCopies::LostTokenCopies(Context& context, const Session& session)
+RevocationCopies::RevocationCopies(Context& context, const Session& session)
     : context_(context), session_(session), grants_(context.node.endpoint()) {
   context.catalog.on_edition([this] { follow_directory(); });
   context.node.fleet().on_connect(
       [this](const FleetMember& member) { spawn(context_.node.loop(), keep_told(member.id, member.connection)); });
-  spawn(context.node.loop(), keep_revoking_again());
+  spawn(context.node.loop(), keep_correcting_catalog());
 }
 
-void LostTokenCopies::follow_directory() {
+void RevocationCopies::follow_directory() {
   const size_t before = known_.size() + signed_holders_.size();
   for (const std::string& hash : context_.catalog.directory().lost_tokens) {
     if (!known_.insert(hash).second) continue;
@@ -48,50 +44,32 @@ void LostTokenCopies::follow_directory() {
   grew_.notify_all();
 }
 
-// The back-up's sessions stay on record until most holders have been in touch for a whole term of the lease. One of
-// 0.2.0 has no sessions, so there only the mark shows the restore.
-bool LostTokenCopies::may_have_missed_some() const {
-  const auto is_restored = [this](const auto& entry) { return entry.second.catalog() != session_.catalog_id(); };
-  const Directory& directory = context_.catalog.directory();
-  return (session_.has_changed_catalog() || directory.is_lost ||
-          std::ranges::any_of(directory.sessions, is_restored)) &&
-         !is_half_of(session_.present_holders(), heard_);
-}
-
-Async<> LostTokenCopies::require_heard() {
-  const std::function are_enough = [this] { return !may_have_missed_some(); };
-  const bool has_heard = co_await await_answers(are_enough);
-  if (!has_heard) throw unheard(kCutOff);
-}
-
-bool LostTokenCopies::has_heard_all_that_are_up() const {
+bool RevocationCopies::has_heard_enough() const {
+  if (had_heard_enough_ || !context_.catalog.directory().recovering) return true;
+  const Witnesses present = session_.present_holders();
   const auto is_awaited = [this](HolderId id) {
     return !heard_.contains(id) && !context_.roster.find(id)->has_failed();
   };
-  return heard_.size() >= kCopies && std::ranges::none_of(session_.present_holders(), is_awaited);
+  return is_half_of(present, heard_) || (heard_.size() >= kCopies && std::ranges::none_of(present, is_awaited));
 }
 
-Async<> LostTokenCopies::require_heard_for_loading() {
-  if (has_heard_for_loading_ || context_.roster.members().empty()) co_return;
-  const std::function are_enough = [this] { return !may_have_missed_some() || has_heard_all_that_are_up(); };
-  const bool has_heard = co_await await_answers(are_enough);
-  if (!has_heard) throw unheard("too_few_holders");
-  has_heard_for_loading_ = true;
-}
-
-Async<bool> LostTokenCopies::await_answers(std::function<bool()> are_enough) {
-  for (const Time deadline = Clock::now() + kHearingPatience; !are_enough();) {
-    if (Clock::now() >= deadline) co_return false;
+Async<> RevocationCopies::require_heard(const char* reason) {
+  if (context_.roster.members().empty()) co_return;  // No call can reach a voxel.
+  for (const Time deadline = Clock::now() + kHearingPatience; !has_heard_enough();) {
+    if (Clock::now() >= deadline) {
+      throw Fault(FaultKind::unavailable, reason,
+                  "the catalog may have gone back, and too few holders have said what was revoked: start them");
+    }
     co_await answered_.wait(std::min(deadline, Clock::now() + kEditPause));  // A holder may fail instead.
   }
-  co_return true;
+  had_heard_enough_ = true;
 }
 
-bool LostTokenCopies::has_all(const Told& told) const {
+bool RevocationCopies::has_all(const Told& told) const {
   return told.tokens == in_order_.size() && told.holders == signed_holders_.size();
 }
 
-Async<> LostTokenCopies::spread() {
+Async<> RevocationCopies::spread() {
   const Time deadline = grew_at_ + kSpreadPatience;
   const auto is_awaited = [this](const auto& entry) {
     return !has_all(entry.second) && context_.node.fleet().is_live(entry.first);
@@ -99,8 +77,20 @@ Async<> LostTokenCopies::spread() {
   while (Clock::now() < deadline && std::ranges::any_of(told_, is_awaited)) co_await answered_.wait(deadline);
 }
 
+bool RevocationCopies::are_kept() const {
+  const Witnesses present = session_.present_holders();
+  std::set<HolderId> keepers;
+  std::set<int> groups;
+  for (const auto& [id, told] : told_) {
+    if (!present.contains(id) || !has_all(told) || !context_.node.fleet().is_live(id)) continue;
+    keepers.insert(id);
+    groups.insert(context_.roster.find(id)->group);
+  }
+  return is_majority_of(present, keepers) && groups.size() >= kCopies;
+}
+
 // A name is no secret, so only a gateway's signature proves it. One of another authority proves nothing.
-void LostTokenCopies::learn_of_holder(const std::string& signed_revocation) {
+void RevocationCopies::learn_of_holder(const std::string& signed_revocation) {
   try {
     const auto revocation = grants_.open<record::Revocation>(signed_revocation);
     if (!revocation.has_holder() || !reported_holders_.insert(revocation.holder()).second) return;
@@ -112,7 +102,7 @@ void LostTokenCopies::learn_of_holder(const std::string& signed_revocation) {
 }
 
 // Gives those that the holder has, beyond `told_`.
-Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr connection) {
+Async<std::set<std::string>> RevocationCopies::ask(HolderId holder, ConnectionPtr connection) {
   wire::AskLostTokens question;
   question.set_digest(digest_);
   const size_t asked = in_order_.size();
@@ -120,7 +110,7 @@ Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr
   const Directory& directory = context_.catalog.directory();
   for (const std::string& hash : reply.message.hashes()) {
     if (!directory.users.contains(hash)) continue;
-    if (reported_.insert(hash).second) context_.catalog.changed().notify_all();
+    if (reported_tokens_.insert(hash).second) context_.catalog.changed().notify_all();
   }
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {
     if (!signed_holders_.contains(name)) learn_of_holder(revocation);
@@ -131,7 +121,7 @@ Async<std::set<std::string>> LostTokenCopies::ask(HolderId holder, ConnectionPtr
   co_return std::set<std::string>(reply.message.hashes().begin(), reply.message.hashes().end());
 }
 
-Async<> LostTokenCopies::keep_told(HolderId holder, ConnectionPtr connection) {
+Async<> RevocationCopies::keep_told(HolderId holder, ConnectionPtr connection) {
   std::optional<std::set<std::string>> had;
   told_[holder] = {};
   while (connection->is_open()) {
@@ -163,29 +153,33 @@ Async<> LostTokenCopies::keep_told(HolderId holder, ConnectionPtr connection) {
   }
 }
 
-void LostTokenCopies::plan_revoking_again(const Directory& directory, Txn& txn) const {
-  for (const std::string& name : reported_holders_) {
-    if (revoke_holder_again(directory, name, txn)) return;
-  }
-  for (const std::string& hash : reported_) {
-    if (txn.puts.size() + txn.deletes.size() < kMaxTxnOperations / 2) revoke_token_again(directory, hash, txn);
-  }
+bool RevocationCopies::has_catalog_forgotten_token() const {
+  return std::ranges::any_of(
+      reported_tokens_, [this](const std::string& hash) { return context_.catalog.directory().users.contains(hash); });
 }
 
-Async<> LostTokenCopies::keep_revoking_again() {
+// A replica that only lags has caught up by the time that the plan sees it.
+Async<> RevocationCopies::keep_correcting_catalog() {
   Catalog& catalog = context_.catalog;
-  const auto is_on_record = [&](const std::string& hash) { return catalog.directory().lost_tokens.contains(hash); };
   const auto is_revoked = [&](const std::string& name) { return signed_holders_.contains(name); };
-  const std::function plan = [this](const Directory& directory, Txn& txn) { plan_revoking_again(directory, txn); };
+  const std::function plan = [this](const Directory& directory, Txn& txn) {
+    if (has_catalog_forgotten_token()) {
+      spdlog::warn("the catalog has forgotten that a token was revoked, so it has gone back in time");
+      plan_loss(txn);
+    }
+    for (const std::string& name : reported_holders_) {
+      if (revoke_holder_again(directory, name, txn)) return;
+    }
+  };
   while (true) {
-    while (std::ranges::all_of(reported_, is_on_record) && std::ranges::all_of(reported_holders_, is_revoked)) {
+    while (!has_catalog_forgotten_token() && std::ranges::all_of(reported_holders_, is_revoked)) {
       co_await catalog.changed().wait();
     }
     try {
       co_await catalog.edit(plan);
       continue;
     } catch (const Fault& fault) {
-      spdlog::debug("revoking a token again: {}", fault.what());
+      spdlog::debug("repeating a revocation: {}", fault.what());
     }
     co_await sleep_for(kEditPause);
   }

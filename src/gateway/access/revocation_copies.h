@@ -7,28 +7,28 @@
 
 #include "common/net/grant.h"
 #include "common/protocol/lost_tokens.h"
-#include "gateway/access/permit.h"
 #include "gateway/access/session.h"
 
 namespace dlvr {
 
-// Gives every holder a copy of the catalog's lost tokens and revoked holders, and revokes again those that a holder has
-// and the catalog would let in. So after a restore, even a gateway that has been down since a revocation knows of it.
-class LostTokenCopies {
+// Gives every holder a copy of the catalog's revoked tokens and holders. Revocations are final, so copies merge by
+// union. One that a holder has and the catalog lacks shows that the catalog has gone back: a holder is then revoked
+// again, and for a token, all users' tokens are void.
+class RevocationCopies {
  public:
-  LostTokenCopies(Context& context, const Session& session);
+  RevocationCopies(Context& context, const Session& session);
 
   // Whether a holder has said so, of a token that the catalog had.
-  bool is_lost(const std::string& hash) const { return reported_.contains(hash); }
+  bool is_lost(const std::string& hash) const { return reported_tokens_.contains(hash); }
 
-  // Waits only just after a restore, until half of the holders have answered. Throws an unavailable Fault, kCutOff, if
-  // they do not.
-  Async<> require_heard();
-  // The same, but three holders do if all others are down, and the Fault is "too_few_holders".
-  Async<> require_heard_for_loading();
+  // While the catalog may have gone back, waits a little for the answers of half of the holders, or of three if all
+  // others are down. Throws an unavailable Fault with this reason if they do not come.
+  Async<> require_heard(const char* reason);
 
   // Returns once the live holders have all that the replica shows, or have had a moment for it.
   Async<> spread();
+  // Whether most holders in use, in three groups, have synced all of that. It then outlasts the catalog.
+  bool are_kept() const;
 
  private:
   struct Told {
@@ -36,15 +36,13 @@ class LostTokenCopies {
   };
 
   void follow_directory();
-  bool may_have_missed_some() const;
-  bool has_heard_all_that_are_up() const;
-  Async<bool> await_answers(std::function<bool()> are_enough);
+  bool has_heard_enough() const;
   bool has_all(const Told& told) const;
   void learn_of_holder(const std::string& signed_revocation);
   Async<> keep_told(HolderId holder, ConnectionPtr connection);
   Async<std::set<std::string>> ask(HolderId holder, ConnectionPtr connection);
-  void plan_revoking_again(const Directory& directory, Txn& txn) const;
-  Async<> keep_revoking_again();
+  bool has_catalog_forgotten_token() const;
+  Async<> keep_correcting_catalog();
 
   Context& context_;
   const Session& session_;
@@ -56,8 +54,8 @@ class LostTokenCopies {
   GrantChecker grants_;
   std::map<HolderId, Told> told_;
   std::set<HolderId> heard_;
-  bool has_heard_for_loading_ = false;  // For good, since a recovery puts absent holders on record.
-  std::set<std::string> reported_, reported_holders_;
+  bool had_heard_enough_ = false;  // For good, since a recovery puts absent holders on record.
+  std::set<std::string> reported_tokens_, reported_holders_;
   Signal grew_, answered_;
 };
 
