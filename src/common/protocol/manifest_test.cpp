@@ -44,6 +44,21 @@ TEST(Manifest, SurvivesAFrameWithScoresThatAreCloseAndNeverRise) {
       {"kind": "failure", "holder": "h2", "level": 3, "blocks": [], "sent_ms": null, "ended_ms": 5}])"));
 }
 
+TEST(Manifest, StatesItsRaysAndHasThemAllIfItDoesNot) {
+  Manifest manifest = sample_manifest(1);
+  EXPECT_EQ(Json::parse(to_json_text(manifest))["rays"], Json({8, 8}));
+  EXPECT_FALSE(manifest_from_json(Json::parse(to_json_text(manifest))).fewer_rays);
+  manifest.fewer_rays = {5, 4};
+  Json json = Json::parse(to_json_text(manifest));
+  EXPECT_EQ(manifest_from_json(json).rays(), (Size{5, 4}));
+  for (const char* wrong : {"[9, 8]", "[8, 0]", "[8]", "[4.5, 4]", "4"}) {
+    json["rays"] = Json::parse(wrong);
+    EXPECT_THROW(manifest_from_json(json), Fault) << wrong;
+  }
+  json.erase("rays");
+  EXPECT_EQ(manifest_from_json(json).rays(), (Size{8, 8}));
+}
+
 TEST(Manifest, IsValidJsonWithNoBlocksOrEndlessScores) {
   EXPECT_TRUE(manifest_from_json(Json::parse(to_json_text(sample_manifest(0)))).ids.empty());
   Manifest manifest = sample_manifest(3);

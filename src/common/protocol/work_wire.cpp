@@ -63,7 +63,8 @@ View decode_view(const wire::View& message, const Transfer& transfer) {
   view.camera = {vec_at(message.camera(), 0), vec_at(message.camera(), 3), vec_at(message.camera(), 6),
                  message.orthographic() ? Lens::orthographic : Lens::perspective, message.opening()};
   if (message.clip_size()) view.clip = Box{vec_at(message.clip(), 0), vec_at(message.clip(), 3)};
-  if (message.fewer_rays_size() == 2) view.fewer_rays = {message.fewer_rays(0), message.fewer_rays(1)};
+  require_wire(message.fewer_rays().empty() || message.fewer_rays_size() == 2, "rays");
+  if (!message.fewer_rays().empty()) view.fewer_rays = {message.fewer_rays(0), message.fewer_rays(1)};
   validate(view);
   return view;
 }

@@ -56,6 +56,14 @@ TEST(WorkWire, AnOrderArrivesAsItWasSent) {
   for (const size_t n : {0, 1}) EXPECT_EQ(fields_of(got.tasks[n]), fields_of(sent.tasks[n]));
 }
 
+TEST(WorkWire, AnOrderCarriesItsRays) {
+  Order sent = sample_order();
+  Subject subject = *sent.subject;
+  subject.view.fewer_rays = {293, 98};
+  sent.subject = std::make_shared<const Subject>(subject);
+  EXPECT_EQ(OrderDecoder().decode(OrderEncoder().encode(sent)).subject->view, subject.view);
+}
+
 TEST(WorkWire, ADeadlineThatHasPassedLeavesNoTime) {
   Order order = sample_order();
   order.tasks[0].time_left = -5ms;
@@ -78,9 +86,16 @@ template <class Message>
 using Damages = std::map<std::string, std::function<void(Message&)>>;
 
 TEST(WorkWire, RefusesMalformedOrders) {
+  const auto with_rays = [](const std::vector<int>& sides) {
+    return [sides](wire::Order& order) { order.mutable_view()->mutable_fewer_rays()->Add(sides.begin(), sides.end()); };
+  };
   const Damages<wire::Order> damages = {
       {"no geometry", [](auto& order) { order.clear_geometry(); }},
       {"no width", [](auto& order) { order.mutable_view()->set_width(0); }},
+      {"no rays", with_rays({0, 100})},
+      {"more rays than pixels", with_rays({301, 100})},
+      {"stripes past the rays", with_rays({150, 50})},
+      {"half a grid of rays", with_rays({150})},
       {"short camera", [](auto& order) { order.mutable_view()->mutable_camera()->RemoveLast(); }},
       {"NaN camera", [](auto& order) { order.mutable_view()->set_camera(0, NAN); }},
       {"short clip", [](auto& order) { order.mutable_view()->mutable_clip()->RemoveLast(); }},

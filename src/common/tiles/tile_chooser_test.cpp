@@ -9,6 +9,7 @@
 #include "common/tiles/coded_level.h"
 #include "common/tiles/tile_set.h"
 #include "tools/source/synthetic.h"
+#include "tools/verify/ray_grid.h"
 #include "tools/verify/reference.h"
 
 namespace dlvr {
@@ -47,9 +48,10 @@ Outcome compare(const VoxelSource& volume, const View& view, Level level = 0, co
   const Reference exact(volume, view), approximate(read, view);
   const std::vector<Level> levels = uniform_levels(geometry, level);
   Outcome outcome{.share_read = 1.0 * bytes_of(set.index().pieces(set.index().nothing(), chosen)) / coded.size()};
-  for (int y = stripes.first * kStripeRows; y < std::min(view.height, stripes.end * kStripeRows); ++y) {
-    for (int x = 0; x < view.width && (stripes.mask & stripe_bit(y / kStripeRows)); ++x) {
-      const Rgb a = exact.pixel(levels, x, y), b = approximate.pixel(levels, x, y);
+  for (int y = stripes.first * kStripeRows; y < std::min(view.rays().height, stripes.end * kStripeRows); ++y) {
+    for (int x = 0; x < view.rays().width && (stripes.mask & stripe_bit(y / kStripeRows)); ++x) {
+      const auto [across, down] = place_of_ray({x, y}, view.pixels(), view.rays());
+      const Rgb a = exact.pixel(levels, across, down), b = approximate.pixel(levels, across, down);
       for (int c = 0; c < 3; ++c) outcome.worst_error = std::max(outcome.worst_error, std::abs(a[c] - b[c]));
       outcome.light += a[0];
     }
@@ -133,13 +135,17 @@ TEST(TileChooser, LeavesOutOnlyWhatTheLensTheClipBoxAndTheStripesCannotSee) {
   const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
   const auto point = [&] { return Vec3{{between(-20, 60), between(-10, 80), between(80, 250)}}; };
   double share_read = 0, light = 0;
-  constexpr int kViews = 40;
+  constexpr int kViews = 80;
   for (int n = 0; n < kViews; ++n) {
     View view{10,
               37,
               {point(), {{17, 35, 164}}, {{0, 0, 1}}, n % 2 ? Lens::perspective : Lens::orthographic, between(5, 100)},
               {Scale::linear, 30, {{1, {1, 0, 0}, 0.5}, {2, {1, 1, 0}, 1}}}};
     if (const Vec3 corner = point(); n % 3 == 0) view.clip = Box{corner - Vec3{{50, 50, 90}}, corner};
+    if (n >= kViews / 2) {
+      view.fewer_rays = view.pixels();
+      view.width += random() % 30, view.height += random() % 100;
+    }
     const Outcome outcome = compare(volume, view, n % 4 / 2, {n % 2, 4 + n % 5 / 3, random()});
     EXPECT_LT(outcome.worst_error, kBound) << "view " << n;
     share_read += outcome.share_read / kViews;

@@ -33,11 +33,11 @@ std::vector<std::string> pack_blocks(const VoxelSource& volume, const View& view
   for (const IndexBox& block : scenes_in_order(geometry, view.camera, 1)) {
     const Caster caster(geometry, view, optics, make_scene(volume, block, levels));
     packed.emplace_back();
-    in_reverse(stripe_count(view.height), [&](int index) {
+    in_reverse(stripe_count(view.rays().height), [&](int index) {
       caster.draw(index, false, stripe);
       pack_stripe(stripe, packed.size() % 2 ? Packing::quick : Packing::thrifty, packed.size(), packed.back());
     });
-    EXPECT_TRUE(is_well_formed(packed.back(), view.width, view.height));
+    EXPECT_TRUE(is_well_formed(packed.back(), view.rays().width, view.rays().height));
   }
   return packed;
 }
@@ -49,7 +49,10 @@ Image draw(const VoxelSource& volume, const View& view, const std::vector<Level>
   layers.reserve(packed.size());
   for (const std::string& image : packed) layers.push_back({image, kAllStripes});
   Image image = decode_png(compose_png(view, layers, "{}", in_reverse));
-  Manifest manifest{.ids = std::vector<BlockId>(levels.size()), .levels = levels};
+  Manifest manifest{.request = {.view = view},
+                    .fewer_rays = view.fewer_rays,
+                    .ids = std::vector<BlockId>(levels.size()),
+                    .levels = levels};
   std::iota(manifest.ids.begin(), manifest.ids.end(), 0);
   Violations found;
   PictureCheck(volume, view, choose_spots(view, SIZE_MAX, 0), 2).check(image, manifest, SIZE_MAX, found);
@@ -155,6 +158,43 @@ TEST(Frames, OfASupernovaMatchFromOutsideAndInside) {
       draw(nova, {101, 75, {position, {{48, 48, 48}}, {{0, 0, 1}}}, transfer, {}, {1, 0.5, 0}},
            random_levels(geometry, random));
     }
+  }
+}
+
+TEST(Frames, OfFewerRaysMatchInAnyShapeAndAtAnyRatio) {
+  const Geometry geometry{{48, 48, 48}, 16};
+  const WholeVolume nova(geometry, read_voxels(Nova(geometry.shape), {{}, geometry.shape}).values);
+  const Transfer transfer{Scale::log, 3, {{0.002, {0, 0, 1}, 0.01}, {0.1, {0, 1, 0}, 0.5}, {20, {1, 1, 1}, 9}}};
+  const std::pair<Size, Size> grids[] = {{{128, 96}, {64, 48}}, {{181, 131}, {64, 47}}, {{65, 65}, {64, 64}},
+                                         {{70, 40}, {70, 39}},  {{700, 3}, {247, 1}},   {{700, 3}, {350, 2}},
+                                         {{4096, 1}, {64, 1}},  {{1, 4096}, {1, 724}},  {{3, 700}, {2, 495}}};
+  std::mt19937 random(1);
+  for (const auto& [pixels, rays] : grids) {
+    const double share = std::min(1.0, 1.0 * pixels.height / pixels.width);
+    for (const auto& [lens, opening] : {std::pair{Lens::perspective, 35}, {Lens::orthographic, 70}}) {
+      SCOPED_TRACE(testing::Message() << rays.width << " x " << rays.height << ", opening " << opening);
+      const Camera camera{{{100, 65, 60}}, {{24, 24, 24}}, {{0, 0, 1}}, lens, share * opening};
+      const Image image = draw(nova, {pixels.width, pixels.height, camera, transfer, {}, {1, 0.5, 0}, rays},
+                               random_levels(geometry, random));
+      EXPECT_LT(image.at(pixels.width / 2, pixels.height / 2)[0], 240);
+    }
+  }
+}
+
+TEST(Frames, OfFewerRaysKeepABackgroundEvenThoughItLiesHalfwayBetweenLevels) {
+  const View view{.width = 301, .height = 203, .background = {0.1, 0.5, 0.9}, .fewer_rays = Size{106, 71}};
+  const Image image = decode_png(compose_png(view, {}, "{}", in_reverse));
+  EXPECT_EQ(std::ranges::count(image.pixels, Pixel{26, 128, 230}), 301 * 203);
+}
+
+// The filter overshoots on both sides of such an edge. The fog runs off the top and the bottom of the picture.
+TEST(Frames, OfFewerRaysAreClampedAtAnEdgeFromBlackToWhite) {
+  View view = face_on(kFog, 0, 1, white(0.01));
+  view.width = 333, view.height = 111, view.camera.opening = 20, view.fewer_rays = {64, 22};
+  const Image image = draw(WholeVolume(kFog, one), view, 0);
+  for (const int y : {0, 55, 110}) {
+    EXPECT_TRUE(std::is_sorted(&image.at(0, y), &image.at(166, y)));
+    EXPECT_EQ(image.at(166, y)[0], 255);
   }
 }
 

@@ -12,6 +12,9 @@ using Ints = int32_t __attribute__((vector_size(16)));
 
 constexpr float kStepsPerLevel = 256;
 
+// A little more than a half, or the weights' own rounding would speckle an even colour such as 127.5.
+constexpr float kRoundingHalf = 0.501F;
+
 // Rows are filtered in runs of this many channels, which the compiler turns into vectors.
 constexpr size_t kRun = 16;
 
@@ -84,7 +87,7 @@ void RayImage::enlarge(int first_row, std::span<uint8_t> rgb) const {
       std::array<uint8_t, kRun> run;
       for (size_t n = 0, from = start; n < kRun; ++n, ++from) {
         const float level = weight[0] * a[from] + weight[1] * b[from] + weight[2] * c[from] + weight[3] * d[from];
-        run[n] = static_cast<int>(clamped_level(level + 0.5F));
+        run[n] = static_cast<int>(clamped_level(level + kRoundingHalf));
       }
       std::memcpy(&rgb[start], run.data(), std::min(kRun, row_bytes - start));
     }

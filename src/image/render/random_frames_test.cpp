@@ -75,6 +75,14 @@ class RandomFrames {
     return view;
   }
 
+  // Its pixels become the rays of a larger picture, whose columns and rows seldom have the same pitch.
+  View enlarged(View view) {
+    view.fewer_rays = view.pixels();
+    view.width += any_of({0, 1, 10, 37, 700});
+    view.height += any_of({0, 1, 2, 37, 300});
+    return view;
+  }
+
   Level level() { return random_() % kLevels; }
 
  private:
@@ -158,7 +166,7 @@ std::vector<Light> draw_from_tiles(const VoxelSource& volume, const View& view, 
   const uint64_t checksum = encode_level(voxels.box, voxels.values, coded);
   const TileSet tiles(voxels.box, checksum, coded);
   const TileSelection chosen = TileChooser(geometry, view).choose(tiles.index(), level, geometry.grid());
-  std::vector<Light> picture(view.width * view.height);
+  std::vector<Light> picture(view.rays().width * view.rays().height);
   voxels.box = tiles.index().crop_to(chosen);
   if (voxels.box.count() == 0) return picture;
   voxels.values.resize(voxels.box.count());
@@ -166,7 +174,7 @@ std::vector<Light> draw_from_tiles(const VoxelSource& volume, const View& view, 
   const Scene scene{geometry.grid(), {geometry.block_count(), make_brick(geometry, std::move(voxels))}};
   const Caster caster(geometry, view, make_optics(view.transfer), scene);
   Stripe stripe;
-  for (int index = 0; index < stripe_count(view.height); ++index) {
+  for (int index = 0; index < stripe_count(view.rays().height); ++index) {
     caster.draw(index, false, stripe);
     blend_behind(stripe, view, picture);
   }
@@ -174,7 +182,8 @@ std::vector<Light> draw_from_tiles(const VoxelSource& volume, const View& view, 
 }
 
 // Whether the true pixel changes when the camera and the clip box move by a few roundings of a double.
-bool hangs_on_last_bits(const VoxelSource& volume, const View& view, const std::vector<Level>& levels, int x, int y) {
+bool hangs_on_last_bits(const VoxelSource& volume, const View& view, const std::vector<Level>& levels, double x,
+                        double y) {
   const Box bounds = volume.geometry().bounds_of(volume.geometry().grid());
   const double doubt = 4e-15 * std::max({length(bounds.min), length(bounds.max), length(view.camera.position)});
   const Light unmoved = Reference(volume, view).trace(levels, x, y);
@@ -198,7 +207,7 @@ class RandomFramesTest : public testing::TestWithParam<int64_t> {
 };
 
 // Set GTEST_RANDOM_SEED, with --gtest_shuffle and --gtest_repeat, to try others.
-TEST_P(RandomFramesTest, EqualTheReference) {
+void check_random_frames(bool has_fewer_rays) {
   constexpr double kMostError = 0.3 + kMostTileBias;
   const uint64_t seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1;
   int64_t pixels = 0, unjudged = 0;
@@ -208,14 +217,15 @@ TEST_P(RandomFramesTest, EqualTheReference) {
     const std::vector<float> values = random.values(geometry);
     const WholeVolume volume(geometry, values);
     for (int frame = 0; frame < 8; ++frame) {
-      const View view = random.view(geometry, values);
+      View view = random.view(geometry, values);
+      if (has_fewer_rays) view = random.enlarged(view);
       const Level level = random.level();
       const std::vector<Level> levels = uniform_levels(geometry, level);
       const std::vector<Light> picture = draw_from_tiles(volume, view, level);
       const Reference reference(volume, view);
       double worst = 0;
       for (int n = 0; n < std::ssize(picture); ++n, ++pixels) {
-        const int x = n % view.width, y = n / view.width;
+        const auto [x, y] = place_of_ray(n, view);
         double error = pixel_error(reference, levels, x, y, picture[n]);
         if (error > kMostError) error = std::min(error, error_from_nearest_side(reference, levels, x, y, picture[n]));
         if (error > kMostError && hangs_on_last_bits(volume, view, levels, x, y)) error = 0, ++unjudged;
@@ -226,6 +236,10 @@ TEST_P(RandomFramesTest, EqualTheReference) {
   }
   EXPECT_LT(unjudged, pixels / 50);
 }
+
+TEST_P(RandomFramesTest, EqualTheReference) { check_random_frames(false); }
+
+TEST_P(RandomFramesTest, EqualTheReferenceWithFewerRaysThanPixels) { check_random_frames(true); }
 
 INSTANTIATE_TEST_SUITE_P(Targets, RandomFramesTest, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
                          [](const auto& target) { return hwy::TargetName(target.param); });

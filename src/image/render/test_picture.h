@@ -5,6 +5,7 @@
 
 #include "image/render/caster.h"
 #include "image/render/march.h"
+#include "tools/verify/ray_grid.h"
 #include "tools/verify/reference.h"
 
 namespace dlvr {
@@ -52,23 +53,24 @@ inline void blend_behind(const Stripe& stripe, const View& view, std::vector<Lig
   for (int n = 0; n < std::ssize(stripe.quads) * kQuadPixels; ++n) {
     const int quad = n / kQuadPixels, lane = n % kQuadPixels;
     const auto [x, y] = pixel_of(stripe, n);
-    if (x >= view.width || y >= view.height) continue;
+    if (x >= view.rays().width || y >= view.rays().height) continue;
     const PixelQuad& from = stripe.quads[quad];
-    Light& light = picture[y * view.width + x];
+    Light& light = picture[y * view.rays().width + x];
     const Rgb colour{from.red[lane], from.green[lane], from.blue[lane]};
     for (int c = 0; c < 3; ++c) light.colour[c] += light.transmittance * colour[c];
     light.transmittance *= 1 - from.alpha[lane];
   }
 }
 
+// One light for each ray.
 inline std::vector<Light> draw_picture(const VoxelSource& volume, const View& view, const std::vector<Level>& levels,
                                        int edge) {
-  std::vector<Light> picture(view.width * view.height);
+  std::vector<Light> picture(view.rays().width * view.rays().height);
   const auto optics = make_optics(view.transfer);
   Stripe stripe;
   for (const IndexBox& blocks : scenes_in_order(volume.geometry(), view.camera, edge)) {
     const Caster caster(volume.geometry(), view, optics, make_scene(volume, blocks, levels));
-    for (int index = 0; index < stripe_count(view.height); ++index) {
+    for (int index = 0; index < stripe_count(view.rays().height); ++index) {
       caster.draw(index, false, stripe);
       blend_behind(stripe, view, picture);
     }
@@ -76,9 +78,13 @@ inline std::vector<Light> draw_picture(const VoxelSource& volume, const View& vi
   return picture;
 }
 
+inline std::array<double, 2> place_of_ray(int number, const View& view) {
+  return place_of_ray({number % view.rays().width, number / view.rays().width}, view.pixels(), view.rays());
+}
+
 // In 8-bit levels, over black and white backgrounds. Where the true picture jumps within a hundredth of a pixel, any
 // value between its sides counts.
-inline double pixel_error(const Reference& reference, const std::vector<Level>& levels, int x, int y,
+inline double pixel_error(const Reference& reference, const std::vector<Level>& levels, double x, double y,
                           const Light& drawn) {
   const auto channels = [](const Light& light) {
     const auto [r, g, b] = light.colour;
@@ -103,7 +109,7 @@ inline double pixel_error(const Reference& reference, const std::vector<Level>& 
 
 // In 8-bit levels, from the nearest of the pixel's own ray and those up to a hundredth of a pixel beside it. Nothing
 // between the sides of a jump counts.
-inline double error_from_nearest_side(const Reference& reference, const std::vector<Level>& levels, int x, int y,
+inline double error_from_nearest_side(const Reference& reference, const std::vector<Level>& levels, double x, double y,
                                       const Light& drawn) {
   constexpr double kBeside[] = {0, -1e-2, 1e-2, -1e-6, 1e-6, -1e-9, 1e-9, -1e-12, 1e-12};
   double least = INFINITY;
@@ -127,7 +133,8 @@ inline double worst_error(const VoxelSource& volume, const View& view, const std
   const Reference reference(volume, view);
   double worst = 0;
   for (int n = 0; n < std::ssize(picture); ++n) {
-    worst = std::max(worst, pixel_error(reference, levels, n % view.width, n / view.width, picture[n]));
+    const auto [x, y] = place_of_ray(n, view);
+    worst = std::max(worst, pixel_error(reference, levels, x, y, picture[n]));
   }
   return worst;
 }

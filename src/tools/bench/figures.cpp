@@ -46,7 +46,7 @@ void add_gaps(std::span<const Verdict* const> drag, int limit_ms, std::vector<do
 }
 
 Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdict> verdicts) {
-  std::vector<double> quality, first_picture, final_frame;
+  std::vector<double> quality, first_picture, final_frame, ray_shares;
   std::array<double, kLevels + 1> blocks{};
   double refused = 0, excused = 0;
   for (size_t n = 0; n < plan.size(); ++n) {
@@ -55,6 +55,7 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
     quality.push_back(verdict.quality_db);
     if (!verdict.pictures_ms.empty()) first_picture.push_back(verdict.pictures_ms.front() - verdict.sent_ms);
     if (verdict.outcome == Outcome::final_frame) final_frame.push_back(verdict.pictures_ms.back() - verdict.sent_ms);
+    if (verdict.ray_share) ray_shares.push_back(*verdict.ray_share);
     refused += verdict.outcome == Outcome::refused;
     excused += verdict.excused;
     std::ranges::transform(blocks, verdict.blocks, blocks.begin(), std::plus());
@@ -67,6 +68,7 @@ Json settled_figures(std::span<const PlannedRequest> plan, std::span<const Verdi
           {"refused_share", refused / std::max<double>(quality.size(), 1)},
           {"excused_share", excused / listed},
           {"level_share", level_share},
+          {"ray_share", percentiles(ray_shares, {5, 50, 95})},
           {"first_picture_ms", percentiles(first_picture, {50, 95, 100})},
           {"final_frame_ms", percentiles(final_frame, {50, 95, 100})},
           {"quality_db", percentiles(quality, {5, 50})},
@@ -127,6 +129,7 @@ std::string figures_text(const Json& figures) {
       {"final frame ms", listing(figures.at("final_frame_ms"), 0)},
       {"drag gap ms", listing(figures.at("drag_gap_ms"), 0)},
       {"blocks by level %", listing(figures.at("level_share"), 1, 100)},
+      {"rays % of pixels", listing(figures.at("ray_share"), 1, 100)},
       {"blocks excused %", fmt::format("{:.2f}", 100 * number("excused_share"))},
       {"quality dB", listing(figures.at("quality_db"), 1)},
       {"headline dB", fmt::format("{:.2f} (the mean of the worst 5% of settled requests)", number("headline_db"))}};
@@ -146,6 +149,7 @@ std::string request_log(std::span<const PlannedRequest> plan, std::span<const Ve
                  {"pictures_ms", verdict.pictures_ms}};
     if (plan[n].settled)
       line.update({{"quality_db", verdict.quality_db}, {"blocks", verdict.blocks}, {"excused", verdict.excused}});
+    if (verdict.ray_share) line["ray_share"] = *verdict.ray_share;
     text += dump(line) + '\n';
   }
   return text;

@@ -106,6 +106,7 @@ void count_pictures(Case& of) {
 void grade(const CheckedFrame& frame, const PictureCheck& picture, Verdict& verdict) {
   verdict.quality_db = picture.quality_db(frame.image, frame.manifest);
   verdict.excused = frame.excused;
+  verdict.ray_share = frame.manifest.rays().area() / frame.manifest.request.view.pixels().area();
   for (const Level level : frame.manifest.levels) ++verdict.blocks[level == kMissing ? kLevels : level];
 }
 

@@ -39,6 +39,7 @@ struct Verdict {
   double quality_db = 0;
   std::array<size_t, kLevels + 1> blocks{};  // By level, and then those missing.
   size_t excused = 0;
+  std::optional<double> ray_share;  // Its rays over its pixels.
 };
 
 // Returns a verdict for each request of the plan.

@@ -45,7 +45,8 @@ Geometry stated_geometry(const VerifyOptions& options, uint32_t timestep) {
 
 void verify(const VerifyOptions& options, bool has_cluster) {
   const std::string png = read_input(options.frame);
-  FrameContext context{manifest_of(png).request};
+  const Manifest manifest = manifest_of(png);
+  FrameContext context{manifest.request};
   const FrameRequest& request = context.request;
   std::optional<Access> access;
   Dataset dataset;
@@ -60,17 +61,23 @@ void verify(const VerifyOptions& options, bool has_cluster) {
 
   std::vector<Spot> spots = choose_spots(request.view, options.pixels, options.seed);
   const size_t pixels = spots.size();
-  const std::unique_ptr<VoxelSource> voxels = options.truth.open(access, dataset, request.timestep, 2.0 * pixels);
+  const double rays = pixels + std::min(manifest.rays().area(), (manifest.fewer_rays ? 16.0 : 1.0) * pixels);
+  const std::unique_ptr<VoxelSource> voxels = options.truth.open(access, dataset, request.timestep, rays);
   const PictureCheck picture(*voxels, request.view, std::move(spots), options.truth.threads());
   Violations found;
   const std::optional<CheckedFrame> frame = check_frame(png, context, picture, found);
   if (!frame) return give_verdict(Json::object(), "", found, options.json);
   const size_t blocks = frame->manifest.ids.size();
+  const auto [columns, rows] = frame->manifest.rays();
   const double quality_db = picture.quality_db(frame->image, frame->manifest);
-  give_verdict(
-      {{"pixels", pixels}, {"blocks", blocks}, {"excused", frame->excused}, {"quality_db", quality_db}},
-      fmt::format("{} pixels, {} blocks, {} excused, quality {:.1f} dB\n", pixels, blocks, frame->excused, quality_db),
-      found, options.json);
+  give_verdict({{"pixels", pixels},
+                {"rays", {columns, rows}},
+                {"blocks", blocks},
+                {"excused", frame->excused},
+                {"quality_db", quality_db}},
+               fmt::format("{} pixels, {} blocks, {} excused, {} x {} rays, quality {:.1f} dB\n", pixels, blocks,
+                           frame->excused, columns, rows, quality_db),
+               found, options.json);
 }
 
 const Command kVerify(Topic::checking, [](CLI::App& program) {

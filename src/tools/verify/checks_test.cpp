@@ -102,6 +102,36 @@ TEST(Listing, HasEachBlockOnceByFallingScore) {
   EXPECT_THAT(check({.ids = {3, 1}, .scores = {1, 2}}), ElementsAre("order.scores_rise"));
 }
 
+TEST(Rays, AreEnoughAndHaveThePicturesShape) {
+  const auto pass = [](Size pixels, Size rays) {
+    const Manifest manifest{.request = {.view = {pixels.width, pixels.height}}, .fewer_rays = rays};
+    return kinds([&](Violations& found) { check_rays(manifest, found); }).empty();
+  };
+  EXPECT_TRUE(pass({1000, 500}, {64, 31}));
+  EXPECT_TRUE(pass({500, 1000}, {33, 64}));
+  EXPECT_TRUE(pass({4096, 1}, {64, 1}));
+  EXPECT_TRUE(pass({40, 20}, {40, 20}));
+  EXPECT_FALSE(pass({40, 20}, {39, 20}));
+  EXPECT_FALSE(pass({1000, 500}, {63, 32}));
+  EXPECT_FALSE(pass({1000, 500}, {64, 30}));
+  EXPECT_FALSE(pass({500, 1000}, {34, 64}));
+}
+
+TEST(Rays, AreAllThereInAFinalFrameThatAsksForThem) {
+  for (const FrameRequest& request :
+       {FrameRequest{.view = {128, 128}, .full_detail = true}, FrameRequest{.view = {128, 128}, .every_ray = true}}) {
+    const auto check = [&](bool final, std::optional<Size> rays) {
+      return kinds(
+          [&](Violations& found) { check_rays({.request = request, .final = final, .fewer_rays = rays}, found); });
+    };
+    EXPECT_THAT(check(true, std::nullopt), IsEmpty());
+    EXPECT_THAT(check(false, Size{64, 64}), IsEmpty());
+    EXPECT_THAT(check(true, Size{128, 127}), ElementsAre("manifest.rays"));
+    EXPECT_THAT(kinds([&](Violations& found) { check_echo({.request = {.view = request.view}}, request, found); }),
+                ElementsAre("manifest.echo"));
+  }
+}
+
 // Two requests with a limit of 1 s, at 0 and 100 ms.
 std::vector<std::string> stream_kinds(const std::vector<ReceivedAnswer>& answers, double lost_ms = INFINITY) {
   return kinds([&](Violations& found) { check_stream({{{1, 0, 1000}, {2, 100, 1000}}, answers, lost_ms}, 40, found); });
@@ -146,7 +176,7 @@ class PictureChecks : public testing::Test {
   const WholeVolume fog_{kFog, one};
   const View view_ = face_on(kFog, 0, 1, white(32));
   const PictureCheck picture_{fog_, view_, choose_spots(view_, SIZE_MAX, 0), 2};
-  Manifest manifest_{.ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+  Manifest manifest_{.request = {.view = view_}, .ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
 };
 
 TEST_F(PictureChecks, AllowOneLevelAndNoMore) {
@@ -176,6 +206,77 @@ TEST_F(PictureChecks, AHoleNeedsAListingAndAnEventAndStillScoresNothing) {
   EXPECT_THAT(check(image), ElementsAre("picture.unlisted"));
 }
 
+TEST(Enlarging, HasTheWeightsOfCatmullRom) {
+  const auto row_from = [](std::array<double, 6> rays) {
+    std::array<double, 12> row{};
+    for (int x = 0; x < 12; ++x)
+      row[x] = enlarged_pixel({x, 0}, {12, 1}, {6, 1}, [&](Spot ray) { return Rgb{rays[ray.x]}; })[0];
+    return row;
+  };
+  EXPECT_THAT(row_from({10, 10, 138, 10, 10, 10}), ElementsAre(10, 7, 1, 39, 121, 121, 39, 1, 7, 10, 10, 10));
+  EXPECT_THAT(row_from({128, 0, 0, 0, 0, 0}), ElementsAre(137, 102, 26, 0, 0, 0, 0, 0, 0, 0, 0, 0))
+      << "the outermost ray is repeated, and the result is clamped";
+}
+
+class FewerRays : public testing::Test {
+ protected:
+  static constexpr Size kPixels{150, 100}, kRays{67, 45};
+
+  static View wide_view() {
+    View view = face_on(kFog, 0, 1, white(32));
+    view.width = kPixels.width, view.height = kPixels.height;
+    return view;
+  }
+
+  Image draw(Size size, Size rays) const {
+    const Reference reference(fog_, view_);
+    std::vector<Rgb> cast;
+    for (const Spot ray : choose_spots({rays.width, rays.height}, SIZE_MAX, 0)) {
+      cast.push_back(reference.pixel(manifest_.levels, (ray.x + 0.5) * kPixels.width / rays.width - 0.5,
+                                     (ray.y + 0.5) * kPixels.height / rays.height - 0.5));
+    }
+    Image image{size.width, size.height};
+    for (const Spot spot : choose_spots({size.width, size.height}, SIZE_MAX, 0)) {
+      const Rgb colour = enlarged_pixel(spot, size, rays, [&](Spot ray) { return cast[ray.y * rays.width + ray.x]; });
+      image.pixels.emplace_back().fill(std::lround(colour[0]));
+    }
+    return image;
+  }
+
+  std::vector<std::string> check(const Image& image) const {
+    return kinds([&](Violations& found) { picture_.check(image, manifest_, SIZE_MAX, found); });
+  }
+
+  const WholeVolume fog_{kFog, one};
+  const View view_ = wide_view();
+  const PictureCheck picture_{fog_, view_, choose_spots(view_, SIZE_MAX, 0), 2};
+  const Manifest manifest_{.fewer_rays = kRays, .ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+};
+
+TEST_F(FewerRays, AllowOneLevelAndNoMoreAtEitherSize) {
+  for (const Size size : {kPixels, kRays}) {
+    const Image right = draw(size, kRays);
+    for (const size_t n : {size_t{0}, right.pixels.size() / 2 + size.width / 3, right.pixels.size() - 1}) {
+      Image image = right;
+      ++image.pixels[n][1];
+      EXPECT_THAT(check(image), IsEmpty());
+      ++image.pixels[n][1];
+      EXPECT_THAT(check(image), ElementsAre("picture.pixels"));
+    }
+  }
+}
+
+TEST_F(FewerRays, MustBeThoseOfTheManifest) {
+  EXPECT_THAT(check(draw(kPixels, kPixels)), ElementsAre("picture.pixels"));
+  EXPECT_THAT(check(draw(kPixels, {67, 44})), ElementsAre("picture.pixels"));
+}
+
+TEST_F(FewerRays, LoseTheSameQualityAtEitherSize) {
+  const double enlarged_db = picture_.quality_db(draw(kPixels, kRays), manifest_);
+  EXPECT_LT(enlarged_db, 30);
+  EXPECT_NEAR(picture_.quality_db(draw(kRays, kRays), manifest_), enlarged_db, 0.1);
+}
+
 // The one ray lies in the face between two layers of blocks, and either may draw it. A hundredth of this pixel is half
 // a voxel, over which the colour changes a lot.
 TEST(ARayInAFace, MayShowEitherSideButNothingElse) {
@@ -186,7 +287,7 @@ TEST(ARayInAFace, MayShowEitherSideButNothingElse) {
   const auto drawn = static_cast<uint8_t>(std::lround(Reference(ramp, view).pixel(uniform_levels(kFog, 0), 0, 0)[0]));
   ASSERT_GT(drawn, 20);
   for (const std::vector<BlockId>& absent : {std::vector<BlockId>{0, 1, 2, 3}, {4, 5, 6, 7}}) {
-    Manifest manifest{.ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
+    Manifest manifest{.request = {.view = view}, .ids = {0, 1, 2, 3, 4, 5, 6, 7}, .levels = uniform_levels(kFog, 0)};
     manifest.events = {{EventKind::timeout, "h1", kCoarsest, absent, 10, 900}};
     for (const BlockId block : absent) manifest.levels[block] = kMissing;
     const auto check = [&](uint8_t grey) {

@@ -14,12 +14,14 @@ std::optional<CheckedFrame> check_frame(std::string_view png, const FrameContext
     found.push_back({"frame.unreadable", fault.what()});
     return std::nullopt;
   }
-  if (frame.image.width != context.request.view.width || frame.image.height != context.request.view.height) {
-    found.push_back({"picture.size", "the picture does not have the size that was asked for"});
+  const bool is_rightly_smaller = context.request.allow_smaller && frame.image.size() == frame.manifest.rays();
+  if (frame.image.size() != context.request.view.pixels() && !is_rightly_smaller) {
+    found.push_back({"picture.size", "the picture does not have a size that was asked for"});
   }
   check_echo(frame.manifest, context.request, found);
   check_listing(frame.manifest, context.block_count, found);
   if (found.size() > found_before) return std::nullopt;
+  check_rays(frame.manifest, found);
   check_events(frame.manifest, context.holders, context.age_ms, found);
   frame.excused = check_order_rule(frame.manifest, found, context.holders);
   picture.check(frame.image, frame.manifest, context.checked_pixels, found);

@@ -5,6 +5,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/view/view.h"
+
 namespace dlvr {
 
 using Pixel = std::array<uint8_t, 3>;
@@ -13,6 +15,7 @@ struct Image {
   int width = 0, height = 0;
   std::vector<Pixel> pixels;  // Row by row.
 
+  Size size() const { return {width, height}; }
   const Pixel& at(int x, int y) const { return pixels[y * width + x]; }
 };
 

@@ -13,6 +13,8 @@ namespace {
 // Covers the rounding of an event's times, and two clocks that tick at slightly different rates.
 constexpr double kClockSlackMs = 5;
 
+constexpr int kFewestRaysAllowed = 64;  // Along the longer side.
+
 constexpr size_t kMostBlocksLookedUp = 16;  // For each frame.
 
 const char* problem_of(const Event& event, const std::unordered_set<BlockId>& listed, const KnownHolders& holders,
@@ -85,9 +87,23 @@ void check_listing(const Manifest& manifest, BlockId block_count, Violations& fo
 void check_echo(const Manifest& manifest, const FrameRequest& sent, Violations& found) {
   const FrameRequest& echo = manifest.request;
   if (echo.dataset != sent.dataset || echo.timestep != sent.timestep || echo.limit_ms != sent.limit_ms ||
-      echo.view != sent.view) {
+      echo.view != sent.view || echo.needs_every_ray() != sent.needs_every_ray()) {
     found.push_back({"manifest.echo", "the manifest's request is not the one that was sent"});
   }
+}
+
+void check_rays(const Manifest& manifest, Violations& found) {
+  const Size pixels = manifest.request.view.pixels(), rays = manifest.rays();
+  const auto require = [&](bool holds, const char* problem) {
+    if (holds) return;
+    found.push_back({"manifest.rays", fmt::format("{} x {} rays for {} x {} pixels {}", rays.width, rays.height,
+                                                  pixels.width, pixels.height, problem)});
+  };
+  const auto lying = [&](Size size) { return pixels.width < pixels.height ? Size{size.height, size.width} : size; };
+  const Size picture = lying(pixels), grid = lying(rays);
+  require(grid.width >= std::min(picture.width, kFewestRaysAllowed), "are too few");
+  require(std::abs(grid.height * picture.width - grid.width * picture.height) <= picture.width, "have another shape");
+  require(rays == pixels || !manifest.final || !manifest.request.needs_every_ray(), "are not all, as was asked for");
 }
 
 void check_events(const Manifest& manifest, const KnownHolders& holders, double age_ms, Violations& found) {

@@ -24,6 +24,9 @@ void check_listing(const Manifest& manifest, BlockId block_count, Violations& fo
 // The manifest describes the request that was sent.
 void check_echo(const Manifest& manifest, const FrameRequest& sent, Violations& found);
 
+// There are enough rays, in the picture's shape, and a final frame has all of them if its request says so.
+void check_rays(const Manifest& manifest, Violations& found);
+
 // Events name listed blocks, and times within the `age_ms` from sending the request to getting the frame.
 // They name only holders of the cluster, and blame none that was well. Unsent work names the block's own holders.
 void check_events(const Manifest& manifest, const KnownHolders& holders, double age_ms, Violations& found);

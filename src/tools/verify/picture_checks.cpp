@@ -50,6 +50,29 @@ double squared_distance(const Colour& a, const Colour& b) {
   return sum;
 }
 
+// Spots of one grid, each once.
+class SpotSet {
+ public:
+  explicit SpotSet(Size size) : width_(size.width), numbers_(static_cast<size_t>(size.area()), kAbsent) {}
+
+  void add(Spot spot) {
+    uint32_t& number = numbers_[spot.y * width_ + spot.x];
+    if (number != kAbsent) return;
+    number = spots_.size();
+    spots_.push_back(spot);
+  }
+
+  const std::vector<Spot>& spots() const { return spots_; }
+  size_t number_of(Spot spot) const { return numbers_[spot.y * width_ + spot.x]; }
+
+ private:
+  static constexpr uint32_t kAbsent = UINT32_MAX;
+
+  int width_;
+  std::vector<uint32_t> numbers_;
+  std::vector<Spot> spots_;
+};
+
 bool has_holes(const Manifest& manifest) { return std::ranges::count(manifest.levels, kMissing) > 0; }
 
 }  // namespace
@@ -91,14 +114,17 @@ PictureCheck::PictureCheck(const VoxelSource& source, const View& view, std::vec
 
 void PictureCheck::check(const Image& image, const Manifest& manifest, size_t count, Violations& found) const {
   count = std::min(count, spots_.size());
-  check_pixels(image, levels_of(manifest), count, found);
+  check_pixels(image, manifest, count, found);
   check_unlisted(manifest, found);
   if (has_holes(manifest)) check_holes(manifest, count, found);
 }
 
 double PictureCheck::quality_db(const Image& image, const Manifest& manifest) const {
   std::vector<Pixel> pixels(spots_.size());
-  std::ranges::transform(spots_, pixels.begin(), [&](Spot spot) { return image.at(spot.x, spot.y); });
+  std::ranges::transform(spots_, pixels.begin(), [&](Spot spot) {
+    return rounded(enlarged_pixel(spot, reference_.view().pixels(), image.size(),
+                                  [&](Spot ray) { return image.at(ray.x, ray.y); }));
+  });
   const double quality = psnr_db(pixels);
   if (!has_holes(manifest) || quality >= kBestQualityDb - kHolesSlackDb) return quality;
   std::ranges::transform(draw(uniform_levels(reference_.geometry(), kCoarsest), spots_.size()), pixels.begin(),
@@ -118,31 +144,74 @@ std::vector<Rgb> PictureCheck::draw(std::span<const Level> levels, size_t count)
   return colours;
 }
 
-bool PictureCheck::is_near_a_jump(const Pixel& pixel, std::span<const Level> levels, Spot spot) const {
-  for (const double nudge : kNudges) {
-    for (const double dy : {-nudge, 0.0, nudge}) {
-      for (const double dx : {-nudge, 0.0, nudge}) {
-        if (within_one(pixel, rounded(reference_.pixel(levels, spot.x + dx, spot.y + dy)))) return true;
-      }
-    }
+// `spots` are pixels of an image of that `size`. Neighbours share rays, and each is cast once.
+std::vector<Rgb> PictureCheck::draw_pixels(std::span<const Spot> spots, Size size, Size rays,
+                                           std::span<const Level> levels) const {
+  SpotSet needed(rays);
+  for (const Spot spot : spots) {
+    for (const WeightedRay& part : rays_of_pixel(spot, size, rays)) needed.add(part.ray);
   }
-  return false;
+  std::vector<Rgb> cast(needed.spots().size()), pixels(spots.size());
+  for_each_spot(cast.size(), threads_, [&](size_t n) {
+    const auto [x, y] = place_of_ray(needed.spots()[n], reference_.view().pixels(), rays);
+    cast[n] = reference_.pixel(levels, x, y);
+  });
+  for_each_spot(pixels.size(), threads_, [&](size_t n) {
+    pixels[n] = enlarged_pixel(spots[n], size, rays, [&](Spot ray) { return cast[needed.number_of(ray)]; });
+  });
+  return pixels;
 }
 
-void PictureCheck::check_pixels(const Image& image, std::span<const Level> levels, size_t count,
-                                Violations& found) const {
-  const std::vector<Rgb> wanted = draw(levels, count);
+std::vector<Rgb> PictureCheck::colours_around(Spot ray, Size rays, std::span<const Level> levels) const {
+  const auto [x, y] = place_of_ray(ray, reference_.view().pixels(), rays);
+  std::vector<Rgb> colours;
+  for (const double nudge : kNudges) {
+    for (const double dy : {-nudge, 0.0, nudge}) {
+      for (const double dx : {-nudge, 0.0, nudge}) colours.push_back(reference_.pixel(levels, x + dx, y + dy));
+    }
+  }
+  return colours;
+}
+
+// Each of a pixel's rays may be on either side of a jump, so a pixel of several may lie anywhere between the extremes.
+bool PictureCheck::is_near_a_jump(const Image& image, Spot spot, Size rays, std::span<const Level> levels) const {
+  const Pixel& pixel = image.at(spot.x, spot.y);
+  const auto matches = [&](const Rgb& colour) { return within_one(pixel, rounded(colour)); };
+  const std::vector<WeightedRay> parts = rays_of_pixel(spot, image.size(), rays);
+  if (parts.size() == 1) return std::ranges::any_of(colours_around(parts.front().ray, rays, levels), matches);
+  Rgb least{}, most{}, nearest{};
+  for (const auto& [ray, weight] : parts) {
+    const std::vector<Rgb> colours = colours_around(ray, rays, levels);
+    for (int c = 0; c < 3; ++c) {
+      const auto [dark, bright] = std::ranges::minmax(colours, {}, [c](const Rgb& colour) { return colour[c]; });
+      least[c] += weight * (weight > 0 ? dark : bright)[c];
+      most[c] += weight * (weight > 0 ? bright : dark)[c];
+    }
+  }
+  for (int c = 0; c < 3; ++c) nearest[c] = std::clamp(std::clamp<double>(pixel[c], least[c], most[c]), 0.0, 255.0);
+  return matches(nearest);
+}
+
+void PictureCheck::check_pixels(const Image& image, const Manifest& manifest, size_t count, Violations& found) const {
+  const View& view = reference_.view();
+  SpotSet checked(image.size());
+  for (const auto [x, y] : std::span(spots_).first(count)) {
+    checked.add({(2 * x + 1) * image.width / (2 * view.width), (2 * y + 1) * image.height / (2 * view.height)});
+  }
+  const std::vector<Spot>& spots = checked.spots();
+  const std::vector<Level> levels = levels_of(manifest);
+  const std::vector<Rgb> wanted = draw_pixels(spots, image.size(), manifest.rays(), levels);
   std::vector<size_t> off;
-  for (size_t n = 0; n < count; ++n) {
-    if (!within_one(image.at(spots_[n].x, spots_[n].y), rounded(wanted[n]))) off.push_back(n);
+  for (size_t n = 0; n < spots.size(); ++n) {
+    if (!within_one(image.at(spots[n].x, spots[n].y), rounded(wanted[n]))) off.push_back(n);
   }
   for (const size_t n : off) {
-    const auto [x, y] = spots_[n];
-    if (is_near_a_jump(image.at(x, y), levels, spots_[n])) continue;
+    const auto [x, y] = spots[n];
+    if (is_near_a_jump(image, spots[n], manifest.rays(), levels)) continue;
     return found.push_back(
         {"picture.pixels",
          fmt::format("pixel ({}, {}) is {:d} and the reference {:.2f} ({} of {} pixels are off)", x, y,
-                     fmt::join(image.at(x, y), ", "), fmt::join(wanted[n], ", "), off.size(), count)});
+                     fmt::join(image.at(x, y), ", "), fmt::join(wanted[n], ", "), off.size(), spots.size())});
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/protocol/frame.h"
 #include "tools/verify/image.h"
+#include "tools/verify/ray_grid.h"
 #include "tools/verify/reference.h"
 #include "tools/verify/violation.h"
 
@@ -12,32 +13,31 @@ namespace dlvr {
 
 constexpr double kBestQualityDb = 48;
 
-struct Spot {
-  int x = 0, y = 0;
-};
-
 // `count` different pixels in a random order, or all of them row by row if there are no more than that.
 std::vector<Spot> choose_spots(const View& view, size_t count, uint64_t seed);
 
 // Some pixels of one view, to which any frame of that view can be held. The frames' manifests have passed
-// check_listing(), and their images have the view's size.
+// check_listing(), and their images have the view's size or a pixel for each ray.
 class PictureCheck {
  public:
   // Draws the spots at level 0. `source` must outlive the check.
   PictureCheck(const VoxelSource& source, const View& view, std::vector<Spot> spots, unsigned threads);
 
-  // The first `count` spots equal the reference for the manifest's blocks and levels, no unlisted block adds to any
-  // spot, and blocks that are missing with no event are hidden.
+  // The first `count` spots equal the reference for the manifest's blocks, levels and rays, no unlisted block adds to
+  // any spot, and blocks that are missing with no event are hidden. In a smaller image, a spot is its nearest ray.
   void check(const Image& image, const Manifest& manifest, size_t count, Violations& found) const;
 
   // The PSNR against level 0 over the foreground, or 0 if holes make the frame worse than level 3 would be.
+  // A smaller image is enlarged first.
   double quality_db(const Image& image, const Manifest& manifest) const;
 
  private:
   std::vector<Level> levels_of(const Manifest& manifest) const;
   std::vector<Rgb> draw(std::span<const Level> levels, size_t count) const;
-  bool is_near_a_jump(const Pixel& pixel, std::span<const Level> levels, Spot spot) const;
-  void check_pixels(const Image& image, std::span<const Level> levels, size_t count, Violations& found) const;
+  std::vector<Rgb> draw_pixels(std::span<const Spot> spots, Size size, Size rays, std::span<const Level> levels) const;
+  std::vector<Rgb> colours_around(Spot ray, Size rays, std::span<const Level> levels) const;
+  bool is_near_a_jump(const Image& image, Spot spot, Size rays, std::span<const Level> levels) const;
+  void check_pixels(const Image& image, const Manifest& manifest, size_t count, Violations& found) const;
   void check_unlisted(const Manifest& manifest, Violations& found) const;
   void check_holes(const Manifest& manifest, size_t count, Violations& found) const;
   double psnr_db(std::span<const Pixel> pixels) const;
