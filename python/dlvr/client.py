@@ -17,7 +17,7 @@ from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
 from .quantities import units_of
-from .race import Race, backoff_for, complete_request
+from .race import Race, backoff_for, complete_request, with_every_ray
 from .series import as_volumes, describe, describe_appended
 from .slices import Slice, read_slice
 from .snapshot import Snapshot
@@ -84,7 +84,8 @@ class Client:
 
         `options` are a request's keys, such as timestep, limit_ms, width, camera and transfer. The gateway chooses
         what is left out. With full_detail=True the limit is ten minutes unless it is given, and anything less than
-        level 0 everywhere raises NotFullDetail. Raises Refused or Late, and warns if blocks are missing.
+        level 0 everywhere, with a ray for each pixel, raises NotFullDetail. every_ray=True insists on the rays alone.
+        Raises Refused or Late, and warns if blocks are missing.
         The limit begins once the link has been measured, which the first frame needs.
         """
         complete = json.loads(to_json(complete_request(request, options)))
@@ -123,8 +124,11 @@ class Client:
         scale_bar: bool = True,
         **options: Any,
     ) -> Figure:
-        """Renders, and draws the frame with its labels into `ax` or a new figure. Needs Matplotlib."""
-        frame = self.render(request, **options)
+        """Renders, and draws the frame with its labels into `ax` or a new figure. Needs Matplotlib.
+
+        It has a ray for each pixel, unless every_ray=False.
+        """
+        frame = self.render(request, **with_every_ray(request, options))
         dataset = self.dataset(frame.request["dataset"])
         return figure(frame, dataset, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar)
 

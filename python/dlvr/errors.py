@@ -41,7 +41,7 @@ class NotFullDetail(DlvrError):
     """Full detail was asked for, and the manifest shows less. `frame` is what came."""
 
     def __init__(self, frame: Frame) -> None:
-        super().__init__(f"not full detail: {frame.describe_levels()}. {frame.why_coarse}".rstrip(". "))
+        super().__init__(f"not full detail: {frame.describe_detail()}")
         self.frame = frame
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -37,7 +37,7 @@ def figure(
 
     `dataset` is Client.dataset()'s description, for the field, the time and their units. In perspective, the scale bar
     holds at the point that the camera looks at. The colour bar has the frame's scale, and a `linear_width` makes it
-    signed-log. The figure says so if blocks are missing, and its savefig keeps the manifest.
+    signed-log. The figure says so if blocks are missing or rays are fewer than pixels. Its savefig keeps the manifest.
     """
     _require_drawn_from(frame, dataset)
     if ax is None:
@@ -97,6 +97,8 @@ def _annotate(ax: Any, frame: Frame, dataset: Json, *, time: bool, scale_bar: bo
         labels.stamp_time(ax, dataset, frame.request["timestep"], on_dark=on_dark)
     if scale_bar:
         labels.add_scale_bar(ax, dataset, _width_in_view(frame.request), on_dark=on_dark)
+    if frame.rays != frame.size:
+        labels.add_note(ax, frame.describe_rays(), on_dark=on_dark)
     if missing := len(frame.missing_blocks):
         warning = f"{missing} blocks are missing from this picture"
         ax.text(0.03, 0.03, warning, color="white", backgroundcolor="firebrick", transform=ax.transAxes)

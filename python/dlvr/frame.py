@@ -47,6 +47,14 @@ def _manifest_of(png: bytes) -> Json:
     raise DlvrError("this is not a frame: it has no manifest (image editors drop it)")
 
 
+def _enlarged(rays: npt.NDArray[np.uint8], size: tuple[int, int]) -> npt.NDArray[np.uint8]:
+    """Pillow's bicubic filter is Catmull-Rom. Floats keep it from rounding between its two passes."""
+    rows, columns, _ = rays.shape
+    planes = (Image.fromarray(np.pad(rays[..., c].astype(np.float32), 2, mode="edge")) for c in range(3))
+    channels = [plane.resize(size, Image.Resampling.BICUBIC, box=(2, 2, columns + 2, rows + 2)) for plane in planes]
+    return np.asarray(np.dstack(channels).clip(0, 255).round(), dtype=np.uint8)
+
+
 class Frame:
     """One PNG from a gateway. It shows inline in a notebook."""
 
@@ -65,8 +73,25 @@ class Frame:
 
     @cached_property
     def image(self) -> npt.NDArray[np.uint8]:
-        """RGB, of shape (height, width, 3), row 0 on top."""
-        return np.array(Image.open(io.BytesIO(self.png)))
+        """RGB, of shape (height, width, 3), row 0 on top. A smaller PNG is enlarged to the size that was asked for."""
+        picture = Image.open(io.BytesIO(self.png))
+        return np.array(picture) if picture.size == self.size else _enlarged(np.array(picture), self.size)
+
+    @property
+    def size(self) -> tuple[int, int]:
+        """The width and height that were asked for."""
+        return self.request["width"], self.request["height"]
+
+    @property
+    def rays(self) -> tuple[int, int]:
+        """How many rays were cast across and down. With fewer than pixels, the picture is less sharp."""
+        columns, rows = self.manifest.get("rays", self.size)
+        return columns, rows
+
+    @property
+    def has_smaller_png(self) -> bool:
+        """Whether `png` has only a pixel for each ray, as allow_smaller=True permits."""
+        return bool(Image.open(io.BytesIO(self.png)).size != self.size)
 
     @property
     def request(self) -> Json:
@@ -95,7 +120,7 @@ class Frame:
 
     @property
     def is_full_detail(self) -> bool:
-        return set(self.levels) <= {0}
+        return set(self.levels) <= {0} and self.rays == self.size
 
     @property
     def why_coarse(self) -> str:
@@ -107,13 +132,20 @@ class Frame:
         parts = [f"{n} missing" if level == MISSING else f"{n} at level {level}" for level, n in self.levels.items()]
         return f"{sum(self.levels.values())} visible blocks" + "".join(f", {part}" for part in parts)
 
+    def describe_rays(self) -> str:
+        if self.rays == self.size:
+            return "a ray for each pixel"
+        return "{} x {} rays for {} x {} pixels".format(*self.rays, *self.size)
+
+    def describe_detail(self) -> str:
+        return f"{self.describe_levels()}; {self.describe_rays()}. {self.why_coarse}".rstrip(". ")
+
     def __repr__(self) -> str:
         request = self.request
-        detail = f"{self.describe_levels()}. {self.why_coarse}".rstrip(". ")
-        return f"<Frame of {request['dataset']} at timestep {request['timestep']}: {detail}>"
+        return f"<Frame of {request['dataset']} at timestep {request['timestep']}: {self.describe_detail()}>"
 
-    def _repr_png_(self) -> bytes:
-        return self.png
+    def _repr_png_(self) -> bytes | tuple[bytes, Json]:
+        return (self.png, {"width": self.size[0], "height": self.size[1]}) if self.has_smaller_png else self.png
 
 
 def saved_manifest(request: str | Json | Frame) -> Json | None:

@@ -82,6 +82,10 @@ def stamp_time(ax: Any, dataset: Json, timestep: int, *, on_dark: bool = True) -
     ax.text(0.03, 0.97, when, va="top", transform=ax.transAxes, parse_math=False, **_ink(on_dark))
 
 
+def add_note(ax: Any, note: str, *, on_dark: bool) -> None:
+    ax.text(0.97, 0.97, note, ha="right", va="top", transform=ax.transAxes, **_ink(on_dark)).set_fontsize("small")
+
+
 def add_scale_bar(ax: Any, dataset: Json, width: float, *, on_dark: bool = True) -> None:
     """`width` is the length that the panel's width stands for now. The bar follows later changes of its limits."""
     from matplotlib.lines import Line2D

@@ -20,10 +20,10 @@ from .client import Client
 from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
 from .figures import labelled
-from .frame import Frame, Json, saved_manifest
+from .frame import Frame, Json
 from .palette import with_one_palette
 from .provenance import packed
-from .race import complete_request
+from .race import complete_request, stated_keys, with_every_ray
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -44,9 +44,9 @@ _SHORTEST_DELAY_MS = 20
 
 def _movie_request(request: str | Json | Frame, options: Json) -> Json:
     """Under a time limit, the detail would flicker from frame to frame."""
-    stated = options | request if isinstance(request, dict) and not saved_manifest(request) else options
-    has_chosen = "limit_ms" in stated or "full_detail" in stated
-    return complete_request(request, options if has_chosen else options | {"full_detail": True})
+    if stated_keys(request, options) & {"limit_ms", "full_detail"}:
+        return complete_request(request, with_every_ray(request, options))
+    return complete_request(request, options | {"full_detail": True})
 
 
 def _frames_of(client: Client, look: Json, changes: Iterable[Json]) -> Iterator[Frame]:
@@ -135,7 +135,10 @@ def _save_in_folder(pictures: Iterable[Picture], folder: Path) -> None:
 
 def _png_of(frame: Picture, **pillow_options: Any) -> bytes:
     if isinstance(frame, Frame):
-        return frame.png
+        if not frame.has_smaller_png:
+            return frame.png
+        manifest, frame = frame.manifest, Image.fromarray(frame.image)
+        frame.info["manifest"] = manifest
     png = io.BytesIO()
     if isinstance(frame, Image.Image):
         (notes := PngInfo()).add_text("Comment", packed([frame.info["manifest"]]))

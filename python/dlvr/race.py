@@ -41,6 +41,7 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
         options = options | {"transfer": with_listed_colours(options["transfer"])}
     if saved := saved_manifest(request):
         base = shorthand_of(saved)
+        base.pop("allow_smaller", None)
         if changes := {part: options[part] for part in ("camera", "transfer") if options.get(part)}:
             options = {key: value for key, value in options.items() if key not in changes} | {"changes": changes}
     elif isinstance(request, dict):
@@ -52,6 +53,16 @@ def complete_request(request: str | Json | Frame, options: Json) -> Json:
     if not SHORTEST_LIMIT_MS <= merged["limit_ms"] <= LONGEST_LIMIT_MS:
         raise ValueError(f"limit_ms must be from {SHORTEST_LIMIT_MS} to {LONGEST_LIMIT_MS}")
     return merged
+
+
+def stated_keys(request: str | Json | Frame, options: Json) -> set[str]:
+    """What the caller has chosen, as against what a saved frame brings along."""
+    return set(options | request if isinstance(request, dict) and not saved_manifest(request) else options)
+
+
+def with_every_ray(request: str | Json | Frame, options: Json) -> Json:
+    """The options of a figure or a movie, which is sharp unless its maker says otherwise."""
+    return options if "every_ray" in stated_keys(request, options) else options | {"every_ray": True}
 
 
 def backoff_for(request: str | Json | Frame, options: Json) -> Backoff:

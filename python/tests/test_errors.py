@@ -18,7 +18,8 @@ def test_a_refusal_can_be_sent_from_a_worker_process():
 
 
 def test_so_can_a_frame_that_lacks_detail():
-    manifest = {"request": {}, "final": True, "blocks": {"id": [0], "score": [1], "level": [2]}, "events": []}
+    blocks = {"id": [0], "score": [1], "level": [2]}
+    manifest = {"request": {"width": 1, "height": 1}, "final": True, "blocks": blocks, "events": []}
     (chunks := PngImagePlugin.PngInfo()).add(b"maNF", zlib.compress(json.dumps(manifest).encode()))
     Image.new("RGB", (1, 1)).save(png := io.BytesIO(), "png", pnginfo=chunks)
     error = dlvr.NotFullDetail(dlvr.Frame(png.getvalue()))

@@ -54,6 +54,13 @@ def manifest_of(png: bytes) -> Json:
         offset += length + 12
 
 
+def with_manifest(png: bytes, manifest: Json) -> bytes:
+    start = png.index(b"maNF") - 4
+    end = start + 12 + int.from_bytes(png[start : start + 4], "big")
+    chunk = b"maNF" + zlib.compress(json.dumps(manifest).encode())
+    return png[:start] + struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk)) + png[end:]
+
+
 @dataclass
 class Answer:
     status: int

@@ -95,7 +95,7 @@ def picture(cluster: Cluster, request: Json) -> Array:
     """
 
     def at_level_0() -> bytes | None:
-        png = frame(cluster, request)
+        png = frame(cluster, request | {"every_ray": True})
         verify(cluster, png)
         manifest = manifest_of(png)
         levels = set(manifest["blocks"]["level"])
@@ -265,7 +265,7 @@ def test_byte_order_and_axis_order(cluster: Cluster, endian: str, order: str) ->
 def test_more_holders_than_work(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=24)
     ingest(cluster, "fog", FOG)
-    one = frame(cluster, face_on("fog", limit_ms=1000, clip={"min": [2, 2, 2], "max": [10, 10, 10]}))
+    one = frame(cluster, face_on("fog", limit_ms=1000, every_ray=True, clip={"min": [2, 2, 2], "max": [10, 10, 10]}))
     assert manifest_of(one)["blocks"]["id"] == [0]
     assert pixels_of(one).max() == brightness(0.25)
     none = frame(cluster, face_on("fog", limit_ms=1000, clip={"min": [50, 50, 50], "max": [60, 60, 60]}))

@@ -41,7 +41,8 @@ def kinds_in(result: Json) -> set[str]:
 
 def test_verify_passes_a_frame_against_the_true_voxels_alone(cluster: Cluster, tmp_path: Path) -> None:
     frame = tmp_path / "frame.png"
-    cluster.run("render", "--dataset", "nova", "--timestep", 1, "--width", 96, "--limit-ms", 10_000, "-o", frame)
+    request = "--dataset", "nova", "--timestep", 1, "--width", 96, "--limit-ms", 10_000, "--every-ray"
+    cluster.run("render", *request, "-o", frame)
     formula = ("verify", frame, "--json", "--synth", "nova", "--shape", 96, "--block", 16)
 
     result = result_of(cluster.run("verify", frame, "--json"))

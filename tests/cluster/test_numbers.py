@@ -7,7 +7,6 @@ import socket
 import subprocess
 import sys
 import threading
-import zlib
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -220,17 +219,11 @@ def test_movies_have_full_detail_and_labels(client):
 def test_both_clients_say_why_a_frame_was_coarse_in_the_same_words(client):
     frame = client.render("run", full_detail=True, **SMALL)
     assert frame.why_coarse == ""
-    start = frame.png.index(b"maNF") - 4
-    end = start + 12 + int.from_bytes(frame.png[start : start + 4], "big")
     said = set()
     for cause in "limit", "load", "disk", "link", "gateway", "failed_holders":
-        limited_by = {"cause": cause, "better_limit_ms": 0 if cause == "failed_holders" else 45_000}
-        chunk = b"maNF" + zlib.compress(json.dumps(frame.manifest | {"limited_by": limited_by}).encode())
-        chunk = (len(chunk) - 4).to_bytes(4, "big") + chunk + zlib.crc32(chunk).to_bytes(4, "big")
-        coarse = dlvr.Frame(frame.png[:start] + chunk + frame.png[end:])
+        coarse = dlvr.Frame(harness.with_manifest(frame.png, frame.manifest | {"limited_by": {"cause": cause}}))
         coarse.save("coarse.png")
         assert harness.dlvr("manifest", "coarse.png").stdout.splitlines()[-1] == coarse.why_coarse
-        assert "45000" not in coarse.why_coarse
         said.add(coarse.why_coarse)
     assert len(said) == 6
 

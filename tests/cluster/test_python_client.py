@@ -60,7 +60,9 @@ def test_fog_has_its_closed_form(client: dlvr.Client) -> None:
 
 
 def test_a_saved_frame_is_drawn_again_in_full_detail(client: dlvr.Client, tmp_path: Path) -> None:
-    client.render("nova", timestep=1, transfer={"colormap": "viridis"}, **UNHURRIED).save(tmp_path / "a.png")
+    client.render("nova", timestep=1, transfer={"colormap": "viridis"}, every_ray=True, **UNHURRIED).save(
+        tmp_path / "a.png"
+    )
     saved = dlvr.Frame.load(tmp_path / "a.png")
     again = client.render(saved, full_detail=True)
     assert again.is_full_detail

@@ -17,7 +17,7 @@ void show_manifest(const ManifestOptions& options) {
   const std::string text = manifest_text_of(read_input(options.frame));
   const FrameReport report(manifest_from_json(parse_json(text, "the manifest")));
   fmt::print("{}", options.json      ? text + "\n"
-                   : options.request ? dump(to_json(report.request), 2) + "\n"
+                   : options.request ? dump(request_to_draw_again(report.request), 2) + "\n"
                                      : report.text());
   fmt::print(stderr, "{}", report.warning());
 }

@@ -24,7 +24,7 @@ Json read_request(const std::filesystem::path& path, FrameRequest& saved) {
   const std::string bytes = read_input(path);
   if (!bytes.starts_with("\x89PNG")) return parse_json(bytes, path.string());
   saved = manifest_of(bytes).request;
-  Json request = to_json(saved);
+  Json request = request_to_draw_again(saved);
   if (!saved.shorthand.empty()) request.update(parse_json(saved.shorthand, "the frame's shorthand"));
   return request;
 }
@@ -71,8 +71,9 @@ void render(const RenderOptions& options) {
                options.input.string());
   }
   if (report.request.full_detail && !report.is_full_detail()) {
-    const auto message = fmt::format("no full detail within {} ms, so nothing was saved; the frame had {}. {}",
-                                     report.request.limit_ms, report.levels_text(), report.why_coarse());
+    const auto message =
+        fmt::format("no full detail within {} ms, so nothing was saved; the frame had {}; {}. {}",
+                    report.request.limit_ms, report.levels_text(), report.rays_text(), report.why_coarse());
     fail(options, Fault(FaultKind::unavailable, "not_full_detail", message), kExitNotFullDetail);
   }
   write_output(options.output, png);
@@ -117,7 +118,11 @@ void add_request_options(CLI::App& command, Json& changes) {
   command
       .add_flag_callback(
           "--full-detail", [&changes] { changes["full_detail"] = true; },
-          "Draw every block at level 0, in up to 10 minutes, or fail")
+          "Draw every block at level 0 and with every ray, in up to 10 minutes, or fail")
+      ->group("The picture");
+  command
+      .add_flag_callback(
+          "--every-ray", [&changes] { changes["every_ray"] = true; }, "Cast a ray for each pixel, or be refused")
       ->group("The picture");
 }
 

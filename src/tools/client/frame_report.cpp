@@ -4,10 +4,12 @@
 
 #include <map>
 
+#include "common/protocol/frame_json.h"
+
 namespace dlvr {
 
 FrameReport::FrameReport(const Manifest& manifest)
-    : request(manifest.request), limited_by(manifest.limited_by), visible(manifest.ids.size()) {
+    : request(manifest.request), rays(manifest.rays()), limited_by(manifest.limited_by), visible(manifest.ids.size()) {
   for (const Level level : manifest.levels) ++(level == kMissing ? missing : at_level[level]);
   for (const Event& event : manifest.events) ++(event.kind == EventKind::timeout ? timeouts : failures);
 }
@@ -27,6 +29,12 @@ std::string FrameReport::levels_text() const {
   return parts.empty() ? "nothing is in view" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string FrameReport::rays_text() const {
+  if (rays == request.view.pixels()) return "a ray for each pixel";
+  return fmt::format("{} x {} rays ({:.3g}% of the pixels)", rays.width, rays.height,
+                     100 * rays.area() / request.view.pixels().area());
+}
+
 std::string FrameReport::why_coarse() const {
   static const std::map<std::string, std::string> causes = {
       {"limit", "The time limit was too short for more detail."},
@@ -41,9 +49,9 @@ std::string FrameReport::why_coarse() const {
 std::string FrameReport::text() const {
   const std::string why = why_coarse();
   return fmt::format(
-      "{}, timestep {}, {} x {} pixels, limit {} ms\n{} visible blocks; {}\n{} timeouts, {} failures\n{}",
+      "{}, timestep {}, {} x {} pixels, limit {} ms\n{} visible blocks; {}\n{}\n{} timeouts, {} failures\n{}",
       request.dataset, request.timestep, request.view.width, request.view.height, request.limit_ms, visible,
-      levels_text(), timeouts, failures, why.empty() ? "" : why + "\n");
+      levels_text(), rays_text(), timeouts, failures, why.empty() ? "" : why + "\n");
 }
 
 Json FrameReport::json() const {
@@ -51,13 +59,18 @@ Json FrameReport::json() const {
           {"visible", visible},         {"at_level", at_level},
           {"missing", missing},         {"timeouts", timeouts},
           {"failures", failures},       {"full_detail", is_full_detail()},
-          {"why_coarse", why_coarse()}};
+          {"why_coarse", why_coarse()}, {"rays", {rays.width, rays.height}}};
 }
 
 std::string FrameReport::warning() const {
   if (missing == 0) return "";
   return fmt::format("warning: {} of {} visible blocks are missing, so gaps in this picture may not be physical\n",
                      missing, visible);
+}
+
+Json request_to_draw_again(FrameRequest saved) {
+  saved.allow_smaller = false;
+  return to_json(saved);
 }
 
 }  // namespace dlvr

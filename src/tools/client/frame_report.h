@@ -12,12 +12,14 @@ namespace dlvr {
 struct FrameReport {
   explicit FrameReport(const Manifest& manifest);
 
-  bool is_full_detail() const { return at_level[0] == visible; }
+  bool is_full_detail() const { return at_level[0] == visible && rays == request.view.pixels(); }
   // Asking for another dataset or timestep is no surprise, and does not count.
   bool has_other_data_than(const FrameRequest& saved) const;
 
   // Such as "level 0: 12 (3%), level 1: ...".
   std::string levels_text() const;
+  // Such as "512 x 512 rays (25% of the pixels)".
+  std::string rays_text() const;
   // What kept it from full detail, in plain words. Empty at full detail.
   std::string why_coarse() const;
   std::string text() const;
@@ -27,9 +29,13 @@ struct FrameReport {
   std::string warning() const;
 
   FrameRequest request;
+  Size rays;
   std::optional<LimitedBy> limited_by;
   size_t visible = 0, missing = 0, timeouts = 0, failures = 0;
   std::array<size_t, kLevels> at_level{};
 };
+
+// A saved frame's request, for a PNG of the whole size even if that frame's could be smaller.
+Json request_to_draw_again(FrameRequest saved);
 
 }  // namespace dlvr
