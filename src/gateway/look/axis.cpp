@@ -120,7 +120,7 @@ ValueAxis read_axis(const JsonField& transfer, const Quantile& quantile) {
   }
   const double top = std::max(std::abs(axis.low), std::abs(axis.high));
   axis.linear_width = width ? width->positive() : std::clamp(usual_magnitude(quantile), top / 1000, top / 10);
-  take_in(axis, layers);
+  if (!layers.empty()) take_in(axis, layers);
   if (!std::isnormal(warp(axis, axis.high) - warp(axis, axis.low)))
     transfer.refuse("has a range too narrow or too wide to draw");
   return axis;

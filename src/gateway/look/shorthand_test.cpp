@@ -43,6 +43,12 @@ TEST(Shorthand, TheScaleSuitsTheValues) {
   EXPECT_EQ(velocity["range"][0], -velocity["range"][1].get<double>());
 }
 
+TEST(Shorthand, AStatedRangeAcrossZeroStaysAsItIs) {
+  const Transfer transfer = expanded(R"({"transfer": {"range": [-1, 5]}})").request.view.transfer;
+  EXPECT_EQ(transfer.points.front().value, -1);
+  EXPECT_EQ(transfer.points.back().value, 5);
+}
+
 TEST(Shorthand, ALogRangeIsPositiveWhereAThirdOfTheValuesAreNot) {
   const Quantile tracer = [](double share) { return share < 0.33 ? -1e-35 : std::pow(10, 54 * (share - 1) - 9); };
   for (const char* request : {"{}", R"({"transfer": {"scale": "log"}})"}) {
