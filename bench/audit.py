@@ -23,7 +23,7 @@ from functools import partial
 import audit_close_views as close
 import audit_trials as trials
 
-from harness import Cluster, Json, temporary_cluster, wait_for
+from harness import Cluster, Json, temporary_cluster
 from promises import broken_promises, describe
 from recording import Record
 from traffic import Traffic, run, some_transfer, trouble
