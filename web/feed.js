@@ -192,7 +192,8 @@ export class Feed {
     const ask = this.#awaited;
     if (!ask || this.#socket?.readyState !== WebSocket.OPEN || limitMs < MIN_LIMIT_MS / 2) return;
     const { dataset_id, own, ...request } = ask.request;
-    this.#socket.send(JSON.stringify({ ...request, limit_ms: Math.max(limitMs, MIN_LIMIT_MS), seq: ask.seq }));
+    const limit_ms = Math.max(limitMs, MIN_LIMIT_MS);
+    this.#socket.send(JSON.stringify({ ...request, limit_ms, allow_smaller: true, seq: ask.seq }));
     this.#answerDue = Math.min(this.#answerDue, deadlineOf(ask) - REPORTING_MS);
   }
 

@@ -20,8 +20,9 @@ export class Sizer {
   }
 
   /** @param {Frame} frame The final frame of a view at rest. */
-  learnFrom({ png, asked }) {
-    this.#bytesPerPixel = Math.min(Math.max(png.size / (asked.width * asked.height), LEAST_BYTES_PER_PIXEL), 3);
+  learnFrom({ png, manifest }) {
+    const [columns, rows] = manifest.rays;
+    this.#bytesPerPixel = Math.min(Math.max(png.size / (columns * rows), LEAST_BYTES_PER_PIXEL), 3);
   }
 
   /** @param {HTMLElement} stage @param {number} limitMs @param {boolean} passing */

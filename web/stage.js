@@ -5,6 +5,9 @@ import { drawOverlay } from "./overlay.js";
 
 const MOST_LIMIT_MS = 600000;
 
+/** @param {Manifest} manifest */
+const hasEveryRay = ({ rays, request }) => rays[0] === request.width && rays[1] === request.height;
+
 /** Shows a frame. All its labels describe that frame. */
 export class Stage {
   element = byId("stage");
@@ -39,8 +42,9 @@ export class Stage {
   /** @param {Frame} frame @param {boolean} current */
   show(frame, current) {
     const picture = canvas("picture");
-    [picture.width, picture.height] = [frame.image.width, frame.image.height];
-    penOf(picture).drawImage(frame.image, 0, 0);
+    [picture.width, picture.height] = [frame.asked.width, frame.asked.height];
+    penOf(picture).imageSmoothingQuality = "high";
+    penOf(picture).drawImage(frame.image, 0, 0, picture.width, picture.height);
     frame.image.close();
     picture.dataset.seq = String(frame.manifest.seq);
     const id = frame.manifest.dataset_id;
@@ -53,6 +57,7 @@ export class Stage {
     if (current || verdict.progress === "waiting") verdict.notePicture();
     this.#label(frame.asked);
     this.#showLevels(frame.manifest);
+    byId("rays").textContent = hasEveryRay(frame.manifest) ? "every ray" : `${frame.manifest.rays.join(" × ")} rays`;
     this.#showWhyCoarse(current ? frame.manifest : undefined);
     this.#showAge();
     this.#drawOverlay();
@@ -68,7 +73,7 @@ export class Stage {
     this.#label(view, `, ${place}`);
     this.element.classList.remove("holed");
     for (const id of ["missing", "coarse", "why"]) byId(id).hidden = true;
-    for (const id of ["age", "slow-link", "level-bar"]) byId(id).replaceChildren();
+    for (const id of ["age", "rays", "slow-link", "level-bar"]) byId(id).replaceChildren();
     const side = 2 ** level;
     byId("levels").textContent = level ? `Means of ${side}³ voxels: zoom in for more detail` : "Full resolution";
   }
@@ -194,7 +199,7 @@ export class Stage {
     return [
       !["final", "degraded", "preview"].includes(this.#verdict.state) && "outdated",
       this.#isDegraded && "degraded",
-      !this.frame.manifest.final && "preview",
+      this.frame.manifest.final ? !hasEveryRay(this.frame.manifest) && "reduced" : "preview",
     ].filter(Boolean);
   }
 

@@ -88,6 +88,8 @@ interface Manifest {
   dataset_id: string;
   seq: number;
   final: boolean;
+  /** Across and down. The PNG has a pixel for each. */
+  rays: number[];
   blocks: { id: number[]; level: number[] };
   events: { kind: "timeout" | "failure"; holder: string; level: number; blocks: number[] }[];
   limited_by?: { cause: string };

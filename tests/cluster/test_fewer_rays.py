@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import io
 import json
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from PIL import Image
 
 import dlvr
 import harness
-from harness import Cluster, Json, StartCluster, with_manifest
+from harness import Cluster, Json, StartCluster, wait_for, with_manifest
 
 SIZE = 301, 203
 VIEW: Json = {"dataset": "nova", "width": 301, "height": 203, "limit_ms": 20_000, "background": [0.1, 0.3, 1]}
@@ -130,6 +131,29 @@ def test_figures_and_movies_have_every_ray_or_say_so(client):
     dlvr.save_movie([small, sharp], "movie")
     assert [size_of(file.read_bytes()) for file in Path("movie").iterdir()] == [SIZE, SIZE]
     assert dlvr.load_manifests("movie/00000.png") == [small.manifest]
+
+
+def test_the_viewer_enlarges_a_smaller_png_and_says_what_it_is(cluster, browser):
+    browser.sign_in(f"{cluster.gateways[0].url}/#dataset=nova&limit_ms=20000", cluster.token)
+    asked = browser.wait_for_frame()
+    assert browser["save"].text == "Save reduced"
+    browser["save"].click()
+    saved = dlvr.Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t0-reduced.png"), None), "the download"))
+    assert size_of(saved.png) == saved.rays < saved.size
+    assert browser["rays"].text == "{} \N{MULTIPLICATION SIGN} {} rays".format(*saved.rays)
+
+    def error_of(picture):
+        return np.mean((np.asarray(picture.convert("RGB"), float) - saved.image) ** 2)
+
+    shown = Image.open(io.BytesIO(base64.b64decode(browser.pixels.partition(",")[2])))
+    assert error_of(shown) < error_of(Image.open(io.BytesIO(saved.png)).resize(saved.size, Image.Resampling.BILINEAR))
+
+    overlay = browser.run("return arguments[0].toDataURL()", browser["overlay"])
+    browser.run("tap.changes = {every_ray: true}")
+    browser.set("limit", 30)
+    browser.wait_for_frame(asked["seq"])
+    assert (browser["rays"].text, browser["save"].text) == ("every ray", "Save PNG")
+    assert browser.run("return arguments[0].toDataURL()", browser["overlay"]) == overlay
 
 
 def test_bench_checks_and_counts_fewer_rays(cluster):

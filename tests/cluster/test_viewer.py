@@ -353,7 +353,7 @@ def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_
     browser.sign_in(link(cluster), cluster.token)
     browser.wait_for_frame()
     assert "preview" in browser.states
-    browser.run("tap.states = []")
+    browser.run("tap.states = []; tap.changes = {every_ray: true}")
     browser["play"].click()
     wait_for(lambda: browser.states.count("final") >= 3, "a round of timesteps")
     assert "preview" not in browser.states
