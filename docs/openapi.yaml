@@ -425,7 +425,9 @@ components:
           required: [min, max]
           properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
         background: {$ref: "#/components/schemas/Triple"}
-        full_detail: {type: boolean, default: false}
+        full_detail: {type: boolean, default: false, description: Aim at level 0. It implies every_ray.}
+        every_ray: {type: boolean, default: false, description: The final frame has a ray for each pixel.}
+        allow_smaller: {type: boolean, default: false, description: A PNG may have one pixel for each ray.}
         changes:
           description: Settings to change in the camera and the transfer function, in either form. All others are kept.
           type: object
@@ -515,7 +517,12 @@ components:
           type: object
           properties:
             cause: {enum: [limit, load, disk, link, gateway, failed_holders]}
-            better_limit_ms: {type: integer, description: 0 if no limit would do better.}
+        rays:
+          description: How many were cast across and down. They are at most the request's width and height.
+          type: array
+          items: {type: integer, minimum: 1}
+          minItems: 2
+          maxItems: 2
         data: {type: string, description: Identifies the timestep's voxels and where they lie.}
         dataset_id: {type: string, description: The id of the dataset that it was drawn from.}
         seq: {type: integer}
