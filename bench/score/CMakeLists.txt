@@ -1,5 +1,5 @@
 add_library(score_truth STATIC plans.cpp truth.cpp views.cpp)
-target_link_libraries(score_truth PUBLIC dlvr_score dlvr_render dlvr_source Threads::Threads)
+target_link_libraries(score_truth PUBLIC dlvr_composite dlvr_score dlvr_render dlvr_source Threads::Threads)
 
 add_executable(score_bench main.cpp)
 target_link_libraries(score_bench PRIVATE score_truth CLI11::CLI11)

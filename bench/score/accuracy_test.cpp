@@ -1,6 +1,7 @@
 // Holds the score's predictions of effort and error against the ray caster.
 #include <gtest/gtest.h>
 
+#include "image/score/fewer_rays.h"
 #include "plans.h"
 #include "tools/source/synthetic.h"
 #include "truth.h"
@@ -29,6 +30,27 @@ TEST(Score, PredictsEffortAndErrorOfWholeFrames) {
       EXPECT_NEAR(10 * std::log10(error), 0, 6);
     }
   }
+}
+
+// No constant was fitted to this volume.
+TEST(Score, PredictsWhatFewerRaysLose) {
+  const LoadedVolume volume(*synthetic_kinds().at("jet").make_source({256, 256, 256}, 0, 3), 16, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  const FewerRaysModel model(volume.geometry);
+  double squared_misses = 0, count = 0;
+  for (auto [name, view] : random_views("jet", 256, 256, 3, 24)) {
+    const Ranking ranking = ranker.rank(view);
+    const Picture finest = draw_enlarged(volume, view, ranking, kAllFinest);
+    for (const RayGrid grid : {1, 2, 4}) {
+      double error = 0;
+      for (const RankedBlock& block : ranking) error += model.estimate(block, grid).error[0];
+      view.fewer_rays = fewer_rays_of(view.pixels(), grid);
+      const double drawn = mean_squared_error(draw_enlarged(volume, view, ranking, kAllFinest), finest);
+      squared_misses += std::pow(psnr(error) - psnr(drawn), 2);
+      ++count;
+    }
+  }
+  EXPECT_LT(std::sqrt(squared_misses / count), 3);
 }
 
 // Admission rests on this: a frame whose transfer function is costly must be known to be.

@@ -8,6 +8,7 @@
 
 #include "common/base/parallel.h"
 #include "common/volume/keys.h"
+#include "image/composite/ray_image.h"
 #include "image/render/brick.h"
 #include "image/score/lanes.h"
 
@@ -180,13 +181,38 @@ double measure_effort(const LoadedVolume& volume, const View& view, const Rankin
   return effort;
 }
 
-Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {
+namespace {
+
+Caster caster_for(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {
   Scene scene{volume.geometry.grid(), {}};
   scene.bricks.resize(volume.bricks.size());
   for (size_t place = 0; place < ranking.size(); ++place) {
     scene.bricks[ranking[place].id] = volume.bricks[ranking[place].id][level_at(cuts, place)];
   }
-  const Caster caster(volume.geometry, view, make_optics(view.transfer), std::move(scene));
+  return {volume.geometry, view, make_optics(view.transfer), std::move(scene)};
+}
+
+}  // namespace
+
+Picture draw_enlarged(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {
+  const Caster caster = caster_for(volume, view, ranking, cuts);
+  RayImage rays(view);
+  for_each_in_parallel(stripe_count(view.rays().height), volume.threads, [&](int index) {
+    Stripe stripe;
+    caster.draw(index, kNeverCancelled, stripe);
+    std::vector<PixelQuad> whole_width((view.rays().width / kQuadSide + 1) * kQuadsPerColumn);
+    std::ranges::copy(stripe.quads, whole_width.begin() + stripe.first_column * kQuadsPerColumn);
+    rays.put_stripe(index, whole_width);
+  });
+  Picture picture(static_cast<size_t>(view.width) * view.height);
+  std::vector<uint8_t> rgb(3 * picture.size());
+  rays.enlarge(0, rgb);
+  for (size_t n = 0; n < rgb.size(); ++n) picture[n / 3][n % 3] = rgb[n];
+  return picture;
+}
+
+Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts) {
+  const Caster caster = caster_for(volume, view, ranking, cuts);
   Picture picture(static_cast<size_t>(view.width) * view.height);
   for_each_in_parallel(stripe_count(view.height), volume.threads, [&](int index) {
     Stripe stripe;

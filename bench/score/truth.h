@@ -34,6 +34,9 @@ using Picture = std::vector<std::array<float, 3>>;
 
 Picture draw_picture(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts);
 
+// The same for a view of fewer rays, enlarged to its pixels. Its pixels run row by row.
+Picture draw_enlarged(const LoadedVolume& volume, const View& view, const Ranking& ranking, const Cuts& cuts);
+
 // Over the foreground, for a black background.
 double mean_squared_error(const Picture& picture, const Picture& finest);
 

@@ -21,6 +21,9 @@ constexpr Duration kHolesDraftGap = 250ms;
 
 constexpr double kLeastHugePixels = 4e6;
 
+// A PNG that may be smaller is made so small that, at a byte a pixel, it is sent in this share of its frame's time.
+constexpr double kShareForSending = 0.3;
+
 // What a frame may keep for a send that stalls, besides twice what its delivery takes.
 constexpr Duration kStallAllowance = 250ms;
 
@@ -45,6 +48,18 @@ void Delivery::add(FrameId id, StreamId stream, const FrameRequest& request, boo
   frame.bytes = sizes_.floor_bytes(frame.shot);
   streams_.at(stream).newest = id;
   note_rate(now);
+}
+
+RayGrid Delivery::shrink_to_link(FrameId id, Size pixels) {
+  Frame& frame = frames_.at(id);
+  const ClientLink& link = link_of(frame);
+  const Duration most = from_seconds(kShareForSending * to_seconds(frame.time_allowed()));
+  for (RayGrid grid = 0;; ++grid) {
+    frame.shot.pixels = fewer_rays_of(pixels, grid).value_or(pixels).area();
+    const Duration sending = std::max(link.least_time_to_send(frame.shot.pixels) - link.least_time_to_send(0),
+                                      outlet_.time_for(frame.shot.pixels));
+    if (sending <= most || grid == sparsest_grid(pixels)) return grid;
+  }
 }
 
 Duration Delivery::admit(FrameId id, const Ranking& ranking, size_t lost_blocks, Duration floor_time, Time now) {
@@ -219,9 +234,10 @@ Time Delivery::drawing_deadline(FrameId id) const {
   const Duration for_much_lag = std::max<Duration>(reserve_.margin() - Reserve::kSafety * 5 / 4, 0s);
   const Duration for_loss = std::max<Duration>(link_of(frame).time_to_mend() - for_much_lag, 0s);
   const Time cautious = deadline - std::min(for_loss, std::max(deadline - frame.arrived, Duration()) / 8);
-  // With a draft to fall back on, no guess has to end its drawing.
-  const Time earliest = earliest_timeout(id);
-  return std::max(cautious, frame.made.contains(PngKind::draft) ? earliest : std::min(deadline, earliest));
+  // With a draft to fall back on, it can risk what a made PNG does not need of its margins.
+  const Duration spare = from_seconds((1 - kMarginKept) * to_seconds(reserve_.margin() + compose_time(frame)));
+  return std::max(cautious,
+                  std::min(deadline + (frame.made.contains(PngKind::draft) ? spare : 0s), earliest_timeout(id)));
 }
 
 // One that is being made counts.
@@ -274,27 +290,32 @@ bool Delivery::needs_floor(FrameId id, Time at) const {
   return !has_whole_draft(frame) && is_worth_drafting(frame) && at > last_safe_moment(frame);
 }
 
-void Delivery::begin_compose(FrameId id, PngKind kind, Time now) { frames_.at(id).composing[kind] = now; }
+void Delivery::begin_compose(FrameId id, PngKind kind, double pixels, Time now) {
+  frames_.at(id).composing[kind] = {now, pixels};
+}
 
 void Delivery::put(Png png, Time now) {
   Frame& frame = frames_.at(png.frame);
   const size_t bytes = png.bytes.size();
-  const auto begun = frame.composing.extract(png.kind);
-  if (begun) {
-    reserve_.note_composed(frame.shot.pixels, now - begun.mapped());
-  }
+  const auto [since, pixels] = frame.composing.extract(png.kind).mapped();
+  reserve_.note_composed(pixels, now - since);
   frame.last_png_bytes = bytes;
-  if (begun) frame.last_compose = now - begun.mapped();
+  frame.last_compose = now - since;
   if (png.kind == PngKind::draft) {
     frame.evidence = frame.drafting;
-    if (begun) frame.longest_draft = std::max(frame.longest_draft, now - begun.mapped());
+    frame.longest_draft =
+        std::max(frame.longest_draft, from_seconds(to_seconds(now - since) * frame.shot.pixels / pixels));
   }
+  const size_t full_bytes = frame.shot.bytes_at_full_size(bytes, pixels);
   const bool is_floor =
       png.kind == PngKind::preview || (png.kind == PngKind::draft && frame.evidence == Evidence::floor);
-  if (is_floor) sizes_.note_floor(frame.shot, frame.floor_bytes = bytes);
+  if (is_floor) {
+    frame.floor_bytes = bytes;
+    sizes_.note_floor(frame.shot, frame.full_floor_bytes = full_bytes);
+  }
   const bool is_refined = frame.evidence == Evidence::refinement;
   const bool is_news = png.kind == PngKind::final || (is_refined ? png.kind == PngKind::draft : is_floor);
-  if (is_news && !frame.made.contains(PngKind::final)) frame.bytes = bytes;
+  if (is_news && !frame.made.contains(PngKind::final)) frame.bytes = png.kind == PngKind::final ? bytes : full_bytes;
 
   // A whole floor is worth the risk of having no margin.
   std::string& kept = frame.made[png.kind];

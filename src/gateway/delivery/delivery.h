@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 
+#include "common/view/ray_grid.h"
 #include "gateway/delivery/client_link.h"
 #include "gateway/delivery/outlet.h"
 #include "gateway/delivery/png_kind.h"
@@ -44,6 +45,9 @@ class Delivery {
 
   // Takes nothing from other frames yet. More requests may follow it on its stream only if it `has_seq`.
   void add(FrameId frame, StreamId stream, const FrameRequest& request, bool has_seq, Time arrived, Time now);
+  // For a frame whose PNGs have a pixel for each ray, before it is admitted. Gives the densest grid that leaves most of
+  // its time for drawing, and takes that for its size from now on.
+  RayGrid shrink_to_link(FrameId frame, Size pixels);
   // Reserves its place on the way out. Gives how much longer its limit would have to be for its floor, which needs
   // `floor_time` to be drawn, to arrive in time and hurt no admitted frame. If that is above zero, refuse the frame.
   Duration admit(FrameId frame, const Ranking& ranking, size_t lost_blocks, Duration floor_time, Time now);
@@ -67,7 +71,7 @@ class Delivery {
   Time due(FrameId frame) const { return frames_.at(frame).ticket.due; }
 
   // A picture has been taken, and its PNG is being made. A preview is always the floor.
-  void begin_compose(FrameId frame, PngKind kind, Time now);
+  void begin_compose(FrameId frame, PngKind kind, double pixels, Time now);
   void put(Png png, Time now);
   // The next preview, final picture or `superseded`. Call it after each put and tick, until it gives nothing.
   // The final picture may be a draft, and come before the frame has made another.
@@ -96,6 +100,9 @@ class Delivery {
   // Of real views, no final picture that was measured was more than this many times its floor.
   static constexpr double kMostGrowth = 2;
 
+  // A PNG that has been made needs less of a margin than one that is planned.
+  static constexpr double kMarginKept = 0.6;
+
   // On the gateway's link. The first fits well into another frame's margin.
   static constexpr Duration kShortPng = std::chrono::milliseconds(35), kLongSlot = std::chrono::milliseconds(100);
 
@@ -110,15 +117,21 @@ class Delivery {
   // What a draft says about the final picture's size.
   enum class Evidence { none, holes, floor, refinement };
 
+  struct Composing {
+    Time since;
+    double pixels = 0;
+  };
+
   struct Frame {
     StreamId stream = 0;
     Outlet::Ticket ticket;
     Shot shot;
     Time arrived;
     bool has_seq = false;
-    size_t bytes = 0;  // Of its last picture, or else what its floor is expected to take.
+    size_t bytes = 0;  // Of its last picture at its full size, or else what its floor is expected to take.
     double part_bytes = 0;
-    size_t floor_bytes = 0;  // Once that has been composed.
+    size_t floor_bytes = 0;       // Once that has been composed.
+    size_t full_floor_bytes = 0;  // The same, had it as many pixels as the final picture may.
     size_t last_png_bytes = 0;
     Duration last_compose{};
     Duration longest_draft{};             // To compose.
@@ -129,7 +142,7 @@ class Delivery {
     bool may_be_late = false;    // Its floor is still out, or was late.
     bool is_draft_unfinished = false;
     Time next_draft;
-    std::map<PngKind, Time> composing;
+    std::map<PngKind, Composing> composing;
     std::map<PngKind, std::string> made;
 
     Duration time_allowed() const { return ticket.due - arrived; }

@@ -36,6 +36,7 @@ class DeliveryTest : public testing::Test {
 
   FrameId ask(StreamId stream, Duration limit = 2s, int side = 1000) {
     streams.push_back(stream);
+    sides.push_back(side);
     const FrameRequest request{.timestep = timestep,
                                .limit_ms = static_cast<int>(limit / 1ms),
                                .view = {.width = side, .height = side, .camera = camera, .background = background}};
@@ -45,7 +46,7 @@ class DeliveryTest : public testing::Test {
   }
 
   void make(FrameId frame, PngKind kind, size_t bytes) {
-    delivery.begin_compose(frame, kind, now - 30ms);
+    delivery.begin_compose(frame, kind, sides[frame] * sides[frame], now - 30ms);
     delivery.put({frame, kind, std::string(bytes, 0)}, now);
   }
 
@@ -70,6 +71,7 @@ class DeliveryTest : public testing::Test {
   Delivery delivery{[this] { return gateway_bytes_per_s; }};
   std::deque<Link> links;
   std::vector<StreamId> streams;  // By frame.
+  std::vector<int> sides;
   Camera camera{.position = {{0, 0, 10}}};
   uint32_t timestep = 0;
   Rgb background{};
@@ -390,7 +392,7 @@ TEST_F(DeliveryTest, ASlowClientGetsAPreviewOnlyIfItsFinalPictureStillFits) {
     make(frame, preview, bytes);
     EXPECT_FALSE(take()) << "it has no draft to fall back on";
     ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-    delivery.begin_compose(frame, draft, now);
+    delivery.begin_compose(frame, draft, 1e6, now);
     EXPECT_EQ(take().has_value(), bytes == 300'000);
   }
 }

@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestPreviewWait = 150ms;
 // After this long with no newer request, a view is taken to have settled.
 constexpr Duration kSettleTime = 300ms;
-// A PNG that has been made needs less of a margin than one that is planned.
-constexpr double kMarginKept = 0.6;
 
 }  // namespace
 
@@ -35,7 +33,8 @@ bool Delivery::blocks_next_request(const Frame& frame, size_t bytes) const {
 
 // With no draft to fall back on, the final picture must be able to follow whatever its size.
 bool Delivery::has_room_for(const Frame& frame, size_t preview_bytes, Time now) const {
-  const size_t final_bytes = has_whole_draft(frame) ? kMostGrowth * preview_bytes : frame.shot.most_bytes();
+  const size_t final_bytes =
+      has_whole_draft(frame) ? kMostGrowth * std::max(preview_bytes, frame.full_floor_bytes) : frame.shot.most_bytes();
   const Duration both = link_of(frame).time_to_send(preview_bytes + final_bytes);
   return now + link_of(frame).time_to_drain() + both + reserve_.margin() <= frame.ticket.due;
 }

@@ -48,10 +48,14 @@ Shot::Shot(const FrameRequest& request)
 
 size_t Shot::most_bytes() const { return bytes_at(*this, kMostBytesPerPixel); }
 
+size_t Shot::bytes_at_full_size(size_t bytes, double own_pixels) const {
+  return bytes + kFloorBytesPerPixel * std::max(pixels - own_pixels, 0.0);
+}
+
 size_t PngSizes::floor_bytes(const Shot& shot) const {
   double near = 0, largest = 0, most = 0;
   for (const auto& [earlier, earlier_bytes] : samples_) {
-    if (earlier.look != shot.look) continue;
+    if (earlier.look != shot.look || earlier.pixels != shot.pixels) continue;
     const size_t newly_lost = shot.lost_blocks - std::min(shot.lost_blocks, earlier.lost_blocks);
     const double bytes = earlier_bytes + kEventBytesPerBlock * newly_lost;
     largest = std::max(largest, bytes);

@@ -13,6 +13,8 @@ struct Shot {
 
   // No picture of it is larger.
   size_t most_bytes() const;
+  // What a picture of these bytes would take if it had all its pixels, and not only so many.
+  size_t bytes_at_full_size(size_t bytes, double own_pixels) const;
 
   size_t look = 0;    // A hash of all but the timestep and the camera's place and direction.
   size_t voxels = 0;  // A hash of the timestep and its content.

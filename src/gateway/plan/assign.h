@@ -72,7 +72,6 @@ class Assigner {
         seed_(seed) {}
 
   PieceEstimate estimate(const Piece& piece, const Cuts& cuts) const;
-  PieceEstimate at_coarsest(const PieceEstimate& of) const { return estimate(of.piece, {.grid = of.cuts.grid}); }
   double effort(const PieceEstimate& estimate) const {
     return estimate.raw_effort * (*rates_)[estimate.cuts.grid][estimate.finest].effort.factor();
   }

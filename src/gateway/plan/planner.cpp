@@ -20,7 +20,7 @@ void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found)
 }  // namespace
 
 PassPlan Planner::plan_level(Level level, const PassTerms& terms) const {
-  return try_cuts({}, {Cuts::all_at(level).ends, densest_}, terms);
+  return try_cuts({}, {Cuts::all_at(level).ends, sparsest_}, terms);
 }
 
 Seconds Planner::demand_of_full_detail() const {

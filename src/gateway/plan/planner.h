@@ -13,7 +13,7 @@ class Planner {
           RayGrid sparsest = 0)
       : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), densest_(densest), sparsest_(sparsest) {}
 
-  // The whole view at one level.
+  // The whole view at one level, with the sparsest grid.
   PassPlan plan_level(Level level, const PassTerms& terms) const;
 
   // The best grid and cuts that the tariff allows and the holders can meet, if they are worth more than the pass

@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kMarks = 256;
 
+// A floor's rays may add this share to its mean squared error, and this much besides.
+constexpr double kFloorLossShare = 0.15, kFloorLoss = 10;
+
 // One axis's share of each block's path down the octree, with a 0 wherever it takes the half that rays meet first.
 std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera, int axis) {
   const double eye = camera.lens == Lens::perspective
@@ -54,6 +57,14 @@ RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking r
   if (!entries_.empty()) whole_ = piece_of(0, entries_.size(), std::bit_ceil<uint32_t>(std::ranges::max(grid.high)));
   add_marks();
   add_layers(geometry.block);
+}
+
+RayGrid RankedView::floor_grid() const {
+  const auto& errors = marks_.back().error;
+  const double most = (1 + kFloorLossShare) * errors[0][kCoarsest] + kFloorLoss;
+  RayGrid grid = 0;
+  while (!ranking_.empty() && grid < sparsest_grid() && errors[grid + 1][kCoarsest] <= most) ++grid;
+  return grid;
 }
 
 // A block can reach almost to the rows of pixels beside its own.

@@ -65,6 +65,8 @@ class RankedView {
   }
 
   RayGrid sparsest_grid() const { return fewer_rays_.size() - 1; }
+  // The sparsest one in which the whole view at level 3 looks hardly worse than with every ray.
+  RayGrid floor_grid() const;
   const std::optional<Size>& fewer_rays(RayGrid grid) const { return fewer_rays_[grid]; }
   BlockEstimate estimate(Rank rank, RayGrid grid) const { return model_.estimate(ranking_[rank], grid); }
   // The stripes of a grid that can show what lies in these stripes of grid 0. Both are from the first up to the end.

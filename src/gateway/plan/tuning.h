@@ -49,7 +49,7 @@ struct Tuning {
   double backlog_margin = 2;     // A pass must fit though the backlog were this many times what it seems.
   double delay_margin = 3;       // It must also fit though it were this many times as overdue as other floors now are.
   double swamping_delay = 0.25;  // While those are overdue by more seconds than this, frames draw only their floors.
-  double drag_step = 0.19;       // The least seconds between a drag's pictures.
+  double drag_step = 0.08;       // The least seconds between a drag's pictures.
   double drag_share = 0.3;       // The most that a drag may take of any resource.
 };
 

@@ -11,11 +11,11 @@ namespace dlvr {
 
 class DragPace {
  public:
-  // Returns when its refinement may begin. Views that follow each other faster than pictures come are a drag, and the
-  // next is about to come.
-  Time note_request(Time arrived, Duration time_allowed, const Tuning& tuning) {
+  // Returns when its refinement may begin. Views that follow each other quickly are a drag, and the next is about to
+  // come.
+  Time note_request(Time arrived, Duration time_allowed) {
     const Duration gap = arrived - std::exchange(last_request_, arrived);
-    const bool is_drag = to_seconds(gap) < 1.5 * tuning.drag_step;
+    const bool is_drag = gap < kLongestDragGap;
     return is_drag ? arrived + std::min(gap * 3 / 2, time_allowed / 4) : arrived;
   }
 
@@ -30,6 +30,8 @@ class DragPace {
   }
 
  private:
+  static constexpr Duration kLongestDragGap = std::chrono::milliseconds(285);
+
   Time last_request_, last_start_;
   double step_s_ = 0;
 };

@@ -26,7 +26,8 @@ std::optional<Duration> FrameWork::time_for_scattered_floor(Time now) {
   const Assigner& assigner = dispatcher_.assigner();
   const double tasks = least_pieces(assigner, ranked_view_->whole());
   if (tasks < kManyTasks) return std::nullopt;
-  const double effort = tasks * kEffortPerTask + assigner.effort(assigner.estimate(ranked_view_->whole(), {}));
+  const double effort =
+      tasks * kEffortPerTask + assigner.effort(assigner.estimate(ranked_view_->whole(), {.grid = wishes_.sparsest}));
   return with_margin(effort / fleet_.capacity(), {0, 0, 0, tasks * fleet_.loop.task_s()}, Priority::urgent, now);
 }
 

@@ -104,9 +104,12 @@ void FrameWork::refine(Time now) {
   // A frame that looks poor waits for the load to pass, or for its voxels to be read. Any other is better shown at
   // once, and so is every frame on a swamped fleet, where planning them all again and again would stop the loop.
   const PassPlan& last = passes_.plan(passes_.pass_count() - 1);
-  const bool has_detail = !last.cuts.is_floor() && last.error < fleet_.tuning.poor;
+  const bool has_detail = passes_.pass_count() > 1 && last.error < fleet_.tuning.poor;
   refine_at_ = now + std::max(kShortestReplan, (times_.finish - now) / 16);
-  if (*refine_at_ >= times_.rescue() || (has_detail && !wishes_.full_detail) || is_in_vain) refine_at_.reset();
+  // A lone frame's own work may still count in the holders' backlog.
+  const bool awaits_the_rest = !fleet_.prices.is_contended() && !takes_what_is_left(now);
+  if (*refine_at_ >= times_.rescue() || (has_detail && !wishes_.full_detail && !awaits_the_rest) || is_in_vain)
+    refine_at_.reset();
 }
 
 void FrameWork::stop_refining() {
@@ -144,17 +147,8 @@ void FrameWork::review_all(Time now) {
   for (SlotId id = 0; id < passes_.slot_count(); ++id) recovery_.review(id, now);
 }
 
-// Backups are urgent, and each has its own rays and messages. If they would take much of what a floor does, they would
-// only make other frames late too.
-bool FrameWork::is_beyond_rescue() const {
-  if (passes_.pass_count() != 2 || wishes_.full_detail) return false;
-  return fleet_.prices.is_overrun() &&
-         passes_.effort_of_backups(1) > passes_.plan(0).demand[kHolders] * fleet_.capacity() / 2;
-}
-
 // The second pass runs beside the floor. Each later one waits for the pass before.
 void FrameWork::tick(Time now) {
-  if (now >= times_.rescue() && !std::exchange(is_rescuing_, true) && is_beyond_rescue()) stop_refining();
   const bool has_arrears = !recovery_.has_allowance();
   recovery_.renew_allowance();
   if (has_arrears || now - reviewed_ >= std::min(kReviewStep, (times_.finish - times_.arrived) / 64)) review_all(now);
@@ -162,7 +156,7 @@ void FrameWork::tick(Time now) {
   // A heavy floor that is not urgent needs the fleet to itself, or its second tries would queue behind the finer pass.
   const PassPlan& plan = passes_.plan(last);
   const bool has_room_beside =
-      plan.cuts.is_floor() && (plan.priority == Priority::urgent || std::ranges::max(plan.demand) < kHeavyFloorSeconds);
+      last == 0 && (plan.priority == Priority::urgent || std::ranges::max(plan.demand) < kHeavyFloorSeconds);
   if (refine_at_ && now >= *refine_at_ && (has_room_beside || passes_.is_over(last))) refine(now);
 }
 
@@ -212,6 +206,7 @@ Picture FrameWork::final_picture(size_t pass, Time now) const {
 LimitedBy FrameWork::limited_by(const Manifest& manifest) const {
   const Seconds demand = planner_.demand_of_full_detail();
   if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders"};
+  if (wishes_.densest > 0 && manifest.fewer_rays == ranked_view_->fewer_rays(wishes_.densest)) return {"link"};
   Seconds cost{};
   for (int resource = 0; resource < kResources; ++resource)
     cost[resource] = demand[resource] * (1 + last_prices_[resource]);

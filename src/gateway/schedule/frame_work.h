@@ -1,5 +1,5 @@
-// The drawing of one frame, in passes. The first is its floor: the whole view at level 3. Each later one draws
-// again the pieces whose blocks it takes to finer levels, for as long as that is worth its price.
+// The drawing of one frame, in passes. The first is its floor: the whole view at level 3, with few rays. Each later one
+// draws again the pieces whose blocks it takes to finer levels, for as long as that is worth its price.
 #pragma once
 
 #include <functional>
@@ -14,8 +14,8 @@ class FrameWork {
  public:
   struct Wishes {
     bool full_detail = false;
-    RayGrid densest = 0, sparsest = 0;
-    bool patient = false;       // It can wait for interactive frames.
+    RayGrid densest = 0, sparsest = 0;  // The second is its floor's.
+    bool patient = false;               // It can wait for interactive frames.
     bool beyond_share = false;  // Its detail waits for others': its user has another frame, or see RefusedTrials.
     Priority floor = Priority::urgent;  // At most.
     std::optional<Time> refine_from;
@@ -86,7 +86,6 @@ class FrameWork {
   }
   void follow_moves(Time now);
   void review_all(Time now);
-  bool is_beyond_rescue() const;
   Duration with_margin(double own_s, const Seconds& more, Priority priority, Time now, double own_backlog_s = 0) const;
 
   const std::shared_ptr<const RankedView> ranked_view_;
@@ -104,7 +103,6 @@ class FrameWork {
   std::optional<Time> refine_at_;  // When to plan another pass, if ever.
   Time reviewed_;
   Seconds last_prices_{};
-  bool is_rescuing_ = false;
   bool found_none_alone_ = false;  // No finer pass was worth its price, though the fleet was idle.
   double floor_link_s_ = 0;
   double bytes_ = 0;  // Of all its passes.

@@ -21,18 +21,6 @@ TEST_F(KnownIssues, AHopelessFloorThatHasMissedItsRefusalIsRefusedLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
-// When its first small pass ends, the fleet's backlog still counts its own work, so it is not offered the rest.
-TEST_F(KnownIssues, ALoneFrameEndsEarlyWithLittleDetail) {
-  add_test_holders(scheduler.fleet(), 2e6);
-  Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
-  for (auto& block : ranking) block.error = {0, 1e-6F, 2e-6F, 3e-6F}, block.effort.fill(2e5F);
-  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, std::move(ranking));
-  request(std::nullopt, 4000);
-  run_for(2s, all_draw);
-  const auto coarsest = std::ranges::count(run_to_end(all_draw).levels, kCoarsest);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(coarsest, 0), "coarsest");
-}
-
 // Admission counts the lag that has been seen, and not what the frames that it has admitted will add.
 TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   request(std::nullopt);

@@ -113,16 +113,6 @@ bool PassTable::has_holes(size_t pass) const {
   return std::ranges::any_of(slots_of(pass), [&](SlotId id) { return !best(id); });
 }
 
-double PassTable::effort_of_backups(size_t pass) const {
-  const Assigner& assigner = dispatcher_.assigner();
-  double effort = 0;
-  for (const SlotId id : slots_of(pass)) {
-    if (slots_[id].pass == pass && !best(id))
-      effort += kEffortPerTask + assigner.effort(assigner.at_coarsest(planned(id).estimate));
-  }
-  return effort;
-}
-
 PassTable::Error PassTable::error(size_t pass) const {
   Error error;
   for (const SlotId id : slots_of(pass)) {

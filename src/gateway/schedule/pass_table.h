@@ -51,8 +51,6 @@ class PassTable {
   // A pass is over when nothing more can come of it.
   bool is_over(size_t pass) const;
   bool has_holes(size_t pass) const;
-  // Of drawing at level 3 what has no picture yet.
-  double effort_of_backups(size_t pass) const;
   // Whether the pass before this one is finer than a floor.
   bool has_detail_before(size_t pass) const { return pass > 0 && !plan(pass - 1).cuts.is_floor(); }
   // The mean squared error that is expected of what has come, and the part of it that is from holes.

@@ -10,13 +10,14 @@ namespace {
 TEST(ParsePolicy, CombinesWords) {
   EXPECT_EQ(parse_policy("default").hedging, HedgeRule::priced);
   EXPECT_EQ(parse_policy("level:2").one_level, 2);
+  EXPECT_EQ(parse_policy("grid:3").one_grid, 3);
   const SchedulePolicy policy = parse_policy("no-hedging+steepness:40");
   EXPECT_EQ(policy.hedging, HedgeRule::none);
   EXPECT_EQ(policy.tuning.steepness, 40);
 }
 
 TEST(ParsePolicy, ARefusalNamesTheWord) {
-  for (const std::string word : {"fast", "level:4", "level:", "steepness:-1", "steepness:nan"}) {
+  for (const std::string word : {"fast", "level:4", "grid:9", "level:", "steepness:-1", "steepness:nan"}) {
     EXPECT_THAT([&] { parse_policy("default+" + word); }, testing::ThrowsMessage<Fault>(testing::HasSubstr(word)));
   }
 }

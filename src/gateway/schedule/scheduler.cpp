@@ -48,7 +48,7 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   delivery_.add(frame.id, stream_id, frame.request, seq.has_value(), arrived, now);
   frame.times = {.arrived = arrived, .rescue_factor = fleet_.tuning.rescue};
   update_times(frame);
-  frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived, fleet_.tuning);
+  frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived);
   stream.frames.push_back(frame.id);
   if (survives_overload(frame, now)) start_if_due(frame, now);
 }
@@ -80,6 +80,18 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
 
+// The densest that it may have, and that of its floor.
+std::pair<RayGrid, RayGrid> Scheduler::grids_of(const Frame& frame, const RankedView& ranked_view) {
+  if (frame.request.needs_every_ray()) return {0, 0};
+  if (policy_.one_grid || policy_.one_level) {
+    const RayGrid only = std::min(policy_.one_grid.value_or(0), ranked_view.sparsest_grid());
+    return {only, only};
+  }
+  const RayGrid densest =
+      frame.request.allow_smaller ? delivery_.shrink_to_link(frame.id, frame.request.view.pixels()) : 0;
+  return {densest, std::max(densest, ranked_view.floor_grid())};
+}
+
 FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, const RankedView& ranked_view, Time now) {
   const std::string& user = streams_.at(frame.stream).user;
   const bool patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs;
@@ -94,10 +106,9 @@ FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, const RankedView& ran
   }
   const bool is_repeat = refused_trials_.is_repeat(frame.trial, now);
   const bool floor_waits = is_repeat || (is_further && (patient || further_floors >= kMostFurtherFloors));
-  const RayGrid sparsest =
-      frame.request.needs_every_ray() ? 0 : std::min(ranked_view.sparsest_grid(), policy_.one_grid.value_or(kRayGrids));
+  const auto [densest, sparsest] = grids_of(frame, ranked_view);
   return {.full_detail = frame.request.full_detail,
-          .densest = policy_.one_grid ? sparsest : RayGrid(),
+          .densest = densest,
           .sparsest = sparsest,
           .patient = patient,
           .beyond_share = is_further || is_repeat,
@@ -131,7 +142,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
     return;
   }
   if (!admit(*frame, ranked_view->ranking(), floor, now)) return;
-  streams_.at(frame->stream).pace.note_floor(demand, backlog, fleet_.tuning, now);
+  streams_.at(frame->stream).pace.note_floor(demand, fleet_.backlog(Priority::urgent, now), fleet_.tuning, now);
   update_times(*frame);
   frame->work->begin(std::move(floor), now);
   frame->state = State::on_trial;
@@ -205,7 +216,9 @@ void Scheduler::advance(Frame& frame, Time now) {
 }
 
 void Scheduler::compose(Frame& frame, Picture picture, PngKind kind, Time now) {
-  delivery_.begin_compose(frame.id, kind, now);
+  const Size size = frame.request.allow_smaller ? picture.manifest.fewer_rays.value_or(frame.request.view.pixels())
+                                                : frame.request.view.pixels();
+  delivery_.begin_compose(frame.id, kind, size.area(), now);
   picture.kind = kind;
   picture.due = delivery_.due(frame.id);
   picture.manifest.request = frame.request;

@@ -100,6 +100,7 @@ class Scheduler {
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
+  std::pair<RayGrid, RayGrid> grids_of(const Frame& frame, const RankedView& ranked_view);
   FrameWork::Wishes wishes_of(const Frame& frame, const RankedView& ranked_view, Time now);
   void update_times(Frame& frame);
   void advance(Frame& frame, Time now);

@@ -42,6 +42,17 @@ TEST_F(Endings, ALoneFrameTakesTheDetailThatFitsThoughNoneIsWorthItsPrice) {
   EXPECT_LT(delivered.back().at, kTestStart + 10s) << "it waited for the limit with nothing left to draw";
 }
 
+TEST_F(Endings, ALoneFrameIsOfferedTheRestOnceItsOwnWorkHasLeftTheBacklog) {
+  add_test_holders(scheduler.fleet(), 2e6);
+  Ranking ranking = made_up_ranking(timestep.facts->geometry, 64, 1);
+  for (auto& block : ranking) block.error = {0, 1e-6F, 2e-6F, 3e-6F}, block.effort.fill(2e5F);
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, std::move(ranking));
+  request(std::nullopt, 4000);
+  run_for(2s, all_draw);
+  const auto coarsest = std::ranges::count(run_to_end(all_draw).levels, kCoarsest);
+  EXPECT_EQ(coarsest, 0);
+}
+
 TEST_F(Endings, AnEmptyViewIsAFrameToo) {
   ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 0));
   request(1);

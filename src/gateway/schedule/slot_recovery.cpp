@@ -223,7 +223,9 @@ bool SlotRecovery::is_worth(const Option& option, const Sharing& sharing, Time n
   if (terms_.full_detail || terms_.hedging == HedgeRule::all) return true;
   const double error = option.estimate.error;
   const double otherwise =
-      option.fallback ? option.fallback->error : dispatcher_.assigner().at_coarsest(option.estimate).error;
+      option.fallback
+          ? option.fallback->error
+          : dispatcher_.assigner().estimate(option.estimate.piece, {.grid = option.estimate.cuts.grid}).error;
   const double rest = passes_.plan(slot.pass).error - dispatcher_.drawing(slot.drawings.front()).estimate.error;
   if (!may_pay && otherwise - error < std::max(kUnseenError, kHedgeShare * rest)) return false;
   const Tariff tariff = fleet_.prices.tariff(fleet_.backlog(Priority::normal, now),
