@@ -18,8 +18,8 @@ Async<bool> has_more_than_catalog(Context& context, HolderId holder) {
   co_await survey_holder(context.roster, holder, survey);
   const Replica& replica = context.catalog.replica();
   const auto is_unrecorded = [&](const BlockKey& key) {
-    return replica.directory().find(key.of.dataset) &&
-           standing_of(replica.find(key.of), holder, key) == CopyStanding::unsaved;
+    return standing_of(replica.find(key.of), holder, key) == CopyStanding::unsaved &&
+           replica.directory().find(key.of.dataset);
   };
   std::vector<BlockKey> unrecorded;
   for (const TimestepKey& timestep : open_timesteps(replica, survey)) {
