@@ -258,9 +258,8 @@ def test_regions_from_before_a_restore_are_never_drawn(start_cluster: StartClust
         if node is not sleeper:
             node.restart()
     cluster.wait_until_serving()
-    cluster.run("drain", "--no-wait", sleeper.id)  # Or the load would wait for it.
+    cluster.run("recover", "--write-off", sleeper.id)  # Or the load would wait for it.
     ingest(cluster, volume(9))
-    cluster.run("drain", "--cancel", sleeper.id)
     others = [holder for holder in cluster.holders if holder is not sleeper]
     for holder in others:
         holder.kill()

@@ -112,7 +112,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
     for user in admin, ada:
         user.close()
     assert not any(exchange.frames for exchange in exchanges)
-    assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["no_such_dataset", "bad_token"]
+    assert [e.ending.fields["reason"] for e in exchanges if e.ending] == ["from_memory", "bad_token"]
     assert doomed.frame(gateway=1).status == 404
     assert cluster.call("GET", "/v1/user", gateway=1, token=token).status == 401
     assert kept.draws_whole(gateway=1)
