@@ -127,7 +127,9 @@ export class Stage {
     );
     const swatches = (/** @type {boolean} */ labelled) =>
       drawn.map(({ level, name, colour, count }) => {
-        const swatch = make("span", "", labelled ? `${name} ${formatShare(count / visible)}` : "");
+        // With fewer rays, "full" would be taken for full detail.
+        const label = level === 0 && !hasEveryRay(manifest) ? "1/1" : name;
+        const swatch = make("span", "", labelled ? `${label} ${formatShare(count / visible)}` : "");
         swatch.title = `${formatCount(count)} blocks ${level === MISSING ? name : `at level ${level}: ${name} resolution`}`;
         swatch.style.setProperty("--colour", colour);
         if (!labelled) swatch.style.flexGrow = String(count);

@@ -137,6 +137,7 @@ def test_the_viewer_enlarges_a_smaller_png_and_says_what_it_is(cluster, browser)
     browser.sign_in(f"{cluster.gateways[0].url}/#dataset=nova&limit_ms=20000", cluster.token)
     asked = browser.wait_for_frame()
     assert browser["save"].text == "Save reduced"
+    assert "full" not in browser["levels"].text
     browser["save"].click()
     saved = dlvr.Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t0-reduced.png"), None), "the download"))
     assert size_of(saved.png) == saved.rays < saved.size
