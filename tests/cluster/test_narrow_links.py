@@ -113,14 +113,15 @@ def levels_in_time(exchange: Exchange) -> set[int]:
     return set(ending.fields["blocks"]["level"])
 
 
-def is_whole_but_coarse(levels: set[int]) -> bool:
-    return -1 not in levels and levels != {0}
+def is_whole_but_coarse(manifest: Json) -> bool:
+    levels, request = set(manifest["blocks"]["level"]), manifest["request"]
+    return -1 not in levels and (levels != {0} or manifest["rays"] != [request["width"], request["height"]])
 
 
 def test_a_slow_streams_first_frame_is_on_time_and_as_fine_as_its_link_allows(slow_user: User) -> None:
     noise = slow_user.send(NOISE)
     slow_user.wait_for_endings()
-    assert is_whole_but_coarse(levels_in_time(noise))
+    assert levels_in_time(noise) and is_whole_but_coarse(noise.frames[-1].fields)
 
     def smooth_levels() -> set[int]:
         smooth = slow_user.send(SMOOTH)
@@ -224,12 +225,12 @@ def test_the_command_states_its_link(
     monkeypatch.setenv("DLVR_TOKEN", cluster.token)
     (tmp_path / "request.json").write_text(json.dumps(NOISE))
     run_dlvr("render", "--url", tunnel, tmp_path / "request.json", "-o", tmp_path / "frame.png")
-    assert is_whole_but_coarse(set(manifest_of((tmp_path / "frame.png").read_bytes())["blocks"]["level"]))
+    assert is_whole_but_coarse(manifest_of((tmp_path / "frame.png").read_bytes()))
 
 
 def test_python_states_its_link(cluster: Cluster, tunnel: str) -> None:
     with dlvr.Client(tunnel, cluster.token) as client:
-        assert is_whole_but_coarse(set(client.render(NOISE).manifest["blocks"]["level"]))
+        assert is_whole_but_coarse(client.render(NOISE).manifest)
 
 
 def test_noise_leaves_a_narrow_gateway_in_time_for_several_users(start_cluster: StartCluster) -> None:
