@@ -296,6 +296,20 @@ def test_no_drain_ends_while_its_absent_holder_may_have_forgotten_blocks(start_c
     noise.wait_until_whole()
 
 
+def test_a_holder_that_is_lost_with_the_catalog_can_be_written_off_and_retired(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(*NO_REPAIR)
+    empty, saved = Noise(cluster, side=1, name="empty"), Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    lost = saved.holders(0)[0]
+    restore(cluster, [holder for holder in cluster.holders if holder is not lost])
+    cluster.run("recover", "--write-off", lost.id)
+    assert f"dlvr keys revoke {lost.id}" in cluster.run("drain", lost.id, check=False).stderr
+    cluster.run("keys revoke", lost.id)
+    assert cluster.revoked() == [lost.id]
+    for noise in saved, empty.put_all():
+        noise.wait_until_whole()
+
+
 def test_a_drain_that_waits_for_a_forgotten_deletion_names_the_recovery(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR, holders=3)
     Noise(cluster, side=1).put_all()

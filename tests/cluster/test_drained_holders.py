@@ -9,7 +9,7 @@ import pytest
 from catalog_records import lose_catalog
 from harness import StartCluster, wait_for
 from test_drain import start_from
-from test_forgetful_catalog import only_these_run, restore
+from test_forgetful_catalog import only_these_run, put_images_back, restore, take_images
 from test_unheard_holders import NO_REPAIR
 from uploads import Noise, block_bytes_on, copies_on, move_copies_off, status_of
 
@@ -66,18 +66,21 @@ def test_heirs_keep_their_copies_while_a_restored_catalog_names_the_drained_hold
     noise.wait_until_whole()
 
 
-@pytest.mark.parametrize("loss", ["restored", "founded again"])
+@pytest.mark.parametrize("loss", ["restored", "founded again", "old images"])
 def test_drained_holders_get_no_blocks_though_all_others_forget_their_drains(
     start_cluster: StartCluster, loss: str
 ) -> None:
     cluster = start_cluster(*NO_REPAIR)
     old, leavers = Noise(cluster, side=2).put_all(), cluster.holders[:3]
     cluster.back_up(cluster.dir / "old.db")
+    take_images(cluster)
     for holder in leavers:
         cluster.run("drain", holder.id)
     cluster.gateways[0].wipe()
     if loss == "restored":
         restore(cluster, cluster.holders)
+    elif loss == "old images":
+        put_images_back(cluster, cluster.holders)
     else:
         lose_catalog(cluster)
     cluster.run("recover")

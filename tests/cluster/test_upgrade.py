@@ -17,6 +17,12 @@ RELEASES = Path(__file__).with_name("releases")
 WITH_RAW_PACKS = WITHOUT_DRAINS = "0.1.0", "0.2.0"
 
 
+def fill_holders(cluster: Cluster, stored: Path) -> None:
+    for holder in cluster.holders:
+        holder.wipe()
+        shutil.copytree(stored / holder.id, holder.dir, dirs_exist_ok=True)
+
+
 def adopt(cluster: Cluster, stored: Path) -> None:
     """etcd's own files name their peers' ports, so the catalog comes as a back-up, less the signs of a restore."""
     cluster.down()
@@ -28,9 +34,7 @@ def adopt(cluster: Cluster, stored: Path) -> None:
     for key in "identity", "lost", "tokens-void":
         ask_etcd(cluster, "del", DIRECTORY + key)
     cluster.gateways[0].wipe()
-    for holder in cluster.holders:
-        holder.wipe()
-        shutil.copytree(stored / holder.id, holder.dir, dirs_exist_ok=True)
+    fill_holders(cluster, stored)
     cluster.up()
 
 
@@ -89,6 +93,20 @@ def test_what_a_release_stored_opens_whole(start_cluster: StartCluster, tmp_path
     cluster.up("--set", "schedule=level:0")
     expect_all_blocks(cluster, values)
     expect_true_frame(cluster, token, level=0)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+def test_a_releases_back_up_restores_whole(start_cluster: StartCluster, tmp_path: Path, release: str) -> None:
+    shutil.unpack_archive(RELEASES / f"{release}.tar.xz", tmp_path)
+    cluster = start_cluster()
+    cluster.down()
+    cluster.restore(tmp_path / "catalog.db")
+    fill_holders(cluster, tmp_path)
+    cluster.up()
+    wait_for(lambda: not status_of(cluster)["recovering"], "the catalog to recover")
+    expect_all_blocks(cluster, np.load(tmp_path / "values.npy"))
+    for token in "kept.token", "revoked.token":
+        assert cluster.call("GET", "/v1/datasets", token=(tmp_path / token).read_text()).status == 401
 
 
 def test_holders_that_0_3_0_drained_are_not_filled_again(start_cluster: StartCluster, tmp_path: Path) -> None:
