@@ -32,6 +32,14 @@ No single check made clang-tidy slow: the dearest took 8%. Every check walked al
 there were then thrown away. Version 22 skips system headers. On a file with 19 planted faults, in a header, a template, a coroutine and a `TEST`, both
 versions gave the same 19 findings. It has 19 new checks, of which five are off, since they object to global strings, fixed seeds and the like.
 
+## The result
+
+A fresh clone of `9851830` took 700 s, with nothing from ccache and the Debian packages already installed. Other builds and tests shared the machine, and no core was idle until the last half minute.
+The build took 233 s (3,800 core-seconds), the unit tests 33 s, and 1,370 Python and cluster tests 425 s. Lint ran beside them, and ended first.
+
+Twelve tests failed in that run, none on a late answer. Ten failed on a rerun of just those tests too: the commit was in the middle of other changes. Of the other two, one passed six
+reruns, and one had been deleted by then.
+
 ## Keeping timed tests steady
 
 `nice` was the first idea for the linters, and is not enough. With autogroups, Linux shares cores out among sessions first, and `dlvr up` gives each node its own.
