@@ -10,6 +10,8 @@ One page for each key design decision: the problem, the options with their numbe
 | | [layout](layout.md) | Blocks alone, cubes, or coarse regions? |
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
 | | [scheduler](scheduler.md) | How few rules will do, and what does each gain? |
+| | [fewer-rays](fewer-rays.md) | How many rays does a pass need, and what do fewer gain? |
+| | [true-timeouts](true-timeouts.md) | When may a frame say that its time ran out? |
 | | [stability](stability.md) | Why did it collapse on real processes, and what made it steady? |
 | | [admission](admission.md) | When is a frame refused, and what limit is suggested? |
 | | [borrowing](borrowing.md) | How does the whole fleet get behind a close view? |
@@ -38,16 +40,24 @@ One page for each key design decision: the problem, the options with their numbe
 | | [catalog](catalog.md) | What goes in etcd, and how does repair avoid races? |
 | | [evidence](evidence.md) | What may destroy a copy, and who checks the catalog? |
 | | [recovery](recovery.md) | How is a lost catalog rebuilt? |
+| | [recovering](recovering.md) | What is enough to trust a catalog after a cold start? |
+| | [final-drains](final-drains.md) | How does a drain outlast a restore? |
+| | [late-mounts](late-mounts.md) | How does a holder know that a mount hides its blocks? |
 | | [receipts](receipts.md) | How does a holder know that its copy was saved? |
 | | [catalog-members](catalog-members.md) | What happens to a member with an old disk? |
 | | [deployment](deployment.md) | How do 600 machines get their keys and settings? |
 | | [recalls](recalls.md) | How does a deletion reach a gateway that is cut off? |
 | | [sessions](sessions.md) | Which gateways must a revocation wait for? |
+| | [secrets-without-dates](secrets-without-dates.md) | Which of two admin tokens is the newer, and must anyone know? |
 | users | [ingest](ingest.md) | How do volumes get in? |
 | | [loading](loading.md) | What kept loading from the links' speed? |
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
 | | [numbers](numbers.md) | How do values, slices and figures get out? |
 | | [importers](importers.md) | How does one file give one result by every route? |
+| | [one-reader](one-reader.md) | Where are files' conventions interpreted, and at what cost? |
+| | [refusing-what-is-ambiguous](refusing-what-is-ambiguous.md) | Which axes, coordinates and unwritten parts are not guessed? |
+| | [yt-cells](yt-cells.md) | Why does `from_yt` take no covering grid? |
+| | [viewer-verdict](viewer-verdict.md) | Who says that a picture is current? |
 | | [first-picture](first-picture.md) | What does a dataset's name alone show? |
 | | [clients](clients.md) | How do clients fail over? |
 | | [slow-clients](slow-clients.md) | Where does a stale frame wait? |
@@ -55,4 +65,5 @@ One page for each key design decision: the problem, the options with their numbe
 | proof | [checking](checking.md) | How are pictures checked at true size? |
 | | [audit](audit.md) | Which promises were found broken? |
 | | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |
+| | [ci](ci.md) | Where did CI's half hour go? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
