@@ -104,7 +104,7 @@ def test_an_append_never_takes_the_number_of_a_forgotten_timestep(start_cluster:
     cluster.back_up(cluster.dir / "old.db")
     append_and_save(cluster, 10)
     restore(cluster, holders=[])
-    assert append(cluster, 20).status == 503
+    assert append(cluster, 20).json()["reason"] == "too_few_holders"
     only_these_run(cluster, cluster.holders)
     append_and_save(cluster, 20)
     assert ready_times(cluster) == [10, 20]

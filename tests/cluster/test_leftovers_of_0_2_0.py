@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import time
+
 from catalog_records import HOMES, LOST, records
 from harness import Cluster, StartCluster, wait_for
 from test_forgetful_catalog import only_these_run
@@ -72,6 +74,13 @@ def test_the_directors_recovery_goes_on_without_holders_that_are_long_gone(start
     start(cluster, gateway)
     wait_for(lambda: cluster.call("GET", "/v1/datasets/noise").json().get("ready"), "the blocks to come back")
     noise.assert_reads_back()
+
+    def has_rested() -> bool:
+        passes = gateway.metrics()["dlvr_recovery_passes_total"]
+        time.sleep(7)  # A pass that has failed is repeated after 5 s.
+        return gateway.metrics()["dlvr_recovery_passes_total"] == passes
+
+    wait_for(has_rested, "the gateway to stop trying")
     assert status_of(cluster)["awaited_holders"] == ["h0", "h1", "h2"], "they may have more"
     write_off(cluster, gone, "--accept-loss")
     assert not status_of(cluster)["recovering"]

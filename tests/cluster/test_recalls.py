@@ -13,7 +13,7 @@ import pytest
 import dlvr
 from harness import Cluster, StartCluster, http_call, manifest_of, wait_for
 from recording import User
-from uploads import Noise, meanwhile, status_of
+from uploads import Noise, meanwhile, move_copies_off, status_of
 
 LEASE_S = 3
 
@@ -129,7 +129,7 @@ def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(start_cluster:
     its_member.pause()
     time.sleep(LEASE_S)
     for holder in cluster.holders[:3]:
-        cluster.run("drain", holder.id)
+        move_copies_off(cluster, holder)
         holder.kill()
     sleeper.resume()
     request = noise.request() | {"limit_ms": 60_000}

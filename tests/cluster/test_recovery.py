@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from catalog_records import SUMMARIES, lose_catalog, records
 from harness import Cluster, Json, Node, StartCluster, http_call, wait_for
@@ -194,16 +195,19 @@ def test_records_name_only_copies_that_exist(start_cluster: StartCluster) -> Non
     assert sum(block_bytes_on(holder) > 0 for holder in cluster.holders if holder is not absent) == 3
 
 
-def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "repair_grace_s=600", holders=3)
+@pytest.mark.parametrize("holders", [3, 6])
+def test_the_status_counts_no_stand_ins_while_a_recovery_runs(start_cluster: StartCluster, holders: int) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=holders)
     cluster.run("synth", "--dataset", "run", "--shape", 16, "--block", 16, "--timesteps", 200)
-    cluster.holders[0].kill()
+    max(cluster.holders, key=block_bytes_on).kill()
     lose_catalog(cluster)
 
     def has_all() -> bool:
         status = status_of(cluster)
-        assert sum(holder["copies"] for holder in status["holders"]) == 2 * status["blocks"]
-        assert status["repair"]["blocks_short"] >= status["blocks"] and not status["repair"]["current"]
+        for holder in status["holders"]:
+            assert holder["copies"] <= len(list(cluster.node(holder["name"]).dir.glob("*.blocks")))
+        assert not status["repair"]["current"]
+        assert holders > 3 or status["repair"]["blocks_short"] >= status["blocks"]
         return status["blocks"] == 200
 
     wait_for(has_all, "the blocks", pause_s=0.01)

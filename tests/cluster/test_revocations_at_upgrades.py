@@ -81,9 +81,7 @@ def test_the_operator_can_repair_a_restored_cluster_that_has_lost_most_holders(s
         holder.restart()
     wait_for(lambda: status_for(cluster.token, cluster.gateways[0]) == 200, "the three holders")
     cluster.wait_until_serving()
-    for holder in cluster.holders[3:]:
-        cluster.run("drain", "--no-wait", holder.id)
-    cluster.run("recover")
+    cluster.run("recover", "--write-off", "h3,h4,h5,h6", "--accept-loss")
 
 
 def test_a_gateway_without_the_catalog_serves_on_when_a_holder_returns(start_cluster: StartCluster) -> None:

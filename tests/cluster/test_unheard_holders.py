@@ -9,6 +9,7 @@ from catalog_records import LOST, lose_catalog, records
 from harness import Answer, Cluster, Node, StartCluster, wait_for
 from test_forgetful_catalog import (
     SERIES,
+    append,
     append_and_save,
     only_these_run,
     put_images_back,
@@ -73,9 +74,9 @@ def test_the_director_looks_again_when_the_holder_is_back(start_cluster: StartCl
 
 def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster: StartCluster) -> None:
     cluster = start_cluster(*NO_REPAIR)
+    only_these_run(cluster, cluster.holders[3:])
     known = Noise(cluster, side=1, name="known").put_all()
     late = leave_the_last_copy_on_one_holder(cluster)
-    known.put_all()
     restore(cluster, cluster.holders[1:])
     assert known.draws_whole()
     assert put(cluster, 0, 99).status == 503
@@ -88,6 +89,7 @@ def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster
     refused = put(cluster, 0, 99)
     assert (refused.status, refused.json()["reason"]) == (503, "recovering")
     assert f"--write-off {late.id}`" in refused.json()["message"]
+    assert append(cluster, 40).json()["reason"] == "recovering"
     status = status_of(cluster)
     assert (status["recovering"], status["awaited_holders"], status["repair"]["current"]) == (True, [late.id], False)
     unknown = "nameless", "run/timesteps/3", "run/timesteps/0/blocks/0", "run/timesteps/0/blocks/0/holders"
@@ -101,6 +103,8 @@ def test_the_catalog_is_recovering_until_the_holder_is_written_off(start_cluster
     assert "no holder is named h9" in cluster.run("recover", "--write-off", "h0,h9", check=False).stderr
     assert status_of(cluster)["recovering"]
     cluster.run("recover", "--write-off", late.id)
+    cluster.gateways[0].restart()
+    cluster.wait_until_serving()
     assert put(cluster, 1, 99).status == 409 and is_saved(put(cluster, 1, 20).status)
     assert is_saved(put(cluster, 2, 30).status)
     assert cluster.call("GET", "/v1/datasets/nameless").status == 404

@@ -38,7 +38,8 @@ Async<bool> has_more_than_catalog(Context& context, HolderId holder) {
 Inspector::Inspector(Context& context) : context_(context) {
   context.node.fleet().on_connect([this](const FleetMember& member) { start(member.id); });
   context.node.fleet().on_liveness([this](const FleetMember& member) {
-    if (is_written_off(context_.catalog.directory(), member.id)) start(member.id);  // It may only have stalled.
+    // One that has only stalled is back on the same connection.
+    if (member.connection && is_written_off(context_.catalog.directory(), member.id)) start(member.id);
   });
 }
 

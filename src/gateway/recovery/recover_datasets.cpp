@@ -58,6 +58,7 @@ Async<> recover_deletions(Context& context, Revocations& revocations, const Perm
     if (!is_sure) continue;
     if (const DatasetPtr dataset = context.catalog.directory().find(id)) {
       co_await delete_dataset(context, revocations, dataset->description.name, dataset, permit);
+      std::erase(report.kept, dataset->description.name);
       report.deleted.push_back(dataset->description.name);
     }
     const std::function plan = [&, id = id](const Directory& directory, Txn& txn) {

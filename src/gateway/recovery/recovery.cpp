@@ -26,7 +26,10 @@ Fault still_recovering(std::string_view consequence, std::string_view remark) {
 }  // namespace
 
 Recovery::Recovery(Context& context, Revocations& revocations)
-    : context_(context), revocations_(revocations), inspector_(context) {
+    : context_(context),
+      revocations_(revocations),
+      inspector_(context),
+      passes_(context.node.metrics().counter("dlvr_recovery_passes_total", "How often it has listed the holders.")) {
   context.catalog.on_edition([this] {
     const size_t holders = context_.catalog.directory().holders.size();
     if (std::exchange(holders_, holders) != holders) holders_changed_ = Clock::now();
@@ -131,6 +134,7 @@ Async<bool> Recovery::make_pass(const std::optional<Permit>& asked) {
   const Permit permit = asked.value_or(Permit::of_cluster());
   const Directory& directory = context_.catalog.directory();
   progress_.begin_pass();
+  passes_.add(1);
   co_await context_.catalog.catch_up();
   const Revision began_in = directory.recovering_revision;
   co_await record_forgotten_holders(context_, permit);

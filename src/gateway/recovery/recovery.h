@@ -44,6 +44,7 @@ class Recovery {
   Context& context_;
   Revocations& revocations_;
   Inspector inspector_;
+  Counter& passes_;
   RecoveryReport report_;    // Of the last pass that was asked for, with all that came before it.
   RecoveryReport progress_;  // Since then.
   std::optional<Permit> asked_;
