@@ -14,7 +14,7 @@ import pytest
 import websocket
 
 from harness import Cluster, Json, StartCluster, http_call, manifest_of, wait_for
-from promises import Task, broken_promises, check_events, check_time, flaw_of
+from promises import Task, broken_promises, check_events, check_time, flaw_of, tasks_logged_by
 from recording import Exchange, Outage, Record
 from traffic import Traffic, run, trouble
 
@@ -59,6 +59,29 @@ def test_frames_keep_their_promises_while_holders_fail(
     run(record, Traffic(), 15, 1, partial(trouble, record, kinds, most))
     assert broken_promises(record, *TRUTH) == []
     assert {"final", "preview", "superseded"} <= {answer.status for one in record.exchanges for answer in one.answers}
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+def test_a_frame_is_whole_though_a_holder_fails_behind_a_full_gateway_link(
+    start_cluster: StartCluster, kind: str
+) -> None:
+    """In full detail, its partial images need several seconds of that link."""
+    volume = "--shape", 128, "--block", 16
+    cluster = start_cluster("--set", "log_level=debug", "--gateway-mbit", 20, "--slowdown", "4:4")
+    cluster.run("synth", "--dataset", "nova", "--timesteps", 2, *volume)
+    view = {"limit_ms": 5000, "width": 800, "height": 613, "camera": {"zoom": 2.5}, "transfer": {"layers": 6}}
+    record = Record(cluster)
+
+    def was_asked_for_detail(holder) -> bool:
+        return any(not block.endswith("@3") for task in tasks_logged_by(holder) for block in task.blocks)
+
+    with record.user() as user:
+        frame = user.send(VIEW | view)
+        busy = wait_for(lambda: next(filter(was_asked_for_detail, cluster.holders), None), "a task", pause_s=0.005)
+        with record.outage(kind, busy):
+            user.wait_for_endings()
+    assert frame.ending and -1 not in frame.ending.fields["blocks"]["level"]
+    assert broken_promises(record, "--synth", "nova", *volume, pixels=500) == []
 
 
 def test_a_slowed_holder_with_many_threads_does_not_claim_the_speed_of_many(start_cluster: StartCluster) -> None:
