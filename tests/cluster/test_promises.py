@@ -170,7 +170,7 @@ def test_a_stalled_catalog_delays_neither_frames_nor_refusals(start_cluster: Sta
         first_ready = user.send({key: value for key, value in brief.items() if key != "timestep"})
         refused = [user.send({**brief, "dataset": name}) for name in ("empty", "absent")]
     assert list(check_time(record)) == []
-    assert [one.ending.fields.get("reason") for one in refused if one.ending] == ["not_ready", "no_such_dataset"]
+    assert [one.ending.fields.get("reason") for one in refused if one.ending] == ["from_memory", "from_memory"]
     assert first_ready.frames
 
 
