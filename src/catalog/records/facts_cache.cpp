@@ -7,6 +7,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/net/parallel.h"
+#include "common/net/time_slice.h"
 
 namespace dlvr {
 namespace {
@@ -27,7 +28,10 @@ size_t bytes_of(const Geometry& geometry) { return geometry.block_count() * (siz
 FactsCache::FactsCache(asio::io_context& loop, asio::thread_pool& workers, Catalog& catalog, size_t limit_bytes)
     : workers_(workers), catalog_(catalog), limit_bytes_(limit_bytes) {
   catalog.on_edition([this] {
-    std::erase_if(entries_, [&](const auto& entry) { return !catalog_.directory().find(entry.first.dataset); });
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      const auto entry = next++;
+      if (!catalog_.directory().find(entry->first.dataset)) destroy_on(workers_, entries_.extract(entry));
+    }
   });
   spawn(loop, read_ahead());
 }
@@ -79,7 +83,8 @@ Duration FactsCache::time_to_read(size_t bytes) const {
 
 Async<FactsCache::Facts> FactsCache::read(BlockTable block_table) {
   const BlockId blocks = block_table.geometry().block_count();
-  std::vector<Summary> summaries(blocks);
+  const auto allocate = [blocks] { return std::vector<Summary>(blocks); };  // Fresh memory is slow to touch.
+  std::vector<Summary> summaries = co_await run_on(workers_, allocate);
   const std::function read_part = [&](size_t part) -> Async<> {
     const uint32_t first = part * kPagesPerRead, end = std::min(first + kPagesPerRead, page_count(blocks));
     const std::vector<KeyRange> range = {{keys::of(keys::kSummaries, keys::Page{block_table.key(), first}),
@@ -126,7 +131,8 @@ size_t FactsCache::used_bytes() const {
 
 void FactsCache::make_room(size_t bytes) {
   while (!entries_.empty() && used_bytes() + bytes > limit_bytes_) {
-    entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& entry) { return entry.second.used; }));
+    const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& entry) { return entry.second.used; });
+    destroy_on(workers_, entries_.extract(oldest));
   }
 }
 

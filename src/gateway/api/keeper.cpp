@@ -379,7 +379,7 @@ Async<std::string> Keeper::plan_ingest(std::string body, Permit permit) {
   wire::IngestPlan plan = co_await dlvr::plan_ingest(parts_->context, parts_->recovery, parts_->layouts,
                                                      parts_->write_grants, request, permit);
   if (const BlockTable* block_table = parts_->context.catalog.replica().find({plan.dataset(), request.timestep()})) {
-    const RegionProgress progress = parts_->regions.progress(*block_table);
+    const RegionProgress progress = co_await parts_->regions.progress(*block_table);
     plan.set_regions_built(progress.built);
     plan.set_regions_wanted(progress.wanted);
   }

@@ -1,5 +1,7 @@
 #include "gateway/placement/region_queue.h"
 
+#include <ranges>
+
 #include "common/base/check.h"
 
 namespace dlvr {
@@ -12,14 +14,13 @@ constexpr int kMostReceiving = 2, kMostSending = 2;
 
 void RegionQueue::add(const RegionKey& region, std::vector<HolderId> sources, std::vector<HolderId> targets) {
   if (targets.empty()) return;
-  auto place = entries_.end();
-  while (place != entries_.begin() && std::prev(place)->region.finest < region.finest) --place;
-  entries_.insert(place, {region, std::move(sources), std::move(targets)});
+  std::list<Entry>& tier = entries_[region.finest];
+  by_region_[region] = tier.insert(tier.end(), {region, std::move(sources), std::move(targets)});
 }
 
 std::vector<RegionOrder> RegionQueue::start() {
   std::vector<RegionOrder> orders;
-  for (Entry& entry : entries_) {
+  for (Entry& entry : entries_ | std::views::reverse | std::views::join) {
     while (const auto order = next_order(entry)) {
       std::erase(entry.waiting, order->target);
       ++entry.running;
@@ -43,8 +44,9 @@ std::optional<RegionOrder> RegionQueue::next_order(Entry& entry) {
 }
 
 void RegionQueue::finish(const RegionOrder& order, bool made) {
-  const auto entry = std::ranges::find(entries_, order.region, &Entry::region);
-  DLVR_CHECK(entry != entries_.end());
+  const auto found = by_region_.find(order.region);
+  DLVR_CHECK(found != by_region_.end());
+  const auto entry = found->second;
   --entry->running;
   --busy_[order.target].receiving;
   if (order.source) --busy_[*order.source].sending;
@@ -55,17 +57,28 @@ void RegionQueue::finish(const RegionOrder& order, bool made) {
   } else {
     entry->waiting.clear();
   }
-  if (entry->waiting.empty() && entry->running == 0) entries_.erase(entry);
+  if (!entry->waiting.empty() || entry->running > 0) return;
+  entries_[order.region.finest].erase(entry);
+  by_region_.erase(found);
 }
 
 void RegionQueue::cancel_waiting() {
-  for (Entry& entry : entries_) entry.waiting.clear();
-  entries_.remove_if([](const Entry& entry) { return entry.running == 0; });
+  std::erase_if(by_region_, [](const auto& place) { return place.second->running == 0; });
+  for (std::list<Entry>& tier : entries_) {
+    tier.remove_if([](const Entry& entry) { return entry.running == 0; });
+    for (Entry& entry : tier) entry.waiting.clear();
+  }
 }
 
 bool RegionQueue::has_tier(const TimestepKey& of, Level finest) const {
-  return std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.region.of == of && entry.region.finest == finest; });
+  const auto first = by_region_.lower_bound({of, finest});
+  return first != by_region_.end() && first->first.of == of && first->first.finest == finest;
+}
+
+size_t RegionQueue::regions(Level finest) const {
+  size_t count = 0;
+  for (const std::list<Entry>& tier : entries_ | std::views::drop(finest)) count += tier.size();
+  return count;
 }
 
 }  // namespace dlvr

@@ -1,9 +1,10 @@
 // The order in which planned copies of regions are made. No I/O.
 #pragma once
 
+#include <array>
 #include <list>
+#include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "common/volume/keys.h"
@@ -33,7 +34,8 @@ class RegionQueue {
   void cancel_waiting();
 
   bool has_tier(const TimestepKey& of, Level finest) const;
-  size_t regions() const { return entries_.size(); }
+  // Those of this tier and of the coarser ones.
+  size_t regions(Level finest = 1) const;
 
  private:
   struct Entry {
@@ -47,8 +49,9 @@ class RegionQueue {
 
   std::optional<RegionOrder> next_order(Entry& entry);
 
-  std::list<Entry> entries_;  // Coarsest tier first, and then oldest first.
-  std::unordered_map<HolderId, Busy> busy_;
+  std::array<std::list<Entry>, kLevels> entries_;  // By finest level, oldest first.
+  std::map<RegionKey, std::list<Entry>::iterator> by_region_;
+  std::vector<Busy> busy_ = std::vector<Busy>(UINT16_MAX + 1);  // By holder.
 };
 
 }  // namespace dlvr

@@ -53,6 +53,16 @@ TEST(RegionQueue, BuildsAgainWhenItsOnlySourceFailsButGivesUpAfterAFailedBuild) 
   EXPECT_EQ(queue.regions(), 0);
 }
 
+TEST(RegionQueue, KnowsItsTiersAndWhatGoesBeforeEach) {
+  RegionQueue queue;
+  for (const RegionKey& key : {region(1, 4), region(1, 8), region(3, 16)}) queue.add(key, {}, {7});
+  EXPECT_TRUE(queue.has_tier({1, 0}, 1));
+  EXPECT_FALSE(queue.has_tier({1, 0}, 2));
+  EXPECT_FALSE(queue.has_tier({0, 0}, 1));
+  EXPECT_EQ(queue.regions(1), 3);
+  EXPECT_EQ(queue.regions(2), 1);
+}
+
 TEST(RegionQueue, CancellingKeepsOnlyRunningOrders) {
   RegionQueue queue;
   queue.add(region(1), {}, {1, 2});

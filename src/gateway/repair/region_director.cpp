@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/hash.h"
+#include "common/net/time_slice.h"
 #include "common/protocol/copy.h"
 
 namespace dlvr {
@@ -20,7 +21,7 @@ constexpr int kMostMoves = 4;  // In the whole cluster.
 constexpr Duration kSurplusNotice = 15s;
 
 // Bound the work on the event loop, which frames share.
-constexpr size_t kRegionsPerTick = 2000, kMostQueuedRegions = 4096;
+constexpr size_t kRegionsPerTick = 2000, kDropsPerTick = 2000, kMostQueuedRegions = 4096;
 
 TierKey key_of(const BlockTable& block_table, const RegionTier& tier) {
   return {block_table.key(), tier.finest, block_table.content()};
@@ -43,17 +44,23 @@ RegionDirector::RegionDirector(Context& context)
   spawn(context.node.loop(), run());
 }
 
-RegionProgress RegionDirector::progress(const BlockTable& block_table) {
+Async<RegionProgress> RegionDirector::progress(BlockTable block_table) {
   const std::vector<RegionHost> present = hosts();
   const size_t takers = std::ranges::count_if(present, &RegionHost::can_take);
+  const std::vector<RegionTier> tiers = tiers_of(block_table);
   RegionProgress progress;
-  for (const RegionTier& tier : tiers_of(block_table)) {
+  for (const RegionTier& tier : tiers) {
     const size_t copies = std::min<size_t>(tier.copies, takers);
-    for (const auto& placement : present_placements(map_.snapshot(key_of(block_table, tier)), tier.corners, present))
-      progress.built += std::min(copies, placement.have.size());
     progress.wanted += copies * tier.corners.size();
+    if (map_.count_copies(key_of(block_table, tier)) == 0) continue;
+    const RegionMap::TierSnapshot snapshot = map_.snapshot(key_of(block_table, tier));
+    const auto count = [&] {
+      for (const RegionPlacement& placement : present_placements(snapshot, tier.corners, present))
+        progress.built += std::min(copies, placement.have.size());
+    };
+    co_await run_on(context_.workers, count);
   }
-  return progress;
+  co_return progress;
 }
 
 void RegionDirector::report(ClusterStatus& cluster) {
@@ -101,14 +108,16 @@ Async<> RegionDirector::review_due_tiers() {
   const size_t unheard =
       std::ranges::count_if(present, [&](const RegionHost& host) { return !map_.has_heard(host.id); });
   const bool informed = unheard <= present.size() / 10;
-  size_t regions = 0;
+  size_t regions = 0, drops = 0;
   for (const TierKey& key : due) {
     if (regions >= kRegionsPerTick) break;
     if (orders_.queue().has_tier(key.of, key.finest)) continue;
     const RegionTier* tier = wanted(key);
-    const bool queue_is_full = key.finest < kCoarsest && orders_.queue().regions() >= kMostQueuedRegions;
+    const bool queue_is_full = orders_.queue().regions(key.finest) >= kMostQueuedRegions;
     if (!tier) {
-      discard(key);
+      if (drops >= kDropsPerTick) continue;
+      drops += map_.count_copies(key);
+      co_await discard(key);
     } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || map_.count_copies(key) == 0)) {
       regions += tier->corners.size();
       co_await review(key, *tier, present);
@@ -128,25 +137,29 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
   const int moves = is_calm ? kMostMoves - static_cast<int>(orders_.queue().regions()) : 0;
   size_t missing = 0;
+  std::vector<std::pair<BlockId, HolderId>> surplus;
   const auto place = [&] {
     placements = present_placements(snapshot, tier.corners, hosts);
     place_regions(placements, tier.copies, hosts, salt);
-    for (const RegionPlacement& placement : placements) missing += placement.add.size();
-    const auto has_surplus = [](const RegionPlacement& placement) { return !placement.drop.empty(); };
-    if (missing == 0 && std::ranges::none_of(placements, has_surplus)) share_out_regions(placements, hosts, moves);
+    for (size_t n = 0; n < placements.size(); ++n) {
+      missing += placements[n].add.size();
+      for (const HolderId holder : placements[n].drop) surplus.emplace_back(tier.corners[n], holder);
+    }
+    std::ranges::sort(surplus, {}, [](const auto& copy) { return copy.second; });
+    if (missing == 0 && surplus.empty()) share_out_regions(placements, hosts, moves);
   };
   co_await run_on(context_.workers, place);
 
-  std::map<HolderId, std::vector<RegionKey>> surplus;
+  TimeSlice slice;
   for (size_t n = 0; n < placements.size(); ++n) {
-    auto& [have, add, drop] = placements[n];
-    const RegionKey region = key.region(tier.corners[n]);
-    for (const HolderId holder : drop) surplus[holder].push_back(region);
-    std::erase_if(have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
-    orders_.queue().add(region, std::move(have), std::move(add));
+    RegionPlacement& placement = placements[n];
+    if (placement.add.empty()) continue;
+    std::erase_if(placement.have, [&](HolderId id) { return !context_.node.fleet().is_live(id); });
+    orders_.queue().add(key.region(tier.corners[n]), std::move(placement.have), std::move(placement.add));
+    co_await slice.yield_if_spent();
   }
-  for (const auto& [holder, regions] : surplus) orders_.drop(holder, regions, kSurplusNotice);
   orders_.dispatch();
+  co_await orders_.drop(key, std::move(surplus), kSurplusNotice);
 
   Review& state = reviews_[key];
   state.due = Clock::now() + kReviewPeriod * (1 << std::min(state.tries, kMostDoublings));
@@ -157,11 +170,12 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
 }
 
 // Needs no word from the catalog: at worst a stale replica costs regions, which are made again.
-void RegionDirector::discard(const TierKey& key) {
+Async<> RegionDirector::discard(TierKey key) {
   reviews_[key].due = Clock::now() + kReviewPeriod;
-  std::map<HolderId, std::vector<RegionKey>> unwanted;
-  for (const auto& [corner, holder] : map_.snapshot(key).copies()) unwanted[holder].push_back(key.region(corner));
-  for (const auto& [holder, regions] : unwanted) orders_.drop(holder, regions, {});
+  const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
+  const auto list = [&] { return snapshot.copies(); };
+  auto copies = co_await run_on(context_.workers, list);
+  co_await orders_.drop(key, std::move(copies), Duration());
 }
 
 void RegionDirector::note_failure(const RegionOrder& order, const Fault& fault) {
@@ -180,27 +194,29 @@ const std::vector<RegionTier>& RegionDirector::tiers_of(const BlockTable& block_
 std::vector<TierKey> RegionDirector::due_tiers(Time now) {
   const Replica& replica = context_.catalog.replica();
   std::erase_if(tiers_, [&](const auto& entry) { return !context_.catalog.directory().find(entry.first); });
-  std::map<TierKey, Review> reviews;
+  std::map<TierKey, Review> former = std::exchange(reviews_, {});
+  const auto keep = [&](const TierKey& key) {
+    if (!reviews_.insert(former.extract(key)).inserted) reviews_.try_emplace(key);
+  };
   for (const auto& [of, block_table] : replica.block_tables()) {
     if (!block_table.is_complete()) continue;
-    for (const RegionTier& tier : tiers_of(block_table)) {
-      reviews[key_of(block_table, tier)] = reviews_[key_of(block_table, tier)];
-    }
+    for (const RegionTier& tier : tiers_of(block_table)) keep(key_of(block_table, tier));
   }
   for (const TierKey& key : map_.tiers()) {
+    if (reviews_.contains(key)) continue;
     // Those of a timestep that the catalog has forgotten stay, for `dlvr recover`.
     const BlockTable* block_table = replica.find(key.of);
     const bool is_whole = block_table != nullptr && block_table->is_complete() && replica.is_loaded(key.of);
-    if (is_whole || replica.directory().deleted.contains(key.of.dataset)) reviews[key] = reviews_[key];
+    if (is_whole || replica.directory().deleted.contains(key.of.dataset)) keep(key);
   }
-  reviews_ = std::move(reviews);
 
-  std::vector<TierKey> due;
+  std::vector<std::tuple<Time, int, TierKey>> due;
   for (const auto& [key, review] : reviews_) {
-    if (review.due <= now) due.push_back(key);
+    if (review.due <= now) due.emplace_back(review.due, -key.finest, key);
   }
-  std::ranges::stable_sort(due, {}, [&](const TierKey& key) { return std::pair(reviews_[key].due, -key.finest); });
-  return due;
+  std::ranges::sort(due);
+  const auto keys = due | std::views::elements<2>;
+  return {keys.begin(), keys.end()};
 }
 
 const RegionTier* RegionDirector::wanted(const TierKey& key) {

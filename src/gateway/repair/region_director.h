@@ -20,7 +20,7 @@ class RegionDirector {
   // Throws a Fault if policy.region_copies is malformed.
   explicit RegionDirector(Context& context);
 
-  RegionProgress progress(const BlockTable& block_table);
+  Async<RegionProgress> progress(BlockTable block_table);
   // Fills in the regions of the cluster, and of each dataset.
   void report(ClusterStatus& cluster);
 
@@ -33,7 +33,7 @@ class RegionDirector {
   Async<> run();
   Async<> review_due_tiers();
   Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts);
-  void discard(const TierKey& key);
+  Async<> discard(TierKey key);
   void note_failure(const RegionOrder& order, const Fault& fault);
 
   const std::vector<RegionTier>& tiers_of(const BlockTable& block_table);

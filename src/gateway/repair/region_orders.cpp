@@ -1,10 +1,14 @@
 #include "gateway/repair/region_orders.h"
 
+#include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 
 namespace dlvr {
 namespace {
+
+constexpr int kRestsForEachSearch = 9;  // So that searching the queue takes at most a tenth of the loop.
+constexpr Duration kLongestRest = std::chrono::milliseconds(50);
 
 // Lists those that are up, the fastest first. Those in `dialled` come before them, since each new connection costs the
 // asker a handshake; the first one is added to it.
@@ -25,15 +29,42 @@ void add_sources(const Roster& roster, std::span<const HolderId> ids, std::set<H
 
 }  // namespace
 
-void RegionOrders::dispatch() {
-  for (const RegionOrder& order : queue_.start()) spawn(context_.node.loop(), run(order));
+RegionOrders::RegionOrders(Context& context, std::function<void(const RegionOrder&, const Fault&)> on_failure)
+    : context_(context), on_failure_(std::move(on_failure)) {
+  spawn(context.node.loop(), keep_dispatching());
 }
 
-void RegionOrders::drop(HolderId holder, const std::vector<RegionKey>& regions, Duration notice) {
-  wire::DropData request;
-  request.set_notice_s(to_seconds(notice));
-  for (const RegionKey& region : regions) *request.add_regions() = to_wire(region);
-  if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
+void RegionOrders::dispatch() {
+  must_dispatch_ = true;
+  changed_.notify_all();
+}
+
+Async<> RegionOrders::keep_dispatching() {
+  while (true) {
+    while (!std::exchange(must_dispatch_, false)) co_await changed_.wait();
+    TimeSlice slice;
+    const Time began = Clock::now();
+    const std::vector<RegionOrder> orders = queue_.start();
+    const Duration rest = std::min(kLongestRest, kRestsForEachSearch * (Clock::now() - began));
+    for (const RegionOrder& order : orders) {
+      co_await slice.yield_if_spent();
+      spawn(context_.node.loop(), run(order));
+    }
+    co_await sleep_for(rest);
+  }
+}
+
+Async<> RegionOrders::drop(TierKey tier, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice) {
+  TimeSlice slice;
+  for (auto copy = copies.begin(); copy != copies.end();) {
+    const HolderId holder = copy->second;
+    wire::DropData request;
+    request.set_notice_s(to_seconds(notice));
+    for (; copy != copies.end() && copy->second == holder; ++copy)
+      *request.add_regions() = to_wire(tier.region(copy->first));
+    if (context_.node.fleet().is_live(holder)) spawn(context_.node.loop(), send_drop(holder, std::move(request)));
+    co_await slice.yield_if_spent();
+  }
 }
 
 Async<> RegionOrders::run(RegionOrder order) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/volume/region_map.h"
 #include "gateway/cluster/context.h"
 #include "gateway/placement/region_queue.h"
 
@@ -9,17 +10,17 @@ namespace dlvr {
 class RegionOrders {
  public:
   // `on_failure` hears of each copy that could not be made.
-  RegionOrders(Context& context, std::function<void(const RegionOrder&, const Fault&)> on_failure)
-      : context_(context), on_failure_(std::move(on_failure)) {}
+  RegionOrders(Context& context, std::function<void(const RegionOrder&, const Fault&)> on_failure);
 
   // Call dispatch() after adding to it.
   RegionQueue& queue() { return queue_; }
   void dispatch();
 
-  // The holder stops offering them at once, and deletes them after `notice`.
-  void drop(HolderId holder, const std::vector<RegionKey>& regions, Duration notice);
+  // Each holder stops offering its copies at once, and deletes them after `notice`. They must be in order of holder.
+  Async<> drop(TierKey tier, std::vector<std::pair<BlockId, HolderId>> copies, Duration notice);
 
  private:
+  Async<> keep_dispatching();
   Async<> run(RegionOrder order);
   Async<> carry_out(RegionOrder order);
   Async<> send_drop(HolderId holder, wire::DropData request);
@@ -29,6 +30,8 @@ class RegionOrders {
   Context& context_;
   std::function<void(const RegionOrder&, const Fault&)> on_failure_;
   RegionQueue queue_;
+  bool must_dispatch_ = false;
+  Signal changed_;
 };
 
 }  // namespace dlvr
