@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+
 #include <memory>
 #include <ranges>
 #include <vector>
@@ -46,7 +47,7 @@ class BlockTable {
   void forget_revisions() { page_revisions_ = std::make_shared<PageRevisions>(); }
 
  private:
-  using PageRevisions = std::map<uint32_t, Revision>;
+  using PageRevisions = boost::container::flat_map<uint32_t, Revision>;
 
   TimestepKey key_;
   Geometry geometry_;

@@ -42,15 +42,13 @@ Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<cons
   return shortage;
 }
 
-std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders) {
+std::vector<uint64_t> recorded_digests(const BlockTable& block_table, size_t holders) {
   std::vector<uint64_t> by_id(UINT16_MAX + 1);
   for (const BlockId block : block_table.saved_blocks()) {
     const Replicas& replicas = block_table.replicas()[block];
     for (const HolderId home : replicas) by_id[home] += digest_term(block, block_table.fingerprints()[block]);
   }
-  std::map<HolderId, uint64_t> digests;
-  for (const HolderId holder : holders) digests[holder] = by_id[holder];
-  return digests;
+  return {by_id.begin(), by_id.begin() + static_cast<ptrdiff_t>(holders)};
 }
 
 std::vector<BlockId> blocks_lacking(const BlockTable& block_table, HolderId holder, std::span<const BlockKey> listed) {

@@ -22,8 +22,8 @@ struct Shortage {
 // The saved blocks that have some of their copies, and all of them, on these holders.
 Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<const HolderId> down);
 
-// The digest that each of these holders would report for the timestep if its disk matched the record.
-std::map<HolderId, uint64_t> recorded_digests(const BlockTable& block_table, std::span<const HolderId> holders);
+// The digest that each holder, by id, would report for the timestep if its disk matched the record.
+std::vector<uint64_t> recorded_digests(const BlockTable& block_table, size_t holders);
 
 // The blocks that are on record for the holder, but not among `listed`.
 std::vector<BlockId> blocks_lacking(const BlockTable& block_table, HolderId holder, std::span<const BlockKey> listed);

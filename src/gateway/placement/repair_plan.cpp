@@ -53,7 +53,7 @@ class Planner {
       HolderId& taker = takers_.try_emplace(view.holders[id].group, id).first->second;
       if (view.holders[id].room_bytes > view.holders[taker].room_bytes) taker = id;
     }
-    for (const Copy& copy : view.findings.lost) troubled_[copy.holder] = true;
+    for (const HolderId holder : view.findings.lost.holders()) troubled_[holder] = true;
     for (const CopyJob& job : view.running) book(job);
     for (const auto& [cube, failure] : view.failed) {
       if (failure.resting) busy_cubes_.insert(cube);
@@ -79,11 +79,12 @@ class Planner {
   void survey(const BlockTable& block_table) {
     const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
     const uint64_t bytes = block_bytes(block_table.geometry());
+    const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
       if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]])) continue;
       Need need{&block_table, cubes.of(block), replicas};
-      add_spares(block, need);
+      add_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), need);
       const std::vector<HolderId> spares = std::exchange(need.sources, {});
       const Places places = examine(block, bytes, spares, need);
       const size_t copies = need.sources.size();
@@ -146,12 +147,10 @@ class Planner {
     return most;
   }
 
-  void add_spares(BlockId block, Need& need) const {
-    const std::set<Copy>& spare = view_.findings.spare;
-    const auto end = spare.lower_bound({need.block_table->key(), block + 1, 0});
-    for (auto copy = spare.lower_bound({need.block_table->key(), block, 0}); copy != end; ++copy) {
-      const bool is_live = view_.holder(copy->holder).presence == HolderView::live;
-      if (is_live && !is_home(need.replicas, copy->holder)) need.sources.push_back(copy->holder);
+  void add_spares(std::span<const Copy> copies, Need& need) const {
+    for (const Copy& copy : copies) {
+      const bool is_live = view_.holder(copy.holder).presence == HolderView::live;
+      if (is_live && !is_home(need.replicas, copy.holder)) need.sources.push_back(copy.holder);
     }
   }
 

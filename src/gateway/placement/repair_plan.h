@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/records/block_table.h"
+#include "gateway/placement/copy_set.h"
 #include "gateway/placement/cubes.h"
 
 namespace dlvr {
@@ -27,18 +28,10 @@ struct HolderView {
   bool can_take(uint64_t bytes) const { return presence == live && !draining && !shunned && room_bytes >= bytes; }
 };
 
-// One holder's copy of one block.
-struct Copy {
-  TimestepKey of;
-  BlockId block = 0;
-  HolderId holder = 0;
-  auto operator<=>(const Copy&) const = default;
-};
-
 // Where holders' disks are known to differ from the record.
 struct Findings {
-  std::set<Copy> lost;
-  std::set<Copy> spare;  // Good copies that are not on record.
+  CopySet lost;
+  CopySet spare;  // Good copies that are not on record.
 };
 
 // Copies some blocks of one cube to `target`, which then takes one place among their replicas.

@@ -88,7 +88,7 @@ TEST_F(RepairPlanTest, WaitsOutTheGracePeriod) {
 
 TEST_F(RepairPlanTest, RefillsOneLostCopyBesideTheRestOfItsCube) {
   start(60, 6, 2, first_three);
-  view.findings.lost = {{kKey, 3, 2}};
+  view.findings.lost.assign(2, {{kKey, 3, 2}});
   const RepairPlan plan = plan_repair(view);
   ASSERT_EQ(plan.jobs.size(), 1);
   EXPECT_EQ(plan.jobs[0].target, 2);
@@ -108,7 +108,7 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyEvenIfItIsTheLast) {
   for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::gone;
   EXPECT_THAT(plan_repair(view).jobs, IsEmpty());
   EXPECT_EQ(plan_repair(view).blocks_unreadable, 1);
-  view.findings.spare = {{kKey, 0, 33}};
+  view.findings.spare.assign(33, {{kKey, 0, 33}});
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 33);
 }
 
@@ -116,7 +116,7 @@ TEST_F(RepairPlanTest, AdoptsASpareCopyOnAFullHolderAndTriesItAgain) {
   start(6, 3, 1, first_three);
   for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::absent;
   for (HolderView& holder : view.holders) holder.room_bytes = 0;
-  view.findings.spare = {{kKey, 0, 4}};
+  view.findings.spare.assign(4, {{kKey, 0, 4}});
   const CopyJob job = plan_repair(view).jobs.at(0);
   EXPECT_EQ(job.target, 4);
   EXPECT_THAT(job.blocks, ElementsAre(0));
@@ -129,7 +129,7 @@ TEST_F(RepairPlanTest, TheLastCopyIsAdoptedOnADrainingHolderIfAllOthersAreFull) 
   for (const int id : {0, 1, 2}) view.holders[id].presence = HolderView::gone;
   for (HolderView& holder : view.holders) holder.room_bytes = 0;
   view.holders[4].draining = true;
-  view.findings.spare = {{kKey, 0, 4}};
+  view.findings.spare.assign(4, {{kKey, 0, 4}});
   ASSERT_EQ(plan_repair(view).jobs.size(), 1);
   EXPECT_EQ(plan_repair(view).jobs[0].target, 4);
   view.holders[0].presence = HolderView::live;
@@ -148,9 +148,9 @@ TEST_F(RepairPlanTest, AVacantPlaceIsShortOfACopyAndIsFilledAtOnce) {
 TEST_F(RepairPlanTest, ASpareCopyEndsTheGracePeriodIfItFitsOrHoldsUpADrain) {
   start(9, 3, 1, first_three);
   view.holders[0].presence = HolderView::absent;
-  view.findings.spare = {{kKey, 0, 4}};
+  view.findings.spare.assign(4, {{kKey, 0, 4}});
   EXPECT_THAT(plan_repair(view).jobs, IsEmpty());
-  view.findings.spare = {{kKey, 0, 3}};
+  view.findings.spare.assign(3, {{kKey, 0, 3}});
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 3);
   view.holders[3].draining = true;
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 6);
@@ -192,7 +192,7 @@ TEST_F(RepairPlanTest, CubesThatAreStuckOrRestingHideNoOthers) {
 
 TEST_F(RepairPlanTest, TriesAnotherTargetAfterAFailureIfThereIsOne) {
   start(6, 3, 2, first_three);
-  view.findings.lost = {{kKey, 3, 2}};
+  view.findings.lost.assign(2, {{kKey, 3, 2}});
   view.holders[2].shunned = true;
   EXPECT_EQ(plan_repair(view).jobs.at(0).target, 5);
   view.holders[2].shunned = false;
@@ -258,8 +258,8 @@ TEST_F(RepairPlanTest, RebalancingFillsANewHolderGraduallyAndThenRests) {
 TEST_F(RepairPlanTest, TheCensusComparesADiskWithTheRecord) {
   start(6, 3, 2, first_three);
   record(7, {3, 1, 2});
-  const std::vector<HolderId> holders = {3, 4};
-  EXPECT_THAT(recorded_digests(block_table(), holders), ElementsAre(std::pair(3, digest_term(7, 5)), std::pair(4, 0)));
+  EXPECT_THAT(recorded_digests(block_table(), 5),
+              ElementsAre(testing::_, testing::_, testing::_, digest_term(7, 5), 0));
   const std::vector<BlockKey> other_content = {{kKey, 7, 6}};
   EXPECT_THAT(blocks_lacking(block_table(), 3, other_content), ElementsAre(7));
   EXPECT_EQ(standing_of(&block_table(), 3, {kKey, 7, 5}), CopyStanding::recorded);

@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/net/parallel.h"
+#include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/repair/homes.h"
@@ -17,7 +18,7 @@ constexpr Duration kDropTimeout = std::chrono::seconds(30);
 // For one holder's spare copies. The rest wait for its next audit.
 constexpr Duration kReadBackTime = std::chrono::seconds(20);
 
-using Digests = std::map<TimestepKey, std::map<HolderId, uint64_t>>;
+using Digests = std::map<TimestepKey, std::vector<uint64_t>>;  // By holder.
 
 Async<Audit> list_mismatches(Context& context, HolderId holder, const Digests& recorded) {
   wire::TakeInventory request;
@@ -87,7 +88,9 @@ Async<wire::SetAside> drop_from(Context& context, HolderId holder, Audit& audit)
   aside.set_drop_expired(context.catalog.directory().recovered_revision == 0);
   std::vector<Copy> kept;
   const Time read_until = Clock::now() + kReadBackTime;
+  TimeSlice slice;
   for (const auto& [timestep, listed] : audit.listed) {
+    co_await slice.yield_if_spent();
     const Replica& replica = context.catalog.replica();
     const DatasetPtr dataset = replica.directory().find(timestep.dataset);
     if (!dataset || !replica.is_loaded(timestep.dataset)) {
@@ -161,10 +164,11 @@ Async<> raise_fence(Catalog& catalog, const std::vector<HolderId>& holders) {
 
 Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<HolderId> holders) {
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
+  const size_t holder_count = holders.empty() ? 0 : std::ranges::max(holders) + 1;
   const auto add_up = [&] {
     Digests digests;
     for (const BlockTable& block_table : block_tables)
-      digests[block_table.key()] = recorded_digests(block_table, holders);
+      digests[block_table.key()] = recorded_digests(block_table, holder_count);
     return digests;
   };
   const Digests recorded = co_await run_on(context.workers, add_up);
@@ -188,7 +192,9 @@ Async<std::map<HolderId, Audit>> audit_holders(Context& context, std::vector<Hol
 
 Async<> sweep(Context& context, std::map<HolderId, Audit>& audits) {
   std::vector<HolderId> holders, to_fence;
+  TimeSlice slice;
   for (auto& [holder, audit] : audits) {
+    co_await slice.yield_if_spent();
     std::erase_if(audit.listed, [](const auto& entry) { return entry.second.empty(); });
     holders.push_back(holder);
     if (!audit.listed.empty()) to_fence.push_back(holder);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/net/time_slice.h"
+
 namespace dlvr {
 namespace {
 
@@ -68,7 +70,7 @@ void Auditor::check_soon(HolderId holder) { check_by(holder, Clock::now() + kRet
 void Auditor::note_copied(const CopyJob& job, std::span<const BlockId> blocks) {
   const HolderId old_home = job.replicas[job.place];
   for (const BlockId block : blocks) {
-    const bool was_lost = findings_.lost.erase({job.of, block, old_home}) > 0;
+    const bool was_lost = findings_.lost.erase({job.of, block, old_home});
     findings_.lost.erase({job.of, block, job.target});
     findings_.spare.erase({job.of, block, job.target});
     if (was_lost || old_home == job.target) continue;
@@ -82,7 +84,7 @@ Async<> Auditor::run() {
     co_await wake_.wait(Clock::now() + kTurn);
     if (!context_.directs()) {
       due_.clear();
-      findings_ = {};
+      destroy_on(context_.workers, std::exchange(findings_, {}));
       unrecorded_.clear();
       checked_.clear();
       continue;
@@ -107,10 +109,8 @@ Async<> Auditor::run() {
 void Auditor::start_recheck() {
   next_recheck_ = Clock::now() + kRecheckLosses;
   std::vector<HolderId> holders;
-  for (const Copy& copy : findings_.lost) {
-    if (checking_.contains(copy.holder) || !context_.roster.find(copy.holder)->is_live()) continue;
-    checking_.insert(copy.holder);
-    holders.push_back(copy.holder);
+  for (const HolderId holder : findings_.lost.holders()) {
+    if (context_.roster.find(holder)->is_live() && checking_.insert(holder).second) holders.push_back(holder);
   }
   if (!holders.empty()) spawn(context_.node.loop(), recheck(std::move(holders)));
 }
@@ -119,11 +119,15 @@ void Auditor::start_recheck() {
 Async<> Auditor::recheck(std::vector<HolderId> holders) {
   try {
     co_await context_.catalog.load_all();
-    const std::map<HolderId, Audit> audits = co_await audit_holders(context_, holders);
-    std::set<Copy> lost;
-    for (const auto& [holder, audit] : audits) lost.insert(audit.lost.begin(), audit.lost.end());
-    std::erase_if(findings_.lost,
-                  [&](const Copy& copy) { return audits.contains(copy.holder) && !lost.contains(copy); });
+    std::map<HolderId, Audit> audits = co_await audit_holders(context_, holders);
+    TimeSlice slice;
+    for (const auto& [holder, audit] : audits) {
+      std::vector<Copy> still_lost;
+      std::ranges::set_intersection(findings_.lost.on(holder), audit.lost, std::back_inserter(still_lost));
+      findings_.lost.assign(holder, std::move(still_lost));
+      co_await slice.yield_if_spent();
+    }
+    destroy_on(context_.workers, std::move(audits));
     on_findings_();
   } catch (const Fault& fault) {
     spdlog::warn("checking holders' disks: {}", fault.what());
@@ -144,23 +148,24 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   try {
     co_await fence(holders);
     audits = co_await audit_holders(context_, holders);
-    replace_findings(audits);
+    co_await replace_findings(audits);
     for (const auto& [holder, audit] : audits) {
       if (keep_until_[holder] > Clock::now()) kept.insert(holder);
     }
     std::map<HolderId, Audit> deletions;  // No frame needs those.
     for (const HolderId holder : kept) {
       if (!audits[holder].deleted.empty()) deletions[holder].deleted = audits[holder].deleted;
-      audits.erase(holder);
+      destroy_on(context_.workers, audits.extract(holder));
     }
     co_await sweep(context_, deletions);
     co_await sweep(context_, audits);
   } catch (const Fault& fault) {
     spdlog::warn("checking holders' disks: {}", fault.what());
   }
-  std::erase_if(findings_.spare, [&](const Copy& copy) { return audits.contains(copy.holder); });
+  TimeSlice slice;
   for (const auto& [holder, audit] : audits) {
-    findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    co_await slice.yield_if_spent();
+    findings_.spare.assign(holder, audit.spare);
     if (audit.swept) unrecorded_[holder] = audit.of_unknown_datasets + audit.overdue;
   }
   for (const HolderId holder : holders) {
@@ -175,19 +180,18 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
       check_by(holder, failed_.note_failure(holder, Clock::now()));
     }
   }
+  destroy_on(context_.workers, std::move(audits));
 }
 
-void Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
-  const auto is_replaced = [&](const Copy& copy) { return audits.contains(copy.holder); };
-  std::map<HolderId, size_t> known_losses;
-  for (const Copy& copy : findings_.lost) ++known_losses[copy.holder];
-  std::erase_if(findings_.lost, is_replaced);
-  std::erase_if(findings_.spare, is_replaced);
+Async<> Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {
+  TimeSlice slice;
   for (const auto& [holder, audit] : audits) {
-    findings_.lost.insert(audit.lost.begin(), audit.lost.end());
-    findings_.spare.insert(audit.spare.begin(), audit.spare.end());
+    co_await slice.yield_if_spent();
+    const size_t known_losses = findings_.lost.on(holder).size();
+    findings_.lost.assign(holder, audit.lost);
+    findings_.spare.assign(holder, audit.spare);
     if (due_.contains(holder)) checked_.insert(holder);  // Unless it has reported more meanwhile.
-    if (audit.lost.size() <= known_losses[holder]) continue;
+    if (audit.lost.size() <= known_losses) continue;
     spdlog::warn("holder {} has lost {} copies", context_.roster.find(holder)->link->name, audit.lost.size());
   }
   on_findings_();

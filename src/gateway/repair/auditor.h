@@ -30,7 +30,7 @@ class Auditor {
   void start_recheck();
   Async<> recheck(std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
-  void replace_findings(const std::map<HolderId, Audit>& audits);
+  Async<> replace_findings(const std::map<HolderId, Audit>& audits);
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
 

@@ -4,6 +4,7 @@
 
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
+#include "common/net/time_slice.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/recording.h"
@@ -83,7 +84,6 @@ RepairView Director::view() const {
                   .seed = random_id()};
   const PlacementWeights weight = context_.roster.weights();
   const Time now = Clock::now(), grace_began = now - context_.repair_grace();
-  for (const auto& [cube, target] : last_targets_) view.failed[cube] = {failed_cubes_.is_resting(cube, now), target};
   for (const auto& [id, member] : context_.roster.members()) {
     view.holders.resize(id + 1);
     const bool is_gone = member.has_failed_since(grace_began) || absences_.length(id) > context_.repair_grace();
@@ -100,12 +100,29 @@ RepairView Director::view() const {
   return view;
 }
 
+Async<std::map<CubeKey, FailedCube>> Director::failed_cubes() {
+  TimeSlice slice;
+  const Time now = Clock::now();
+  failed_cubes_.forget_rested_before(now - kFailureMemory);
+  std::map<CubeKey, FailedCube> failed;
+  for (auto next = last_targets_.begin(); next != last_targets_.end();) {
+    const auto [cube, target] = *next++;
+    if (failed_cubes_.remembers(cube)) {
+      failed[cube] = {failed_cubes_.is_resting(cube, now), target};
+    } else {
+      last_targets_.erase(cube);
+    }
+    co_await slice.yield_if_spent();
+  }
+  co_return failed;
+}
+
 Async<> Director::take_turn() {
   take_over();
   absences_.update(context_.roster);
-  failed_cubes_.forget_rested_before(Clock::now() - kFailureMemory);
-  std::erase_if(last_targets_, [&](const auto& entry) { return !failed_cubes_.remembers(entry.first); });
-  const RepairView now = view();
+  std::map<CubeKey, FailedCube> failed = co_await failed_cubes();
+  RepairView now = view();
+  now.failed = std::move(failed);
   const uint32_t unchecked = auditor_.holders_unchecked();
   const Revision recovered = context_.catalog.directory().recovered_revision;
   const auto make_plan = [&] {
@@ -114,7 +131,12 @@ Async<> Director::take_turn() {
     return plan;
   };
   RepairPlan plan = co_await run_on(context_.workers, make_plan);
-  for (CopyJob& job : plan.jobs) spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
+  destroy_on(context_.workers, std::move(now));
+  TimeSlice slice;
+  for (CopyJob& job : plan.jobs) {
+    spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
+    co_await slice.yield_if_spent();
+  }
   record::Repair repair = report(plan);
   repair.set_holders_unchecked(unchecked);
   repair.set_recovered_revision(recovered);

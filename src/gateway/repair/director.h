@@ -22,6 +22,7 @@ class Director {
   bool would_do_better() const;
   void take_over();
   RepairView view() const;
+  Async<std::map<CubeKey, FailedCube>> failed_cubes();
   Async<> run_job(std::list<CopyJob>::iterator job);
   Async<std::vector<BlockId>> copy(const CopyJob& job);
   Async<wire::Lacking> order_fetch(const CopyJob& job, wire::FetchBlocks fetch);

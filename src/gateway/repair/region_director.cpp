@@ -235,8 +235,8 @@ std::vector<RegionHost> RegionDirector::hosts() const {
   for (const auto& [id, member] : context_.roster.members()) {
     if (member.draining || member.has_failed_since(grace_began)) continue;
     const auto avoided = avoided_until_.find(id);
-    const bool can_take =
-        member.is_live() && spare_bytes(member) > 0 && (avoided == avoided_until_.end() || avoided->second < now);
+    const bool can_take = member.is_live() && map_.has_heard(id) && spare_bytes(member) > 0 &&
+                          (avoided == avoided_until_.end() || avoided->second < now);
     hosts.push_back({id, member.group, weight.of(member.speed()), can_take, member.has_been_up_since(grace_began)});
   }
   return hosts;
