@@ -9,6 +9,7 @@
 
 #include "common/base/fault.h"
 #include "common/net/silence.h"
+#include "common/net/time_slice.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/net.pb.h"
 #include "common/volume/region_map.h"
@@ -90,7 +91,8 @@ struct Fleet::State {
 
   void start_dials() {
     young_dials.erase(young_dials.begin(), young_dials.lower_bound({Clock::now() - kDialIsYoung, 0}));
-    for (; !to_dial.empty() && young_dials.size() < kMostYoungDials; to_dial.pop_front()) {
+    const TimeSlice slice;  // The next tick, or the next dial that ends, carries on.
+    for (; !to_dial.empty() && young_dials.size() < kMostYoungDials && !slice.is_spent(); to_dial.pop_front()) {
       const Time now = Clock::now();
       young_dials.emplace(now, to_dial.front()->id);
       spawn(endpoint.loop(), dial(to_dial.front(), now));

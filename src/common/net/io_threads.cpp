@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/base/machine.h"
+#include "common/net/time_slice.h"
 
 namespace dlvr {
 namespace {
@@ -39,9 +40,17 @@ void Mailbox::post(Step step, bool urgent) {
 void Mailbox::flush() {
   if (steps_.empty()) return;
   flushed_ = Clock::now();
-  asio::post(to_, [steps = std::exchange(steps_, {})]() mutable {
-    for (Step& step : steps) std::move(step)();
+  asio::post(to_, [this, steps = std::exchange(steps_, {})]() mutable {
+    std::ranges::move(steps, std::back_inserter(arrived_));
+    run_arrived();
   });
+}
+
+void Mailbox::run_arrived() {
+  for (const TimeSlice slice; !arrived_.empty(); arrived_.pop_front()) {
+    if (slice.is_spent()) return asio::post(to_, [this] { run_arrived(); });
+    std::move(arrived_.front())();
+  }
 }
 
 IoThread::IoThread(asio::io_context& home) : inbox(home, loop_, {}), outbox(loop_, home, kSpacing) {

@@ -24,15 +24,20 @@ class Mailbox {
 
   // Call it on `from`.
   void post(Step step, bool urgent = false);
-  void clear() { steps_.clear(); }
+  void clear() {
+    steps_.clear();
+    arrived_.clear();
+  }
 
  private:
   void flush();
+  void run_arrived();
 
   asio::io_context& to_;
   const Duration spacing_;
   asio::steady_timer timer_;
   std::vector<Step> steps_;
+  std::deque<Step> arrived_;  // Used only on `to`.
   Time flushed_;
   bool timer_set_ = false, flush_posted_ = false;
 };

@@ -3,6 +3,8 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "common/net/time_slice.h"
+
 namespace dlvr {
 
 Async<> for_each_index(size_t count, size_t width, std::function<Async<>(size_t)> work) {
@@ -13,7 +15,9 @@ Async<> for_each_index(size_t count, size_t width, std::function<Async<>(size_t)
   const auto take_turns = [&]() -> Async<> {
     while (next < count && !failure) co_await work(next++);
   };
+  TimeSlice slice;
   for (size_t left = running; left > 0; --left) {
+    co_await slice.yield_if_spent();
     asio::co_spawn(loop, take_turns(), [&](const std::exception_ptr& error) {
       if (!failure) failure = error;
       if (--running == 0) all_ended.cancel();

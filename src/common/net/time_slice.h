@@ -29,6 +29,19 @@ class TimeSlice {
   Time began_ = Clock::now();
 };
 
+// Spawns `work(item)` for each item, in slices.
+template <class Items, class Work>
+void spawn_each(asio::io_context& loop, Items items, Work work) {
+  const auto start = [](asio::io_context& loop, Items items, Work work) -> Async<> {
+    TimeSlice slice;
+    for (const auto& item : items) {
+      co_await slice.yield_if_spent();
+      spawn(loop, work(item));
+    }
+  };
+  spawn(loop, start(loop, std::move(items), std::move(work)));
+}
+
 // For what takes too long to free on the loop.
 template <class Pool, class Value>
 void destroy_on(Pool& pool, Value value) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/net/time_slice.h"
+
 namespace dlvr {
 namespace {
 
@@ -26,7 +28,7 @@ Async<> ask(Roster& roster, HolderId holder, std::shared_ptr<const Poll> poll) {
 void trade_revocations(Context& context, const std::set<HolderId>& holders, wire::TradeRevocations request,
                        Duration timeout, std::function<void(HolderId, const wire::RecentRevocations&)> answered) {
   const auto poll = std::make_shared<const Poll>(std::move(request), timeout, std::move(answered));
-  for (const HolderId id : holders) spawn(context.node.loop(), ask(context.roster, id, poll));
+  spawn_each(context.node.loop(), holders, [&context, poll](HolderId id) { return ask(context.roster, id, poll); });
 }
 
 }  // namespace dlvr

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records/keys.h"
+#include "common/net/parallel.h"
 #include "gateway/access/holder_quorum.h"
 #include "gateway/access/lease.h"
 #include "gateway/access/revoking.h"
@@ -61,7 +62,9 @@ Revocations::Revocations(Context& context, const Session& session) : context_(co
     record::Revocation nothing;
     nothing.set_id(session_.catalog_id());
     greeting_ = sign(nothing);
-    for (const auto& [id, member] : context_.roster.members()) greet(id);
+    const std::vector<const FleetMember*> members = context_.node.fleet().members();
+    const auto greet_one = [this, members](size_t n) -> Async<> { co_return greet(members[n]->id); };
+    spawn(context_.node.loop(), for_each_index(members.size(), members.size(), greet_one));
   });
   spawn(context.node.loop(), keep_settling());
   spawn(context.node.loop(), keep_spreading());

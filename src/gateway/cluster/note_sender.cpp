@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/hash.h"
+#include "common/net/time_slice.h"
 
 namespace dlvr {
 namespace {
@@ -183,10 +184,12 @@ Async<> NoteSender::send_missing(HolderId holder) {
 }
 
 void NoteSender::start_updates() {
+  std::vector<HolderId> holders;
   for (const auto& [id, member] : roster_.members()) {
     if (member.has_failed() || is_up_to_date(id, catalog_.directory().edition)) continue;
-    if (updating_.insert(id).second) spawn(node_.loop(), update(id));
+    if (updating_.insert(id).second) holders.push_back(id);
   }
+  spawn_each(node_.loop(), std::move(holders), std::bind_front(&NoteSender::update, this));
 }
 
 Async<> NoteSender::update(HolderId holder) {
