@@ -1,0 +1,143 @@
+#include "stand_in_holder.h"
+
+#include "common/base/secret.h"
+#include "common/net/fleet.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/protocol/lost_tokens.pb.h"
+
+namespace dlvr {
+namespace {
+
+constexpr uint64_t kRoomBytes = uint64_t{4} << 40;
+constexpr double kSpeed = 1e7, kLinkBytesPerSecond = 12.5e6;
+constexpr Duration kCopyTime = std::chrono::seconds(5);  // 64 MB over that link.
+
+}  // namespace
+
+template <class Request, class Answer>
+void StandInHolder::serve(Answer answer, Duration work) {
+  using Reply = std::invoke_result_t<Answer, const Request&>;
+  endpoint_.router().serve<Request, Reply>(Role::gateway, [answer, work](Incoming<Request> in) -> Async<Parcel<Reply>> {
+    if (work > Duration()) co_await sleep_for(work);
+    Parcel<Reply> reply;
+    reply.message = answer(in.message);
+    co_return reply;
+  });
+}
+
+StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credentials) : endpoint_(loop, credentials) {
+  endpoint_.on_accept([this](const ConnectionPtr& gateway) {
+    wire::Regions all;
+    for (const RegionKey& region : regions) *all.add_added() = to_wire(region);
+    (gateway_ = gateway)->send(all);
+    spawn(endpoint_.loop(), beat(gateway));
+  });
+  serve_blocks();
+  serve_notes();
+  const auto add = [this](const auto& request) { return add_region(request.region()); };
+  serve<wire::BuildRegion>(add, kCopyTime);
+  serve<wire::CopyRegion>(add, kCopyTime);
+}
+
+void StandInHolder::wipe() {
+  blocks.clear();
+  regions.clear();
+  if (gateway_) gateway_->close();
+}
+
+void StandInHolder::serve_blocks() {
+  serve<wire::TakeInventory>([this](const auto& request) { return inventory(request); });
+  serve<wire::DropData>([this](const auto& request) { return drop(request); });
+  serve<wire::SetAside>([](const auto&) { return wire::CopiesSetAside(); });
+  serve<wire::ConfirmBlocks>([](const auto&) { return wire::Lacking(); });
+  serve<wire::ReadBackBlocks>([](const auto&) { return wire::Lacking(); });
+  const auto fetch = [this](const wire::FetchBlocks& request) {
+    for (const BlockKey& key : from_wire(request.wanted(0).blocks())) {
+      std::erase(blocks[key.of], key.block);
+      blocks[key.of].push_back(key.block);
+    }
+    return wire::Lacking();
+  };
+  serve<wire::FetchBlocks>(fetch, kCopyTime);
+}
+
+void StandInHolder::serve_notes() {
+  endpoint_.router().on<wire::Writers>(Role::gateway, [](const Incoming<wire::Writers>&) {});
+  serve<wire::AskLostTokens>([](const auto&) { return wire::LostTokens(); });
+  serve<wire::KeepLostTokens>([](const auto&) { return wire::LostTokens(); });
+  serve<wire::ReadHolderList>([](const auto&) { return wire::HolderList(); });
+  serve<wire::KeepReceipts>([](const auto&) { return wire::ReceiptsKept(); });
+  serve<wire::TradeRevocations>([](const auto&) {
+    wire::RecentRevocations none;
+    none.set_complete_for_s(HUGE_VAL);
+    return none;
+  });
+  serve<wire::TradeRecordCopy>([this](const wire::TradeRecordCopy& request) {
+    if (request.has_copy()) record_copy_.set_copy(request.copy());
+    return record_copy_;
+  });
+  serve<wire::KeepDatasetNotes>([this](const wire::KeepDatasetNotes& request) {
+    if (request.has_holders()) noted_.set_holders_digest(request.holders().digest());
+    for (const wire::DatasetNote& note : request.notes()) {
+      (*noted_.mutable_described())[note.id()] = note.version();
+      if (!note.deleted()) continue;
+      noted_.mutable_described()->erase(note.id());
+      noted_.add_deleted(note.id());
+    }
+    return noted_;
+  });
+}
+
+Async<> StandInHolder::beat(ConnectionPtr gateway) {
+  HolderLoad load{kSpeed, kSpeed};
+  load.link_bytes_per_s = kLinkBytesPerSecond;
+  for (Duration pause = kHeartbeat * (random_id() % 100) / 100; gateway->is_open(); pause = kHeartbeat) {
+    gateway->send(to_heartbeat(to_wire(load), Clock::now()));
+    co_await sleep_for(pause);
+  }
+}
+
+wire::Inventory StandInHolder::inventory(const wire::TakeInventory& request) {
+  wire::Inventory inventory;
+  inventory.set_room_bytes(kRoomBytes);
+  for (const auto& [timestep, held] : blocks) {
+    if (held.empty()) continue;
+    wire::TimestepDigest& sum = *inventory.add_digests();
+    *sum.mutable_of() = to_wire(timestep);
+    sum.set_count(held.size());
+    for (const BlockId block : held) sum.set_digest(sum.digest() + digest_term(block, made_up_fingerprint(block)));
+  }
+  for (const wire::TimestepKey& listed : request.list()) {
+    for (const BlockId block : blocks[from_wire(listed)])
+      add_key(*inventory.mutable_listed(), {from_wire(listed), block, made_up_fingerprint(block)});
+  }
+  return inventory;
+}
+
+wire::Stored StandInHolder::add_region(const wire::RegionKey& region) {
+  regions.push_back(from_wire(region));
+  wire::Regions change;
+  *change.add_added() = region;
+  gateway_->send(change);
+  return {};
+}
+
+wire::Stored StandInHolder::drop(const wire::DropData& request) {
+  const auto is_deleted = [&](const TimestepKey& of) { return std::ranges::count(request.datasets(), of.dataset) > 0; };
+  for (const BlockKey& key : from_wire(request.blocks())) std::erase(blocks[key.of], key.block);
+  if (!request.datasets().empty()) std::erase_if(blocks, [&](const auto& entry) { return is_deleted(entry.first); });
+  const std::vector<RegionKey> named = from_wire(request.regions());
+  wire::Regions change;
+  std::erase_if(regions, [&](const RegionKey& region) {
+    const bool goes = is_deleted(region.of) || std::ranges::count(named, region) > 0;
+    if (goes) *change.add_removed() = to_wire(region);
+    return goes;
+  });
+  if (!change.removed().empty()) gateway_->send(change);
+  wire::Stored stored;
+  stored.set_room_bytes(kRoomBytes);
+  return stored;
+}
+
+}  // namespace dlvr
