@@ -15,7 +15,7 @@ import sys
 import time
 from pathlib import Path
 
-from harness import Cluster, Json, Node
+from harness import Cluster, Json, Node, http_call
 from uploads import Noise, in_parallel, meanwhile
 
 CLUSTER = "--holders 12 --gateways 2 --groups 4 --faults --slowdown 4:16 --link-mbit 100 --rtt-ms 40 --seed 11"
@@ -37,7 +37,7 @@ def sample(node: Node) -> dict[str, float]:
     }
     metrics = node.metrics() if node.status_url else {}
     if metrics:
-        figures["allocated MB"] = metrics["dlvr_heap_bytes"] / 2**20
+        figures["allocated MB"] = int(http_call(node.status_url, "GET", "/heap").body) / 2**20
     return figures | {name: metrics[name] for name in GAUGES if name in metrics}
 
 

@@ -29,6 +29,7 @@ constexpr Duration kDialsSettleAfter = 500ms;
 // Handshakes share the processor, so thousands at once would all run out of time. An older one is waiting for its peer.
 constexpr size_t kMostYoungDials = 256;
 constexpr Duration kDialIsYoung = 1s;
+constexpr HolderId kJudgedAtOnce = 32;
 constexpr Duration kThreadStalledAfter = 120ms;
 
 // The first few come quickly, since the machine may be busy starting.
@@ -176,11 +177,13 @@ struct Fleet::State {
       }
       const Duration listened = listening.tick(Clock::now(), heard_anyone);
       dials_settled += ListeningClock::kTick;
+      const bool congested = std::exchange(was_congested, false);
+      TimeSlice slice;
       for (const auto& [id, member] : members) {
-        if (member->connection) judge(*member, listened);
+        if (id % kJudgedAtOnce == 0) co_await slice.yield_if_spent();
+        if (member->connection) judge(*member, listened, congested);
         if (member->is_being_dialled() && member->was_dialled) judge_dial(*member);
       }
-      was_congested = false;
     }
   }
 
@@ -189,13 +192,13 @@ struct Fleet::State {
     if (member.silence >= kFailedAfter && dials_settled >= kDialsSettleAfter) set_liveness(member, Liveness::failed);
   }
 
-  void judge(Member& member, Duration listened) const {
+  void judge(Member& member, Duration listened, bool congested) const {
     const Time heard = member.connection->last_heard();
     member.silence = std::exchange(member.heard, heard) == heard ? member.silence + listened : Duration();
     if (member.silence >= kRedialAfter) return member.connection->close();
     using enum Liveness;
     if (member.silence == Duration()) member.excused = {};
-    if (was_congested && member.liveness != failed && member.silence > Duration())
+    if (congested && member.liveness != failed && member.silence > Duration())
       member.excused = std::min(member.excused + listened, kMostExcused);
     set_liveness(member, member.silence >= kFailedAfter + member.excused ? failed
                          : member.silence >= kQuietAfter                 ? quiet

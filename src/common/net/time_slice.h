@@ -15,7 +15,7 @@ namespace dlvr {
 //   }
 class TimeSlice {
  public:
-  static constexpr Duration kLength = std::chrono::milliseconds(2);
+  static constexpr Duration kLength = std::chrono::milliseconds(1);
 
   bool is_spent() const { return Clock::now() >= began_ + kLength; }
 

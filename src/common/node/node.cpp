@@ -38,6 +38,12 @@ double resident_bytes() {
   return resident_pages * sysconf(_SC_PAGESIZE);
 }
 
+// Without what the allocator keeps for later. It is no metric, since it stops all allocation while it walks the heap.
+size_t allocated_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
 void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
   const auto count = [&fleet](auto counts) {
     return [&fleet, counts] { return static_cast<double>(std::ranges::count_if(fleet.members(), counts)); };
@@ -76,10 +82,6 @@ void Node::add_health_check(std::function<std::string()> problem) { health_check
 
 void Node::add_own_metrics() {
   metrics_.gauge("process_resident_memory_bytes", "Resident memory.", resident_bytes);
-  metrics_.gauge("dlvr_heap_bytes", "Memory that is allocated, without what the allocator keeps for later.", [] {
-    const struct mallinfo2 heap = mallinfo2();
-    return heap.uordblks + heap.hblkhd;
-  });
   metrics_.gauge("dlvr_cpu_seconds", "CPU time used since the start.",
                  [] { return 1.0 * std::clock() / CLOCKS_PER_SEC; });
   metrics_.gauge("dlvr_node_connections", "Open connections to other nodes and to ingest clients.",
@@ -89,6 +91,7 @@ void Node::add_own_metrics() {
 
 StatusAnswer Node::answer(const StatusRequest& request) {
   if (request.path == "/metrics") return {200, metrics_.text()};
+  if (request.path == "/heap") return {200, fmt::format("{}\n", allocated_bytes())};
   if (request.path == "/fault") return inject_fault(request);
   if (request.path != "/healthz") return {404, "try /metrics or /healthz\n"};
   std::string problems;

@@ -58,16 +58,17 @@ void NoteSender::follow_directory() {
   // A recovery may have revived a dataset.
   if (std::exchange(recovered_, directory.recovered_revision) != recovered_) noted_.clear();
   times_digests_.clear();
-  holders_.Clear();
+  wire::HolderList holders;
   for (const auto& [name, record] : directory.holders) {
-    wire::HolderList::Holder& holder = *holders_.add_holders();
+    wire::HolderList::Holder& holder = *holders.add_holders();
     holder.set_name(name);
     holder.set_group(record.group());
     holder.set_address(record.address());
     holder.set_draining(record.draining());
     holder.set_emptying(record.draining() && !is_released(record));
   }
-  holders_.set_digest(checksum_of(holders_.SerializeAsString()));
+  holders_ = holders.SerializeAsString();
+  holders_digest_ = checksum_of(holders_);
 }
 
 // Its note is then all that tells its blocks from those of the same timesteps in the catalog, so it must stay.
@@ -157,8 +158,12 @@ wire::KeepDatasetNotes NoteSender::missing(const Noted& noted) {
     note.set_deleted(true);
   }
   // While holders first join there is nothing to recover.
-  if (noted.holders_digest != holders_.digest() && !catalog_.directory().datasets.empty())
-    *request.mutable_holders() = holders_;
+  if (noted.holders_digest != holders_digest_ && !catalog_.directory().datasets.empty()) {
+    // Parsing merges the two parts of the field.
+    request.mutable_holders()->set_digest(holders_digest_);
+    wire::KeepDatasetNotes::GetReflection()->MutableUnknownFields(&request)->AddLengthDelimited(
+        wire::KeepDatasetNotes::kHoldersFieldNumber, holders_);
+  }
   return request;
 }
 

@@ -61,7 +61,8 @@ class NoteSender {
   Roster& roster_;
   std::map<HolderId, Noted> noted_;  // As each holder has said, on its present connection.
   std::map<std::pair<DatasetId, uint32_t>, uint64_t> times_digests_;  // By dataset and version.
-  wire::HolderList holders_;
+  std::string holders_;  // A wire::HolderList without its digest. It is encoded once for all of them.
+  uint64_t holders_digest_ = 0;
   Revision recovered_ = 0;
   SingleFlight<HolderId> sending_;
   std::set<HolderId> updating_;

@@ -101,8 +101,10 @@ Async<> RegionDirector::run() {
 }
 
 Async<> RegionDirector::review_due_tiers() {
+  TimeSlice slice;
   const std::vector<TierKey> due = due_tiers(Clock::now());
   if (due.empty()) co_return;
+  co_await slice.yield_if_spent();
   const std::vector<RegionHost> present = hosts();
   // Just after a start, most of what seems lost is only not yet announced.
   const size_t unheard =
