@@ -21,7 +21,7 @@ from measure import found_lone_member, memory_mb
 
 WINDOW_S = 15  # Of the gateway's gauges.
 SUMMARISED, SUMMARIES_MB = 16, 100
-GRACE = "repair_grace_s = 3600"
+GRACE_S = 60
 
 Action = Callable[[], object]
 
@@ -72,9 +72,9 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
     def await_audits() -> None:
         wait_for(lambda: cluster.call("GET", "/v1/status").json().get("repair", {}).get("current"), "audits", 900, 1)
 
-    def start(count: int) -> None:
+    def start() -> None:
         gateway.restart()
-        await_holders(count)
+        await_holders(holders)
 
     def change(order: str, count: int) -> None:
         tell(order)
@@ -103,12 +103,10 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
 
     def lose_site() -> None:
         tell("leave 0 6")
-        gateway.config_file.write_text(gateway.config_file.read_text().replace(GRACE, "repair_grace_s = 20"))
-        start(holders * 5 // 6)
-        time.sleep(40)
+        time.sleep(GRACE_S + WINDOW_S)
 
     return {
-        "the gateway starts": lambda: start(holders),
+        "the gateway starts": start,
         "it checks every disk": await_audits,
         "nothing happens": lambda: None,
         "status, datasets, a token made and revoked": administer,
@@ -117,7 +115,7 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
         "the catalog stalls": pause_catalog,
         "a holder is drained": drain,
         "one holder in 30 loses its disk": wipe,
-        "a new director finds a site lost": lose_site,
+        "a site is lost, and repair begins": lose_site,
         "a field is deleted": lambda: call("DELETE", "/v1/datasets/field1"),
     }
 
@@ -129,12 +127,12 @@ def main() -> None:
     parser.add_argument("--holders-in-group", type=int, default=500, help="there are six groups")
     parser.add_argument("words", nargs="*", default=[""], help="after the start, only events with one of these")
     options = parser.parse_args()
-    settings = "--set", GRACE.replace(" ", ""), "--set", f"gateway.summaries_mb={SUMMARIES_MB}"
+    settings = "--set", f"repair_grace_s={GRACE_S}", "--set", f"gateway.summaries_mb={SUMMARIES_MB}"
     with temporary_cluster("--holders", 3, "--gateways", 1, *settings) as cluster:
         found_lone_member(cluster)
         # A gateway marks the catalog as new, or its records would look like a back-up's.
         cluster.gateways[0].restart()
-        wait_for(lambda: cluster.call("GET", "/v1/datasets").status == 200, "the new catalog")
+        wait_for(lambda: cluster.call("GET", "/healthz").status == 200, "the new catalog")
         cluster.gateways[0].kill()
         authority = next(cluster.dir.rglob("cluster-ca.key"))
         command = [

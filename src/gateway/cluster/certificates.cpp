@@ -12,9 +12,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
+template <class Visit>
+void for_each_expiry(const Context& context, Visit visit) {
+  for (const auto& [member, expires_s] : context.room.certificate_expiries()) visit(member, expires_s);
+  visit(context.node.config().name, context.certificate_expiry);
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.link->connection) visit(member.link->name, member.link->connection->peer().expires_s);
+  }
+}
+
 std::pair<std::string, int64_t> first_to_expire(const Context& context) {
-  const auto expiries = certificate_expiries(context);
-  return *std::ranges::min_element(expiries, {}, [](const auto& entry) { return entry.second; });
+  std::pair<std::string, int64_t> first("", INT64_MAX);
+  for_each_expiry(context, [&](const std::string& node, int64_t expires_s) {
+    if (std::tie(expires_s, node) < std::tie(first.second, first.first)) first = {node, expires_s};
+  });
+  return first;
 }
 
 Async<> keep_warning(const Context& context) {
@@ -39,11 +51,8 @@ int64_t own_certificate_expiry(const NodeConfig& config) {
 }
 
 std::map<std::string, int64_t> certificate_expiries(const Context& context) {
-  std::map<std::string, int64_t> expiries = context.room.certificate_expiries();
-  expiries[context.node.config().name] = context.certificate_expiry;
-  for (const auto& [id, member] : context.roster.members()) {
-    if (member.link->connection) expiries[member.link->name] = member.link->connection->peer().expires_s;
-  }
+  std::map<std::string, int64_t> expiries;
+  for_each_expiry(context, [&](const std::string& node, int64_t expires_s) { expiries[node] = expires_s; });
   return expiries;
 }
 
