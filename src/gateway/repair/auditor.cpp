@@ -37,6 +37,7 @@ Auditor::Auditor(Context& context, std::function<void()> on_findings)
     // No fence has guarded a recovery's records.
     due_.clear();
     checked_.clear();
+    unrecorded_.clear();
   });
   context.node.metrics().gauge("dlvr_lost_copies", "On the director: copies on record that their holders lack.",
                                [this] { return findings_.lost.size(); });
