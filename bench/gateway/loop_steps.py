@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the steps of a real gateway's event loop, with five fields of 120 x 32,768 blocks on 3,000 holders.
 
-Build `dlvr` and `stand_in_fleet` first. A run takes ten minutes, three cores, 8 GB of memory and 2 GB of disk.
+Build `dlvr` and `stand_in_fleet` first. A run takes ten minutes, three idle cores, 8 GB of memory and 2 GB of disk.
 """
 
 from __future__ import annotations

@@ -73,10 +73,6 @@ void StandInHolder::serve_notes() {
     none.set_complete_for_s(HUGE_VAL);
     return none;
   });
-  serve<wire::TradeRecordCopy>([this](const wire::TradeRecordCopy& request) {
-    if (request.has_copy()) record_copy_.set_copy(request.copy());
-    return record_copy_;
-  });
   serve<wire::KeepDatasetNotes>([this](const wire::KeepDatasetNotes& request) {
     if (request.has_holders()) noted_.set_holders_digest(request.holders().digest());
     for (const wire::DatasetNote& note : request.notes()) {

@@ -37,7 +37,6 @@ class StandInHolder {
   Endpoint endpoint_;
   ConnectionPtr gateway_;
   wire::NotedDatasets noted_;
-  wire::RecordCopy record_copy_;
 };
 
 }  // namespace dlvr
