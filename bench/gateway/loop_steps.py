@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import functools
 import subprocess
 import sys
 import time
@@ -16,8 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path += [str(Path(__file__).parents[2] / folder) for folder in ("tests/cluster", "bench/catalog")]
-from harness import DLVR, Cluster, Json, Node, temporary_cluster, wait_for
 from measure import found_lone_member, memory_mb
+
+from harness import DLVR, Cluster, Json, Node, temporary_cluster, wait_for
 
 WINDOW_S = 15  # Of the gateway's gauges.
 SUMMARISED, SUMMARIES_MB = 16, 100
@@ -136,7 +138,8 @@ def main() -> None:
         cluster.gateways[0].kill()
         authority = next(cluster.dir.rglob("cluster-ca.key"))
         command = [
-            *(DLVR.parent / "stand_in_fleet", cluster.gateways[0].config_file, authority.with_suffix(".pem"), authority),
+            DLVR.parent / "stand_in_fleet",
+            *(cluster.gateways[0].config_file, authority.with_suffix(".pem"), authority),
             *("--fields", options.fields, "--timesteps", options.timesteps, "--summarised", SUMMARISED),
             *("--holders-in-group", options.holders_in_group),
         ]
@@ -145,8 +148,8 @@ def main() -> None:
             assert fleet.stdout.readline() == "filled\n"
             print("| event | took, s | longest step, ms | steps over 10 ms | longest delay, ms | memory, MB |")
             print("|---|---|---|---|---|---|")
-            holders = 6 * options.holders_in_group
-            for event, action in events(cluster, lambda line: print(line, file=fleet.stdin, flush=True), holders).items():
+            tell = functools.partial(print, file=fleet.stdin, flush=True)
+            for event, action in events(cluster, tell, 6 * options.holders_in_group).items():
                 if any(word in event for word in ("starts", *options.words)):
                     measure(cluster.gateways[0], event, action)
 
