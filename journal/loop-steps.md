@@ -1,0 +1,93 @@
+# Short steps on a gateway's loop
+
+## The problem
+
+A gateway's deadlines all run on one event loop, so whatever holds that loop makes every frame late. When 200 of 600 holders left, with one field of
+120 timesteps stored, a timer waited 30 s. The goal: no step over 10 ms, with five such fields on 3,000 holders.
+**It is met for one field on 600 holders, and missed at the full size**, where 20 steps of one run took 10 to 25 ms.
+
+`bench/gateway/loop_steps.py` runs a real gateway and etcd against stand-in holders, with no frames. A *step* is one handler's thread CPU time. A *delay* is
+how late a timer fired, by the wall clock. All figures are **single runs**, on three cores of a shared virtual machine, mostly beside a compiler. That inflates both.
+
+## Before and after
+
+One field on 600 holders. Before is 0.3.0 with only the meter added. Times are the longest, in ms.
+
+| event | step before | after | delay before | after |
+|---|---|---|---|---|
+| the gateway starts | 991 | 6.1 | 5,524 | 62 |
+| status, datasets, a token made and revoked | 5.6 | 2.7 | 13 | 12 |
+| a third of the holders leave | 199 | 2.1 | 29,516 | 20 |
+| they return | 4,340 | 4.7 | 14,463 | 12 |
+| one holder in 30 loses its disk | 1,056 | 2.4 | 1,985 | 15 |
+| the field is deleted | 6,949 | 8.9 | 8,310 | 15 |
+
+Memory after the start fell from 854 MB to 377, and after the deletion from 3,741 to 323. Summaries were limited to 100 MB throughout.
+
+Five fields on 3,000 holders, after. The old code was not run at this size. The gateway met all holders in 29 s, and took 1.2 GB.
+
+| event | longest step, ms | steps over 10 ms | longest delay, ms |
+|---|---|---|---|
+| the gateway starts | 21.6 | 3 | 147 |
+| the audits' end, and then calm | 7.2 | 0 | 19 |
+| status, datasets, a token made and revoked | 13.7 | 1 | 48 |
+| a third of the holders leave | 10.7 | 2 | 52 |
+| they return | 17.6 | 7 | 135 |
+| one holder in 30 loses its disk | 8.2 | 0 | 31 |
+| a field is deleted | 25.3 | 7 | 102 |
+
+## The map of regions
+
+There were two trees from region to holders, one for the planner and one for the director. Five fields have 2.8 million regions in 14.7 million copies.
+
+| option | a leaver | a returner | verdict |
+|---|---|---|---|
+| The trees | 131 ms | a like walk | |
+| An index by holder beside a hash table | about 1 ms (estimated) | 1 ms | A thousand leavers still take a second. Not built. |
+| A log for each timestep, with generations | none | 0.1 ms (estimated) | Removing one copy scans a log. Not built. |
+| One sorted list for each holder, inverted for a tier when a frame first asks | a flag | 0.10 ms | Chosen |
+
+All 3,000 first listings take 0.42 s of the loop together. The director inverts a snapshot on a worker, so its reviews build no index.
+A planner's look-up, with a walk over the answer, in three alternating rounds:
+
+| tier | before, ns | after, ns | the first in a timestep, ms |
+|---|---|---|---|
+| 1 | 435–453 | 63–105 | 1.5 |
+| 2 | 91–141 | 40–52 | 0.7 |
+| 3, with 110 holders | 84–91 | 109–111 | 0.5 |
+
+Tier 3 is slower, since absent holders are now filtered out at the look-up.
+
+## The other steps
+
+They were found at the full size by sampling the loop's stack every millisecond, and keeping the samples of steps over 5 ms. The changes were not measured
+one by one afterwards: the table above bounds them all.
+
+| step | longest before its change, ms | change |
+|---|---|---|
+| The region director searched its queue for each due tier, and sent all orders at once | 137 | An index, and one sliced dispatcher |
+| Each scrape of the metrics called `mallinfo2`, and listed all certificates | 81 | The first moved to `/heap` |
+| The list of holders was copied, encoded and freed for each holder | 38 | It is encoded once |
+| A third of the fleet was judged silent in one tick | 36 | Slices |
+| Greeting all holders; sending them notes; asking them for the lease | 26; 18; 11 | Slices |
+| 256 dials | 15 | Slices |
+| A batch of messages from a reading thread | 14 | Slices |
+| Zeroing a timestep's summaries | 7 | A worker, which also frees them |
+| Repair copied all lost and spare copies for each plan, and audits freed a tree of digests | not sampled; see the lost disks above | Shared lists by holder |
+| Drops of a deleted dataset's regions | not sampled; see the deletion above | A budget for each tick, and slices |
+
+## Wrong guesses
+
+- The longest step does not show a freeze: 200 steps of under 0.2 s made a delay of 30 s. So both are exported.
+- Reading the code found neither the metrics' cost nor that of the list of holders.
+- A holder counts as live before its listing has come, so a new director took every tier for new, and made regions again. Only holders that have listed theirs now take any.
+- Moving an audit's spare copies into the findings lost the reason for the holder's next audit. A cluster test caught it.
+
+## What is left
+
+- The last 20 long steps were not sampled. In an earlier run these unchanged ones passed 10 ms at times: the session's sets of witnesses, built at each
+  change of the catalog; the first reading of the directory (20 to 24 ms); and the status (up to 12 ms).
+- A stalled catalog and a drain were run only before the last changes. A lost site's repair, uploads, recovery and frames were not measured.
+- Twice, with its cores taken by a compiler, a gateway never got all 3,000 holders connected: they failed as fast as they came. The cause was not found. It may
+  be the stand-ins' one thread, or dials that time out faster than handshakes end.
+- A start reads about 470 MB of listings, at 32 bytes a copy, and each join sends the whole list of holders to every holder. Both stand in the way of a start in 5 s.
