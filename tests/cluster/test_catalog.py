@@ -497,6 +497,18 @@ def test_a_cold_start_goes_on_without_two_members(cluster: Cluster) -> None:
     assert first_answer(cluster.catalog[2]) == {"before"}
 
 
+def test_a_backup_and_a_restore_name_a_mistyped_path(cluster: Cluster, tmp_path: Path) -> None:
+    member, typo = cluster.catalog[0], tmp_path / "typo"
+    member.wipe()
+    for command, path, message in (
+        ("restore", typo, f"does not exist: {typo}"),
+        ("restore", tmp_path, f"a directory: {tmp_path}"),
+        ("backup", typo / "catalog.db", f"there is no folder {typo}"),
+    ):
+        refused = dlvr(command, "--config", member.config_file, path, check=False)
+        assert message in refused.stderr and refused.returncode == 2
+
+
 def test_a_backup_restores_a_catalog_that_was_lost(cluster: Cluster, tmp_path: Path) -> None:
     voxels = bytes(range(64)) * 256
     block = "/v1/datasets/kept/timesteps/0/blocks/0"

@@ -101,6 +101,9 @@ void give_to_owner_of(const fs::path& data_dir, const fs::path& folder) {
 
 void back_up_catalog(const NodeConfig& config, const fs::path& file) {
   const fs::path target = fs::absolute(file);
+  if (!fs::is_directory(target.parent_path())) {
+    throw Fault(FaultKind::bad_input, "no_folder", "there is no folder " + target.parent_path().string());
+  }
   const Draft draft(target);
   const fs::path snapshot = draft.folder() / "snapshot";
   std::string problem = "none has a quorum";

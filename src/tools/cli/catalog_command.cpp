@@ -38,7 +38,7 @@ void add_commands(CLI::App& program) {
   CLI::App& restore =
       *program.add_subcommand("restore", "Fill a stopped catalog member's empty folder from a snapshot");
   restore.add_option("--config", options->config, "The member's config file")->required();
-  restore.add_option("snapshot", options->snapshot, "From `dlvr backup`")->required();
+  restore.add_option("snapshot", options->snapshot, "From `dlvr backup`")->required()->check(CLI::ExistingFile);
   restore.callback(
       [options] { restore_catalog_member(NodeConfig::load(options->config, Role::catalog), options->snapshot); });
 }
