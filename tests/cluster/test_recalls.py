@@ -13,7 +13,7 @@ import pytest
 import dlvr
 from harness import Cluster, StartCluster, http_call, manifest_of, wait_for
 from recording import User
-from uploads import Noise, meanwhile, move_copies_off, status_of
+from uploads import Noise, in_parallel, meanwhile, move_copies_off, status_of
 
 LEASE_S = 3
 
@@ -118,18 +118,26 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
     assert kept.draws_whole(gateway=1)
 
 
-def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(start_cluster: StartCluster) -> None:
-    cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2)
-    sleeper, its_member = cluster.gateways[1], cluster.catalog[0]
+@pytest.mark.parametrize("drains_end", [True, False])
+def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
+    start_cluster: StartCluster, drains_end: bool
+) -> None:
+    # Without the sleeper, a drain ends only if most of its witnesses stay.
+    cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2, holders=7 if drains_end else 6)
+    sleeper, its_member, leavers = cluster.gateways[1], cluster.catalog[0], cluster.holders[:3]
     sleeper.keep_first("endpoints")
     sleeper.restart()
     noise = Noise(cluster, side=6).put_all()
     wait_for(lambda: noise.draws_whole(gateway=1), "the other gateway to draw it")
+    assert any(sum(holder in leavers for holder in noise.holders(block, gateway=1)) == 3 for block in noise.blocks)
     sleeper.pause()
     its_member.pause()
     time.sleep(LEASE_S)
-    for holder in cluster.holders[:3]:
+    for holder in leavers:
         move_copies_off(cluster, holder)
+    if drains_end:  # Together, since the sleeper's session ends 10 s after the first began.
+        in_parallel(lambda n: cluster.run("drain", leavers[n].id), range(len(leavers)))
+    for holder in leavers:
         holder.kill()
     sleeper.resume()
     request = noise.request() | {"limit_ms": 60_000}
