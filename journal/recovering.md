@@ -34,6 +34,10 @@ After a known loss, two of a block's holders may have been wiped as well, so not
 - **Writing off is not draining.** In 0.3.0 it was, so the last holder of a third group could not be given up.
 - **A place with no copy is vacant** (`kNoHolder`). Repeating a holder in the record would not do, since equal ids mean "not saved". Frames do get the first holder repeated, so the scheduler needs no new case.
 - **Receipts are believed while three groups are away.** 0.3.0 then recovered nothing, which on a large pool is always. Two receipts for one block take an accepted or unnoticed loss first.
+  The older content can then return, which an expected failure shows. Its holders were away when it was given up, so they look like any others. Only holding back
+  every block would help, and listings would then no longer add up.
+- **The mark of a cold start follows the quorum.** It is a write, and etcd serves gateways as soon as it takes one. To close that gap, members would have to run
+  a first election on other ports, or each gateway's start would have to begin the state, which stops uploads whenever three groups have a holder away.
 
 ## A wrong guess
 

@@ -480,16 +480,22 @@ def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:
     volume.wait_until_whole()
 
 
-def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: StartCluster) -> None:
+BELIEVES_RECEIPTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no holder that is up knows that the receipt's block was given up"
+)
+
+
+@pytest.mark.parametrize("first_upload", ["refused", pytest.param("given up", marks=BELIEVES_RECEIPTS)])
+def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: StartCluster, first_upload: str) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", "--set", "set_aside_s=0")
     early, late = cluster.holders[:3], cluster.holders[3:]
     refused, saved = Noise(cluster, side=1, seed=1), Noise(cluster, side=1, seed=2)
     only_these_run(cluster, early)
-    # The same as an upload that reaches its holders, and is refused for want of a catalog.
     cluster.back_up(cluster.dir / "old.db")
     refused.put_all()
-    for receipts in cluster.dir.glob("data/*/*.receipts"):
-        receipts.unlink()
+    if first_upload == "refused":  # As when it reaches its holders, and then finds no catalog.
+        for receipts in cluster.dir.glob("data/*/*.receipts"):
+            receipts.unlink()
     restore_without_the_others(cluster, late)
     saved.put_all()
     for holder in late:
@@ -500,7 +506,8 @@ def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: St
     lose_catalog(cluster)
 
     done = cluster.run("recover", check=False)
-    assert saved.get(0).json()["reason"] == "not_recovered"
+    answer = saved.get(0)
+    assert answer.status == 409 and answer.json()["reason"] == "not_recovered"
     assert done.returncode == 3 and status_of(cluster)["awaited_holders"] == sorted(holder.id for holder in late)
 
     write_off(cluster, late, "--accept-loss")  # The operator gives them up, wrongly.
