@@ -33,9 +33,8 @@ After a known loss, two of a block's holders may have been wiped as well, so not
 - **Uploads get a 503, not a 409.** To a loader a 409 means that other bytes are saved.
 - **Writing off is not draining.** In 0.3.0 it was, so the last holder of a third group could not be given up.
 - **A place with no copy is vacant** (`kNoHolder`). Repeating a holder in the record would not do, since equal ids mean "not saved". Frames do get the first holder repeated, so the scheduler needs no new case.
-- **Receipts are believed while three groups are away.** 0.3.0 then recovered nothing, which on a large pool is always. Two receipts for one block take an accepted or unnoticed loss first.
-  The older content can then return, which an expected failure shows. Its holders were away when it was given up, so they look like any others. Only holding back
-  every block would help, and listings would then no longer add up.
+- **No block comes back while three groups are awaited,** as in 0.3.0. On a large pool that is always, so its operator has to write the absent ones off. We first believed receipts
+  meanwhile. After an accepted loss a block can have two contents with receipts, and a test then read the older one. Its holders had been away when it was given up, so nothing marks it.
 - **The mark of a cold start follows the quorum.** It is a write, and etcd serves gateways as soon as it takes one. To close that gap, members would have to run
   a first election on other ports, or each gateway's start would have to begin the state, which stops uploads whenever three groups have a holder away.
 

@@ -480,12 +480,7 @@ def test_a_recovery_needs_no_third_group(start_cluster: StartCluster) -> None:
     volume.wait_until_whole()
 
 
-BELIEVES_RECEIPTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no holder that is up knows that the receipt's block was given up"
-)
-
-
-@pytest.mark.parametrize("first_upload", ["refused", pytest.param("given up", marks=BELIEVES_RECEIPTS)])
+@pytest.mark.parametrize("first_upload", ["refused", "given up"])
 def test_a_recovery_waits_for_holders_that_may_have_all_copies(start_cluster: StartCluster, first_upload: str) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600", "--set", "set_aside_s=0")
     early, late = cluster.holders[:3], cluster.holders[3:]

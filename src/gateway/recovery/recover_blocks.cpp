@@ -81,13 +81,15 @@ class TimestepRecovery {
   }
 
   // Without a receipt it may be what a refused upload has left, while the saved content is on an absent holder.
+  // With one it may have been given up after an earlier loss, and replaced by a block whose holders are all absent.
   void put_off_unproven(std::vector<FoundBlock>& blocks) {
     const Directory& directory = context_.catalog.directory();
     const MissedHolders missed = missed_holders(directory, report_);
     if (missed.groups.size() < (directory.is_lost ? 1 : kCopies)) return;
     const size_t count = std::erase_if(blocks, [&](const FoundBlock& block) {
-      if (!block.has_receipt) survey_.put_off.insert(block.holders.begin(), block.holders.end());
-      return !block.has_receipt;
+      const bool is_proven = block.has_receipt && !(directory.is_lost && missed.groups.size() >= kCopies);
+      if (!is_proven) survey_.put_off.insert(block.holders.begin(), block.holders.end());
+      return !is_proven;
     });
     if (count == 0) return;
     report_.blocks_put_off += count;
