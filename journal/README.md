@@ -34,6 +34,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [network](network.md) | How do nodes talk? |
 | | [measuring](measuring.md) | How does a holder learn its speed, cores and link? |
 | | [gateway-cores](gateway-cores.md) | How many frames can one gateway carry? |
+| | [loop-steps](loop-steps.md) | What held up a gateway's loop at full size? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
