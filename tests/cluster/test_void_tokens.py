@@ -72,3 +72,14 @@ def test_a_power_cut_keeps_tokens_with_a_member_a_holder_and_the_gateways_disk_g
     cluster.up()
     cluster.run("recover")
     assert verdicts_on(cluster, revoked, kept) == [401, 200]
+
+
+def test_an_ordinary_restart_is_not_reported_as_a_loss(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3, gateways=3)
+    kept = token_known_everywhere(cluster, "ada")
+    wait_for(lambda: all((one.dir / "seen-1/revision/revision").exists() for one in cluster.gateways), "their notes")
+    for _ in range(2):
+        cluster.down()
+        cluster.up()
+    assert verdicts_on(cluster, kept) == [200]
+    assert not [gateway.id for gateway in cluster.gateways if "gone back" in gateway.log.read_text()]

@@ -67,9 +67,9 @@ void CatalogMemory::plan_marks(ClusterId catalog, const Directory& directory, Tx
 
 Async<> CatalogMemory::remind(ClusterId catalog) {
   if (has_reminded_) co_return;
-  if (has_gone_back(catalog)) spdlog::warn("the catalog has gone back in time since this gateway last ran");
   const std::function mark = [&](const Directory& directory, Txn& txn) { plan_marks(catalog, directory, txn); };
   co_await context_.catalog.edit(mark);
+  if (has_gone_back(catalog)) spdlog::warn("the catalog has gone back in time since this gateway last ran");
   has_reminded_ = true;
   spawn(context_.node.loop(), keep_noting(catalog));
 }
