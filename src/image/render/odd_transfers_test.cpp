@@ -28,7 +28,8 @@ class OddTransfersTest : public testing::TestWithParam<int64_t> {
     const Reference reference(volume, view);
     double error = 0;
     for (int n = 0; n < side * side; ++n) {
-      error = std::max(error, error_from_nearest_side(reference, levels, n % side, n / side, picture[n]));
+      const int x = n % side, y = n / side;
+      error = std::max(error, error_from_nearest_side(reference, levels, x, y, picture[n]));
     }
     return error;
   }

@@ -33,7 +33,8 @@ class PrecisionTest : public testing::TestWithParam<int64_t> {
     const Reference reference(volume, view);
     double error = 0, most_alpha = 0;
     for (int n = 0; n < std::ssize(picture); ++n) {
-      error = std::max(error, error_from_nearest_side(reference, levels, n % view.width, n / view.width, picture[n]));
+      const int x = n % view.width, y = n / view.width;
+      error = std::max(error, error_from_nearest_side(reference, levels, x, y, picture[n]));
       most_alpha = std::max(most_alpha, 1 - picture[n].transmittance);
     }
     EXPECT_GT(most_alpha, 0.1);

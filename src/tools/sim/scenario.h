@@ -29,7 +29,8 @@ struct Scenario {
   double losses_per_s = 0;   // Holders that come back without some of their copies.
   int flooding_streams = 0;  // Of one more user, each with a request under way at all times.
   SchedulePolicy policy;
-  bool trace = false;  // Prints a line for each picture.
+  bool every_ray = false;  // In every request.
+  bool trace = false;      // Prints a line for each picture.
 };
 
 // A small cluster in which everything, faults included, follows from the seed.

@@ -56,7 +56,8 @@ class Simulation {
         plan_traffic(scenario.traffic, dataset, usual_transfers(world_.geometry, Scale::log, kLowValue, kHighValue));
     for (int user = 0; user < scenario.traffic.users; ++user)
       users_.emplace_back(world_, gateways_[user % gateways_.size()], "");
-    for (const PlannedRequest& planned : plan_) {
+    for (PlannedRequest& planned : plan_) {
+      planned.request.every_ray = scenario.every_ray;
       world_.timestep(planned.request.timestep);
       world_.timeline.at(at_ms(planned.at_ms), [&] { users_[planned.user].ask(planned.request, planned.settled); });
     }

@@ -35,12 +35,25 @@ TEST(Simulation, ServesWholeFramesDespiteStragglersAndChurn) {
   EXPECT_LT(report.figures["hedged_share"], 0.05);
 }
 
-TEST(Simulation, OverloadCostsDetailAndThenBringsRefusalsButNoLateFrame) {
+Scenario overloaded_cluster() {
   Scenario scenario = small_cluster();
   scenario.least_slowdown = 20;
   scenario.most_slowdown = 200;
   scenario.traffic.users = 200;
   scenario.traffic.rate = 60;
+  return scenario;
+}
+
+TEST(Simulation, FewerRaysServeAnOverloadWholeAndInTime) {
+  const SimReport report = simulate(overloaded_cluster());
+  EXPECT_TRUE(report.violations.empty());
+  EXPECT_EQ(report.figures["served"], report.figures["settled"]);
+  EXPECT_EQ(report.figures["with_missing_blocks"], 0);
+}
+
+TEST(Simulation, OverloadCostsDetailAndThenBringsRefusalsButNoLateFrame) {
+  Scenario scenario = overloaded_cluster();
+  scenario.every_ray = true;
   const SimReport report = simulate(scenario);
   EXPECT_TRUE(report.violations.empty());
   EXPECT_LT(report.figures["served"], report.figures["settled"]);
