@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import contextlib
 import http.client
-import itertools
 import json
 import statistics
 import threading
@@ -176,17 +175,14 @@ def test_a_gateway_that_lags_behind_a_working_catalog_denies_no_timestep(
     def keys_in(line: bytes) -> bytes:
         return b"".join(base64.b64decode(event["kv"]["key"]) for event in json.loads(line)["result"]["events"])
 
-    def reason_by_the_catalog() -> str | None:
-        """On a busy machine the proxies can miss any number of roll calls, and the gateway then says so."""
-        reason = Noise(cluster, side=1, name=f"new{next(numbers)}").frame(gateway=1).json()["reason"]
-        return None if reason in ("from_memory", "no_time") else reason
-
-    stream, numbers = Relay.stream, itertools.count()
+    stream = Relay.stream
     monkeypatch.setattr(Relay, "stream", lambda relay, lines: stream(relay, lagging(lines)))
     cluster = start_cluster(holders=3, gateways=2)
     with proxies_for(cluster, cluster.gateways[1], cluster.catalog):
-        reason = wait_for(reason_by_the_catalog, "a frame for which the catalog is heard")
-        assert reason == "not_ready", "the dataset is there, though its block is not"
+        # On a busy machine the proxies can miss several roll calls in a row, and the gateway then says so.
+        answers = (Noise(cluster, side=1, name=f"new{n}").frame(gateway=1) for n in range(30))
+        heard = next(answer for answer in answers if answer.json()["reason"] not in ("from_memory", "no_time"))
+        assert (heard.status, heard.json()["reason"]) == (409, "not_ready"), "the dataset is there, but not its block"
 
 
 def test_a_revoked_token_is_refused_without_asking_a_slow_catalog(start_cluster: StartCluster) -> None:

@@ -51,14 +51,24 @@ TEST(Simulation, FewerRaysServeAnOverloadWholeAndInTime) {
   EXPECT_EQ(report.figures["with_missing_blocks"], 0);
 }
 
-TEST(Simulation, OverloadCostsDetailAndThenBringsRefusalsButNoLateFrame) {
-  Scenario scenario = overloaded_cluster();
-  scenario.every_ray = true;
+void expect_refusals_but_no_late_frame(const Scenario& scenario) {
   const SimReport report = simulate(scenario);
   EXPECT_TRUE(report.violations.empty());
   EXPECT_LT(report.figures["served"], report.figures["settled"]);
   EXPECT_GT(report.figures["served"], 60);
   EXPECT_GT(report.figures["level_shares"][3], 0.5);
+}
+
+TEST(Simulation, OverloadWithEveryRayCostsDetailAndThenBringsRefusals) {
+  Scenario scenario = overloaded_cluster();
+  scenario.every_ray = true;
+  expect_refusals_but_no_late_frame(scenario);
+}
+
+TEST(Simulation, OverloadBeyondTheFewestRaysBringsRefusals) {
+  Scenario scenario = overloaded_cluster();
+  scenario.core_effort_per_s = 1e7;
+  expect_refusals_but_no_late_frame(scenario);
 }
 
 }  // namespace
