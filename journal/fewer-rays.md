@@ -78,3 +78,31 @@ We took 5 (`a40855e`). On real processes with AVX-512, seed 601 went from 39.9 t
 | 10213 | 17.8 / 35.2 (404 s) | 31.2 / 46.0 (1,124 s) |
 
 The median rose in every pair, though the newer commit waited longer in each. The headlines decide nothing.
+
+| seed | `891bdf6`: finer passes choose | `a40855e`: a floor of few rays, and the lower price |
+|---|---|---|
+| 10311 | 30.4 / 44.8 (3 s) | 44.6 / 48 (40 s) |
+| 10312 | 34.6 / 44.7 (43 s) | 45.4 / 48 (22 s) |
+| 10313 | 31.5 / 44.4 (710 s) | 45.1 / 48 (41 s) |
+
+Those six had no violation and no refusal. First pictures went from 672 to 733 ms to 285 to 303, and holders from 14.6 cores to 12.1. The left column is also the best measure of the step
+before: undisturbed runs with every ray had 14 to 18 dB, on other seeds. The floor and the price were not compared apart on these machines.
+
+## What is left
+
+- **The first seconds.** Seven of the ten worst frames of seed 10413 (41.1 dB) were sent in its first 3 s, on a cluster that had just restarted. The other three each lost one cube of eight blocks.
+- **Forty frames a second.** With 22 cores of nodes and the recorder on 32, gateways wait for a processor, and frames that end at their deadline are late. 0.3.0 had none late, since it refused 12%, and kept
+  more time than [a true `timeout`](true-timeouts.md) allows. We have not traced which matters. One gateway's loop used 45% of a core, a fifth of it in reviewing every slot every 15 ms.
+- **Large blocks in close views** leave 9% of the frames under 30 dB. Not traced.
+
+## For comparison: 0.3.0
+
+0.2.0 and 0.3.0 ran in turn on an idle virtual AMD EPYC of 32 cores with AVX-512. A cell has a value for each of the fresh seeds 8311 to 8313, and the last row is the first seed alone. No run broke a promise.
+
+| frames a second | release | refused | headline, dB | median, dB | first picture, ms (p95) | loading, s |
+|---|---|---|---|---|---|---|
+| 10 | 0.2.0 | 0, 0, 0 | 38.0, 34.6, 25.6 | 48.0, 47.7, 42.6 | 634, 959, 1,772 | 91, 91, 103 |
+| 10 | 0.3.0 | 0, 0, 0.2% | 25.6, 20.8, 13.1 | 44.2, 44.0, 36.5 | 707, 822, 1,057 | 108, 81, 151 |
+| 40 | 0.3.0 | 12% | 0 | 20.0 | 1,331 | |
+
+So 0.3.0's worst frames are coarser. Every frame now has a floor to fall back on, which costs about 5 dB in the simulator. The rest is not traced.
