@@ -66,6 +66,10 @@ struct Manifest {
 };
 
 // Defined in manifest.cpp.
-std::string to_json_text(const Manifest& manifest);
+std::string_view json_start(bool final);
+std::string json_after_start(const Manifest& manifest);
+inline std::string to_json_text(const Manifest& manifest) {
+  return std::string(json_start(manifest.final)) + json_after_start(manifest);
+}
 
 }  // namespace dlvr

@@ -115,14 +115,15 @@ std::string inflate_manifest(std::string_view compressed) {
 
 }  // namespace
 
-std::string to_json_text(const Manifest& manifest) {
-  std::string text = R"({"request":)" + dump(to_json(manifest.request));
+std::string_view json_start(bool final) { return final ? R"({"final":true,)" : R"({"final":false,)"; }
+
+std::string json_after_start(const Manifest& manifest) {
+  std::string text = R"("request":)" + dump(to_json(manifest.request));
   text.reserve(text.size() + 20 * manifest.ids.size());
   if (!manifest.request.shorthand.empty()) text += R"(,"shorthand":)" + manifest.request.shorthand;
   if (!manifest.request.data.empty()) text += R"(,"data":)" + dump(manifest.request.data);
   if (!manifest.request.dataset_id.empty()) text += R"(,"dataset_id":)" + dump(manifest.request.dataset_id);
   if (manifest.seq) text += R"(,"seq":)" + std::to_string(*manifest.seq);
-  text += manifest.final ? R"(,"final":true)" : R"(,"final":false)";
   text += fmt::format(R"(,"rays":[{},{}])", manifest.rays().width, manifest.rays().height);
   if (const auto& by = manifest.limited_by) text += R"(,"limited_by":)" + dump(Json{{"cause", by->cause}});
   append_list(text += R"(,"blocks":{"id":)", manifest.ids, IntegerPrinter());

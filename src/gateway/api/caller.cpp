@@ -20,9 +20,6 @@ using namespace std::chrono_literals;
 // left yet can still make way for a newer frame.
 constexpr int kUnsentKernelBytes = 32 << 10;
 
-// What 1% of lost packets add to all but the unluckiest frames.
-constexpr int kRoundTripsToMend = 3;
-
 // Taken for a link that has not been measured: that of a bare POST, and, for admission alone, that of a stream
 // which is too far away for its first probes to tell.
 constexpr double kBareBytesPerS = 100e6 / 8, kDistantBytesPerS = 20e6 / 8;
@@ -217,12 +214,6 @@ Duration Caller::known_time_to_send(size_t bytes) const {
 Duration Caller::time_at(double rate, size_t bytes) const {
   return round_trip() + from_seconds(request_bytes_ / rate) +
          std::max(from_seconds(bytes / rate), slow_start_time(bytes, path()));
-}
-
-// On real networks about one send in a hundred stalls for 200 ms, however near the client. The gateway's own margin
-// covers half of that.
-Duration Caller::time_to_mend() const {
-  return std::max<Duration>(kRoundTripsToMend * path().round_trip, std::chrono::milliseconds(100));
 }
 
 }  // namespace dlvr

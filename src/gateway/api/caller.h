@@ -67,7 +67,6 @@ class Caller final : public ClientLink, public std::enable_shared_from_this<Call
   Duration known_time_to_send(size_t bytes) const override;
   Duration time_to_ask() const override { return time_on_link(request_bytes_); }
   Duration time_to_drain() const override;
-  Duration time_to_mend() const override;
   double shared_bytes_per_s() const override {
     return api_.sends.bytes_per_s_for(address_, bytes_per_s(), Clock::now());
   }

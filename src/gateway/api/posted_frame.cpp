@@ -37,7 +37,6 @@ class PostedFrame final : public FrameSink {
   Duration known_time_to_send(size_t bytes) const override { return caller_.known_time_to_send(bytes); }
   Duration time_to_ask() const override { return caller_.time_to_ask(); }
   Duration time_to_drain() const override { return caller_.time_to_drain(); }
-  Duration time_to_mend() const override { return caller_.time_to_mend(); }
   double shared_bytes_per_s() const override { return caller_.shared_bytes_per_s(); }
 
  private:

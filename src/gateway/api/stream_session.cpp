@@ -107,7 +107,6 @@ class StreamSession final : public FrameSink, public std::enable_shared_from_thi
   Duration known_time_to_send(size_t bytes) const override { return caller_->known_time_to_send(bytes); }
   Duration time_to_ask() const override { return caller_->time_to_ask(); }
   Duration time_to_drain() const override { return caller_->time_to_drain() + caller_->time_on_link(outbox_.bytes()); }
-  Duration time_to_mend() const override { return caller_->time_to_mend(); }
   double shared_bytes_per_s() const override { return caller_->shared_bytes_per_s(); }
 
  private:

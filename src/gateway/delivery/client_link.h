@@ -22,8 +22,6 @@ class ClientLink {
   virtual Duration time_to_ask() const { return {}; }
   // How long it is until the link is free of what was sent before.
   virtual Duration time_to_drain() const = 0;
-  // How much longer a frame would take if the way to the client began to lose packets, which nothing foretells.
-  virtual Duration time_to_mend() const { return {}; }
   // What the gateway can send to all clients together, if that has lately been a limit and may be one for this.
   virtual double shared_bytes_per_s() const { return HUGE_VAL; }
 };

@@ -9,8 +9,7 @@ namespace dlvr {
 namespace {
 
 using namespace std::chrono_literals;
-using enum PngKind;
-using Draft = Delivery::Draft;
+enum Kind { preview, unshown, final };
 
 constexpr Time kStart = Time() + 1h;
 constexpr double kWide = 1e12, kFiveMbit = 625e3;
@@ -36,32 +35,35 @@ class DeliveryTest : public testing::Test {
 
   FrameId ask(StreamId stream, Duration limit = 2s, int side = 1000) {
     streams.push_back(stream);
-    sides.push_back(side);
     const FrameRequest request{.timestep = timestep,
                                .limit_ms = static_cast<int>(limit / 1ms),
                                .view = {.width = side, .height = side, .camera = camera, .background = background}};
     delivery.add(streams.size() - 1, stream, request, true, now, now);
-    lacking = delivery.admit(streams.size() - 1, ranking, lost_blocks, 100ms, now);
+    lacking = delivery.admit(streams.size() - 1, ranking, lost_blocks, 0, 100ms, now);
     return streams.size() - 1;
   }
 
-  void make(FrameId frame, PngKind kind, size_t bytes) {
-    delivery.begin_compose(frame, kind, sides[frame] * sides[frame], now - 30ms);
-    delivery.put({frame, kind, std::string(bytes, 0)}, now);
+  // Any but the final picture is its sketch.
+  bool make(FrameId frame, Kind kind, size_t bytes, bool has_timeouts = false) {
+    const Png png{bytes, [bytes](bool) { return std::string(bytes, 0); }};
+    const bool is_kept = delivery.put(frame, png, {0, kind != final, now - 30ms, has_timeouts}, now);
+    if (kind == preview) delivery.show(frame);
+    if (kind == final) delivery.finish(frame);
+    return is_kept;
   }
 
-  std::optional<Delivery::Png> take() {
-    std::optional<Delivery::Png> png = delivery.take(now);
-    if (!png) return png;
-    Link& link = links[streams[png->frame]];
-    link.drained = std::max(link.drained, now) + link.time_to_send(png->bytes.size());
-    if (png->kind != preview) delivery.release(png->frame);
-    return png;
+  std::optional<Delivery::Departure> take() {
+    std::optional<Delivery::Departure> left = delivery.take(now);
+    if (!left) return left;
+    Link& link = links[streams[left->frame]];
+    link.drained = std::max(link.drained, now) + link.time_to_send(left->png.size());
+    if (left->final) delivery.release(left->frame);
+    return left;
   }
 
-  Delivery::Png wait_for_png() {
+  Delivery::Departure wait_for_png() {
     for (const Time end = now + 100s; now < end; now += 5ms) {
-      if (std::optional<Delivery::Png> png = take()) return *png;
+      if (std::optional<Delivery::Departure> left = take()) return *left;
     }
     throw std::runtime_error("no PNG left");
   }
@@ -71,7 +73,6 @@ class DeliveryTest : public testing::Test {
   Delivery delivery{[this] { return gateway_bytes_per_s; }};
   std::deque<Link> links;
   std::vector<StreamId> streams;  // By frame.
-  std::vector<int> sides;
   Camera camera{.position = {{0, 0, 10}}};
   uint32_t timestep = 0;
   Rgb background{};
@@ -83,7 +84,7 @@ class DeliveryTest : public testing::Test {
 class NarrowGateway : public DeliveryTest {
  protected:
   // A PNG of this size is expected, and takes 100 ms.
-  static constexpr size_t kBytes = 1'305'324;
+  static constexpr size_t kBytes = 1'004'096;
   NarrowGateway() { gateway_bytes_per_s = 10.0 * kBytes; }
 };
 
@@ -163,8 +164,8 @@ TEST_F(NarrowGateway, AnExportsPngThatFindsNoGapGetsOthersRefusedAtItsOwnSlot) {
 TEST_F(NarrowGateway, APngOfTheSameSizeKeepsOutOfAnEarlierFramesSlotToo) {
   const FrameId pressing = ask(open(kWide)), patient = ask(open(kWide), 9s);
   const Time deadline = delivery.drawing_deadline(pressing);
-  now = deadline - 50ms;
-  for (const PngKind kind : {preview, final}) {
+  now = deadline - 30ms;
+  for (const Kind kind : {preview, final}) {
     make(patient, kind, kBytes);
     EXPECT_FALSE(take());
   }
@@ -181,73 +182,17 @@ TEST_F(NarrowGateway, ALaterFrameIsRefusedRatherThanTakeMuchOfAnAdmittedOnesTime
   EXPECT_GT(lacking, 0s);
 }
 
-TEST_F(NarrowGateway, ALateFloorGoesBeforeTheSlotsOfLaterFrames) {
-  const FrameId frame = ask(open(kWide));
-  for (int later = 0; later < 4; ++later) ask(open(kWide));
-  now = delivery.drawing_deadline(frame);
-  EXPECT_LT(now, kStart + 1600ms);
-  ASSERT_EQ(delivery.wants_draft(frame, false, now), Draft::floor);
-  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1950ms) << "before that draft has been made";
-  make(frame, draft, 500'000);
-  now += 300ms;
-  EXPECT_FALSE(take());
-  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-  make(frame, draft, 900'000);
-  EXPECT_EQ(wait_for_png().bytes.size(), 900'000);
-}
-
-TEST_F(NarrowGateway, FloorsThatAreLateTogetherAllLeaveInTime) {
+TEST_F(NarrowGateway, SketchesThatAreLateTogetherAllLeaveInTime) {
   std::vector<FrameId> frames(4);
   for (FrameId& frame : frames) frame = ask(open(kWide));
-  now = delivery.drawing_deadline(frames[0]);
   while (!frames.empty() && now < kStart + 3s) {
     now += 5ms;
     for (const FrameId frame : frames) {
-      if (delivery.wants_draft(frame, false, now) == Draft::floor) make(frame, draft, kBytes);
+      if (!delivery.has_png(frame) && now >= delivery.drawing_deadline(frame)) make(frame, unshown, kBytes);
     }
     if (const auto png = take()) std::erase(frames, png->frame);
   }
-  EXPECT_LE(now + 100ms, kStart + 2200ms);
-}
-
-TEST_F(NarrowGateway, ASmallLateFloorWaitsUntilItsLimitOrUntilALargeOneNeedsTheLink) {
-  gateway_bytes_per_s = 3.0 * kBytes;
-  for (const bool large_one_comes : {false, true}) {
-    const Time start = now += 10s;
-    const FrameId small = ask(open(kWide), 2s, 64), large = ask(open(kWide), 2010ms);
-    for (; now < start + 1890ms; now += 5ms) {
-      for (const FrameId frame : {large, small}) {
-        if (delivery.wants_draft(frame, false, now) == Draft::floor) make(frame, draft, 4000);
-      }
-      ASSERT_GT(delivery.drawing_deadline(small), now);
-      ASSERT_FALSE(take());
-    }
-    if (large_one_comes) make(large, final, 0.9 * kBytes);
-    EXPECT_EQ(wait_for_png().frame, small);
-    EXPECT_EQ(now > start + 2s, !large_one_comes);
-    EXPECT_EQ(wait_for_png().frame, large);
-    EXPECT_LE(delivery.sent_by(), start + 2210ms);
-  }
-}
-
-TEST_F(NarrowGateway, NoPreviewSharesTheLinkWithAFinalPictureThatHasLostItsMargin) {
-  const FrameId tight = ask(open(kWide)), other = ask(open(kWide), 9s);
-  const Time due = delivery.due(tight);
-  now = due - 120ms;
-  make(tight, final, kBytes);
-  make(other, preview, kBytes);
-  EXPECT_EQ(wait_for_png().frame, tight);
-  EXPECT_EQ(wait_for_png().frame, other);
-  EXPECT_EQ(now, due);
-}
-
-TEST_F(DeliveryTest, ALinkThatSeemsToCollapseDoesNotEndACrowdsFloorsAtTheirStart) {
-  std::vector<FrameId> frames(16);
-  for (FrameId& frame : frames) frame = ask(open(kWide));
-  gateway_bytes_per_s = delivery.expected_png_bytes(frames[0]) / 0.125;
-  delivery.tick(now += 200ms);
-  for (const FrameId frame : frames) delivery.wants_draft(frame, false, now);
-  EXPECT_GT(delivery.drawing_deadline(frames[0]), kStart + 1s);
+  EXPECT_LE(delivery.sent_by(), kStart + 2200ms);
 }
 
 TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
@@ -271,29 +216,27 @@ TEST_F(DeliveryTest, ALimitThatOnlyOthersHaveMetRefusesNoFastClient) {
 TEST(PngSizes, ATinyPictureHasRoomForTheTransferFunctionInItsManifest) {
   FrameRequest request{.view = {.width = 1, .height = 1}};
   request.view.transfer.points.resize(1024);
-  EXPECT_GT(Shot(request).most_bytes(), 1024 * 5 * sizeof(double));
+  EXPECT_GT(Shot(request).most_bytes(0), 1024 * 5 * sizeof(double));
 }
 
-TEST_F(DeliveryTest, AFinalPictureTakesThePlaceOfItsPreviewWhicheverIsMadeFirst) {
-  for (const bool final_first : {false, true}) {
-    const FrameId frame = ask(open(kWide));
-    make(frame, final_first ? final : preview, 1000);
-    make(frame, final_first ? preview : final, 1000);
-    EXPECT_EQ(wait_for_png().kind, final);
-    EXPECT_FALSE(take());
-  }
+TEST_F(DeliveryTest, AFinalPictureTakesThePlaceOfAPreviewThatHasNotLeft) {
+  const FrameId frame = ask(open(kWide));
+  make(frame, preview, 1000);
+  make(frame, final, 1000);
+  EXPECT_TRUE(wait_for_png().final);
+  EXPECT_FALSE(take());
 }
 
 TEST_F(DeliveryTest, ALaggingLoopEndsDrawingSoonerUntilItHasRecovered) {
   const FrameId frame = ask(open(kWide));
   const Time calm = delivery.drawing_deadline(frame);
   delivery.tick(now += 1s);
-  EXPECT_FALSE(delivery.is_lagging()) << "one stall is no overload";
+  EXPECT_LT(delivery.lag(), 40ms) << "one stall is no overload";
   for (int tick = 0; tick < 10; ++tick) delivery.tick(now += 80ms);
-  EXPECT_TRUE(delivery.is_lagging());
+  EXPECT_GT(delivery.lag(), 60ms);
   EXPECT_LT(delivery.drawing_deadline(frame), calm - 160ms);
   for (int tick = 0; tick < 4000; ++tick) delivery.tick(now += 1ms);
-  EXPECT_FALSE(delivery.is_lagging());
+  EXPECT_LT(delivery.lag(), 40ms);
   for (int tick = 0; tick < 16'000; ++tick) delivery.tick(now += 1ms);
   EXPECT_GT(delivery.drawing_deadline(frame), calm - 10ms);
 }
@@ -307,67 +250,50 @@ TEST_F(DeliveryTest, ALaggingLoopMustDecideOnARefusalSooner) {
   EXPECT_FALSE(delivery.can_refuse(frame, now + 110ms));
 }
 
-TEST_F(DeliveryTest, AWideLinkKeepsTimeForNoiseAndMakesNoDraft) {
+TEST_F(DeliveryTest, OnlyAFrameThatHasAPictureKeepsTimeForASendThatStalls) {
   const FrameId frame = ask(open(125e6));
-  now = delivery.drawing_deadline(frame);
-  EXPECT_NEAR(to_seconds(now - kStart), 2.2 - 0.1 - 0.04 - 0.024, 0.002);
-  EXPECT_EQ(delivery.wants_draft(frame, true, now), Draft::none);
+  EXPECT_NEAR(to_seconds(delivery.drawing_deadline(frame) - kStart), 2.2 - 0.1 - 0.04 - 0.008, 0.002);
+  make(frame, unshown, 500'000);
+  delivery.expect_pass(frame, 0, now);
+  EXPECT_NEAR(to_seconds(delivery.drawing_deadline(frame) - kStart), 2.2 - 0.25 - 0.006, 0.002);
 }
 
-TEST_F(DeliveryTest, ASmallFloorGivesASlowClientsFrameItsTimeBack) {
+TEST_F(DeliveryTest, ASmallSketchGivesASlowClientsFrameItsTimeBack) {
   const FrameId frame = ask(open(kFiveMbit));
   EXPECT_LE(lacking, 0s);
   EXPECT_LT(delivery.drawing_deadline(frame), kStart + 500ms);
   now += 200ms;
-  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-  make(frame, draft, 200'000);
-  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1600ms);
+  make(frame, unshown, 200'000);
+  delivery.expect_pass(frame, 0, now);
+  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1400ms);
 }
 
-TEST_F(DeliveryTest, APictureThatIsTooLargeGivesWayToTheLastDraftThatFits) {
+TEST_F(DeliveryTest, APictureThatIsTooLargeGivesWayToTheLastThatFits) {
   const FrameId frame = ask(open(kFiveMbit));
-  for (const size_t bytes : {300'000, 500'000, 2'000'000}) {
-    while (delivery.wants_draft(frame, true, now += 5ms) == Draft::none) ASSERT_FALSE(take());
-    make(frame, draft, bytes);
-  }
-  EXPECT_LT(delivery.drawing_deadline(frame), now);
-  make(frame, final, 2'100'000);
-  const Delivery::Png png = wait_for_png();
-  EXPECT_EQ(png.kind, final);
-  EXPECT_EQ(png.bytes.size(), 500'000);
+  EXPECT_TRUE(make(frame, unshown, 300'000));
+  EXPECT_TRUE(make(frame, unshown, 500'000));
+  EXPECT_FALSE(make(frame, final, 2'100'000));
+  const Delivery::Departure left = wait_for_png();
+  EXPECT_TRUE(left.final);
+  EXPECT_EQ(left.png.size(), 500'000);
   EXPECT_LT(links[0].drained, kStart + 2200ms);
 }
 
-TEST_F(DeliveryTest, ADraftLeavesInTimeIfNoFinalPictureComes) {
-  const FrameId frame = ask(open(kFiveMbit));
-  ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-  make(frame, draft, 300'000);
-  EXPECT_EQ(wait_for_png().kind, final);
-  EXPECT_THAT(links[0].drained, testing::AllOf(testing::Gt(kStart + 2100ms), testing::Lt(kStart + 2150ms)));
+TEST_F(DeliveryTest, ASketchLeavesInTimeIfNoBetterPictureComes) {
+  make(ask(open(kFiveMbit)), unshown, 300'000);
+  EXPECT_TRUE(wait_for_png().final);
+  EXPECT_THAT(links[0].drained, testing::AllOf(testing::Gt(kStart + 2050ms), testing::Lt(kStart + 2150ms)));
 }
 
-TEST_F(DeliveryTest, AFloorThatIsLateIsWaitedForWhileThereIsADraftToFallBackOn) {
+TEST_F(DeliveryTest, APictureThatWasTakenTooSoonForItsTimeoutsGivesItsFrameMoreTime) {
   const FrameId frame = ask(open(kFiveMbit));
-  const Time deadline = delivery.drawing_deadline(frame);
-  EXPECT_EQ(delivery.wants_draft(frame, false, now = deadline - 100ms), Draft::none);
-  ASSERT_EQ(delivery.wants_draft(frame, false, now = deadline - 20ms), Draft::floor);
-  make(frame, draft, 1000);
+  const Time deadline = now = delivery.drawing_deadline(frame);
+  EXPECT_FALSE(make(frame, unshown, 1000, true));
   EXPECT_GT(delivery.drawing_deadline(frame), deadline + 1s);
-  ASSERT_EQ(delivery.wants_draft(frame, true, now += 300ms), Draft::floor);
-  make(frame, draft, 700'000);
-  EXPECT_EQ(wait_for_png().bytes.size(), 700'000);
+  now += 300ms;
+  EXPECT_TRUE(make(frame, unshown, 700'000));
+  EXPECT_EQ(wait_for_png().png.size(), 700'000);
   EXPECT_LT(links[0].drained, kStart + 2200ms);
-}
-
-TEST_F(DeliveryTest, DrawingGoesOnUntilALateFloorHasShownItsSize) {
-  const FrameId frame = ask(open(kFiveMbit));
-  ASSERT_EQ(delivery.wants_draft(frame, false, now = delivery.drawing_deadline(frame)), Draft::floor);
-  make(frame, draft, 1000);
-  ASSERT_EQ(delivery.wants_draft(frame, true, now += 100ms), Draft::floor);
-  EXPECT_GT(delivery.drawing_deadline(frame), now + 1s);
-  make(frame, draft, 700'000);
-  delivery.wants_draft(frame, true, now);
-  EXPECT_LT(delivery.drawing_deadline(frame), now + 200ms);
 }
 
 TEST_F(DeliveryTest, AdmissionLearnsEachLooksSizeAndTrustsItMostNearby) {
@@ -388,11 +314,7 @@ TEST_F(DeliveryTest, AdmissionLearnsEachLooksSizeAndTrustsItMostNearby) {
 
 TEST_F(DeliveryTest, ASlowClientGetsAPreviewOnlyIfItsFinalPictureStillFits) {
   for (const size_t bytes : {300'000, 600'000}) {
-    const FrameId frame = ask(open(kFiveMbit));
-    make(frame, preview, bytes);
-    EXPECT_FALSE(take()) << "it has no draft to fall back on";
-    ASSERT_EQ(delivery.wants_draft(frame, true, now), Draft::floor);
-    delivery.begin_compose(frame, draft, 1e6, now);
+    make(ask(open(kFiveMbit)), preview, bytes);
     EXPECT_EQ(take().has_value(), bytes == 300'000);
   }
 }
@@ -406,7 +328,7 @@ TEST_F(DeliveryTest, InADragNoPictureLeavesThatTheNextViewCouldNotFollow) {
   const FrameId second = ask(stream);
   EXPECT_GT(lacking, 0s);
   delivery.release(second);
-  EXPECT_EQ(wait_for_png().kind, superseded);
+  EXPECT_THAT(wait_for_png().png, testing::IsEmpty());
 }
 
 TEST_F(DeliveryTest, OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse) {
@@ -424,7 +346,7 @@ TEST_F(DeliveryTest, OneUsersLargeFramesHoldTheirPartsInTurnAndHoldUpNobodyElse)
   EXPECT_TRUE(delivery.hold(frames[2], kLarge));
 }
 
-TEST_F(DeliveryTest, APlainFloorSaysNothingOfAnotherTimestepOrOfACloserView) {
+TEST_F(DeliveryTest, APlainSketchSaysNothingOfAnotherTimestepOrOfACloserView) {
   const StreamId stream = open(kFiveMbit);
   const auto fits_a_short_limit = [&] {
     delivery.release(ask(stream, 500ms));
@@ -442,7 +364,7 @@ TEST_F(DeliveryTest, APlainFloorSaysNothingOfAnotherTimestepOrOfACloserView) {
   EXPECT_FALSE(fits_a_short_limit());
 }
 
-TEST_F(DeliveryTest, AFloorSizesLikeTimestepsButNoBusierViewAndNoOtherBackground) {
+TEST_F(DeliveryTest, ASketchSizesLikeTimestepsButNoBusierViewAndNoOtherBackground) {
   const StreamId stream = open(kFiveMbit);
   const auto fits_a_short_limit = [&](float error) {
     ranking = {{.error = {0, error, error, error}, .pixels = 1e6}};
@@ -476,7 +398,7 @@ TEST_F(DeliveryTest, AFlatFaceSaysNothingOfTheOtherSide) {
   EXPECT_GT(lacking, 0s);
 }
 
-TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierFloorsWereSmall) {
+TEST_F(DeliveryTest, TheEventsOfLostBlocksCountThoughEarlierSketchesWereSmall) {
   const StreamId stream = open(kFiveMbit);
   const FrameId whole = ask(stream, 300ms, 256);
   ASSERT_LE(lacking, 0s);

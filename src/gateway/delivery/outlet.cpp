@@ -36,11 +36,10 @@ Time Outlet::note_sent(const Ticket& ticket, size_t bytes, Time now) {
   return sent_by_ = std::max(sent_by_, now) + time_for(bytes);
 }
 
-Time Outlet::latest_start(const Ticket& ticket, const Slot& slot, const std::function<bool(FrameId)>& counts) const {
+Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
   Time taken_from = Time::max();
   for (const auto& [other, others] : std::views::reverse(slots_)) {
     if (other <= ticket) break;
-    if (counts && !counts(other.frame)) continue;
     taken_from = std::min(taken_from, other.due) - time_for(others.bytes);
   }
   return std::min(std::min(taken_from, ticket.due) - time_for(slot.bytes), ticket.due - slot.client_time);
@@ -60,7 +59,7 @@ Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
 bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const {
   if (sent_by_ > now + kOverlap) return false;
   if (final && now + kOverlap + margin >= latest_start(ticket, png)) return true;
-  if (now < clear_until_ || (now < beside_until_ && leaves_beside(ticket, png.bytes, now))) return false;
+  if (now < beside_until_ && leaves_beside(ticket, png.bytes, now)) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
   // A final picture frees its own slot, which leaves room for the later ones.
   return std::ranges::none_of(slots_, [&](const auto& entry) {

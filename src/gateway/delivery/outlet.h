@@ -3,7 +3,6 @@
 // time to spare leaves beside the others, which meanwhile have half of the link.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "common/base/time.h"
@@ -35,8 +34,8 @@ class Outlet {
   void reserve(const Ticket& ticket, const Slot& slot) { slots_[ticket] = slot; }
   void release(const Ticket& ticket) { slots_.erase(ticket); }
 
-  // When a PNG of this size would have to leave. If `counts` is given, only those frames' slots are in its way.
-  Time latest_start(const Ticket& ticket, const Slot& slot, const std::function<bool(FrameId)>& counts = {}) const;
+  // When a PNG of this size would have to leave.
+  Time latest_start(const Ticket& ticket, const Slot& slot) const;
   // How much earlier the later frames' slots make this one.
   Duration pushed(const Ticket& ticket) const;
   // When the link would be through with all that it is sending, and with the frames that are due before this one.
@@ -46,8 +45,6 @@ class Outlet {
   bool may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const;
   // Gives when the link will have carried it.
   Time note_sent(const Ticket& ticket, size_t bytes, Time now);
-  // Until then only a final picture whose own slot has come may leave.
-  void keep_clear_until(Time until) { clear_until_ = std::max(clear_until_, until); }
   // When the link will have carried the PNGs that have left, but for one that leaves beside them.
   Time sent_by() const { return sent_by_; }
 
@@ -56,7 +53,7 @@ class Outlet {
 
   double bytes_per_s_ = 1;
   std::map<Ticket, Slot> slots_;
-  Time sent_by_, clear_until_, beside_until_;
+  Time sent_by_, beside_until_;
   bool is_halved_ = false;
 };
 

@@ -7,7 +7,7 @@ namespace dlvr {
 namespace {
 
 // Gaps are weighted by their length, as a request meets them. One stall alone does not reach the limit.
-constexpr double kGapMemorySeconds = 0.5, kLongestGapSeconds = 0.125, kLaggingGapSeconds = 0.04;
+constexpr double kGapMemorySeconds = 0.5, kLongestGapSeconds = 0.125;
 // The turns of the loop that a PNG needs to be made and written.
 constexpr double kGapsOnTheWay = 4;
 constexpr double kFadeSeconds = 4;
@@ -41,7 +41,5 @@ void Reserve::fade(Duration elapsed) {
   usual_gap_s_ *= kept;
   compose_s_per_megapixel_ -= (1 - kept) * std::max(compose_s_per_megapixel_ - kFirstComposeSPerMegapixel, 0.0);
 }
-
-bool Reserve::is_lagging(bool is_overrun) const { return usual_gap_s_ > kLaggingGapSeconds / (is_overrun ? 3 : 1); }
 
 }  // namespace dlvr

@@ -22,9 +22,7 @@ class Reserve {
   // Refused frames teach nothing, so an estimate that refuses them all has to fade by itself.
   void fade(Duration elapsed);
 
-  // Whether the loop has lately lagged so far that more work would make frames late. On an overrun fleet a little lag
-  // is no passing stall, and soon grows until even refusals are late.
-  bool is_lagging(bool is_overrun) const;
+  Duration lag() const { return from_seconds(usual_gap_s_); }
 
  private:
   static constexpr double kFirstComposeSPerMegapixel = 0.04;

@@ -11,15 +11,13 @@ namespace {
 View view_of_png(const Manifest& manifest) {
   const View& asked = manifest.request.view;
   const Size size = manifest.request.allow_smaller ? manifest.rays() : asked.pixels();
-  return {.width = size.width,
-          .height = size.height,
-          .background = asked.background,
-          .fewer_rays = manifest.request.allow_smaller ? std::nullopt : manifest.fewer_rays};
+  return {
+      .width = size.width, .height = size.height, .background = asked.background, .fewer_rays = manifest.fewer_rays};
 }
 
 }  // namespace
 
-void Composer::compose(FrameId frame, Picture picture, std::function<void(std::string)> done) {
+void Composer::compose(FrameId frame, Picture picture, std::function<void(Png)> done) {
   auto& dropped = dropped_[frame];
   if (!dropped) dropped = std::make_shared<std::atomic<bool>>();
   const Time due = picture.due;
@@ -34,11 +32,16 @@ void Composer::compose(FrameId frame, Picture picture, std::function<void(std::s
         if (!*dropped) job(index);
       });
     };
-    std::string png = compose_png(view_of_png(picture.manifest), layers, to_json_text(picture.manifest), in_parallel);
+    const auto manifest = [&] { return json_after_start(picture.manifest); };
+    const auto made =
+        std::make_shared<const Composite>(composite(view_of_png(picture.manifest), layers, manifest, in_parallel));
     if (*dropped) return;
-    spdlog::debug("{}; composed {} bytes in {:.0f} ms", describe(picture), png.size(),
-                  1000 * to_seconds(Clock::now() - start));
-    asio::post(loop_, [done, png = std::move(png)]() mutable { done(std::move(png)); });
+    const Png png{made->png.bytes(), [made](bool final) { return made->png.assemble(json_start(final)); },
+                  made->ray_error};
+    spdlog::debug("a picture: {}; {:.1f} added and {:.1f} between rays; {} bytes in {:.0f} ms; x {}", picture.summary,
+                  picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start),
+                  picture.manifest.request.view.camera.position[0]);
+    asio::post(loop_, [done, png] { done(png); });
   });
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/net/async.h"
+#include "gateway/delivery/delivery.h"
 #include "gateway/frames/deadline_pool.h"
 #include "gateway/schedule/picture.h"
 
@@ -15,7 +16,7 @@ class Composer {
   Composer(asio::io_context& loop, int threads) : loop_(loop), pool_(threads) {}
 
   // `done` runs on the loop.
-  void compose(FrameId frame, Picture picture, std::function<void(std::string png)> done);
+  void compose(FrameId frame, Picture picture, std::function<void(Png)> done);
   // Stops work on the pictures of frames that have ended. Their `done` does not run.
   void drop_ended(const std::function<bool(FrameId)>& has_ended);
 

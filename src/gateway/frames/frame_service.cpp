@@ -130,22 +130,10 @@ void FrameService::take_result(const FleetMember& from, TaskResult result) {
 
 void FrameService::rank(FrameId frame, const View& view, const ReadyTimestep& timestep) {
   asio::post(workers_, [this, frame, view, timestep] {
-    asio::post(node_.loop(),
-               [this, frame, view, timestep, ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
-                 scheduler_.ranked(frame, ranked_view, Clock::now());
-                 spread(frame, view, *ranked_view, timestep);
-               });
+    asio::post(node_.loop(), [this, frame, ranked_view = std::make_shared<const RankedView>(*timestep.facts, view)] {
+      scheduler_.ranked(frame, ranked_view, Clock::now());
+    });
   });
-}
-
-void FrameService::spread(FrameId frame, const View& view, const RankedView& ranked_view,
-                          const ReadyTimestep& timestep) {
-  const TimestepFacts& facts = *timestep.facts;
-  for (auto& [holder, tasks] : spreader_.note_view(ranked_view, timestep, scheduler_.fleet(), frame, Clock::now())) {
-    const Order order{0, std::make_shared<const Subject>(facts.key, facts.geometry, view, facts.content),
-                      std::move(tasks)};
-    this->order(holder, order);
-  }
 }
 
 void FrameService::order(HolderId holder, const Order& order) {
@@ -175,10 +163,8 @@ void FrameService::send(HolderId holder, const Message& message, size_t paced_by
 }
 
 void FrameService::compose(FrameId frame, Picture picture) {
-  const auto done = [this, frame, kind = picture.kind](std::string png) {
-    scheduler_.composed(frame, kind, std::move(png), Clock::now());
-  };
-  composer_.compose(frame, std::move(picture), done);
+  composer_.compose(frame, std::move(picture),
+                    [this, frame](Png png) { scheduler_.composed(frame, std::move(png), Clock::now()); });
 }
 
 Async<> FrameService::keep_ticking() {

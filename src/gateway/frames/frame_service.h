@@ -9,7 +9,6 @@
 #include "gateway/frames/link_probe.h"
 #include "gateway/frames/loan_desk.h"
 #include "gateway/frames/order_pacer.h"
-#include "gateway/plan/spreader.h"
 #include "gateway/schedule/scheduler.h"
 
 namespace dlvr {
@@ -37,7 +36,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   void cancel(HolderId holder, FrameId frame, const std::vector<TaskId>& tasks) override;
   void compose(FrameId frame, Picture picture) override;
 
-  void spread(FrameId frame, const View& view, const RankedView& ranked_view, const ReadyTimestep& timestep);
   void watch_fleet();
   void add_metrics(Metrics& metrics);
   void note_standing(const FleetMember& member);
@@ -51,7 +49,6 @@ class FrameService : public FrameSource, private SchedulerHost {
   Fleet& fleet_;
   Scheduler scheduler_;
   LinkProbe link_probe_;
-  Spreader spreader_;
   LoanDesk loan_desk_{node_, scheduler_.fleet().loans};
   std::deque<Line> lines_;  // By HolderId.
   OrderPacer pacer_;

@@ -96,19 +96,15 @@ class Assigner {
   // A borrower has handed work back, and is not asked again. After several, nobody is.
   void shun(HolderId borrower) { shunned_.push_back(borrower); }
 
-  // These groups seem to have stalled, though their holders have not been silent for long enough to be doubtful.
-  void set_silent_groups(std::set<size_t> groups) { silent_groups_ = std::move(groups); }
   // Any other holder is used only where no such one will do.
-  bool is_well(HolderId holder) const {
-    return holders_[holder].standing == Standing::well && !silent_groups_.contains(holders_[holder].group);
-  }
+  bool is_well(HolderId holder) const { return holders_[holder].standing == Standing::well; }
 
   const RankedView& ranked_view() const { return ranked_view_; }
   double capacity() const { return capacity_; }  // The fleet's, when the frame began.
   const Tuning& tuning() const { return fleet_.tuning; }
   // About how long the whole view at the coarsest level would fill the gateway's link. It counts for more the dearer
   // that is.
-  double floor_link_seconds(RayGrid grid) const {
+  double coarsest_link_seconds(RayGrid grid) const {
     return expected_bytes(ranked_view_.marks().back(), grid, kCoarsest, *rates_) / fleet_.link.bytes_per_s() *
            (1 + fleet_.prices.log_price(kGatewayLink));
   }
@@ -130,7 +126,6 @@ class Assigner {
   double capacity_;
   uint64_t seed_;
   std::vector<HolderId> shunned_;
-  std::set<size_t> silent_groups_;
   mutable std::pair<Time, std::vector<HolderId>> idle_;  // As they were found then.
 };
 

@@ -348,10 +348,6 @@ Sharing Assigner::with_borrowers(const PieceEstimate& estimate, Sharing at_home,
   return sharing.finish + from_seconds(tuning.fine_grain) < at_home.finish ? sharing : at_home;
 }
 
-double loan_bytes(const Geometry& geometry, const BrickKey& key, double share) {
-  return kCodedShare * share * brick_bytes(geometry, key);
-}
-
 void book_lender(const Share& share, Priority priority, std::span<HolderModel> holders, Time now) {
   if (share.lenders.empty()) return;
   HolderModel& lender = holders[share.lenders.front()];

@@ -7,9 +7,6 @@
 
 namespace dlvr {
 
-// About how many bytes a loan of this share of a brick's tiles has.
-double loan_bytes(const Geometry& geometry, const BrickKey& key, double share);
-
 // Books what a borrower's share takes of its lender.
 void book_lender(const Share& share, Priority priority, std::span<HolderModel> holders, Time now);
 

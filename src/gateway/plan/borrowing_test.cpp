@@ -4,7 +4,6 @@
 
 #include <bit>
 
-#include "gateway/plan/spreader.h"
 #include "gateway/plan/test_fleet.h"
 
 namespace dlvr {
@@ -57,7 +56,7 @@ TEST_F(BorrowingTest, IdleHoldersShareACloseViewInBands) {
   EXPECT_EQ(all, ~StripeMask{0});
 }
 
-TEST_F(BorrowingTest, NobodyBorrowsWhereHomeIsQuickerNorForAFloor) {
+TEST_F(BorrowingTest, NobodyBorrowsWhereHomeIsQuickerNorForASketch) {
   EXPECT_TRUE(borrowers(share(1e7)).empty());
   EXPECT_TRUE(borrowers(share(6e7, 1)).empty());
   EXPECT_TRUE(borrowers(share(6e7, 0.03, kCoarsest)).empty());
@@ -80,22 +79,6 @@ TEST_F(BorrowingTest, FailedBusyAndShunnedHoldersAreLeftOut) {
   const Sharing sharing = share(6e7, 0.03, 0, {5});
   EXPECT_EQ(borrowers(sharing), (std::vector<HolderId>{6, 7, 8}));
   for (const Share& one : sharing.shares) EXPECT_EQ(std::ranges::count(one.lenders, 0), 0);
-}
-
-TEST_F(BorrowingTest, ABlockThatStaysHotIsCopiedAheadUntilItsHoldersAreEnough) {
-  fleet.tuning.spread = 1.1;
-  const RankedView view(timestep.facts->geometry, kTestCamera, {RankedBlock{.effort = {6e7}, .end_stripe = 128}});
-  const BrickTag tag = tag_of(brick_around(timestep.facts->key, timestep.facts->geometry, {}, 0, 0));
-  Spreader spreader;
-  for (int second = 0; second < 9; ++second) {
-    const auto tasks = spreader.note_view(view, timestep, fleet, second, kTestStart + std::chrono::seconds(second));
-    EXPECT_EQ(tasks.size(), second >= 1 && second <= 3) << second;
-    for (const auto& [holder, own] : tasks) {
-      EXPECT_GE(holder, kCopies);
-      EXPECT_EQ(own.at(0).purpose, Purpose::fetch_seen);
-      fleet.loans.note(holder, tag, 4e7);
-    }
-  }
 }
 
 }  // namespace

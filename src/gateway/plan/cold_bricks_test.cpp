@@ -28,8 +28,7 @@ class ColdBricksTest : public testing::Test {
   PassPlan cover_all(const RankedView& ranked_view, Level level) {
     Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
     const Cuts cuts = Cuts::all_at(level);
-    return cover(assigner, {assigner.estimate(ranked_view.whole(), cuts)}, cuts,
-                 {Priority::normal, kTestStart, kTestStart + 300ms, kTestStart + 10s});
+    return cover(assigner, cuts, {Priority::normal, kTestStart, kTestStart + 300ms, kTestStart + 10s});
   }
 
   const ReadyTimestep timestep = test_timestep(256);

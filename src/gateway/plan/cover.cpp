@@ -36,14 +36,16 @@ void allow_for_ordering(PassPlan& plan, const PassTerms& terms) {
 
 }  // namespace
 
-PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms) {
+PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
   const auto is_later = [](const PieceEstimate& a, const PieceEstimate& b) { return a.best_rank > b.best_rank; };
-  std::priority_queue waiting(is_later, pieces);
+  std::priority_queue waiting(is_later, std::vector<PieceEstimate>());
+  if (const Piece& whole = assigner.ranked_view().whole(); whole.size() > 0)
+    waiting.push(assigner.estimate(whole, cuts));
   const Tuning& tuning = assigner.tuning();
   const double longest_s =
       std::max(tuning.floor_piece,
                terms.priority == Priority::urgent ? 0 : tuning.fine_piece * to_seconds(terms.target - terms.now)) +
-      tuning.link_weight * assigner.floor_link_seconds(cuts.grid);
+      tuning.link_weight * assigner.coarsest_link_seconds(cuts.grid);
   // On a swamped fleet every piece is late. Splitting them all would stop the gateway for seconds, and gain nothing.
   int late_splits_left = 32;
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};
@@ -57,16 +59,14 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
     if (!candidates.empty() && !is_fragile)
       sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
     assignment.risky = sharing.finish > terms.target;
-    // A floor that can wait has long pieces. Its first is short, so that admission sees some of its answers.
-    const bool is_sample = cuts.is_floor() && terms.priority >= Priority::background && plan.assignments.empty();
     if (estimate.piece.size() > 1 && !(candidates.empty() && assigner.is_lost(estimate.piece)) &&
-        (is_fragile || is_better_split(assignment, candidates, terms, is_sample ? tuning.floor_piece : longest_s)) &&
+        (is_fragile || is_better_split(assignment, candidates, terms, longest_s)) &&
         (!assignment.risky || estimate.finest == 0 || late_splits_left-- > 0)) {
       for (const Piece& part : assigner.ranked_view().split(estimate.piece))
         waiting.push(assigner.estimate(part, cuts));
       continue;
     }
-    if (sharing.soonest <= terms.finish || cuts.is_floor()) {
+    if (sharing.soonest <= terms.finish || cuts.is_coarsest()) {
       plan.ordering += from_seconds(assigner.seconds_to_send_style(sharing));
       assigner.book(sharing, terms.now);
     }
@@ -77,16 +77,6 @@ PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, con
   }
   allow_for_ordering(plan, terms);
   return plan;
-}
-
-size_t least_pieces(const Assigner& assigner, const Piece& piece) {
-  if (piece.size() <= 1) return piece.size();
-  const size_t drawers = assigner.candidates(piece, kCoarsest).size();
-  if (drawers == 0 && assigner.is_lost(piece)) return 0;
-  if (drawers >= kCopies || (drawers > 0 && !assigner.is_fragile(piece))) return 1;
-  size_t count = 0;
-  for (const Piece& part : assigner.ranked_view().split(piece)) count += least_pieces(assigner, part);
-  return count;
 }
 
 }  // namespace dlvr

@@ -24,21 +24,15 @@ struct PassPlan {
   Cuts cuts;
   Priority priority = Priority::normal;
   std::vector<Assignment> assignments;  // The finest and most important first.
-  std::vector<size_t> kept;             // The pieces of the pass before whose levels stay.
   Time finish;
   Seconds demand{};
   double bytes = 0;
   Duration ordering{};  // Until its orders have left the gateway. Its other times allow for that.
 
-  // For the log.
-  double error = 0;
-  int trials = 0;
+  int trials = 0;  // For the log.
 };
 
 // Uses the largest pieces that some holders can draw promptly, since larger pieces make fewer bytes. Books them.
-PassPlan cover(Assigner& assigner, const std::vector<PieceEstimate>& pieces, const Cuts& cuts, const PassTerms& terms);
-
-// How many pieces any cover at level 3 has at least. That is far quicker to find than a cover.
-size_t least_pieces(const Assigner& assigner, const Piece& piece);
+PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms);
 
 }  // namespace dlvr

@@ -10,20 +10,17 @@ namespace {
 
 constexpr size_t kSurveySteps = 16, kMostRounds = 4;
 
-// For one grid. Of the pass before, it can keep nothing unless that has the same.
+// For one grid.
 class CutOptimizer {
  public:
   CutOptimizer(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates, const CutTerms& terms,
                RayGrid grid)
-      : marks_(ranked_view.marks()), terms_(terms), grid_(grid), has_same_grid_(grid == terms.least.grid) {
+      : marks_(ranked_view.marks()), terms_(terms), grid_(grid) {
     for (Level level = 0; level < kLevels; ++level) {
       for (const RankedView::Mark& mark : marks_) steps_[level].push_back(step_to(mark, level, geometry, rates));
       if (level == kCoarsest) continue;
-      const auto last_within = [&](Rank rank) -> size_t {
-        return std::ranges::upper_bound(marks_, rank, {}, &RankedView::Mark::rank) - marks_.begin() - 1;
-      };
-      least_[level] = has_same_grid_ ? last_within(terms.least.ends[level]) : 0;
-      most_[level] = std::max(last_within(terms.most[grid].ends[level]), least_[level]);
+      const Rank most = terms.most[grid].ends[level];
+      most_[level] = std::ranges::upper_bound(marks_, most, {}, &RankedView::Mark::rank) - marks_.begin() - 1;
     }
   }
 
@@ -62,25 +59,22 @@ class CutOptimizer {
           return 1.0 * sizeof(float) * (geometry.block * geometry.block * geometry.block >> 3 * at);
         });
     const UnitCosts& costs = terms_.costs;
-    return {change([&](Level at) { return mark.error[grid_][at]; }),
+    return {change([&](Level at) { return mark.error_with(grid_, at, terms_.ray_weight); }),
             {costs.effort * effort, costs.byte_read * bytes_read,
              costs.byte_sent * expected_bytes(mark, grid_, level, rates), costs.piece * pieces}};
   }
 
   // It first moves the cuts into their bounds.
   Choice judge(Ends ends) const {
-    for (Level level = 0; level < kCoarsest; ++level)
-      ends[level] = std::clamp(ends[level], least_[level], most_[level]);
+    for (Level level = 0; level < kCoarsest; ++level) ends[level] = std::min(ends[level], most_[level]);
     Step sum = steps_[kCoarsest].back();
-    const bool is_first_pass = terms_.redrawn.empty() || !has_same_grid_, stays = has_same_grid_ && ends == least_;
-    for (double& seconds : sum.demand) seconds *= is_first_pass ? 1 : terms_.redrawn[ends.back()];
+    sum.error += terms_.risk[grid_];
     for (Level level = 0; level < kCoarsest; ++level) {
       const Step& step = steps_[level][ends[level]];
       sum.error += step.error;
       for (int resource = 0; resource < kResources; ++resource) sum.demand[resource] += step.demand[resource];
     }
-    if (stays && !is_first_pass) sum.demand = {};
-    if (!stays && !terms_.tariff.has_room_for(sum.demand)) return {ends, sum, HUGE_VAL};
+    if (!terms_.tariff.has_room_for(sum.demand)) return {ends, sum, HUGE_VAL};
     return {ends, sum, terms_.tariff.harm(sum.error) + terms_.tariff.cost(sum.demand)};
   }
 
@@ -104,7 +98,7 @@ class CutOptimizer {
       const Ends before = best.ends;
       for (Level moved = 0; moved < kCoarsest; ++moved) {
         const Ends from = best.ends;
-        for (size_t n = least_[moved]; n <= most_[moved]; ++n) {
+        for (size_t n = 0; n <= most_[moved]; ++n) {
           Ends ends{};
           for (Level level = 0; level < kCoarsest; ++level) {
             ends[level] = level == moved ? n : level < moved ? std::min(from[level], n) : std::max(from[level], n);
@@ -120,9 +114,8 @@ class CutOptimizer {
   const std::vector<RankedView::Mark>& marks_;
   const CutTerms& terms_;
   const RayGrid grid_;
-  const bool has_same_grid_;
   std::array<std::vector<Step>, kLevels> steps_;
-  Ends least_{}, most_{};
+  Ends most_{};
 };
 
 }  // namespace
@@ -139,13 +132,11 @@ double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, c
 
 CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,
                       const CutTerms& terms) {
-  const auto best_with = [&](RayGrid grid) { return CutOptimizer(ranked_view, geometry, rates, terms, grid).choose(); };
-  CutChoice best = best_with(terms.least.grid);
+  CutChoice best{.loss = HUGE_VAL};
   for (RayGrid grid = terms.densest; grid <= terms.sparsest; ++grid) {
-    if (terms.tariff.harm(ranked_view.marks().back().error[grid][0]) > best.loss) break;
-    if (grid == terms.least.grid) continue;
-    const CutChoice other = best_with(grid);
-    if (std::tie(other.loss, grid) < std::tie(best.loss, best.cuts.grid) && std::isfinite(other.loss)) best = other;
+    if (terms.tariff.harm(ranked_view.marks().back().error_with(grid, 0, terms.ray_weight)) > best.loss) break;
+    const CutChoice other = CutOptimizer(ranked_view, geometry, rates, terms, grid).choose();
+    if (other.loss < best.loss) best = other;
   }
   return best;
 }

@@ -8,12 +8,12 @@
 namespace dlvr {
 
 struct Cuts {
-  // The blocks before ends[L] are at level L or finer. It never falls. All zero is the floor.
+  // The blocks before ends[L] are at level L or finer. It never falls. All zero is level 3 throughout.
   std::array<Rank, kCoarsest> ends{};
   RayGrid grid = 0;
 
   Level level(Rank rank) const { return (rank >= ends[0]) + (rank >= ends[1]) + (rank >= ends[2]); }
-  bool is_floor() const { return ends.back() == 0; }
+  bool is_coarsest() const { return ends.back() == 0; }
   // The same, but with no block finer than `least`.
   Cuts no_finer_than(Level least) const;
   static Cuts all_at(Level level) { return Cuts{{~Rank{0}, ~Rank{0}, ~Rank{0}}}.no_finer_than(level); }
@@ -28,11 +28,10 @@ struct UnitCosts {
 struct CutTerms {
   Tariff tariff;
   UnitCosts costs;
-  Cuts least;  // Those of the pass before, which can be kept for nothing.
   RayGrid densest = 0, sparsest = 0;
+  double ray_weight = 1;                 // Fewer rays lose so many times what the score expects.
+  std::array<double, kRayGrids> risk{};  // The error that late pieces are expected to add.
   std::vector<Cuts> most = std::vector(kRayGrids, Cuts::all_at(0));  // By grid.
-  // By mark: the share of a floor that has to be drawn if the blocks up to there leave level 3. Empty for all of it.
-  std::vector<double> redrawn;
 };
 
 struct CutChoice {
@@ -45,7 +44,7 @@ struct CutChoice {
 // About what the blocks up to a mark add to the link by reaching this level.
 double expected_bytes(const RankedView::Mark& mark, RayGrid grid, Level level, const Rates& rates);
 
-// The cuts with the least harm and cost together, of those that there is room for. Without any, it gives `least`.
+// The cuts with the least harm and cost together, of those that there is room for. Without any, the loss is infinite.
 CutChoice choose_cuts(const RankedView& ranked_view, const Geometry& geometry, const Rates& rates,
                       const CutTerms& terms);
 

@@ -64,7 +64,7 @@ TEST(Cuts, GiveEachRankItsLevel) {
   EXPECT_EQ((std::vector{cuts.level(0), cuts.level(1), cuts.level(2), cuts.level(3)}),
             (std::vector<Level>{0, 2, 2, 3}));
   EXPECT_EQ(cuts.no_finer_than(2), (Cuts{{0, 0, 3}}));
-  EXPECT_TRUE(Cuts::all_at(kCoarsest).is_floor());
+  EXPECT_TRUE(Cuts::all_at(kCoarsest).is_coarsest());
   for (Level level = 0; level < kLevels; ++level) EXPECT_EQ(Cuts::all_at(level).level(12345), level);
 }
 
@@ -79,11 +79,12 @@ TEST(ChooseCuts, NoOtherCutsDoBetter) {
     const auto loss = [&](const Cuts& cuts) {
       const Outcome outcome = outcome_of(ranked_view, cuts);
       const Seconds demand{outcome.effort * terms.costs.effort};
-      return cuts.is_floor() || demand[kHolders] <= 1 ? terms.tariff.harm(outcome.error) + terms.tariff.cost(demand)
-                                                      : INFINITY;
+      return demand[kHolders] <= 1 ? terms.tariff.harm(outcome.error) + terms.tariff.cost(demand) : INFINITY;
     };
     const CutChoice choice = choose(ranked_view, terms);
     const std::vector<Cuts> all = all_cuts_within(terms.most[0]);
+    ASSERT_EQ(std::isfinite(choice.loss), std::isfinite(loss({})));
+    if (!std::isfinite(choice.loss)) continue;
     ASSERT_EQ(std::ranges::count(all, choice.cuts), 1);
     EXPECT_LE(loss(choice.cuts), loss(std::ranges::min(all, {}, loss)) * (1 + 1e-9));
     EXPECT_NEAR(choice.demand[kHolders], outcome_of(ranked_view, choice.cuts).effort * terms.costs.effort, 1e-9);
@@ -100,25 +101,15 @@ TEST(ChooseCuts, FavourMovesDetailToAFrameThatLooksBad) {
   EXPECT_LT(choose(ranked_view, terms).error, plain / 2);
 }
 
-TEST(ChooseCuts, GoesFromTheFloorToFullDetailAsTheFleetGrows) {
+TEST(ChooseCuts, GoesFromTheSketchToFullDetailAsTheFleetGrows) {
   const RankedView ranked_view = uneven_ranked_view(1);
-  EXPECT_TRUE(choose(ranked_view, terms_of(1e3)).cuts.is_floor());
+  EXPECT_TRUE(choose(ranked_view, terms_of(1e3)).cuts.is_coarsest());
   double last_error = INFINITY;
   for (int doublings = 0; doublings < 20; ++doublings) {
     const double error = outcome_of(ranked_view, choose(ranked_view, terms_of(1e3 * (1 << doublings))).cuts).error;
     EXPECT_LE(error, std::exchange(last_error, error));
   }
   EXPECT_EQ(last_error, 0);
-}
-
-TEST(ChooseCuts, NeverGoesBackOnThePassBefore) {
-  const RankedView ranked_view = uneven_ranked_view(2);
-  CutTerms terms = terms_of(2e7, 1e12);
-  terms.least = {{2, 5, 9}};
-  terms.redrawn.assign(ranked_view.marks().size(), 1);
-  const CutChoice choice = choose(ranked_view, terms);
-  EXPECT_EQ(choice.cuts, terms.least);
-  EXPECT_EQ(choice.demand, Seconds());
 }
 
 TEST(ChooseCuts, KeepsWithinEachResource) {
@@ -129,7 +120,7 @@ TEST(ChooseCuts, KeepsWithinEachResource) {
     const double room = terms.tariff.room[resource] = 0.8 * choose(ranked_view, terms).demand[resource];
     const CutChoice limited = choose(ranked_view, terms);
     EXPECT_LE(limited.demand[resource], room) << resource;
-    EXPECT_FALSE(limited.cuts.is_floor()) << resource;
+    EXPECT_FALSE(limited.cuts.is_coarsest()) << resource;
   }
 }
 

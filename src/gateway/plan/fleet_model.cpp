@@ -9,6 +9,8 @@ namespace {
 // One swamped holder says little about the fleet, so no wait counts as longer than this.
 constexpr double kLongestWaitSeconds = 2;
 
+// Of the room on a gateway's link and loop, for a frame beyond its user's share.
+constexpr double kShareForExtras = 0.15;
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
 constexpr Duration kReportLag = std::chrono::milliseconds(15);
 
@@ -49,7 +51,6 @@ void FleetModel::set_holder(HolderId id, const std::string& name, Standing stand
 void FleetModel::set_group(HolderId id, const std::string& group) {
   make_room_for(id);
   holders_[id].group = groups_.try_emplace(group, groups_.size() + 1).first->second;
-  groups_heard_.resize(groups_.size() + 1);
 }
 
 void FleetModel::note_load(HolderId id, const HolderLoad& load, Time now) {
@@ -63,7 +64,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   make_room_for(id);
   HolderModel& holder = holders_[id];
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
-  groups_heard_[holder.group] = holder.last_heard = now;
+  holder.last_heard = now;
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;
   holder.bricks = std::move(bricks);
@@ -104,16 +105,33 @@ Seconds FleetModel::backlog(Priority priority, Time now) const {
   return {drawing / all, reading / all, link.backlog_s(priority, now), loop.backlog_s(priority)};
 }
 
-void FleetModel::sample(Time now) {
+Tariff FleetModel::tariff(Priority priority, double time_s, bool is_extra, Time now) const {
+  Seconds waits = backlog(priority, now);
+  waits[kHolders] += hidden_wait_s_;
+  Tariff tariff = prices.tariff(waits, time_s, tuning);
+  // Holders put such work last, but a gateway's link and loop know no priorities.
+  for (const Resource own : {kGatewayLink, kGatewayLoop}) {
+    if (is_extra) tariff.room[own] = kShareForExtras * time_s - waits[own];
+  }
+  return tariff;
+}
+
+void FleetModel::sample(const Overdue& overdue, Time now) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(sampled_, now), std::chrono::milliseconds(200));
   link.recover(elapsed);
+  // A few tasks may be late for reasons of their own.
+  constexpr double kFewTasks = 50, kFadeSeconds = 0.5;
+  hidden_wait_s_ = std::max(tuning.hidden * overdue.seconds / (overdue.tasks + kFewTasks),
+                            hidden_wait_s_ * std::exp(-to_seconds(elapsed) / kFadeSeconds));
   double urgent = 0;
   for (const HolderModel& holder : holders_) {
     const bool is_busy = holder.processor.wait_s(Priority::urgent, now) + holder.disk.wait_s(Priority::urgent, now) > 0;
     if (holder.standing == Standing::well && is_busy) urgent += holder.speed;
   }
   urgent_share_ = std::lerp(urgent / capacity(), urgent_share_, std::exp(-to_seconds(elapsed) / kLongestWaitSeconds));
-  prices.follow(backlog(Priority::normal, now), elapsed, tuning);
+  Seconds waits = backlog(Priority::normal, now);
+  waits[kHolders] += hidden_wait_s_;
+  prices.follow(waits, elapsed, tuning);
 }
 
 }  // namespace dlvr

@@ -65,13 +65,22 @@ class LoopModel {
   double task_s() const { return task_s_; }
   // The loop knows no priorities. But patient tasks are answered when other work leaves time, maybe minutes from now.
   double backlog_s(Priority priority) const {
-    return (open_[0] + (priority == Priority::patient ? open_[1] : 0)) * task_s();
+    return (open_[0] + (priority == Priority::patient ? open_[1] : 0)) * task_s() + lag_s_;
   }
+  // It takes this long to come round. Ticks alone leave gaps of some milliseconds.
+  void set_lag(Duration lag) { lag_s_ = 4 * std::max(to_seconds(lag) - 0.01, 0.0); }
 
  private:
-  double task_s_ = 100e-6;
+  double task_s_ = 100e-6, lag_s_ = 0;
   std::array<int, 2> open_{};  // By whether they are patient.
   int ended_ = 0;
+};
+
+// The first tries of the passes under way, and how long those that are still out have been overdue together.
+struct Overdue {
+  void operator+=(const Overdue& more) { tasks += more.tasks, seconds += more.seconds; }
+
+  double tasks = 0, seconds = 0;
 };
 
 class FleetModel {
@@ -88,9 +97,6 @@ class FleetModel {
   const std::vector<HolderModel>& holders() const { return holders_; }
   const std::string& name(HolderId id) const { return names_[id]; }
 
-  // When each group was last heard from, by HolderModel::group.
-  const std::vector<Time>& groups_heard() const { return groups_heard_; }
-
   // Takes a map that another keeps up to date, in place of its own.
   void share_regions(std::shared_ptr<RegionMap> regions) { regions_ = std::move(regions); }
   void add_region(const RegionKey& region, HolderId id);
@@ -103,15 +109,14 @@ class FleetModel {
   Seconds backlog(Priority priority, Time now) const;
   // By how much the urgent work that comes later will prolong other work, judged by its share of the recent past.
   double stretch() const { return 1 / (1 - 0.9 * urgent_share_); }
-  // Whether floors and backups alone leave so little that finer passes are ordered in vain.
-  bool is_swamped() const {
-    return (prices.is_overrun() && urgent_share_ > 0.7) || floor_delay_s > tuning.swamping_delay;
-  }
-  // Moves that and the prices. Call it several times a second.
-  void sample(Time now);
+  double urgent_share() const { return urgent_share_; }
+  // What a pass with so many seconds pays, and has room for. One that `is_extra` is beyond its user's share.
+  Tariff tariff(Priority priority, double time_s, bool is_extra, Time now) const;
+  // How far tasks are behind their forecasts. Queues that nobody reports show in it.
+  double hidden_wait_s() const { return hidden_wait_s_; }
+  // Moves those and the prices. Call it several times a second.
+  void sample(const Overdue& overdue, Time now);
 
-  // How far the floors of several users are behind their forecasts just now. Queues that nobody reports show in it.
-  double floor_delay_s = 0;
   Tuning tuning;
   Prices prices;
   LinkModel link;
@@ -123,9 +128,8 @@ class FleetModel {
   std::vector<HolderModel> holders_;
   std::vector<std::string> names_;
   std::map<std::string, size_t> groups_;
-  std::vector<Time> groups_heard_{1};  // The first is for holders whose group is not known.
   std::shared_ptr<RegionMap> regions_ = std::make_shared<RegionMap>();
-  double urgent_share_ = 0;
+  double urgent_share_ = 0, hidden_wait_s_ = 0;
   Time sampled_;
 };
 

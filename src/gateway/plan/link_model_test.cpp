@@ -35,7 +35,7 @@ TEST_F(Link, IsFullOnlyWhileItCarriesNearlyAllThatItCan) {
   EXPECT_FALSE(link.is_full(now + 100ms));
 }
 
-TEST_F(Link, AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade) {
+TEST_F(Link, AnExportThatFillsItHoldsUpASketchOnlyByTheQueueThatItHasMade) {
   link.expect(Priority::patient, 60 * kPeak);
   receive(0.9 * kPeak, 500ms, 5, 300ms);
   EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 0.3, 0.01);
@@ -44,7 +44,7 @@ TEST_F(Link, AnExportThatFillsItHoldsUpAFloorOnlyByTheQueueThatItHasMade) {
   EXPECT_NEAR(link.backlog_s(Priority::urgent, now), 1.3, 0.01);
 }
 
-TEST_F(Link, BytesThatNobodyExpectsHoldUpAFloorToo) {
+TEST_F(Link, BytesThatNobodyExpectsHoldUpASketchToo) {
   receive(0.9 * kPeak, 400ms, 5, 700ms);
   EXPECT_NEAR(link.queue_s(now), 0.7, 0.01);
 }

@@ -9,6 +9,9 @@ namespace {
 // In the first trials, what is late may yet be in time with fewer rays.
 constexpr int kMostTrials = 10, kTrialsOfGrids = 3;
 
+// A piece that needs less than this share of its time is all but sure to come.
+constexpr double kSafeShare = 0.3, kRiskOfHalfTheRays = 0.25;
+
 // Scales the unit costs so that they would have predicted what the cover came to.
 void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found) {
   const std::array units{&costs.effort, &costs.byte_read, &costs.byte_sent, &costs.piece};
@@ -19,14 +22,33 @@ void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found)
 
 }  // namespace
 
-PassPlan Planner::plan_level(Level level, const PassTerms& terms) const {
-  return try_cuts({}, {Cuts::all_at(level).ends, sparsest_}, terms);
+PassPlan Planner::plan(const Cuts& cuts, const PassTerms& terms) const {
+  std::vector<HolderModel> holders = fleet_.holders();
+  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed);
+  return cover(assigner, cuts, terms);
+}
+
+double Planner::error_of(const Cuts& cuts) const {
+  const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
+  double error = marks.back().error_with(cuts.grid, kCoarsest, ray_weight_);
+  for (Level level = 0; level < kCoarsest; ++level) {
+    const RankedView::Mark& mark = *--std::ranges::upper_bound(marks, cuts.ends[level], {}, &RankedView::Mark::rank);
+    error += mark.error_with(cuts.grid, level, ray_weight_) - mark.error_with(cuts.grid, level + 1, ray_weight_);
+  }
+  return error;
+}
+
+// Coarse levels hide the detail that rays would lose, so such a picture can only raise the estimate.
+void Planner::note_ray_error(const Cuts& cuts, double measured) {
+  constexpr double kNoise = 0.3, kLeastWeight = 0.5, kMostWeight = 10;
+  const double expected = ranked_view_.marks().back().error[cuts.grid][0];
+  const bool shows_all = error_of({cuts.ends}) < expected;
+  ray_weight_ = std::clamp((measured + kNoise) / (expected + kNoise), shows_all ? kLeastWeight : 1, kMostWeight);
 }
 
 Seconds Planner::demand_of_full_detail() const {
-  CutTerms terms = cut_terms({}, {});
-  terms.least = Cuts::all_at(0);
-  terms.sparsest = 0;
+  CutTerms terms = cut_terms({});
+  terms.tariff.room.fill(HUGE_VAL);
   return choose(terms).demand;
 }
 
@@ -34,7 +56,7 @@ CutChoice Planner::choose(const CutTerms& terms) const {
   return choose_cuts(ranked_view_, timestep_.facts->geometry, *fleet_.rates.of(ranked_view_.style()), terms);
 }
 
-CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff& tariff) const {
+CutTerms Planner::cut_terms(const Tariff& tariff) const {
   const double capacity = fleet_.capacity();
   // At first every block counts as cold. The first cover shows how many are.
   double byte_read = 0;
@@ -43,45 +65,30 @@ CutTerms Planner::cut_terms(std::span<const PieceEstimate> before, const Tariff&
       byte_read += std::pow(holder.speed / capacity, 2) * holder.reads.cold[0].disk_s;
   }
   if (!may_be_large(timestep_.facts->geometry, 0, 0)) byte_read = 0;
-  CutTerms terms{tariff, {1 / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()}};
-  terms.least.grid = terms.densest = densest_;
-  terms.sparsest = sparsest_;
-  if (before.empty()) return terms;
-
-  const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
-  terms.redrawn.resize(marks.size());
-  for (const PieceEstimate& piece : before) {
-    terms.least = piece.cuts;
-    terms.redrawn[std::ranges::upper_bound(marks, piece.best_rank, {}, &RankedView::Mark::rank) - marks.begin()] +=
-        piece.raw_effort;
-  }
-  std::partial_sum(terms.redrawn.begin(), terms.redrawn.end(), terms.redrawn.begin());
-  const double all = terms.redrawn.back();
-  for (double& share : terms.redrawn) share /= all;
-  return terms;
+  return {.tariff = tariff,
+          .costs = {1 / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
+          .ray_weight = ray_weight_};
 }
 
-PassPlan Planner::try_cuts(std::span<const PieceEstimate> before, const Cuts& cuts, const PassTerms& terms) const {
-  std::vector<HolderModel> holders = fleet_.holders();
-  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed);
-  if (!before.empty() && before.front().cuts.grid != cuts.grid) before = {};
-  std::vector<PieceEstimate> changed;
-  std::vector<size_t> kept;
-  if (before.empty() && ranked_view_.whole().size() > 0)
-    changed.push_back(assigner.estimate(ranked_view_.whole(), cuts));
-  for (size_t n = 0; n < before.size(); ++n) {
-    const PieceEstimate estimate = assigner.estimate(before[n].piece, cuts);
-    if (estimate.counts == before[n].counts) kept.push_back(n);
-    if (estimate.counts != before[n].counts) changed.push_back(estimate);
+// The more of the time a piece needs, the less there is for a second try, and the likelier it ends a level coarser.
+double Planner::risk_of(const PassPlan& plan, const PassTerms& terms) const {
+  double risk = 0;
+  for (const auto& [estimate, sharing, risky] : plan.assignments) {
+    const double used = to_seconds(sharing.finish - terms.now) / to_seconds(terms.finish - terms.now);
+    if (used < kSafeShare || estimate.finest == kCoarsest) continue;
+    for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
+      if (plan.cuts.level(entry.rank) > estimate.finest) continue;
+      const auto errors = ranked_view_.estimate(entry.rank, plan.cuts.grid).error;
+      risk += std::min(fleet_.tuning.risk * std::pow(used, 3), 1.0) *
+              (errors[estimate.finest + 1] - errors[estimate.finest]);
+    }
   }
-  PassPlan plan = cover(assigner, changed, cuts, terms);
-  plan.kept = std::move(kept);
-  return plan;
+  return risk;
 }
 
 // A few blocks that seem too heavy for their holders are tried all the same, rather than let them coarsen every block
 // after them. None is tried without hope.
-std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const Cuts& before, const PassTerms& terms) const {
+std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const PassTerms& terms) const {
   const Time last_hope = terms.now + from_seconds(fleet_.tuning.hope * to_seconds(terms.finish - terms.now));
   const auto is_hopeless_share = [&](const Share& share) {
     return share.is_hopeless(terms.finish - terms.now - fleet_.holders()[share.by.holder].round_trip, fleet_.tuning);
@@ -92,15 +99,12 @@ std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const Cuts& be
     if (!assignment.risky) continue;
     const bool is_hopeless =
         assignment.sharing.soonest > last_hope || std::ranges::any_of(assignment.sharing.shares, is_hopeless_share);
-    // The blocks to blame are those that this pass takes furthest.
-    const auto entries = ranked_view_.entries(assignment.estimate.piece);
-    const auto new_level = [&](const RankedView::Entry& entry) {
-      return plan.cuts.level(entry.rank) < before.level(entry.rank) ? plan.cuts.level(entry.rank) : kCoarsest;
-    };
-    const Level finest = new_level(std::ranges::min(entries, {}, new_level));
-    if (finest == kCoarsest) coarse_risky += entries.size();
-    for (const RankedView::Entry& entry : entries) {
-      if (finest < kCoarsest && new_level(entry) == finest) risky.emplace_back(entry.rank, is_hopeless);
+    // The blocks to blame are the finest.
+    const PieceEstimate& estimate = assignment.estimate;
+    if (estimate.finest == kCoarsest) coarse_risky += estimate.piece.size();
+    for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
+      if (estimate.finest < kCoarsest && plan.cuts.level(entry.rank) == estimate.finest)
+        risky.emplace_back(entry.rank, is_hopeless);
     }
   }
   std::ranges::sort(risky);
@@ -109,21 +113,22 @@ std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const Cuts& be
     if (risky[n].second || n >= allowed) return risky[n].first;
   }
   // If even the blocks that stay at level 3 are widely late, the pass is too large as a whole.
-  if (coarse_risky > ranked_view_.ranking().size() / 4) return std::midpoint(before.ends.back(), plan.cuts.ends.back());
+  if (coarse_risky > ranked_view_.ranking().size() / 4) return plan.cuts.ends.back() / 2;
   return std::nullopt;
 }
 
-std::optional<PassPlan> Planner::plan_finer(std::span<const PieceEstimate> before, const Tariff& tariff,
-                                            const PassTerms& pass) const {
-  CutTerms terms = cut_terms(before, tariff);
+std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff, RayGrid densest, RayGrid sparsest,
+                                             const PassTerms& pass) const {
+  CutTerms terms = cut_terms(tariff);
+  terms.densest = densest;
+  terms.sparsest = sparsest;
   const auto loss = [&](const CutChoice& choice) { return tariff.harm(choice.error) + tariff.cost(choice.demand); };
   CutChoice choice = choose(terms);
-  for (int trial = 1; trial <= kMostTrials && choice.cuts != terms.least; ++trial) {
+  for (int trial = 1; trial <= kMostTrials && choice.loss <= tariff.harm(error); ++trial) {
     const RayGrid grid = choice.cuts.grid;
-    PassPlan plan = try_cuts(before, choice.cuts, pass);
-    plan.error = choice.error;
+    PassPlan plan = this->plan(choice.cuts, pass);
     plan.trials = trial;
-    const std::optional<Rank> late = first_too_late(plan, grid == terms.least.grid ? terms.least : Cuts(), pass);
+    const std::optional<Rank> late = first_too_late(plan, pass);
     if (late) {
       // A lower cut also lightens the pieces before it, so the first trials go only half of the way.
       const Level level = std::min<Level>(choice.cuts.level(*late), kCoarsest - 1);
@@ -131,13 +136,17 @@ std::optional<PassPlan> Planner::plan_finer(std::span<const PieceEstimate> befor
       for (Cuts& most : std::span(terms.most).first(trial <= kTrialsOfGrids ? grid + 1 : kRayGrids)) {
         for (Level finer = 0; finer <= level; ++finer) most.ends[finer] = std::min(most.ends[finer], end);
       }
-      if (trial > kTrialsOfGrids || choice.cuts.is_floor())
-        terms.densest = std::max<RayGrid>(terms.densest, grid + choice.cuts.is_floor());
+      if (trial > kTrialsOfGrids || choice.cuts.is_coarsest())
+        terms.densest = std::max<RayGrid>(terms.densest, grid + choice.cuts.is_coarsest());
     }
     calibrate(terms.costs, choice.demand, plan.demand);
-    const CutChoice tried{choice.cuts, plan.demand, choice.error};
+    const double risk = late ? 0 : std::max(risk_of(plan, pass) - terms.risk[grid], 0.0);
+    for (RayGrid other = 0; other < kRayGrids && trial <= kTrialsOfGrids; ++other)
+      terms.risk[other] += risk * std::pow(kRiskOfHalfTheRays, std::max(other - grid, 0));
+    const CutChoice tried{choice.cuts, plan.demand, choice.error + risk};
     choice = choose(terms);
-    const bool is_near_best = trial > 1 || loss(tried) <= 1.2 * loss(choice);
+    const bool is_near_best =
+        trial > kTrialsOfGrids || (trial > 1 && choice.cuts.grid <= grid) || loss(tried) <= 1.2 * loss(choice);
     if (!late && is_near_best && (trial > 2 || tariff.has_room_for(plan.demand))) return plan;
   }
   return std::nullopt;

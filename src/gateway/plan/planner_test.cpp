@@ -16,21 +16,17 @@ class PlannerTest : public testing::Test {
   PassPlan cover_all(const RankedView& ranked_view, const Cuts& cuts, Priority priority = Priority::normal,
                      Duration time = 10s) {
     Assigner assigner(ranked_view, timestep, fleet, fleet.holders(), 1);
-    if (ranked_view.whole().size() == 0) return {};
-    return cover(assigner, {assigner.estimate(ranked_view.whole(), cuts)}, cuts, terms_of(priority, time));
+    return cover(assigner, cuts, terms_of(priority, time));
   }
 
   static PassTerms terms_of(Priority priority, Duration time) {
     return {priority, kTestStart, kTestStart + time, kTestStart + time * 5 / 4};
   }
 
-  PassPlan refine(const RankedView& ranked_view, Duration time, const PassPlan& before = {}) const {
-    std::vector<PieceEstimate> pieces;
-    pieces.reserve(before.assignments.size());
-    for (const Assignment& assignment : before.assignments) pieces.push_back(assignment.estimate);
+  PassPlan refine(const RankedView& ranked_view, Duration time) const {
     const Tariff tariff = fleet.prices.tariff({}, to_seconds(time), fleet.tuning);
-    return Planner(ranked_view, timestep, fleet)
-        .plan_finer(pieces, tariff, terms_of(Priority::normal, time))
+    const Planner planner(ranked_view, timestep, fleet);
+    return planner.plan_better(planner.error_of({}), tariff, 0, 0, terms_of(Priority::normal, time))
         .value_or(PassPlan());
   }
 
@@ -114,13 +110,6 @@ TEST_F(PlannerTest, ARegionMakesFewerPartialImages) {
   EXPECT_LT(cover_all(ranked_view, {}).assignments.size(), without);
 }
 
-TEST_F(PlannerTest, AFloorThatCanWaitBeginsWithAShortPiece) {
-  add_test_holders(fleet, 1e5);
-  for (HolderId holder = 0; holder < kTestHolders; ++holder) fleet.add_region(region_around({}, kCoarsest), holder);
-  const PassPlan floor = cover_all(test_ranked_view(timestep), {}, Priority::background, 60s);
-  EXPECT_LT(floor.assignments.front().sharing.least_seconds, fleet.tuning.floor_piece);
-}
-
 TEST_F(PlannerTest, WorkGoesToFastIdleHoldersThatAreWell) {
   fleet.holders()[0].speed /= 20;
   fleet.note_load(3, {.speed = 1e7, .backlog_s = {5, 5, 5, 5}}, kTestStart);
@@ -139,10 +128,10 @@ TEST_F(PlannerTest, ACoverBooksItsHoldersForItsOwnAndLaterPriorities) {
 
 TEST_F(PlannerTest, RefinementUsesTheTimeThatThereIs) {
   const RankedView ranked_view = test_ranked_view(timestep);
-  EXPECT_TRUE(refine(ranked_view, 1ms).cuts.is_floor());
+  EXPECT_TRUE(refine(ranked_view, 1ms).cuts.is_coarsest());
 
   const PassPlan hurried = refine(ranked_view, 200ms);
-  ASSERT_FALSE(hurried.cuts.is_floor());
+  ASSERT_FALSE(hurried.cuts.is_coarsest());
   expect_partition(ranked_view, hurried);
   EXPECT_LT(hurried.demand[kHolders], 0.2);
   size_t late_blocks = 0;
@@ -177,24 +166,13 @@ TEST_F(PlannerTest, NoWorkIsPlannedWhoseTimeTheRoundTripTakes) {
   }
 }
 
-TEST_F(PlannerTest, ALaterPassKeepsThePiecesWhoseLevelsStay) {
-  const RankedView ranked_view = test_ranked_view(timestep);
-  const PassPlan before = cover_all(ranked_view, {{62, 62, 62}});
-  fleet = {};
-  add_test_holders(fleet);
-  const PassPlan later = refine(ranked_view, 10s, before);
-  EXPECT_EQ(later.cuts.level(63), 0);
-  EXPECT_LE(later.assignments.size(), 2);
-  EXPECT_EQ(later.kept.size() + later.assignments.size(), before.assignments.size());
-}
-
 TEST_F(PlannerTest, AFastHolderBehindANarrowLinkGetsLittleWork) {
   fleet.note_load(0, {.speed = 1e8, .link_bytes_per_s = 1e3}, kTestStart);
   const auto efforts = effort_by_holder(cover_all(test_ranked_view(timestep), Cuts::all_at(0)));
   EXPECT_LT(efforts[0], efforts[1] / 4);
 }
 
-TEST_F(PlannerTest, ASwampedFleetDoesNotBreakAFloorIntoSingleBlocks) {
+TEST_F(PlannerTest, ASwampedFleetDoesNotBreakASketchIntoSingleBlocks) {
   const Geometry large{{512, 512, 512}, 32};
   const size_t blocks = large.block_count();
   const ReadyTimestep ready{
@@ -206,7 +184,7 @@ TEST_F(PlannerTest, ASwampedFleetDoesNotBreakAFloorIntoSingleBlocks) {
     fleet.holders()[holder].processor.book(Priority::urgent, 60, kTestStart);
   }
   const RankedView ranked_view(large, kTestCamera, made_up_ranking(large, blocks, 1));
-  const PassPlan plan = Planner(ranked_view, ready, fleet).plan_level(kCoarsest, terms_of(Priority::urgent, 2s));
+  const PassPlan plan = Planner(ranked_view, ready, fleet).plan({}, terms_of(Priority::urgent, 2s));
   EXPECT_LT(plan.assignments.size(), 300);
   EXPECT_GT(plan.finish, kTestStart + 60s);
 }

@@ -11,8 +11,8 @@ namespace {
 
 constexpr uint64_t kMarks = 256;
 
-// A floor's rays may add this share to its mean squared error, and this much besides.
-constexpr double kFloorLossShare = 0.15, kFloorLoss = 10;
+// A sketch's rays may add this share to its mean squared error, and this much besides.
+constexpr double kSketchLossShare = 0.15, kSketchLoss = 10;
 
 // One axis's share of each block's path down the octree, with a 0 wherever it takes the half that rays meet first.
 std::vector<uint64_t> depth_keys(const Geometry& geometry, const Camera& camera, int axis) {
@@ -59,9 +59,9 @@ RankedView::RankedView(const Geometry& geometry, const Camera& camera, Ranking r
   add_layers(geometry.block);
 }
 
-RayGrid RankedView::floor_grid() const {
+RayGrid RankedView::sketch_grid() const {
   const auto& errors = marks_.back().error;
-  const double most = (1 + kFloorLossShare) * errors[0][kCoarsest] + kFloorLoss;
+  const double most = (1 + kSketchLossShare) * errors[0][kCoarsest] + kSketchLoss;
   RayGrid grid = 0;
   while (!ranking_.empty() && grid < sparsest_grid() && errors[grid + 1][kCoarsest] <= most) ++grid;
   return grid;

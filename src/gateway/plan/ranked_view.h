@@ -44,6 +44,11 @@ class RankedView {
 
   // Sums over the ranking's first `rank` blocks, if all were drawn with each grid at each level.
   struct Mark {
+    // If fewer rays lose `ray_weight` times what the score expects.
+    double error_with(RayGrid grid, Level level, double ray_weight) const {
+      return std::lerp(error[0][level], error[grid][level], ray_weight);
+    }
+
     Rank rank = 0;
     std::array<std::array<double, kLevels>, kRayGrids> error{}, effort{};
     // The partial images that they add by reaching each level. A finer level lies in smaller regions, so a region's
@@ -66,7 +71,7 @@ class RankedView {
 
   RayGrid sparsest_grid() const { return fewer_rays_.size() - 1; }
   // The sparsest one in which the whole view at level 3 looks hardly worse than with every ray.
-  RayGrid floor_grid() const;
+  RayGrid sketch_grid() const;
   const std::optional<Size>& fewer_rays(RayGrid grid) const { return fewer_rays_[grid]; }
   BlockEstimate estimate(Rank rank, RayGrid grid) const { return model_.estimate(ranking_[rank], grid); }
   // The stripes of a grid that can show what lies in these stripes of grid 0. Both are from the first up to the end.

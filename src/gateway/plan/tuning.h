@@ -14,11 +14,9 @@ struct Tuning {
   double free = 0.15;     // On an idle fleet, a frame's first finer pass gets so many seconds for nothing,
   double lone = 3;        // and pays this logarithm for more.
   double holders_target = 0.3, gateway_target = 0.2;  // The backlogs that prices aim at, in seconds.
-  double declined = 15;       // A second of the fleet's work that is handed back raises the logarithm by this.
-  double fullest = 0.85;      // No pass fills a resource for more than this share of its time.
-  double floors_to_come = 3;  // It also leaves room on the gateway's link for so many floors like its own.
-  double spare_share = 0.15;  // Of that room, for a frame beyond its user's share.
-  double poor = 5;            // A frame with a greater mean squared error waits for the load to pass, and asks again.
+  double declined = 15;   // A second of the fleet's work that is handed back raises the logarithm by this.
+  double fullest = 0.85;  // No pass fills a resource for more than this share of its time.
+  double poor = 5;        // A frame with a greater mean squared error waits for the load to pass, and asks again.
 
   // Planning.
   double hope = 1.25;         // Work that is predicted to take more than this many times the time left is never sent.
@@ -35,22 +33,17 @@ struct Tuning {
   double borrow_aim = 0.45;  // They join until it would take this long.
   double borrow_gain = 1.5;  // Each must draw this many times the effort of its loan, and more as prices rise.
   double borrow_now = 1;     // At 0, only holders that already have the tiles help.
-  // A hot block is copied ahead while its holders need more seconds than `spread` for it: the tiles in view, or with
-  // `spread_whole` all of them. That lifts the worst close views, but has shown no gain overall, so 0 turns it off. Try
-  // 0.2 where a crowd stays on one feature. See journal/borrowing.md.
-  double spread = 0, spread_whole = 0;
 
   // Recovery.
+  double risk = 0.5, hidden = 3, give_up = 0.25, twins = 0.2, rung = 0, measures = 1, urgent_backups = 1;
   double rescue = 0.3;    // Times the root of a frame's seconds: the time at its end that is kept for backups.
   double patience = 0.5;  // Urgent work is overdue once it has taken this share longer than expected.
   double overdue = 0.15;  // Other work is allowed this share of its frame's time on top of that.
 
   // Admission and drags.
-  double backlog_margin = 2;     // A pass must fit though the backlog were this many times what it seems.
-  double delay_margin = 3;       // It must also fit though it were this many times as overdue as other floors now are.
-  double swamping_delay = 0.25;  // While those are overdue by more seconds than this, frames draw only their floors.
-  double drag_step = 0.08;       // The least seconds between a drag's pictures.
-  double drag_share = 0.3;       // The most that a drag may take of any resource.
+  double backlog_margin = 2;  // A pass must fit though the backlog were this many times what it seems.
+  double drag_step = 0.08;    // The least seconds between a drag's pictures.
+  double drag_share = 0.3;    // The most that a drag may take of any resource.
 };
 
 }  // namespace dlvr

@@ -9,6 +9,9 @@ namespace {
 
 // On a slower link than this, bytes are dearer than the holders' time to save them.
 constexpr double kThriftyBytesPerSecond = 40e6;
+constexpr TaskId kTasksPerPass = 1 << 22;
+// A second try ends a pass sooner only when little else of it is out.
+constexpr double kTailShare = 0.2;
 
 int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
 
@@ -16,14 +19,13 @@ Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? 
 
 }  // namespace
 
-Dispatcher::Dispatcher(const RankedView& ranked_view, const ReadyTimestep& timestep, const FrameTimes& times,
-                       FleetModel& fleet, WorkTotals& totals, uint64_t seed)
-    : ranked_view_(ranked_view),
-      timestep_(timestep),
-      times_(times),
-      fleet_(fleet),
-      totals_(totals),
-      assigner_(ranked_view, timestep, fleet, fleet.holders(), seed) {}
+Dispatcher::Dispatcher(FrameContext& frame)
+    : frame_(frame),
+      ranked_view_(*frame.ranked_view),
+      times_(frame.times),
+      fleet_(frame.fleet),
+      first_task_(frame.passes++ * kTasksPerPass),
+      assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed) {}
 
 DrawingId Dispatcher::add(const PieceEstimate& estimate) {
   std::vector<Level> levels(estimate.piece.box.count(), kMissing);
@@ -53,7 +55,7 @@ Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
             .effort = static_cast<float>(share.part * assigner_.effort(estimate)),
             .thrifty = fleet_.link.bytes_per_s() < kThriftyBytesPerSecond,
             .bytes = static_cast<float>(share.part * assigner_.bytes(estimate))};
-  const TimestepFacts& facts = *timestep_.facts;
+  const TimestepFacts& facts = *frame_.timestep.facts;
   for (int64_t n = 0; !task.region && n < task.blocks.count(); ++n) {
     if ((*task.levels)[n] == kMissing) continue;
     task.fingerprints.push_back(facts.fingerprints[facts.geometry.block_id(task.blocks.at(n))]);
@@ -65,10 +67,11 @@ Task Dispatcher::task_for(const Drawing& drawing, const Share& share) const {
 void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now) {
   assigner_.book(sharing, now);
   Drawing& drawing = drawings_[id];
-  const bool is_first = drawing.tasks.empty();
+  const bool is_first = drawing.attempts.empty() && !is_hedge;
   for (const Share& share : sharing.shares) {
     Task task = task_for(drawing, share);
-    task.id = attempts_.size();
+    task.id = first_task_ + attempts_.size();
+    drawing.attempts.push_back(attempts_.size());
     task.priority = sharing.priority;
     // A first try is due early, so that its holder hands it back while there is time to do something about it.
     const bool is_early = is_first && task.priority != Priority::urgent && share.finish <= times_.safe(now);
@@ -76,52 +79,85 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
     const Time due = is_early ? std::min(std::max(times_.rescue(), share.finish + Share::kLeastTime), end) : end;
     task.time_left = due - now - fleet_.holders()[share.by.holder].round_trip;
     attempts_.push_back({id, share.by.holder, task.priority, task.stripes, task.stripes, now, share.finish, share.part,
-                         task.effort, task.bytes, is_early});
+                         task.effort, task.bytes, is_first, is_early});
     fleet_.link.expect(task.priority, task.bytes);
     attempts_.back().borrows = !task.lenders.empty();
     attempts_.back().is_hopeless = share.is_hopeless(task.time_left, fleet_.tuning);
     attempts_.back().region = task.region;
     fleet_.loop.open(task.priority);
-    ordered_[task.priority == Priority::urgent] += task.effort;
-    out_[task.priority == Priority::urgent] += task.effort;
+    if (is_first) tally_.effort += task.effort, tally_.effort_out += task.effort;
     if (is_early && task.priority < Priority::background)
       fleet_.prices.note_ordered(task.effort / assigner_.capacity());
-    totals_.ordered += task.effort;
-    if (is_hedge) totals_.hedged += task.effort;
-    drawing.tasks.push_back(task.id);
+    frame_.totals.ordered += task.effort;
+    if (is_hedge) frame_.totals.hedged += task.effort;
     task.priority = std::min(task.priority, Priority::background);
-    outgoing_.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
+    frame_.outgoing.tasks[{share.by.holder, drawing.estimate.cuts.grid}].push_back(std::move(task));
   }
 }
 
+// A task that was given up teaches as much as it drew.
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
-  out_[attempt.priority == Priority::urgent] -= attempt.effort;
+  if (attempt.is_first) tally_.effort_out -= attempt.effort;
   fleet_.link.expect(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
   fleet_.loop.end(attempt.priority);
+  const PieceEstimate& estimate = drawings_[attempt.drawing].estimate;
+  if (const double part = attempt.part * attempt.part_seen; part > 0) {
+    fleet_.rates.observe(ranked_view_.style(), estimate.cuts.grid, estimate.finest,
+                         {attempt.effort_seen, part * estimate.raw_effort, attempt.bytes_seen, part * estimate.pixels});
+  }
 }
 
-void Dispatcher::cancel(TaskId id) {
-  if (!attempts_[id].owed) return;
-  end(attempts_[id]);
-  outgoing_.cancels[attempts_[id].holder].push_back(id);
+void Dispatcher::cancel(size_t attempt) {
+  if (!attempts_[attempt].owed) return;
+  end(attempts_[attempt]);
+  frame_.outgoing.cancels[attempts_[attempt].holder].push_back(first_task_ + attempt);
 }
 
 void Dispatcher::cancel_tasks(DrawingId id) {
-  for (const TaskId task : drawings_[id].tasks) cancel(task);
+  for (const size_t attempt : drawings_[id].attempts) cancel(attempt);
 }
 
-void Dispatcher::cancel_needless(const Drawing& drawing) {
-  for (const TaskId task : drawing.tasks) {
-    if ((attempts_[task].owed & ~drawing.done) == 0) cancel(task);
-  }
-}
-
-StripeMask Dispatcher::unclaimed(DrawingId id) const {
+StripeMask Dispatcher::left_by(DrawingId id, bool counts_doubted) const {
   const Drawing& drawing = drawings_[id];
-  StripeMask claimed = drawing.done;
-  for (const TaskId task : drawing.tasks) claimed |= attempts_[task].owed;
-  return drawing.estimate.stripes & ~claimed;
+  StripeMask left = drawing.estimate.stripes & ~drawing.done;
+  for (const size_t n : drawing.attempts)
+    left &= counts_doubted || !attempts_[n].is_doubted ? ~attempts_[n].owed : left;
+  return left;
+}
+
+// A holder hands work back by itself once it has measured that it is too slow. That leaves the holders that have gone
+// silent, work that will come too near the end to be counted on, and work that holds up its pass. Behind a full link
+// every answer is overdue and holders seem silent, and more work would only lengthen the wait.
+std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
+  const Tuning& tuning = fleet_.tuning;
+  const Time rescue = times_.rescue(), last_chance = times_.last_chance();
+  const bool is_link_full = fleet_.link.is_full(now);
+  const Duration queue = from_seconds(fleet_.link.queue_s(now));
+  const double patience = (1 + tuning.patience) * (tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
+  const auto slack = tuning.overdue * (times_.finish - times_.arrived);
+  const auto is_overdue = [&](const Attempt& attempt) {
+    const HolderModel& holder = fleet_.holders()[attempt.holder];
+    const bool is_urgent = attempt.priority == Priority::urgent;
+    if (holder.standing != Standing::well && now - holder.last_heard >= 2 * queue) return true;
+    const bool is_last_resort = is_urgent && drawings_[attempt.drawing].estimate.finest == kCoarsest;
+    if (now >= last_chance && (!is_last_resort || (attempt.sent < last_chance && !is_link_full))) return true;
+    if (is_link_full) return false;
+    if (attempt.expected > times_.safe(attempt.sent) || (now >= rescue && attempt.expected <= rescue)) return true;
+    return now - attempt.sent > patience * (attempt.expected - attempt.sent) + (is_urgent ? 0 : 1) * slack;
+  };
+  std::vector<DrawingId> changed;
+  tally_.overdue = {};
+  for (Attempt& attempt : attempts_) {
+    if (attempt.is_first && attempt.priority < Priority::background) {
+      const Time heard = attempt.owed ? fleet_.holders()[attempt.holder].last_heard : attempt.expected;
+      tally_.overdue += {1, std::max(to_seconds(heard - attempt.expected), 0.0)};
+    }
+    if (!attempt.owed || attempt.is_doubted || !is_overdue(attempt)) continue;
+    attempt.is_doubted = true;
+    changed.push_back(attempt.drawing);
+  }
+  return changed;
 }
 
 std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
@@ -130,15 +166,15 @@ std::vector<Drawer> Dispatcher::candidates(DrawingId id) const {
 }
 
 std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Time now) {
-  if (result.task >= attempts_.size()) return std::nullopt;
-  Attempt& attempt = attempts_[result.task];
+  if (!has_ordered(result.task)) return std::nullopt;
+  Attempt& attempt = attempts_[result.task - first_task_];
   if (attempt.holder != holder || !attempt.owed) return std::nullopt;
   Drawing& drawing = drawings_[attempt.drawing];
 
   const size_t bytes = result.packed.size();
   const double part = 1.0 * std::popcount(result.stripes & attempt.owed) / std::popcount(attempt.stripes);
-  effort_surprise_.observe(result.effort, part * attempt.effort);
-  bytes_surprise_.observe(bytes, part * attempt.bytes);
+  tally_.surprise.observe(result.effort, part * attempt.effort);
+  attempt.part_seen += part;
   fleet_.link.expect(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
   attempt.effort_seen += result.effort;
   attempt.bytes_seen += bytes;
@@ -150,13 +186,10 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   attempt.owed &= ~result.stripes;
 
   if (!attempt.owed) {
-    const PieceEstimate& estimate = drawing.estimate;
-    fleet_.rates.observe(
-        ranked_view_.style(), estimate.cuts.grid, estimate.finest,
-        {attempt.effort_seen, attempt.part * estimate.raw_effort, attempt.bytes_seen, attempt.part * estimate.pixels});
     end(attempt);
   } else if (result.kind == ResultKind::declined) {
     if (attempt.borrows) assigner_.shun(holder);
+    if (attempt.is_first) tally_.effort_declined += attempt.effort, ++tally_.declined;
     // Only first tries of interactive work count, or a piece that cannot be placed would count again and again.
     if (attempt.is_early && attempt.priority < Priority::background)
       fleet_.prices.note_declined(attempt.effort / assigner_.capacity(), fleet_.tuning);
@@ -167,7 +200,9 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
     note_absent(attempt, std::move(result.lacking), now);
     end(attempt);
   }
-  cancel_needless(drawing);
+  for (const size_t other : drawing.attempts) {
+    if ((attempts_[other].owed & ~drawing.done) == 0) cancel(other);
+  }
   return attempt.drawing;
 }
 
@@ -195,7 +230,7 @@ void Dispatcher::note_absent(const Attempt& attempt, std::vector<BlockId> lackin
 
 std::vector<DrawingId> Dispatcher::lose(HolderId holder, Time now) {
   std::vector<DrawingId> changed;
-  for (TaskId id = 0; id < attempts_.size(); ++id) {
+  for (size_t id = 0; id < attempts_.size(); ++id) {
     const Attempt& attempt = attempts_[id];
     if (attempt.holder != holder || !attempt.owed) continue;
     drawings_[attempt.drawing].failures.push_back({EventKind::failure, holder, attempt.sent, now});
@@ -209,14 +244,14 @@ void Dispatcher::blame_replicas(DrawingId id, Time now) {
   Drawing& drawing = drawings_[id];
   if (drawing.replicas_failed) return;
   drawing.replicas_failed = now;
-  drawing.homes_then = timestep_.replicas;
+  drawing.homes_then = frame_.timestep.replicas;
   for (const RankedView::Entry& entry : ranked_view_.entries(drawing.estimate.piece)) {
     fleet_.make_room_for(std::ranges::max(assigner_.replicas(entry)));
   }
 }
 
 // Tens of thousands of blocks may be lost, so each holder gets one event a level, with its blocks in rising order.
-std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, Time arrived) const {
+std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids) const {
   std::map<std::pair<HolderId, Level>, Event> by_holder;
   for (const DrawingId id : ids) {
     const Drawing& drawing = drawings_[id];
@@ -229,7 +264,7 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
         if (std::ranges::any_of(drawing.failures, is_its)) continue;
         Event& event = by_holder[{home, drawing.estimate.cuts.level(entry.rank)}];
         event.blocks.push_back(ranked_view_.ranking()[entry.rank].id);
-        event.ended_ms = std::max(event.ended_ms, milliseconds_between(arrived, *drawing.replicas_failed));
+        event.ended_ms = std::max(event.ended_ms, milliseconds_between(times_.arrived, *drawing.replicas_failed));
       }
     }
   }
@@ -243,18 +278,16 @@ std::vector<Event> Dispatcher::unsent_events(const std::vector<DrawingId>& ids, 
   return events;
 }
 
-std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) const {
+std::vector<Event> Dispatcher::events(DrawingId id, Time now) const {
   const Drawing& drawing = drawings_[id];
   std::vector<TaskFailure> failures = drawing.failures;
-  for (const TaskId task : drawing.tasks) {
-    const Attempt& attempt = attempts_[task];
-    if (!attempt.owed || now < times_.earliest_timeout) continue;
+  for (const size_t n : drawing.attempts) {
+    const Attempt& attempt = attempts_[n];
+    if (!attempt.owed) continue;
     failures.push_back(
         {EventKind::timeout, attempt.holder, attempt.sent, now, attempt.priority, excuse_of_running(attempt)});
   }
-  std::erase_if(failures, [&](const TaskFailure& failure) {
-    return failure.excuse == Excuse::hopeless || (failure.ended > now && now < times_.earliest_timeout);
-  });
+  std::erase_if(failures, [](const TaskFailure& failure) { return failure.excuse == Excuse::hopeless; });
   if (failures.empty()) return {};
   const Excuse best =
       drawing.replicas_failed ? Excuse::full : std::ranges::max(failures, {}, &TaskFailure::excuse).excuse;
@@ -271,8 +304,8 @@ std::vector<Event> Dispatcher::events(DrawingId id, Time arrived, Time now) cons
         std::ranges::copy_if(blocks[level], std::back_inserter(event.blocks), [&](BlockId block) {
           return std::ranges::binary_search(failure.lacking, block) == are_lacking;
         });
-        event.sent_ms = milliseconds_between(arrived, failure.sent);
-        event.ended_ms = milliseconds_between(arrived, std::min(failure.ended, now));
+        event.sent_ms = milliseconds_between(times_.arrived, failure.sent);
+        event.ended_ms = milliseconds_between(times_.arrived, std::min(failure.ended, now));
         if (!event.blocks.empty()) events.push_back(std::move(event));
       };
       add(failure.kind, false);

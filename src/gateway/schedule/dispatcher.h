@@ -1,12 +1,9 @@
-// Sends one frame's partial images to holders as tasks, and keeps what comes back and what went wrong.
+// Sends one pass's partial images to holders as tasks, and keeps what comes back and what went wrong.
 #pragma once
 
 #include <deque>
-#include <map>
 
-#include "common/protocol/frame.h"
-#include "gateway/plan/assign.h"
-#include "gateway/schedule/frame_times.h"
+#include "gateway/schedule/frame_context.h"
 
 namespace dlvr {
 
@@ -41,7 +38,7 @@ struct Drawing {
   std::shared_ptr<const std::vector<Level>> levels;
   StripeMask done = 0;
   std::vector<PackedPart> parts;  // No stripe is in two.
-  std::vector<TaskId> tasks;
+  std::vector<size_t> attempts;
   std::vector<Drawer> lacking;  // The copies that are absent or damaged.
   std::vector<TaskFailure> failures;
   std::optional<Time> replicas_failed;  // When it was found that none of its blocks' holders could be asked.
@@ -63,33 +60,30 @@ struct Attempt {
   StripeMask stripes = 0, owed = 0;  // It owes none once it has ended.
   Time sent, expected;
   double part = 0, effort = 0, bytes = 0;
-  bool is_early = false;  // It is due before the frame's time is up.
-  double effort_seen = 0, bytes_seen = 0;
+  bool is_first = false, is_early = false;  // The second, if it is due before the frame's time is up.
+  double part_seen = 0, effort_seen = 0, bytes_seen = 0;
   bool borrows = false, is_hopeless = false;
-  Level region = 0;  // As in Task.
-};
-
-// The effort that a gateway has ordered.
-struct WorkTotals {
-  double ordered = 0;
-  double hedged = 0;  // Of that: second tries, and coarser backups, of work that was still under way.
-};
-
-// What is to go out to each holder.
-struct Outgoing {
-  std::map<std::pair<HolderId, RayGrid>, std::vector<Task>> tasks;
-  std::map<HolderId, std::vector<TaskId>> cancels;
+  bool is_doubted = false;  // It can no longer be counted on.
+  Level region = 0;         // As in Task.
 };
 
 class Dispatcher {
  public:
-  Dispatcher(const RankedView& ranked_view, const ReadyTimestep& timestep, const FrameTimes& times, FleetModel& fleet,
-             WorkTotals& totals, uint64_t seed);
+  // What its first tries have come to so far.
+  struct Tally {
+    double effort = 0, effort_out = 0, effort_declined = 0;
+    int declined = 0;
+    Overdue overdue;                         // Of interactive work on holders that still report.
+    Correction surprise{1, kEffortPerTask};  // The effort that they took, over what was expected.
+  };
+
+  explicit Dispatcher(FrameContext& frame);
 
   Assigner& assigner() { return assigner_; }
-  const Assigner& assigner() const { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
   const std::vector<Attempt>& attempts() const { return attempts_; }
+  const Tally& tally() const { return tally_; }
+  bool has_ordered(TaskId task) const { return task - first_task_ < attempts_.size(); }
 
   DrawingId add(const PieceEstimate& estimate);
   // The same for a part of a piece, which shares what went wrong with the whole.
@@ -98,50 +92,40 @@ class Dispatcher {
   void order(DrawingId id, const Sharing& sharing, bool is_hedge, Time now);
   void cancel_tasks(DrawingId id);
 
-  // By what factors its tasks have taken more than was expected, so far.
-  double effort_surprise() const { return effort_surprise_.factor(); }
-  double bytes_surprise() const { return bytes_surprise_.factor(); }
-
-  // The share of the effort of its urgent tasks, or of its others, that has not ended.
-  double share_out(bool urgent) const { return out_[urgent] / ordered_[urgent]; }
-
-  // The stripes that nobody has drawn or is drawing.
-  StripeMask unclaimed(DrawingId id) const;
+  // The stripes that nobody has drawn or is drawing, and those that cannot be counted on.
+  StripeMask unclaimed(DrawingId id) const { return left_by(id, true); }
+  StripeMask unsure(DrawingId id) const { return left_by(id, false); }
   // Leaves out the holders that have said that they lack it.
   std::vector<Drawer> candidates(DrawingId id) const;
 
   // Each returns the drawings that changed. A result that fits no open task of that holder is ignored.
   std::optional<DrawingId> take(HolderId holder, TaskResult result, Time now);
   std::vector<DrawingId> lose(HolderId holder, Time now);
+  std::vector<DrawingId> doubt_overdue(Time now);
   // For a single block with no candidates, or a lost piece: records the failure of each of its holders on record.
   void blame_replicas(DrawingId id, Time now);
 
-  // The true record of why the drawing is not complete. Work that had no hope, or that is given up on a guess, leaves
-  // none.
-  std::vector<Event> events(DrawingId id, Time arrived, Time now) const;
+  // The record of why the drawing is not complete, if the frame's time runs out now. Work that had no hope leaves none.
+  std::vector<Event> events(DrawingId id, Time now) const;
   // The rest of that record, for all these drawings: the failed holders that were not asked.
-  std::vector<Event> unsent_events(const std::vector<DrawingId>& ids, Time arrived) const;
-
-  Outgoing take_outgoing() { return std::exchange(outgoing_, {}); }
+  std::vector<Event> unsent_events(const std::vector<DrawingId>& ids) const;
 
  private:
   Task task_for(const Drawing& drawing, const Share& share) const;
+  StripeMask left_by(DrawingId id, bool counts_doubted) const;
   void note_absent(const Attempt& attempt, std::vector<BlockId> lacking, Time now);
   void end(Attempt& attempt);
-  void cancel_needless(const Drawing& drawing);
-  void cancel(TaskId id);
+  void cancel(size_t attempt);
 
+  FrameContext& frame_;
   const RankedView& ranked_view_;
-  const ReadyTimestep& timestep_;
   const FrameTimes& times_;
   FleetModel& fleet_;
-  WorkTotals& totals_;
+  const TaskId first_task_;
   Assigner assigner_;
   std::deque<Drawing> drawings_;
-  std::vector<Attempt> attempts_;  // By TaskId.
-  Outgoing outgoing_;
-  std::array<double, 2> ordered_{1, 1}, out_{};  // Effort, by whether it is urgent.
-  Correction effort_surprise_{1, kEffortPerTask}, bytes_surprise_{1, 100'000};
+  std::vector<Attempt> attempts_;  // By TaskId, from the first.
+  Tally tally_;
 };
 
 }  // namespace dlvr

@@ -19,7 +19,7 @@ class DragPace {
     return is_drag ? arrived + std::min(gap * 3 / 2, time_allowed / 4) : arrived;
   }
 
-  void note_floor(const Seconds& demand, const Seconds& backlog, const Tuning& tuning, Time now) {
+  void note_sketch(const Seconds& demand, const Seconds& backlog, const Tuning& tuning, Time now) {
     step_s_ = std::max(std::ranges::max(demand), std::ranges::max(backlog)) / tuning.drag_share;
     last_start_ = now;
   }

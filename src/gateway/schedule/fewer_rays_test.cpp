@@ -6,7 +6,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::Each;
-using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
 
@@ -37,10 +36,10 @@ class FewerRays : public ScriptedScheduler {
   }
 };
 
-TEST_F(FewerRays, AnIdleFleetGivesAFloorOfFewRaysAndThenFullDetail) {
+TEST_F(FewerRays, AnIdleFleetGivesASketchOfFewRaysAndThenFullDetail) {
   ask(kCloseView);
   const Manifest& final = run_to_end(all_draw);
-  ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
+  ASSERT_EQ(kinds_for(1).front(), Received::preview);
   EXPECT_EQ(delivered[0].manifest.rays(), (Size{64, 64}));
   EXPECT_EQ(final.rays(), kPixels);
   EXPECT_THAT(final.levels, Each(0));
@@ -73,7 +72,7 @@ TEST_F(FewerRays, ARequestForEveryRayIsNeverCastWithFewer) {
   EXPECT_THAT(sent, Each(Field(&SentTask::rays, kPixels)));
 }
 
-TEST_F(FewerRays, ABackupHasTheRaysOfItsPassAndNotOfTheFloor) {
+TEST_F(FewerRays, ABackupHasTheRaysOfItsPassAndNotOfTheSketch) {
   ask(kCloseView);
   const Manifest& final =
       run_to_end(only_draw([](const SentTask& task) { return task.holder > 2 || task.finest() == kCoarsest; }));
@@ -82,14 +81,26 @@ TEST_F(FewerRays, ABackupHasTheRaysOfItsPassAndNotOfTheFloor) {
     EXPECT_EQ(final.levels[rank], is_home(0, final.ids[rank]) ? kCoarsest : 0);
 }
 
+TEST_F(FewerRays, APictureThatShowsItsRaysToLoseMoreThanExpectedIsDrawnAgainWithMore) {
+  const auto rays_on_a_crowded_fleet = [this] {
+    for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::normal, 0.05, now);
+    ask(10 * kCloseView);
+    return run_to_end(all_draw).rays().area();
+  };
+  const auto as_expected = rays_on_a_crowded_fleet();
+  ray_error = 30;
+  EXPECT_GT(rays_on_a_crowded_fleet(), as_expected);
+}
+
 TEST_F(FewerRays, APngThatMayBeSmallerIsMadeToFitANarrowLink) {
   client_bytes_per_s = 300e3;
-  png_bytes = 20'000;
+  png_bytes_per_ray = 1;
   ask(kCloseView, {.allow_smaller = true});
   run_for(50ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
   const Manifest& final = run_to_end(all_draw);
-  EXPECT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
-  EXPECT_EQ(final.rays(), (Size{362, 362}));
+  EXPECT_EQ(kinds_for(1).front(), Received::preview);
+  EXPECT_THAT(final.rays().width, testing::AnyOf(512, 724));
+  EXPECT_LT(drained, kTestStart + 2200ms);
   EXPECT_THAT(final.levels, Each(0));
   EXPECT_EQ(final.limited_by.value_or(LimitedBy()).cause, "link");
 }

@@ -1,217 +1,272 @@
 #include "gateway/schedule/frame_work.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
-#include <numeric>
 
 namespace dlvr {
 namespace {
 
-// A floor that is urgent for this long would get interactive frames refused.
-constexpr double kHeavyFloorSeconds = 0.25;
+using namespace std::chrono_literals;
 
+// A sketch that is urgent for this long would get interactive frames refused.
+constexpr double kHeavySketchSeconds = 0.25;
+// A second tab or thread is no flood. So this many of a user's further sketches are urgent too.
+constexpr int kMostFurtherSketches = 2;
 constexpr double kWeightOfHoles = 100;
-
-constexpr Duration kReviewStep = std::chrono::milliseconds(15), kShortestReplan = std::chrono::milliseconds(100);
+constexpr Duration kShortestReplan = 100ms;
+// A fleet with less waiting than this has nothing else to do.
+constexpr double kIdleBacklogSeconds = 0.015;
+constexpr TaskId kMostPasses = 100;
 
 }  // namespace
 
-FrameWork::FrameWork(std::shared_ptr<const RankedView> ranked_view, ReadyTimestep timestep, const FrameTimes& times,
-                     FleetModel& fleet, const SchedulePolicy& policy, WorkTotals& totals, const Wishes& wishes,
-                     uint64_t seed)
-    : ranked_view_(std::move(ranked_view)),
-      timestep_(std::move(timestep)),
-      times_(times),
-      fleet_(fleet),
-      one_level_(policy.one_level),
-      wishes_(wishes),
-      seed_(seed),
-      planner_(*ranked_view_, timestep_, fleet, wishes.densest, wishes.sparsest),
-      dispatcher_(*ranked_view_, timestep_, times, fleet, totals, seed),
-      passes_(*ranked_view_, dispatcher_),
-      recovery_(dispatcher_, passes_, fleet, times, {policy.hedging, wishes.floor, wishes.full_detail}) {
-  if (!one_level_) refine_at_ = wishes.refine_from;
+FrameWork::FrameWork(FrameContext context, const SchedulePolicy& policy, Terms terms)
+    : frame_(std::move(context)),
+      policy_(policy),
+      terms_(terms),
+      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet) {}
+
+RayGrid FrameWork::sparsest() const {
+  const RayGrid most = terms_.every_ray ? 0 : frame_.ranked_view->sparsest_grid();
+  return policy_.one_grid || policy_.one_level ? std::min(policy_.one_grid.value_or(0), most) : most;
 }
 
-PassPlan FrameWork::plan_floor(Time now) const {
-  const auto plan = [&](Priority priority) {
-    return planner_.plan_level(one_level_.value_or(kCoarsest), terms_for(priority, now));
-  };
-  if (wishes_.beyond_share) return plan(wishes_.floor == Priority::background ? behind_others(now) : wishes_.floor);
-  PassPlan urgent = plan(Priority::urgent);
-  if (!wishes_.patient || std::ranges::max(urgent.demand) < kHeavyFloorSeconds) return urgent;
-  PassPlan patient = plan(behind_others(now));
-  return patient.finish <= times_.safe(now) ? patient : urgent;
-}
-
-bool FrameWork::has_heavy_floor() const {
-  return std::max(dispatcher_.effort_surprise(), 1.0) * passes_.plan(0).demand[kHolders] >= kHeavyFloorSeconds;
-}
-
-Priority FrameWork::refinement_priority(Time now) const {
-  return wishes_.patient || wishes_.beyond_share ? behind_others(now) : Priority::normal;
-}
-
-Tariff FrameWork::tariff(Time now) const {
-  const double time_s = to_seconds(times_.safe(now) - now);
-  const Seconds backlog = fleet_.backlog(refinement_priority(now), now);
-  Tariff tariff = fleet_.prices.tariff(backlog, time_s, fleet_.tuning);
-  if (wishes_.full_detail || takes_what_is_left(now)) tariff.price = {};
-  // On a narrow link a few floors are much of a frame's time, and one that finds no room is a hole or a refusal.
-  if (!wishes_.patient) tariff.room[kGatewayLink] -= fleet_.tuning.floors_to_come * floor_link_s_;
-  // Holders put such work last, but a gateway's link and loop know no priorities.
-  for (const Resource own : {kGatewayLink, kGatewayLoop}) {
-    if (wishes_.beyond_share) tariff.room[own] = fleet_.tuning.spare_share * time_s - backlog[own];
+PassPlan FrameWork::plan_sketch(Time now) const {
+  const bool is_flood = terms_.others > (terms_.is_patient ? 0 : kMostFurtherSketches);
+  const PassTerms terms = terms_for(is_flood ? background(now) : Priority::urgent, now);
+  Cuts cuts = Cuts::all_at(policy_.one_level.value_or(kCoarsest));
+  cuts.grid = policy_.one_grid ? sparsest() : std::min(frame_.ranked_view->sketch_grid(), sparsest());
+  PassPlan plan = planner_.plan(cuts, terms);
+  if (cuts.grid < sparsest() && now + 2 * time_needed(plan, now) > frame_.times.finish) {
+    cuts.grid = sparsest();
+    plan = planner_.plan(cuts, terms);
   }
-  return tariff;
+  if (!terms_.is_patient || std::ranges::max(plan.demand) < kHeavySketchSeconds) return plan;
+  PassPlan patient = planner_.plan(cuts, terms_for(background(now), now));
+  return now + time_needed(patient, now) <= frame_.times.finish ? patient : plan;
 }
 
-void FrameWork::begin(PassPlan floor, Time now) {
-  floor_link_s_ = floor.demand[kGatewayLink];
-  // A finer pass's orders would share the link with the floor's.
-  if (refine_at_ && floor.ordering > kReviewStep) refine_at_ = std::max(*refine_at_, now + floor.ordering);
-  add_pass(std::move(floor), now);
-  tick(now);
+// A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So the
+// forecast has a margin of up to two, as far as that allows.
+Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
+  if (sketch.assignments.empty()) return {};
+  const FleetModel& fleet = frame_.fleet;
+  const auto& efforts = frame_.ranked_view->marks().back().effort;
+  const double dearer = (efforts[0][kCoarsest] + 1) / (efforts[sketch.cuts.grid][kCoarsest] + 1);
+  const double margin = terms_.every_ray ? 2 : std::clamp(dearer, 1.0, 2.0);
+  Duration trip{};
+  for (const Assignment& assignment : sketch.assignments) {
+    for (const Share& share : assignment.sharing.shares)
+      trip = std::max(trip, fleet.holders()[share.by.holder].round_trip);
+  }
+  // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
+  const Seconds backlog = fleet.backlog(sketch.priority, now);
+  const double holders_s = to_seconds(sketch.finish - now - trip) + std::max(backlog[kHolders], backlog[kDisks]) +
+                           fleet.link.queue_s(now) + fleet.hidden_wait_s();
+  return trip + from_seconds(margin * std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
+                                                (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop]) *
+                                                    std::max(fleet.tuning.hope / margin, 1.0)}) +
+                             fleet.link.filler_s(now));
 }
 
-void FrameWork::add_pass(PassPlan plan, Time now) {
-  const size_t blocks = ranked_view_->ranking().size();
-  if (blocks == 0 || (plan.cuts.level(blocks - 1) == 0 && plan.cuts.grid == wishes_.densest)) refine_at_.reset();
-  bytes_ += plan.bytes;
-  passes_.add_pass(std::move(plan), now);
-  review_all(now);
+void FrameWork::begin_sketch(PassPlan sketch, Time now) {
+  const FleetModel& fleet = frame_.fleet;
+  sketch_cuts_ = sketch.cuts;
+  const bool has_twins = sketch.priority == Priority::urgent && fleet.urgent_share() < fleet.tuning.twins &&
+                         std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
+  sketch_.emplace(frame_, std::move(sketch),
+                  Pass::Terms{policy_.hedging, planner_.error_of(sketch_cuts_), true, has_twins}, now);
+  sketch_->tick(now);
 }
 
-// A lone frame does so behind all other work, once it has the picture that was worth its price to fall back on.
-bool FrameWork::takes_what_is_left(Time now) const {
-  const bool has_bought = passes_.has_detail_before(passes_.pass_count()) || (found_none_alone_ && passes_.is_over(0));
-  return has_bought && !fleet_.prices.is_contended() &&
-         fleet_.backlog(Priority::normal, now)[kHolders] < fleet_.tuning.free / 10;
-}
-
-std::optional<PassPlan> FrameWork::plan_finer(Time now) {
-  const Tariff prices = tariff(now);
-  last_prices_ = fleet_.prices.is_contended() ? prices.price : Seconds{};
-  const Priority priority = takes_what_is_left(now) ? behind_others(now) : refinement_priority(now);
-  return planner_.plan_finer(passes_.last_pieces(), prices, terms_for(priority, now));
-}
-
-void FrameWork::refine(Time now) {
-  const bool is_interactive = refinement_priority(now) == Priority::normal;
-  const bool is_in_vain = now >= times_.rescue() || (is_interactive && fleet_.is_swamped());
-  std::optional<PassPlan> plan = is_in_vain ? std::nullopt : plan_finer(now);
-  if (plan && wishes_.may_hold(bytes_ + plan->bytes)) return add_pass(std::move(*plan), now);
-  found_none_alone_ = !fleet_.prices.is_contended();
-  // A frame that looks poor waits for the load to pass, or for its voxels to be read. Any other is better shown at
-  // once, and so is every frame on a swamped fleet, where planning them all again and again would stop the loop.
-  const PassPlan& last = passes_.plan(passes_.pass_count() - 1);
-  const bool has_detail = passes_.pass_count() > 1 && last.error < fleet_.tuning.poor;
-  refine_at_ = now + std::max(kShortestReplan, (times_.finish - now) / 16);
-  // A lone frame's own work may still count in the holders' backlog.
-  const bool awaits_the_rest = !fleet_.prices.is_contended() && !takes_what_is_left(now);
-  if (*refine_at_ >= times_.rescue() || (has_detail && !wishes_.full_detail && !awaits_the_rest) || is_in_vain)
-    refine_at_.reset();
+std::optional<Duration> FrameWork::failing_sketch() const {
+  if (kept_ || !sketch_ || sketch_cuts_.grid < sparsest() || !sketch_->is_failing()) return std::nullopt;
+  return sketch_->duration();
 }
 
 void FrameWork::stop_refining() {
+  refine_from_ = Time::max();
   refine_at_.reset();
-  passes_.drop_from(1);
+  finer_.reset();
+}
+
+double FrameWork::error_now() const {
+  return error_of(kept_.value_or(Shown{sketch_cuts_})) - (kept_ ? kept_->error_of_holes : 0);
+}
+
+std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
+  const FleetModel& fleet = frame_.fleet;
+  const FrameTimes& times = frame_.times;
+  refine_at_.reset();
+  densest_ = policy_.one_grid ? sparsest() : std::min(densest, sparsest());
+  const Shown now_shown = kept_.value_or(Shown{sketch_cuts_});
+  const bool has_all =
+      ranking().empty() || (now_shown.cuts.level(ranking().size() - 1) == 0 && now_shown.cuts.grid <= densest_);
+  if (has_all || policy_.one_level || now >= times.rescue() || frame_.passes >= kMostPasses) return std::nullopt;
+
+  const auto plan_at = [&](Priority priority, bool is_free) -> std::optional<PassPlan> {
+    const double time_s = to_seconds(times.safe(now) - now);
+    Tariff tariff = fleet.tariff(priority, time_s, terms_.others > 0, now);
+    if (is_free) tariff.price = {};
+    tariff.room[kHolders] = std::min(tariff.room[kHolders], most_s_);
+    std::optional<PassPlan> plan =
+        planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now));
+    if (plan && fleet.tuning.rung > 0 && frame_.passes == 1 && !is_free) {
+      tariff.room[kHolders] = fleet.tuning.rung * plan->demand[kHolders];
+      if (auto rung = planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now)))
+        return rung;
+    }
+    return plan && plan->cuts != now_shown.cuts ? plan : std::nullopt;
+  };
+  // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
+  // is worth its price, to fall back on.
+  const bool is_uncontended = !fleet.prices.is_contended();
+  const bool is_alone = is_uncontended && fleet.backlog(Priority::normal, now)[kHolders] < kIdleBacklogSeconds;
+  const bool is_free =
+      terms_.full_detail || (is_uncontended && terms_.is_patient) || (is_alone && !now_shown.cuts.is_coarsest());
+  const bool yields = terms_.is_patient || terms_.others > 0 || is_free;
+  std::optional<PassPlan> plan = plan_at(yields ? background(now) : Priority::normal, is_free);
+  if (!plan && is_alone && !is_free) plan = plan_at(background(now), true);
+  was_loaded_ |= !is_uncontended;
+
+  // A frame that looks poor waits for the load to pass, or for its voxels to be read. A lone frame's own work may still
+  // count in the holders' backlog.
+  if (plan || now_shown.cuts.is_coarsest() || error_now() > fleet.tuning.poor || terms_.full_detail ||
+      (is_uncontended && !is_alone))
+    refine_at_ = now + std::max(kShortestReplan, (times.finish - now) / 16);
+  return plan;
+}
+
+void FrameWork::begin_pass(PassPlan plan, Time now) {
+  const Pass::Terms terms{
+      .hedging = policy_.hedging, .error = planner_.error_of(plan.cuts), .full_detail = terms_.full_detail};
+  finer_.emplace(frame_, std::move(plan), terms, now);
+  refine_at_.reset();
+}
+
+Overdue FrameWork::overdue() const {
+  Overdue sum;
+  for (const auto* pass : {&sketch_, &finer_}) sum += *pass ? (*pass)->overdue() : Overdue();
+  return sum;
 }
 
 std::optional<RayGrid> FrameWork::grid_of(TaskId task) const {
-  if (task >= dispatcher_.attempts().size()) return std::nullopt;
-  return dispatcher_.drawing(dispatcher_.attempts()[task].drawing).estimate.cuts.grid;
+  for (const auto* pass : {&sketch_, &finer_}) {
+    if (*pass && (*pass)->has_ordered(task)) return (*pass)->plan().cuts.grid;
+  }
+  return std::nullopt;
 }
 
 void FrameWork::take(HolderId holder, TaskResult result, Time now) {
-  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(result), now))
-    recovery_.review(passes_.slot_of(*id), now);
+  std::optional<Pass>& pass = sketch_ && sketch_->has_ordered(result.task) ? sketch_ : finer_;
+  if (pass) pass->take(holder, std::move(result), now);
 }
 
 void FrameWork::lose(HolderId holder, Time now) {
-  for (const DrawingId id : dispatcher_.lose(holder, now)) recovery_.review(passes_.slot_of(id), now);
+  for (auto* pass : {&sketch_, &finer_}) {
+    if (*pass) (*pass)->lose(holder, now);
+  }
 }
 
-// Repair keeps a moved copy for some seconds, which is enough only for an interactive frame.
-void FrameWork::follow_moves(Time now) {
-  if (now < times_.arrived + std::chrono::milliseconds(kLongestInteractiveMs)) return;
-  if (ReadyTimestep::Homes newest = timestep_.newest_replicas()) timestep_.replicas = std::move(newest);
-}
-
-void FrameWork::review_all(Time now) {
-  follow_moves(now);
-  const Duration listened = std::min(now - std::exchange(reviewed_, now), kReviewStep);
-  dispatcher_.assigner().set_silent_groups(silent_groups_.review(dispatcher_.attempts(), fleet_, listened, now));
-  recovery_.set_floor_coming(std::ranges::any_of(dispatcher_.attempts(), [&](const Attempt& attempt) {
-    return is_owed_to_floor(attempt) && dispatcher_.assigner().is_well(attempt.holder);
-  }));
-  for (SlotId id = 0; id < passes_.slot_count(); ++id) recovery_.review(id, now);
-}
-
-// The second pass runs beside the floor. Each later one waits for the pass before.
+// A pass that is too much as a whole gives way to a smaller one, while there is time for that.
 void FrameWork::tick(Time now) {
-  const bool has_arrears = !recovery_.has_allowance();
-  recovery_.renew_allowance();
-  if (has_arrears || now - reviewed_ >= std::min(kReviewStep, (times_.finish - times_.arrived) / 64)) review_all(now);
-  const size_t last = passes_.pass_count() - 1;
-  // A heavy floor that is not urgent needs the fleet to itself, or its second tries would queue behind the finer pass.
-  const PassPlan& plan = passes_.plan(last);
-  const bool has_room_beside =
-      last == 0 && (plan.priority == Priority::urgent || std::ranges::max(plan.demand) < kHeavyFloorSeconds);
-  if (refine_at_ && now >= *refine_at_ && (has_room_beside || passes_.is_over(last))) refine(now);
-}
-
-size_t FrameWork::passes_over() const {
-  size_t count = 0;
-  for (size_t pass = 0; pass < passes_.pass_count(); ++pass) count += passes_.is_over(pass);
-  return count;
-}
-
-bool FrameWork::is_over() const {
-  const size_t last = passes_.pass_count() - 1;
-  return !refine_at_ && passes_.is_over(last) && (passes_.is_over(0) || !passes_.has_holes(last));
+  const FrameTimes& times = frame_.times;
+  // Repair keeps a moved copy for some seconds, which is enough only for an interactive frame.
+  if (now > times.arrived + kLongestInteractiveMs * 1ms) {
+    if (ReadyTimestep::Homes newest = frame_.timestep.newest_replicas()) frame_.timestep.replicas = std::move(newest);
+  }
+  if (now >= times.finish) return;
+  if (sketch_ && sketch_cuts_.grid < sparsest() && sketch_->is_failing()) {
+    const Priority priority = sketch_->plan().priority;
+    sketch_.reset();
+    begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);
+  }
+  if (finer_ && finer_->is_failing() && times.finish - now > 2 * (times.finish - times.rescue())) {
+    spdlog::debug("gave up a pass: {}", finer_->summary(now));
+    most_s_ = finer_->plan().demand[kHolders] / 2;
+    finer_.reset();
+    refine_at_ = now;
+  }
+  for (auto* pass : {&sketch_, &finer_}) {
+    if (*pass) (*pass)->tick(now);
+  }
 }
 
 // A hole looks like physics, so a whole picture always wins. Among others, it takes far more detail to make up for a
 // hole than its error says.
-Picture FrameWork::best_picture(Time now) const {
-  std::vector<size_t> ever_better{0};
-  PassTable::Error least{HUGE_VAL, HUGE_VAL};
-  for (size_t pass = 0; pass < passes_.pass_count(); ++pass) {
-    if (now < times_.finish && !passes_.is_over(pass)) continue;
-    const PassTable::Error error = passes_.error(pass);
-    const double slight = std::max(kUnseenError, (least.all - error.all) / kWeightOfHoles);
-    if (pass > 0 && passes_.has_holes(pass) && !passes_.has_holes(ever_better.back())) continue;
-    if (error.all > least.all || error.of_holes > least.of_holes + slight) continue;
-    least = error;
-    if (pass > 0) ever_better.push_back(pass);
-  }
-  for (;; ever_better.pop_back()) {
-    Picture picture = final_picture(ever_better.back(), now);
-    if (picture.is_excused || ever_better.size() == 1) return picture;
-  }
+bool FrameWork::is_better(const Picture& picture, const std::optional<Shown>& than) const {
+  if (!picture.is_excused || !than) return picture.is_excused;
+  const double gain = error_of(*than) - error_of({picture.cuts, picture.added_error});
+  if (picture.has_holes != than->has_holes) return than->has_holes;
+  return gain >= 0 && picture.error_of_holes <= than->error_of_holes + std::max(kUnseenError, gain / kWeightOfHoles);
 }
 
-Picture FrameWork::final_picture(size_t pass, Time now) const {
-  Picture picture = passes_.picture(pass, times_.arrived, now);
-  for (int resource = 0; resource < kResources; ++resource)
-    picture.log_prices[resource] = fleet_.prices.log_price(static_cast<Resource>(resource));
-  if (picture.manifest.fewer_rays ||
-      std::ranges::any_of(picture.manifest.levels, [](Level level) { return level != 0; }))
-    picture.manifest.limited_by = limited_by(picture.manifest);
+std::optional<Picture> FrameWork::take_picture(Time now) {
+  if (taken_) return std::nullopt;
+  const bool is_cut =
+      cut_at_ < last_cut() && now >= std::clamp(cut_at_ + kShortestReplan / 2, frame_.times.finish, last_cut());
+  if (is_cut) cut_at_ = now;
+  std::optional<Picture> sketch;
+  if (sketch_ && (sketch_->is_over() || is_cut)) sketch = sketch_->picture(now);
+  if (sketch && sketch_->is_over()) sketch_.reset();
+  if (sketch && !is_better(*sketch, kept_)) sketch.reset();
+
+  if (finer_ && (finer_->is_over() || is_cut)) {
+    Picture picture = finer_->picture(now);
+    const auto rival =
+        sketch ? Shown{sketch->cuts, sketch->added_error, sketch->error_of_holes, sketch->has_holes} : kept_;
+    const bool waits_for_sketch = picture.has_holes && sketch_ && !is_cut;
+    if (finer_->is_over() && !waits_for_sketch) finer_.reset();
+    if (!waits_for_sketch && is_better(picture, rival)) return hand_over(std::move(picture), false);
+    if (!waits_for_sketch && (!finer_ || is_over(now)))
+      spdlog::debug("lost a pass, {}: {}",
+                    picture.has_holes    ? "to holes"
+                    : picture.is_excused ? "to backups"
+                                         : "for lack of events",
+                    picture.summary);
+  }
+  return sketch ? std::optional(hand_over(std::move(*sketch), true)) : std::nullopt;
+}
+
+Picture FrameWork::hand_over(Picture picture, bool is_sketch) {
+  taken_ = {picture.cuts,      picture.added_error, picture.error_of_holes,
+            picture.has_holes, is_sketch,           picture.has_timeouts};
+  Manifest& manifest = picture.manifest;
+  if (manifest.fewer_rays || std::ranges::any_of(manifest.levels, [](Level level) { return level != 0; }))
+    manifest.limited_by = limited_by(manifest, picture.cuts.grid);
   return picture;
 }
 
-// The resource that full detail would have cost most of, or if all were free, the one that it would have needed
-// longest.
-LimitedBy FrameWork::limited_by(const Manifest& manifest) const {
-  const Seconds demand = planner_.demand_of_full_detail();
+void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
+  const Shown shown = *std::exchange(taken_, std::nullopt);
+  if (!is_kept) return;
+  kept_ = shown;
+  if (!shown.is_sketch) most_s_ = HUGE_VAL;
+  if (shown.is_cut) {
+    sketch_.reset();
+    return stop_refining();
+  }
+  if (shown.cuts.grid > 0 && !shown.is_sketch && frame_.fleet.tuning.measures > 0)
+    planner_.note_ray_error(shown.cuts, ray_error);
+  if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
+  if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
+}
+
+bool FrameWork::is_over(Time now) const {
+  if (taken_) return false;
+  if (!sketch_ && !finer_) return !refine_at_;
+  return cut_at_ >= last_cut();
+}
+
+// The resource that full detail would have needed longest.
+LimitedBy FrameWork::limited_by(const Manifest& manifest, RayGrid grid) const {
   if (std::ranges::count(manifest.events, EventKind::failure, &Event::kind)) return {"failed_holders"};
-  if (wishes_.densest > 0 && manifest.fewer_rays == ranked_view_->fewer_rays(wishes_.densest)) return {"link"};
-  Seconds cost{};
-  for (int resource = 0; resource < kResources; ++resource)
-    cost[resource] = demand[resource] * (1 + last_prices_[resource]);
-  const std::array causes{last_prices_[kHolders] > 0 ? "load" : "limit", "disk", "link", "gateway"};
-  return {causes[std::ranges::max_element(cost) - cost.begin()]};
+  if (densest_ > 0 && grid == densest_) return {"link"};
+  const Seconds demand = planner_.demand_of_full_detail();
+  const std::array causes{was_loaded_ || frame_.fleet.prices.is_contended() ? "load" : "limit", "disk", "link",
+                          "gateway"};
+  return {causes[std::ranges::max_element(demand) - demand.begin()]};
 }
 
 }  // namespace dlvr

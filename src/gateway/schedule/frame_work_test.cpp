@@ -44,7 +44,7 @@ class HolderFaults : public ScriptedScheduler {
   }
 };
 
-// A task of the floor, and the twin that another holder got when the first fell silent.
+// A task of the sketch, and the twin that another holder got when the first fell silent.
 class Hedges : public HolderFaults {
  protected:
   void SetUp() override {
@@ -60,7 +60,7 @@ class Hedges : public HolderFaults {
     twin = *found;
   }
 
-  void expect_whole_floor() {
+  void expect_whole_sketch() {
     run_for(100ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
     EXPECT_THAT(delivered.at(0).manifest.levels, Each(kCoarsest));
   }
@@ -72,7 +72,7 @@ TEST_F(Hedges, TheFirstAnswerCancelsTheOtherWhichIsIgnoredIfItComes) {
   answer(twin);
   EXPECT_TRUE(sent[first.index].cancelled);
   answer(first);
-  expect_whole_floor();
+  expect_whole_sketch();
 }
 
 TEST_F(Hedges, StripesThatBothHaveSentAreBlendedOnce) {
@@ -80,7 +80,7 @@ TEST_F(Hedges, StripesThatBothHaveSentAreBlendedOnce) {
   scheduler.take(twin.holder, {twin.frame, twin.task.id, ResultKind::progress, some, std::to_string(twin.index)}, now);
   answer(first);
   EXPECT_TRUE(sent[twin.index].cancelled);
-  expect_whole_floor();
+  expect_whole_sketch();
 }
 
 TEST_F(HolderFaults, ALongFrameFindsBlocksThatRepairHasMovedMeanwhile) {
@@ -179,7 +179,7 @@ TEST_F(HolderFaults, AFullDetailFrameKeepsTryingUntilItsTimeIsUp) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
 }
 
-TEST_F(HolderFaults, AFrameThatHadOnlyItsFloorIsRefinedOnceTheLoadHasPassed) {
+TEST_F(HolderFaults, AFrameThatHadOnlyItsSketchIsRefinedOnceTheLoadHasPassed) {
   for (HolderId id = 0; id < kTestHolders; ++id)
     scheduler.fleet().note_load(id, {.speed = 1e7, .backlog_s = {0, 9, 9, 9}}, now);
   request(1);
@@ -203,14 +203,14 @@ TEST_F(HolderFaults, AStalledBlockThatCannotBeSeenCostsNoOtherBlockItsDetail) {
     EXPECT_EQ(manifest.levels[rank] == 0, !is_home(0, manifest.ids[rank]));
 }
 
-TEST_F(HolderFaults, AnIdleFleetWithNoFaultGivesItsFloorRatherThanHolesThatCannotBeSeen) {
+TEST_F(HolderFaults, AnIdleFleetWithNoFaultGivesItsSketchRatherThanHolesThatCannotBeSeen) {
   Ranking ranking = ranked_view->ranking();
   std::ranges::stable_partition(ranking, [&](const RankedBlock& block) { return !is_home(0, block.id); });
   for (RankedBlock& block : ranking) {
     if (is_home(0, block.id)) block.missing_error = 1e-6F, block.error = {};
   }
   ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
-  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  // The sketch is one region, so the finer pass's pieces inherit nothing from it.
   add_test_holders(scheduler.fleet(), 1e9);
   for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
   request(1);
@@ -282,14 +282,14 @@ TEST_F(HolderFaults, AGatewayThatHasItselfStalledTakesNoGroupForSilent) {
   EXPECT_EQ(sent.size(), tasks);
 }
 
-TEST_F(HolderFaults, AWholeFloorIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn) {
+TEST_F(HolderFaults, AWholeSketchIsShownRatherThanAFinerPassThatStalledHoldersHaveLeftHolesIn) {
   Ranking ranking = ranked_view->ranking();
   std::ranges::stable_partition(ranking, [&](const RankedBlock& block) { return !is_home(0, block.id); });
   for (RankedBlock& block : ranking) {
     if (is_home(0, block.id)) block.missing_error = 1e-6F;
   }
   ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
-  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  // The sketch is one region, so the finer pass's pieces inherit nothing from it.
   add_test_holders(scheduler.fleet(), 1e9);
   for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
   request(1);

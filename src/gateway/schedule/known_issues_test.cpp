@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 
 using KnownIssues = ScriptedScheduler;
 
-TEST_F(KnownIssues, AHopelessFloorThatHasMissedItsRefusalIsRefusedLate) {
+TEST_F(KnownIssues, AHopelessSketchThatHasMissedItsRefusalIsRefusedLate) {
   ask_time = 200ms;
   add_test_holders(scheduler.fleet(), 1e3);
   request(std::nullopt);
@@ -30,17 +30,18 @@ TEST_F(KnownIssues, AnOverloadedGatewayComposesTooLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_at, kTestStart + 2200ms), "sent_at");
 }
 
-TEST_F(KnownIssues, AnUnseenLooksFloorThatProvesTooLargeAfterItsVerdictIsLate) {
+TEST_F(KnownIssues, AnUnseenLooksSketchThatProvesTooLargeIsRefusedLate) {
   client_bytes_per_s = 625e3;
   png_bytes = 2'000'000;
   request_on(stream, std::nullopt, 2000, 1000);
   run_for(200ms, none_answers);
-  run_to_end(all_draw);
-  const Time last_byte = delivered.back().at + from_seconds(png_bytes / client_bytes_per_s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(last_byte, kTestStart + 2200ms), "last_byte");
+  run_for(2s, all_draw);
+  ASSERT_THAT(kinds_for(std::nullopt), testing::ElementsAre(Received::refusal));
+  const Time refused_at = delivered[0].at;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
-TEST_F(KnownIssues, ALinkThatNarrowsAfterTheVerdictMakesARefusalLate) {
+TEST_F(KnownIssues, ALinkThatNarrowsAfterAdmissionMakesARefusalLate) {
   client_bytes_per_s = 12.5e6;
   png_bytes = 800'000;
   request_on(stream, std::nullopt, 1000, 1000);
@@ -52,7 +53,7 @@ TEST_F(KnownIssues, ALinkThatNarrowsAfterTheVerdictMakesARefusalLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(refused_at, kTestStart + 200ms), "refused_at");
 }
 
-TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
+TEST_F(KnownIssues, AnUnseenLooksSketchThatCompressesWellIsRefusedNeedlessly) {
   client_bytes_per_s = 625e3;
   png_bytes = 10'000;
   request_on(stream, std::nullopt, 1000, 1000);
@@ -61,19 +62,7 @@ TEST_F(KnownIssues, AnUnseenLooksFloorThatCompressesWellIsRefusedNeedlessly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
-// The verdict allows for a floor to take over twice its forecast, since its holders would not yet have said so.
-TEST_F(KnownIssues, AFloorThatNeedsHalfOfItsTimeOnAnIdleFleetIsRefused) {
-  add_test_holders(scheduler.fleet(), 1e5);
-  request(std::nullopt);
-  for (const HolderModel& holder : scheduler.fleet().holders())
-    ASSERT_LT(holder.processor.wait_s(Priority::urgent, now), 1);
-  run_for(1s, none_answers);
-  run_for(1200ms, all_draw);
-  const Received::Kind ending = delivered.at(0).kind;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
-}
-
-TEST_F(KnownIssues, ARefusedTrialLeavesABacklogThatCountsAgainstOthers) {
+TEST_F(KnownIssues, ASketchThatIsHandedBackAndRefusedLeavesABacklogThatCountsAgainstOthers) {
   add_test_holders(scheduler.fleet(), 5e4);
   request(1);
   run_for(200ms, [](const SentTask&) { return ResultKind::declined; });
@@ -91,7 +80,7 @@ TEST_F(KnownIssues, AFrameOfThousandsOfTasksGetsAVeryShortOneRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ending, Received::final), "ending");
 }
 
-TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
+TEST_F(KnownIssues, ASketchThatSlowsDownAfterAdmissionLeavesHolesWithNoFault) {
   request(std::nullopt);
   run_for(200ms, none_answers);
   const auto holes =
@@ -99,35 +88,7 @@ TEST_F(KnownIssues, AFloorThatSlowsDownAfterItsVerdictLeavesHolesWithNoFault) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 
-// Every block has two other holders, but a second try needs a round trip after the first is overdue.
-TEST_F(KnownIssues, AStalledGroupLeavesHolesInAFrameOfAFewRoundTrips) {
-  constexpr Duration kRoundTrip = 150ms;
-  FleetModel& fleet = scheduler.fleet();
-  for (HolderId id = 0; id < kTestHolders; ++id) {
-    fleet.set_group(id, std::to_string(id % 3));
-    fleet.holders()[id].round_trip = kRoundTrip;
-  }
-  request(std::nullopt, 300);
-  std::map<size_t, Time> first_seen;
-  const Manifest& manifest = run_to_end([&](const SentTask& task) -> std::optional<ResultKind> {
-    if (task.holder % 3 != 0) fleet.note_load(task.holder, {}, now);
-    const bool is_back = now >= first_seen.try_emplace(task.index, now).first->second + kRoundTrip;
-    return is_back && task.holder % 3 != 0 ? all_draw(task) : std::nullopt;
-  });
-  const auto holes = std::ranges::count(manifest.levels, kMissing);
-  ASSERT_LT(holes, std::ssize(manifest.levels));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
-}
-
-TEST_F(KnownIssues, AFloorThatIsALittleLateIsBlackThoughItsMarginsGoUnused) {
-  mend_time = 100ms;
-  request(std::nullopt, 500);
-  run_for(540ms, none_answers);
-  const auto holes = std::ranges::count(run_to_end(all_draw).levels, kMissing);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
-}
-
-TEST_F(KnownIssues, AnOutdatedViewWhoseFloorIsLateComesBlack) {
+TEST_F(KnownIssues, AnOutdatedViewWhoseSketchIsLateComesBlack) {
   request(1, 500);
   run_for(400ms, none_answers);
   request(2, 500);
@@ -137,7 +98,7 @@ TEST_F(KnownIssues, AnOutdatedViewWhoseFloorIsLateComesBlack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(holes, 0), "holes");
 }
 
-TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEveryFloorAdmitted) {
+TEST_F(KnownIssues, HoldersThatAreAlwaysSlowerThanTheyReportGetEverySketchAdmitted) {
   int64_t holes = 0;
   for (int frame = 0; frame < 5; ++frame) {
     add_test_holders(scheduler.fleet(), 2e5);

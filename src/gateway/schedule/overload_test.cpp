@@ -18,7 +18,7 @@ class Overload : public ScriptedScheduler {
   void run_behind(Duration duration) {
     run_for(duration, none_answers);
     for (HolderId id = 0; id < kTestHolders; ++id) scheduler.fleet().note_load(id, {}, now);
-    run_for(Scheduler::kTick, none_answers);
+    run_for(100ms, none_answers);
   }
 
   // The loop gets a turn only this often.
@@ -27,11 +27,11 @@ class Overload : public ScriptedScheduler {
   }
 };
 
-TEST_F(Overload, FloorsThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused) {
+TEST_F(Overload, SketchesThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused) {
   others_ask(3);
   run_behind(900ms);
   const size_t tasks = sent.size();
-  request(1);
+  request(1, 600);
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
   EXPECT_EQ(sent.size(), tasks);
 
@@ -40,7 +40,7 @@ TEST_F(Overload, FloorsThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefused
   EXPECT_THAT(kinds_for(2), IsEmpty());
 }
 
-TEST_F(Overload, TheRefusalsEndWithTheOverdueFloors) {
+TEST_F(Overload, TheRefusalsEndWithTheOverdueSketches) {
   others_ask(3);
   run_behind(900ms);
   run_for(10ms, all_draw);
@@ -48,7 +48,7 @@ TEST_F(Overload, TheRefusalsEndWithTheOverdueFloors) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
 }
 
-TEST_F(Overload, TwoOverdueFloorsGetNobodyRefused) {
+TEST_F(Overload, TwoOverdueSketchesGetNobodyRefused) {
   others_ask(2);
   run_behind(900ms);
   request(1);
@@ -56,7 +56,7 @@ TEST_F(Overload, TwoOverdueFloorsGetNobodyRefused) {
   EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
 }
 
-TEST_F(Overload, FloorsThatWaitForSilentHoldersGetNobodyRefused) {
+TEST_F(Overload, SketchesThatWaitForSilentHoldersGetNobodyRefused) {
   others_ask(3);
   run_for(900ms, none_answers);
   request(1);
@@ -64,7 +64,7 @@ TEST_F(Overload, FloorsThatWaitForSilentHoldersGetNobodyRefused) {
   EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
 }
 
-TEST_F(Overload, FramesDrawOnlyTheirFloorsWhileOthersAreOverdue) {
+TEST_F(Overload, FramesDrawOnlyTheirSketchesWhileOthersAreOverdue) {
   others_ask(3);
   run_behind(400ms);
   const size_t tasks = sent.size();
@@ -73,7 +73,7 @@ TEST_F(Overload, FramesDrawOnlyTheirFloorsWhileOthersAreOverdue) {
   for (const SentTask& task : std::span(sent).subspan(tasks)) EXPECT_EQ(task.finest(), kCoarsest);
 }
 
-TEST_F(Overload, AFrameOnACrowdedFleetHasAFloorForTheLoadThatMayFollow) {
+TEST_F(Overload, AFrameOnACrowdedFleetHasASketchForTheLoadThatMayFollow) {
   scheduler.fleet().tuning = {};
   for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::normal, 0.3, now);
   request(1);
@@ -81,13 +81,13 @@ TEST_F(Overload, AFrameOnACrowdedFleetHasAFloorForTheLoadThatMayFollow) {
   EXPECT_THAT(run_to_end(none_answers).levels, Each(testing::Ne(kMissing)));
 }
 
-TEST_F(Overload, AWholeFloorIsShownRatherThanAFinerPassThatTheCrowdHasLeftHolesIn) {
+TEST_F(Overload, AWholeSketchIsShownRatherThanAFinerPassThatTheCrowdHasLeftHolesIn) {
   Ranking ranking = ranked_view->ranking();
   for (RankedBlock& block : ranking) {
     if (is_home(0, block.id)) block.missing_error = 1e-6F;
   }
   ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
-  // The floor is one region, so the finer pass's pieces inherit nothing from it.
+  // The sketch is one region, so the finer pass's pieces inherit nothing from it.
   add_test_holders(scheduler.fleet(), 1e9);
   for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
   for (const auto last_try : {std::optional(ResultKind::declined), std::optional<ResultKind>()}) {
@@ -100,22 +100,19 @@ TEST_F(Overload, AWholeFloorIsShownRatherThanAFinerPassThatTheCrowdHasLeftHolesI
   }
 }
 
-TEST_F(Overload, AFinerPassThatIsHandedBackTakesNothingFromAFloorThatIsStillComing) {
-  // The floor is one region, so the finer pass's pieces inherit nothing from it.
-  add_test_holders(scheduler.fleet(), 1e9);
-  for (const HolderId holder : {6, 7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+TEST_F(Overload, APassThatIsWidelyHandedBackGivesWayToASmallerOne) {
   request(1);
-  const auto is_of_finer_pass = [](const SentTask& task) { return task.task.blocks.count() < 64; };
-  const auto planned = std::ranges::count_if(sent, is_of_finer_pass);
-  ASSERT_GT(planned, 0);
-  run_for(300ms, [&](const SentTask& task) {
-    return is_of_finer_pass(task) ? std::optional(ResultKind::declined) : std::nullopt;
-  });
-  EXPECT_EQ(std::ranges::count_if(sent, is_of_finer_pass), planned);
-  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
+  const size_t too_much = sent.size();
+  const Manifest& manifest = run_to_end(
+      [&](const SentTask& task) { return task.index < too_much ? ResultKind::declined : ResultKind::drawn; });
+  const auto is_coarser = [](const SentTask& task) { return std::ranges::max(*task.task.levels) > 0; };
+  EXPECT_TRUE(std::ranges::any_of(std::span(sent).subspan(too_much), is_coarser));
+  EXPECT_LT(manifest.levels.back(), kCoarsest);
+  EXPECT_THAT(manifest.events, IsEmpty());
 }
 
-TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheFloor) {
+TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheSketch) {
   add_test_holders(scheduler.fleet(), 1e9);
   for (const HolderId holder : {0, 3, 6}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
   request(1);
@@ -123,16 +120,15 @@ TEST_F(Overload, AFinerPassIsRecoveredFromAStalledHolderThatAlsoOwesTheFloor) {
   EXPECT_THAT(manifest.levels, Each(0));
 }
 
-TEST_F(Overload, ALaggingLoopDrawsOnlyAFewOfTheFramesThatItCannotRefuseInTime) {
+TEST_F(Overload, ALaggingLoopDrawsOnlySoManyOfTheFramesThatItCannotRefuseInTime) {
   others_ask(5, 60'000);
   run_for(20ms, only_draw([](const SentTask& task) { return task.finest() == kCoarsest; }));
   lag(120ms, 10);
   const FrameRequest late{.limit_ms = 2000, .view = {.width = 320, .height = 320, .camera = kTestCamera}};
-  const size_t frames = scheduler.frame_count();
-  for (int user = 0; user < 20; ++user)
+  for (int user = 0; user < 80; ++user)
     scheduler.request(scheduler.open("", *this, now), late, timestep, 1, now - 300ms, now);
-  EXPECT_EQ(scheduler.frame_count() - frames, 4);
-  EXPECT_EQ(std::ranges::count(kinds_for(1), Received::refusal), 16);
+  EXPECT_EQ(scheduler.frame_count(), 64);
+  EXPECT_EQ(std::ranges::count(kinds_for(1), Received::refusal), 21);
 }
 
 }  // namespace

@@ -1,37 +1,23 @@
-// What a frame's work has come to, ready to be blended.
+// What a pass has come to, ready to be blended.
 #pragma once
 
-#include "gateway/delivery/png_kind.h"
 #include "gateway/plan/cover.h"
 #include "gateway/schedule/dispatcher.h"
 
 namespace dlvr {
 
-// What a frame's tasks of one priority have come to so far.
-struct TaskFigures {
-  int sent = 0, open = 0;
-  double effort_expected = 0, effort_seen = 0, bytes = 0;
-};
-
 // All that a PNG is made from.
 struct Picture {
   Manifest manifest;
-  PngKind kind = PngKind::final;
   Time due;                       // At the client.
   std::vector<PackedPart> parts;  // The nearest first.
-  bool is_excused = true;         // Events cover its holes, and every block that is coarser than a less important one.
-
-  // For the log.
-  int drawn_ms = 0;  // From the request's arrival.
-  TaskFigures urgent, other;
-  int pass = 0;
-  PassPlan plan;  // Without its assignments.
-  Seconds log_prices{};
+  Cuts cuts;                      // As planned.
+  // The mean squared error that its backups and holes add to the plan's, and the part of that which is from holes.
+  double added_error = 0, error_of_holes = 0;
+  bool has_holes = false;
+  bool is_excused = true;     // Events cover its holes, and every block that is coarser than a less important one.
+  bool has_timeouts = false;  // Of work that is still out.
+  std::string summary;        // For the log.
 };
-
-void count_tasks(const Dispatcher& dispatcher, Picture& picture);
-
-// One line on how it was planned and drawn.
-std::string describe(const Picture& picture);
 
 }  // namespace dlvr

@@ -1,5 +1,7 @@
 #include "gateway/schedule/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace dlvr {
@@ -7,8 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A second tab or thread is no flood. So this many of a user's further floors rank with other users' detail.
-constexpr int kMostFurtherFloors = 2;
+// While its loop takes this long to come round, even to plan a frame would make the others late. With only a few
+// frames, the lag is not their doing. It takes many for a refusal that would be late itself.
+constexpr Duration kUnbearableLag = 60ms;
+constexpr size_t kFewFrames = 4, kManyFrames = 64;
 
 }  // namespace
 
@@ -50,136 +54,131 @@ void Scheduler::request(StreamId stream_id, FrameRequest request, ReadyTimestep 
   update_times(frame);
   frame.refine_from = stream.pace.note_request(arrived, frame.times.finish - arrived);
   stream.frames.push_back(frame.id);
-  if (survives_overload(frame, now)) start_if_due(frame, now);
+  const size_t bearable = delivery_.can_refuse(frame.id, now) ? kFewFrames : kManyFrames;
+  if (delivery_.lag() > kUnbearableLag && frames_.size() > bearable && frame.request.limit_ms <= kLongestInteractiveMs)
+    return refuse(frame, kLongestInteractiveMs * 1ms, {}, now);
+  start_if_due(frame, now);
 }
 
-// An outdated view that has begun and has shown nothing yet finishes its first pass, so that a dragging user sees
-// pictures.
+// An outdated view that has begun and has shown nothing yet finishes its sketch, so that a dragging user sees pictures.
 void Scheduler::outdate(Frame& frame) {
-  if (frame.state == State::composing) return;
-  if (frame.state == State::waiting || frame.preview == Preview::shown) return supersede(frame);
+  if (!frame.has_started || frame.is_shown) return supersede(frame);
   if (!frame.work) return;
   frame.work->stop_refining();
   send_orders(frame);
 }
 
-// Waiting is safe only behind a floor that will come in time to stand in for this view, and only for as long as the
+// Waiting is safe only behind a sketch that will come in time to stand in for this view, and only for as long as the
 // view can still be refused afterwards.
 void Scheduler::start_if_due(Frame& frame, Time now) {
   if (now < frame.not_before) return;
-  Stream& stream = streams_.at(frame.stream);
-  const auto stands_in = [&](FrameId id) {
-    const Frame& older = frames_.at(id);
-    return id != frame.id && older.times.finish <= frame.times.finish;
-  };
+  const Stream& stream = streams_.at(frame.stream);
+  const auto stands_in = [&](FrameId id) { return id != frame.id && delivery_.due(id) <= delivery_.due(frame.id); };
   const auto ahead = std::ranges::count_if(stream.frames, stands_in);
-  const bool can_wait = now < std::min(verdict_time(frame) - 3 * kTick,
+  const bool can_wait = now < std::min(delivery_.last_refusal(frame.id) - 7 * kTick,
                                        frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
   if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now, fleet_.tuning))) return;
-  frame.state = State::ranking;
+  frame.has_started = true;
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
 
-// The densest that it may have, and that of its floor.
-std::pair<RayGrid, RayGrid> Scheduler::grids_of(const Frame& frame, const RankedView& ranked_view) {
-  if (frame.request.needs_every_ray()) return {0, 0};
-  if (policy_.one_grid || policy_.one_level) {
-    const RayGrid only = std::min(policy_.one_grid.value_or(0), ranked_view.sparsest_grid());
-    return {only, only};
-  }
-  const RayGrid densest =
-      frame.request.allow_smaller ? delivery_.shrink_to_link(frame.id, frame.request.view.pixels()) : 0;
-  return {densest, std::max(densest, ranked_view.floor_grid())};
-}
-
-FrameWork::Wishes Scheduler::wishes_of(const Frame& frame, const RankedView& ranked_view, Time now) {
+// A frame that waits for interactive ones does not take their share.
+FrameWork::Terms Scheduler::terms_of(const Frame& frame) const {
+  const FrameRequest& request = frame.request;
+  FrameWork::Terms terms{request.full_detail, request.needs_every_ray(),
+                         request.full_detail || request.limit_ms > kLongestInteractiveMs};
   const std::string& user = streams_.at(frame.stream).user;
-  const bool patient = frame.request.full_detail || frame.request.limit_ms > kLongestInteractiveMs;
-  bool is_further = false;
-  int further_floors = 0;
+  std::set<StreamId> others;
   for (const auto& [id, other] : frames_) {
     if (user.empty() || other.stream == frame.stream || !other.work || streams_.at(other.stream).user != user) continue;
-    const FrameWork::Wishes& wishes = other.work->wishes();
-    // A frame that waits for interactive ones does not take their share.
-    is_further |= !wishes.beyond_share && (patient || !wishes.patient);
-    further_floors += wishes.floor == Priority::normal;
+    if (terms.is_patient || !other.work->terms().is_patient) others.insert(other.stream);
   }
-  const bool is_repeat = refused_trials_.is_repeat(frame.trial, now);
-  const bool floor_waits = is_repeat || (is_further && (patient || further_floors >= kMostFurtherFloors));
-  const auto [densest, sparsest] = grids_of(frame, ranked_view);
-  return {.full_detail = frame.request.full_detail,
-          .densest = densest,
-          .sparsest = sparsest,
-          .patient = patient,
-          .beyond_share = is_further || is_repeat,
-          .floor = floor_waits  ? Priority::background
-                   : is_further ? Priority::normal
-                                : Priority::urgent,
-          .refine_from = is_outdated(frame) ? std::nullopt : std::optional(frame.refine_from),
-          .may_hold = [this, id = frame.id](double bytes) { return delivery_.hold(id, bytes); }};
+  terms.others = std::ssize(others);
+  return terms;
 }
 
 void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
   fleet_.rates.meet(ranked_view->style());
-  const Seconds backlog = fleet_.backlog(Priority::normal, now);
-  fleet_.prices.note_arrival(backlog);
-  frame->trial = {streams_.at(frame->stream).user, frame->stream, ranked_view->style(), frame->request.limit_ms};
-  for (const RankedBlock& block : ranked_view->ranking()) frame->trial.effort += block.effort[kCoarsest];
-  frame->work = std::make_unique<FrameWork>(ranked_view, frame->timestep, frame->times, fleet_, policy_, totals_,
-                                            wishes_of(*frame, *ranked_view, now), seed_ + (id << 16));
-  if (!survives_task_count(*frame, now)) return;
-  PassPlan floor = frame->work->plan_floor(now);
-  Seconds demand = floor.demand;
-  demand[kGatewayLink] = std::max(demand[kGatewayLink], delivery_.expected_png_bytes(id) / fleet_.link.bytes_per_s());
-  // Its user's other frames hold too much memory. One that can wait does, for up to half of its time.
-  const bool may_wait = frame->work->wishes().patient && now - frame->times.arrived < frame->times.finish - now;
-  if (may_wait && !delivery_.hold(id, floor.bytes)) {
-    frame->work.reset();
-    frame->state = State::waiting;
+  fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
+  auto work = std::make_unique<FrameWork>(
+      FrameContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
+      terms_of(*frame));
+  PassPlan sketch = work->plan_sketch(now);
+
+  // Its user's other frames may hold too much memory. One that can wait does, for up to half of its time.
+  const bool is_held = delivery_.hold(id, sketch.bytes);
+  if (!is_held && work->terms().is_patient && now - frame->times.arrived < frame->times.finish - now) {
+    frame->has_started = false;
     frame->not_before = now + 50 * kTick;
     return;
   }
-  if (!admit(*frame, ranked_view->ranking(), floor, now)) return;
-  streams_.at(frame->stream).pace.note_floor(demand, fleet_.backlog(Priority::urgent, now), fleet_.tuning, now);
+  size_t lost_blocks = 0;
+  for (const Assignment& assignment : sketch.assignments)
+    lost_blocks += assignment.sharing.shares.empty() ? assignment.estimate.piece.size() : 0;
+  const Duration needed = work->time_needed(sketch, now);
+  Duration lacking = delivery_.admit(id, work->ranking(), lost_blocks, sketch.cuts.grid, needed, now);
+  if (!is_held) lacking = std::max(lacking, frame->times.finish - now);
+  if (refuse_in_time(*frame, lacking, needed, now)) return;
+  frame->is_forced = lacking > 0s;
+
+  Seconds demand = sketch.demand;
+  demand[kGatewayLink] = std::max(demand[kGatewayLink], to_seconds(delivery_.time_on_outlet(id)));
+  streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), fleet_.tuning, now);
   update_times(*frame);
-  frame->work->begin(std::move(floor), now);
-  frame->state = State::on_trial;
+  // The sketch goes alone if someone will see it, or its size matters, or its orders fill the link.
+  const Duration all = frame->times.finish - frame->times.arrived;
+  const Duration head_start = frame->seq || !delivery_.has_wide_link(id) ? all / 8 : 0s;
+  work->allow_refining(frame->refine_from, std::max(now + sketch.ordering, frame->times.arrived + head_start));
+  work->begin_sketch(std::move(sketch), now);
+  if (is_outdated(*frame)) work->stop_refining();
+  frame->work = std::move(work);
   send_orders(*frame);
+  refine(*frame, now);
+  advance(*frame, now);
 }
 
 void Scheduler::take(HolderId holder, TaskResult result, Time now) {
   Frame* frame = find(result.frame);
-  if (!frame || !frame->is_drawing()) return;
+  if (!frame || !frame->work) return;
   frame->work->take(holder, std::move(result), now);
   advance(*frame, now);
 }
 
 void Scheduler::lose(HolderId holder, Time now) {
   for (auto& [id, frame] : frames_) {
-    if (frame.is_drawing()) frame.work->lose(holder, now);
+    if (frame.work) frame.work->lose(holder, now);
   }
 }
 
 void Scheduler::tick(Time now) {
   delivery_.tick(now);
+  fleet_.loop.set_lag(delivery_.lag());
   deliver(now);
-  measure_floor_delay();
-  if (now >= sampled_ + 10 * kTick) fleet_.sample(sampled_ = now);
+  if (now >= sampled_ + 10 * kTick) {
+    Overdue overdue;
+    for (const auto& [id, frame] : frames_) overdue += frame.work ? frame.work->overdue() : Overdue();
+    fleet_.sample(overdue, sampled_ = now);
+  }
   for (auto next = frames_.begin(); next != frames_.end();) {
     Frame& frame = next++->second;
-    // Its picture can no longer be in time, but this notice can.
+    update_times(frame);
+    const Duration waited = now - frame.times.arrived;
     if (is_outdated(frame) && now + Reserve::kSafety / 2 >= delivery_.due(frame.id)) {
-      supersede(frame);
-      continue;
+      supersede(frame);  // Its picture can no longer be in time, but this notice can.
+    } else if (!frame.has_started) {
+      start_if_due(frame, now);
+    } else if (frame.work) {
+      frame.work->tick(now);
+      refine(frame, now);
+      advance(frame, now);
+    } else if (now + 4 * kTick >= delivery_.last_refusal(frame.id)) {
+      // Its ranking has taken this long, and its drawing will take no less.
+      refuse_in_time(frame, now + waited - frame.times.finish, 2 * waited, now);
     }
-    if (frame.state == State::waiting) start_if_due(frame, now);
-    if (frame.state != State::composing) update_times(frame);
-    if (!survives_verdict(frame, now) || !frame.is_drawing()) continue;
-    if (now < frame.times.finish) frame.work->tick(now);
-    advance(frame, now);
   }
+  deliver(now);
 }
 
 void Scheduler::update_times(Frame& frame) {
@@ -187,76 +186,84 @@ void Scheduler::update_times(Frame& frame) {
   frame.times.earliest_timeout = delivery_.earliest_timeout(frame.id);
 }
 
+void Scheduler::refine(Frame& frame, Time now) {
+  if (!frame.work->wants_pass(now)) return;
+  const RayGrid densest = delivery_.expect_pass(frame.id, 0, now);
+  update_times(frame);
+  std::optional<PassPlan> plan = frame.work->plan_pass(densest, now);
+  if (!plan || !delivery_.hold(frame.id, plan->bytes)) return;
+  delivery_.expect_pass(frame.id, plan->cuts.grid, now);
+  update_times(frame);
+  frame.work->begin_pass(std::move(*plan), now);
+}
+
 void Scheduler::advance(Frame& frame, Time now) {
   FrameWork& work = *frame.work;
   send_orders(frame);
-  if (work.is_first_pass_over()) frame.state = State::drawing;
-  const Delivery::Draft draft = delivery_.wants_draft(frame.id, work.is_first_pass_over(), now);
-  const bool is_news =
-      draft == Delivery::Draft::best && std::exchange(frame.passes_drafted, work.passes_over()) < work.passes_over();
-  if (draft == Delivery::Draft::floor || is_news)
-    compose(frame, draft == Delivery::Draft::floor ? work.floor_picture(now) : work.best_picture(now), PngKind::draft,
-            now);
-
-  update_times(frame);
-  if (!survives_its_deadline(frame, now)) return;
-  const bool only_owes_floor = is_outdated(frame);
-  if ((work.is_over() && !only_owes_floor && !delivery_.needs_floor(frame.id, now)) || now >= frame.times.finish) {
-    Picture picture = work.best_picture(now);
-    if (!survives_its_holes(frame, picture, now)) return;
-    frame.state = State::composing;
-    compose(frame, std::move(picture), PngKind::final, now);
-    work.drop_all();
-    send_orders(frame);
-  } else if (work.is_first_pass_over() && frame.seq && frame.preview == Preview::none &&
-             (only_owes_floor || delivery_.has_room_for_preview(frame.id, now))) {
-    frame.preview = Preview::composing;
-    compose(frame, work.preview(now), PngKind::preview, now);
+  const bool has_png = delivery_.has_png(frame.id);
+  if (const std::optional<Duration> needed = work.failing_sketch()) {
+    const Duration lacking = std::max(frame.times.arrived + *needed, now + *needed / 2) - frame.times.finish;
+    if (refuse_in_time(frame, std::max(lacking, frame.times.finish - now), *needed, now)) return;
   }
+  if (std::optional<Picture> picture = work.take_picture(now)) {
+    // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.
+    const bool is_unfinished = picture->has_holes && picture->has_timeouts && !has_png;
+    const bool is_needless = is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived;
+    if (is_unfinished && (is_needless || delivery_.can_refuse(frame.id, now))) return give_up(frame, now);
+    if (is_unfinished && frame.is_forced) {
+      work.note_png(false, 0, now);
+      if (work.is_over(now)) give_up(frame, now);
+      return;
+    }
+    frame.composing = {picture->cuts.grid, picture->cuts.is_coarsest() && !has_png, now, picture->has_timeouts};
+    picture->due = delivery_.due(frame.id);
+    picture->manifest.request = frame.request;
+    picture->manifest.seq = frame.seq;
+    host_.compose(frame.id, std::move(*picture));
+  } else if (work.is_over(now) && !has_png) {
+    return give_up(frame, now);
+  } else if (work.is_over(now) && !is_outdated(frame)) {
+    work.cancel_all();
+    delivery_.finish(frame.id);
+  }
+  send_orders(frame);
 }
 
-void Scheduler::compose(Frame& frame, Picture picture, PngKind kind, Time now) {
-  const Size size = frame.request.allow_smaller ? picture.manifest.fewer_rays.value_or(frame.request.view.pixels())
-                                                : frame.request.view.pixels();
-  delivery_.begin_compose(frame.id, kind, size.area(), now);
-  picture.kind = kind;
-  picture.due = delivery_.due(frame.id);
-  picture.manifest.request = frame.request;
-  picture.manifest.seq = frame.seq;
-  picture.manifest.final = kind != PngKind::preview;
-  host_.compose(frame.id, std::move(picture));
-}
-
-void Scheduler::composed(FrameId id, PngKind kind, std::string png, Time now) {
+void Scheduler::composed(FrameId id, Png png, Time now) {
   Frame* frame = find(id);
   if (!frame) return;
-  delivery_.put({id, kind, std::move(png)}, now);
-  survives_its_size(*frame, now);
+  const double ray_error = png.ray_error;
+  const bool is_kept = delivery_.put(id, std::move(png), frame->composing, now);
+  frame->work->note_png(is_kept, ray_error, now);
+  update_times(*frame);
+  // A sketch's size was a guess. If it is far too large, even a late refusal is of more use, since it names a limit.
+  const Duration lateness = is_outdated(*frame) || frame->is_shown ? 0s : delivery_.lateness(id, now);
+  if (std::min(lateness, delivery_.time_for_larger_png(id)) > kGraceMs * 1ms && !policy_.one_level)
+    return refuse(*frame, lateness, now - frame->times.arrived, now);
+  if (refuse_in_time(*frame, lateness, now - frame->times.arrived, now)) return;
+  // A first picture does not wait for the next plan, unless that may show it to be the last.
+  const bool is_first = frame->seq && !frame->is_shown && frame->composing.is_sketch;
+  if (!is_first) refine(*frame, now);
+  if (is_kept && frame->seq) delivery_.show(id);
+  advance(*frame, now);
   deliver(now);
 }
 
 void Scheduler::deliver(Time now) {
-  while (std::optional<Delivery::Png> png = delivery_.take(now)) {
-    Frame& frame = frames_.at(png->frame);
-    if (png->kind == PngKind::superseded) {
-      supersede(frame);
-      continue;
-    }
-    if (png->is_unfinished) {
-      give_up(frame, now);
-      continue;
-    }
-    const bool final = png->kind == PngKind::final;
+  while (std::optional<Delivery::Departure> departure = delivery_.take(now)) {
+    Frame& frame = frames_.at(departure->frame);
     Stream& stream = streams_.at(frame.stream);
-    while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
-    frame.preview = Preview::shown;
-    stream.answered = now;
-    stream.sink->frame(frame.seq, final, std::move(png->bytes));
-    if (final) {
-      end(frame);
-    } else if (is_outdated(frame)) {
-      supersede(frame);
+    if (!departure->png.empty()) {
+      while (stream.frames.front() != frame.id) supersede(frames_.at(stream.frames.front()));
+      frame.is_shown = true;
+      stream.answered = now;
+      stream.sink->frame(frame.seq, departure->final, std::move(departure->png));
+      if (departure->final) {
+        end(frame);
+        continue;
+      }
     }
+    if (is_outdated(frame)) supersede(frame);
   }
 }
 
@@ -276,6 +283,33 @@ void Scheduler::send_orders(Frame& frame) {
   for (const auto& [holder, tasks] : outgoing.cancels) host_.cancel(holder, frame.id, tasks);
 }
 
+// Refuses a frame that lacks time, unless the refusal itself would be late. Tells whether it has.
+bool Scheduler::refuse_in_time(Frame& frame, Duration lacking, Duration needed, Time now) {
+  if (lacking <= 0s || policy_.one_level || !delivery_.can_refuse(frame.id, now)) return false;
+  refuse(frame, lacking, needed, now);
+  return true;
+}
+
+// Ends a frame that has no true picture to show. Its stream needs a refusal unless it has had another answer meanwhile.
+void Scheduler::give_up(Frame& frame, Time now) {
+  if (is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived) return supersede(frame);
+  refuse(frame, now - frame.times.arrived, now - frame.times.arrived, now);
+}
+
+// The limit that it suggests allows for the sketch to take far longer than it seems to need, and to be twice as large.
+void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now) {
+  spdlog::debug("refused after {} ms: the sketch needs {} ms, {} ms too many", (now - frame.times.arrived) / 1ms,
+                needed / 1ms, lacking / 1ms);
+  Stream& stream = streams_.at(frame.stream);
+  stream.answered = now;
+  const Duration more = lacking + 4 * needed + delivery_.time_for_larger_png(frame.id);
+  const int64_t retry_limit_ms = frame.request.limit_ms + more / 1ms + 50;
+  const std::optional<int64_t> seq = frame.seq;
+  const bool has_longest = frame.request.limit_ms == kMaxLimitMs;
+  end(frame);
+  stream.sink->refused(seq, has_longest ? 0 : std::min<int64_t>(retry_limit_ms, kMaxLimitMs));
+}
+
 void Scheduler::supersede(Frame& frame) {
   FrameSink& sink = *streams_.at(frame.stream).sink;
   const int64_t seq = *frame.seq;
@@ -285,7 +319,7 @@ void Scheduler::supersede(Frame& frame) {
 
 void Scheduler::end(Frame& frame) {
   if (frame.work) {
-    frame.work->drop_all();
+    frame.work->cancel_all();
     send_orders(frame);
   }
   delivery_.release(frame.id);

@@ -9,7 +9,6 @@
 #include "gateway/schedule/drag_pace.h"
 #include "gateway/schedule/frame_work.h"
 #include "gateway/schedule/frames.h"
-#include "gateway/schedule/refused_trials.h"
 
 namespace dlvr {
 
@@ -55,19 +54,10 @@ class Scheduler {
   void take(HolderId holder, TaskResult result, Time now);
   // All that the holder was asked is lost. Update its standing first.
   void lose(HolderId holder, Time now);
-  void composed(FrameId frame, PngKind kind, std::string png, Time now);
+  void composed(FrameId frame, Png png, Time now);
   void tick(Time now);
 
  private:
-  enum class State : uint8_t {
-    waiting,    // Behind an older view of its stream, or for memory.
-    ranking,    //
-    on_trial,   // Its floor is being drawn, and it is refused if that goes too slowly.
-    drawing,    //
-    composing,  // Its final picture has been taken.
-  };
-  enum class Preview : uint8_t { none, composing, shown };
-
   struct Frame {
     FrameId id = 0;
     StreamId stream = 0;
@@ -76,17 +66,13 @@ class Scheduler {
     std::optional<int64_t> seq;
     FrameTimes times;
     Time not_before, refine_from;
-    State state = State::waiting;
-    Preview preview = Preview::none;
-    size_t passes_drafted = 0;
+    bool has_started = false;  // Until then it waits behind an older view of its stream, or for memory.
+    bool is_shown = false;
     bool is_forced = false;  // It lacked time, but its refusal would have been late.
+    Delivery::Source composing;
     std::array<std::shared_ptr<const Subject>, kRayGrids> subjects;  // Of the grids that it has used.
-    RefusedTrials::Trial trial;
-    std::unique_ptr<FrameWork> work;
-
-    bool is_drawing() const { return state == State::on_trial || state == State::drawing; }
+    std::unique_ptr<FrameWork> work;                                 // Once it has been admitted.
   };
-
   struct Stream {
     std::string user;
     FrameSink* sink = nullptr;
@@ -100,40 +86,24 @@ class Scheduler {
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
-  std::pair<RayGrid, RayGrid> grids_of(const Frame& frame, const RankedView& ranked_view);
-  FrameWork::Wishes wishes_of(const Frame& frame, const RankedView& ranked_view, Time now);
+  FrameWork::Terms terms_of(const Frame& frame) const;
   void update_times(Frame& frame);
+  void refine(Frame& frame, Time now);
   void advance(Frame& frame, Time now);
-  void compose(Frame& frame, Picture picture, PngKind kind, Time now);
   void deliver(Time now);
   static const std::shared_ptr<const Subject>& subject_of(Frame& frame, RayGrid grid);
   void send_orders(Frame& frame);
-  void supersede(Frame& frame);
-  void end(Frame& frame);
-
-  // When the last decision on refusing it is taken. Mostly that is 130 ms after its arrival.
-  Time verdict_time(const Frame& frame) const { return delivery_.last_refusal(frame.id) - 4 * kTick; }
-
-  // In admission.cpp.
-  void measure_floor_delay();
-  // Each tells whether the frame is still there.
-  bool survives_overload(Frame& frame, Time now);
-  bool survives_task_count(Frame& frame, Time now);
-  bool admit(Frame& frame, const Ranking& ranking, const PassPlan& floor, Time now);
-  bool survives_verdict(Frame& frame, Time now);
-  bool survives_its_deadline(Frame& frame, Time now);
-  bool survives_its_size(Frame& frame, Time now);
-  bool survives_its_holes(Frame& frame, const Picture& final, Time now);
-  bool survives(Frame& frame, Duration lacking, Duration needed, Time now);
+  bool refuse_in_time(Frame& frame, Duration lacking, Duration needed, Time now);
   void give_up(Frame& frame, Time now);
   void refuse(Frame& frame, Duration lacking, Duration needed, Time now);
+  void supersede(Frame& frame);
+  void end(Frame& frame);
 
   SchedulerHost& host_;
   const SchedulePolicy policy_;
   const uint64_t seed_;
   FleetModel fleet_;
   WorkTotals totals_;
-  RefusedTrials refused_trials_;
   Delivery delivery_{[this] { return fleet_.link.bytes_per_s(); }};
   std::map<StreamId, Stream> streams_;
   std::map<FrameId, Frame> frames_;

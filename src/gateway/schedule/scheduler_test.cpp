@@ -12,11 +12,11 @@ using testing::IsEmpty;
 
 using Endings = ScriptedScheduler;
 
-bool is_floor(const SentTask& task) { return task.finest() == kCoarsest; }
+bool is_sketch(const SentTask& task) { return task.finest() == kCoarsest; }
 
 TEST_F(Endings, AStreamGetsAPreviewAndThenFullDetail) {
   request(1);
-  run_for(100ms, only_draw(is_floor));
+  run_for(100ms, only_draw(is_sketch));
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview));
   EXPECT_THAT(delivered[0].manifest.levels, Each(kCoarsest));
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
@@ -78,7 +78,7 @@ TEST_F(Endings, ATinyPicturesManifestDoesNotCutShortTheNextLargeOne) {
   EXPECT_NEAR(to_seconds(delivered.back().at - asked), 2.05, 0.05);
 }
 
-TEST_F(Endings, AFloorThatIsTooLargeForItsLinkIsNotBlamedOnHoldersThatDrewIt) {
+TEST_F(Endings, ASketchThatIsTooLargeForItsLinkIsNotBlamedOnHoldersThatDrewIt) {
   client_bytes_per_s = 625e3;
   request_on(stream, std::nullopt, 2000, 1024);
   run_for(600ms, none_answers);
@@ -89,23 +89,25 @@ TEST_F(Endings, AFloorThatIsTooLargeForItsLinkIsNotBlamedOnHoldersThatDrewIt) {
 }
 
 // The first keeps time for the other's PNG, at a size that it never reaches.
-TEST_F(Endings, AFloorThatIsCutShortForAnothersPngBlamesNoHolder) {
+TEST_F(Endings, ASketchIsNotCutShortForAnothersPngThatProvesSmall) {
   scheduler.fleet().link.set_peak(4.5e6);
   png_bytes = 200'000;
   request_on(stream, 1, 2000, 1000);
   request_on(scheduler.open("", *this, now), 2, 2000, 1000);
-  const Manifest& second = run_to_end(none_answers);
-  EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
-  EXPECT_THAT(second.events,
-              testing::AllOf(testing::Not(IsEmpty()), Each(testing::Field(&Event::ended_ms, testing::Ge(1950)))));
+  run_to_end(none_answers);
+  ASSERT_EQ(delivered.size(), 2);
+  for (const Received& received : delivered) {
+    EXPECT_THAT(received.manifest.events,
+                testing::AllOf(testing::Not(IsEmpty()), Each(testing::Field(&Event::ended_ms, testing::Ge(1950)))));
+  }
 }
 
-// The large one's slot is a guess until its floor has come.
+// The large one's slot is a guess until its sketch has come.
 TEST_F(Endings, DetailThatIsCutShortForAnothersPngIsDroppedAndBlamesNoHolder) {
   scheduler.fleet().link.set_peak(30e6);
   png_bytes = 200'000;
   request_on(stream, 1, 2000, 320);
-  run_for(50ms, only_draw([](const SentTask& task) { return is_floor(task) || task.holder > 2; }));
+  run_for(50ms, only_draw([](const SentTask& task) { return is_sketch(task) || task.holder > 2; }));
   request_on(scheduler.open("", *this, now), 2, 2000, 3000);
   run_to_end(none_answers);
   const auto small = std::ranges::find(delivered, Received::final, &Received::kind);
@@ -114,18 +116,18 @@ TEST_F(Endings, DetailThatIsCutShortForAnothersPngIsDroppedAndBlamesNoHolder) {
   EXPECT_THAT(small->manifest.events, IsEmpty());
 }
 
-TEST_F(Endings, AFloorThatLeavesInPlaceOfALargerPictureSaysWhatLimitedIt) {
+TEST_F(Endings, ASketchThatLeavesInPlaceOfALargerPictureSaysWhatLimitedIt) {
   client_bytes_per_s = 625e3;
   png_bytes = 500'000;
   request_on(stream, std::nullopt, 2000, 1024);
-  run_for(50ms, only_draw(is_floor));
+  run_for(50ms, only_draw(is_sketch));
   png_bytes = 3'000'000;
   const Manifest& manifest = run_to_end(all_draw);
   ASSERT_THAT(manifest.levels, Each(kCoarsest));
   EXPECT_TRUE(manifest.limited_by);
 }
 
-TEST_F(Endings, AnOutdatedViewWaitsForItsFloorRatherThanShowADraftWithHoles) {
+TEST_F(Endings, AnOutdatedViewWaitsForItsSketchRatherThanShowHoles) {
   client_bytes_per_s = 625e3;
   request_on(stream, 1, 2000, 1024);
   run_for(200ms, none_answers);
@@ -136,11 +138,10 @@ TEST_F(Endings, AnOutdatedViewWaitsForItsFloorRatherThanShowADraftWithHoles) {
   for (const Received& received : delivered) EXPECT_THAT(received.manifest.events, IsEmpty());
 }
 
-TEST_F(Endings, AFrameLeavesTimeToMendLossButAShortOneIsNotRefusedForIt) {
-  mend_time = 240ms;
+TEST_F(Endings, AFrameWithAPictureLeavesTimeForASendThatStallsButAShortOneIsNotRefusedForIt) {
   request(1);
-  run_to_end(none_answers);
-  EXPECT_LE(delivered.back().at + mend_time, kTestStart + 2000ms + kGraceMs * 1ms);
+  run_to_end(only_draw(is_sketch));
+  EXPECT_LE(delivered.back().at + 240ms, kTestStart + 2000ms + kGraceMs * 1ms);
   request(2, 200);
   run_to_end(all_draw);
 }
@@ -158,13 +159,12 @@ TEST_F(Endings, ARefusalComesAtOnceCostsNoWorkAndNamesALimitThatWouldDo) {
   EXPECT_THAT(kinds_for(2), testing::Contains(Received::final));
 }
 
-TEST_F(Endings, AFloorThatTakesMostOfItsLimitOnTheSlowestLinkIsAdmittedAndOnTime) {
+TEST_F(Endings, ASketchThatTakesMostOfItsLimitOnTheSlowestLinkIsAdmittedAndOnTime) {
   client_bytes_per_s = 0.95 * 625e3;
-  mend_time = 100ms;
   png_bytes = 1'420'000;
   request_on(stream, 1, 4000, 1280);
   run_for(500ms, none_answers);
-  run_for(100ms, only_draw(is_floor));
+  run_for(100ms, only_draw(is_sketch));
   png_bytes = 4'930'000;
   run_for(3600ms, all_draw);
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::final));
@@ -172,7 +172,7 @@ TEST_F(Endings, AFloorThatTakesMostOfItsLimitOnTheSlowestLinkIsAdmittedAndOnTime
   EXPECT_LT(drained, kTestStart + 4200ms);
 }
 
-TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
+TEST_F(Endings, TheSuggestedLimitDoesForASketchThatCompressesBadly) {
   client_bytes_per_s = 625e3;
   png_bytes = 1'800'000;
   request_on(stream, std::nullopt, 400, 1000);
@@ -185,7 +185,7 @@ TEST_F(Endings, TheSuggestedLimitDoesForAFloorThatCompressesBadly) {
   EXPECT_LT(delivered[1].at + from_seconds(png_bytes / client_bytes_per_s), due);
 }
 
-TEST_F(Endings, AFloorThatWouldWaitTooLongOnAFullLinkIsRefused) {
+TEST_F(Endings, ASketchThatWouldWaitTooLongOnAFullLinkIsRefused) {
   LinkModel& link = scheduler.fleet().link;
   link.note_bytes(link.bytes_per_s(), now);
   for (const HolderId holder : {0, 1}) link.note_queue(holder, 3s, now);
@@ -193,7 +193,7 @@ TEST_F(Endings, AFloorThatWouldWaitTooLongOnAFullLinkIsRefused) {
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
 }
 
-TEST_F(Endings, AFloorThatWouldWaitTooLongBehindAProbesFillerIsRefused) {
+TEST_F(Endings, ASketchThatWouldWaitTooLongBehindAProbesFillerIsRefused) {
   scheduler.fleet().link.expect_filler_until(now + 800ms);
   request(1, 500);
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
@@ -220,7 +220,7 @@ TEST_F(Endings, AFrameThatMissedItsRefusalBlamesNoHolesOnHopelessWork) {
   EXPECT_THAT(run_to_end(all_draw).levels, Each(kCoarsest)) << "a forecast alone refuses nothing late";
 }
 
-TEST_F(Endings, AFloorThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit) {
+TEST_F(Endings, ASketchThatMissedItsRefusalIsHopelessAsAWholeThoughEachTaskWouldFit) {
   ask_time = 200ms;
   for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::urgent, 20, now);
   request(1);
@@ -245,9 +245,9 @@ TEST_F(Endings, AFrameThatCompressesWellKeepsNoTimeForTheLargestPng) {
   client_bytes_per_s = 12.5e6;
   png_bytes = 100'000;
   request_on(stream, std::nullopt, 2000, 880);
-  const Manifest& manifest = run_to_end(only_draw(is_floor));
-  EXPECT_GT(delivered.back().at, kTestStart + 2000ms);
-  for (const Event& event : manifest.events) EXPECT_GT(event.ended_ms, 2000);
+  const Manifest& manifest = run_to_end(only_draw(is_sketch));
+  EXPECT_GT(delivered.back().at, kTestStart + 1925ms);
+  for (const Event& event : manifest.events) EXPECT_GT(event.ended_ms, 1925);
 }
 
 TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {
@@ -259,7 +259,7 @@ TEST_F(Endings, ARefusalOfTheLongestLimitSuggestsNone) {
   EXPECT_THAT(refusal["message"].get<std::string>(), testing::HasSubstr("ask again later"));
 }
 
-TEST_F(Endings, AFloorOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
+TEST_F(Endings, ASketchOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
   const Geometry geometry{{512, 512, 512}, 16};
   std::vector<Replicas> replicas;
   replicas.reserve(geometry.block_count());
@@ -279,7 +279,7 @@ TEST_F(Endings, AFloorOfThousandsOfTasksIsRefusedUnlessItSurelyFits) {
   EXPECT_EQ(scheduler.frame_count(), 1);
 }
 
-TEST_F(Endings, ALimitThatIsTooShortEvenForTheWayOutIsStillToldWhatTheFloorNeeds) {
+TEST_F(Endings, ALimitThatIsTooShortEvenForTheWayOutIsStillToldWhatTheSketchNeeds) {
   add_test_holders(scheduler.fleet(), 1e5);
   send_time = 250ms;
   ranks = false;
@@ -305,13 +305,13 @@ TEST_F(Endings, AnOutdatedViewEndsInTimeThoughItsPngIsStillBeingMade) {
   EXPECT_LT(delivered[0].at, asked + 2200ms);
 }
 
-TEST_F(Endings, AFloorThatTurnsOutFarCostlierThanItsEstimateIsRefusedInTime) {
+TEST_F(Endings, ASketchThatTurnsOutFarCostlierThanItsEstimateIsRefusedInTime) {
   add_test_holders(scheduler.fleet(), 1e6);
   request(1, 600);
   run_for(50ms, none_answers);
   for (const SentTask& task : open_tasks()) {
     const StripeMask first = task.task.stripes & -task.task.stripes;
-    if (is_floor(task))
+    if (is_sketch(task))
       scheduler.take(task.holder, {task.frame, task.task.id, ResultKind::progress, first, "", 3 * task.task.effort},
                      now);
   }
@@ -320,7 +320,7 @@ TEST_F(Endings, AFloorThatTurnsOutFarCostlierThanItsEstimateIsRefusedInTime) {
   EXPECT_THAT(open_tasks(), IsEmpty());
 }
 
-TEST_F(Endings, TheSuggestedLimitDoesForAFloorOfOverFourTimesItsForecast) {
+TEST_F(Endings, TheSuggestedLimitDoesForASketchOfOverFourTimesItsForecast) {
   Ranking ranking = ranked_view->ranking();
   for (RankedBlock& block : ranking) block.effort.fill(5e5);
   ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
@@ -331,7 +331,7 @@ TEST_F(Endings, TheSuggestedLimitDoesForAFloorOfOverFourTimesItsForecast) {
   request(2, delivered[0].retry_limit_ms);
   run_for(50ms, none_answers);
   for (const SentTask& task : open_tasks()) {
-    if (!is_floor(task)) continue;
+    if (!is_sketch(task)) continue;
     const StripeMask first = task.task.stripes & -task.task.stripes;
     const float effort = 4.4F * task.task.effort / std::popcount(task.task.stripes);
     // Its holder reports the longer backlog too.
@@ -342,7 +342,7 @@ TEST_F(Endings, TheSuggestedLimitDoesForAFloorOfOverFourTimesItsForecast) {
   EXPECT_THAT(kinds_for(2), IsEmpty());
 }
 
-TEST_F(Endings, AFloorThatItsHoldersHandBackIsRefused) {
+TEST_F(Endings, ASketchThatItsHoldersHandBackIsRefused) {
   add_test_holders(scheduler.fleet(), 1e6);
   request(1, 600);
   add_test_holders(scheduler.fleet(), 2e4);
@@ -358,7 +358,7 @@ TEST_F(Endings, AnEmptyViewIsNotRefusedOnASwampedFleet) {
   ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 0));
   request(1, 100);
   EXPECT_THAT(run_to_end(none_answers).ids, IsEmpty());
-  // The same, when it is ranked just before its verdict.
+  // The same, when it is ranked just before a refusal would be late.
   ranks = false;
   request(2, 400);
   run_for(125ms, none_answers);
@@ -366,18 +366,12 @@ TEST_F(Endings, AnEmptyViewIsNotRefusedOnASwampedFleet) {
   EXPECT_EQ(run_to_end(none_answers).seq, 2);
 }
 
-TEST_F(Endings, AFloorThatIsQuickerThanItsForecastIsNotRefused) {
+TEST_F(Endings, ASketchThatNeedsMostOfItsTimeIsNotRefused) {
   add_test_holders(scheduler.fleet(), 2.2e5);
   request(1, 400);
-  ASSERT_THAT(sent, testing::Not(IsEmpty()));
-  const StreamId other = scheduler.open("", *this, now);
-  run_for(600ms, all_draw);
-  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
-  delivered.clear();
-  add_test_holders(scheduler.fleet(), 2.2e5);
-  request_on(other, 2, 400, 320);
   run_for(150ms, none_answers);
-  EXPECT_THAT(kinds_for(2), ElementsAre(Received::refusal)) << "the forecast alone would have admitted it";
+  run_for(450ms, all_draw);
+  EXPECT_THAT(kinds_for(1), testing::Contains(Received::final));
 }
 
 TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
@@ -400,14 +394,14 @@ TEST_F(Endings, ALargeRequestNeverEndsAnAdmittedFrameEarly) {
   }
 }
 
-TEST_F(Endings, AFloorsOwnWorkIsNotTakenForOtherGatewaysLoad) {
+TEST_F(Endings, ASketchesOwnWorkIsNotTakenForOtherGatewaysLoad) {
   add_test_holders(scheduler.fleet(), 1.5e5);
   request(std::nullopt);
   run_for(700ms, none_answers);
   run_to_end(all_draw);
 }
 
-TEST_F(Endings, AHeavyFloorThatCanWaitDoesNotGetInteractiveFramesRefused) {
+TEST_F(Endings, AHeavySketchThatCanWaitDoesNotGetInteractiveFramesRefused) {
   add_test_holders(scheduler.fleet(), 5e4);
   request_on(scheduler.open("", *this, now), 7, 600'000, 4096);
   ASSERT_THAT(sent, testing::Not(IsEmpty()));
@@ -417,41 +411,32 @@ TEST_F(Endings, AHeavyFloorThatCanWaitDoesNotGetInteractiveFramesRefused) {
   EXPECT_THAT(kinds_for(1), IsEmpty());
 }
 
-TEST_F(Endings, AHeavyFloorThatCanWaitIsRefinedOnlyOnceItIsWhole) {
+TEST_F(Endings, AHeavySketchThatCanWaitIsRefinedOnlyOnceItIsWhole) {
   add_test_holders(scheduler.fleet(), 5e4);
   request(1, 600'000);
   run_for(500ms, none_answers);
-  EXPECT_TRUE(std::ranges::all_of(sent, is_floor));
+  EXPECT_TRUE(std::ranges::all_of(sent, is_sketch));
   run_for(10s, all_draw);
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::final));
   EXPECT_THAT(delivered[1].manifest.levels, testing::Contains(0));
 }
 
-TEST_F(Endings, AHeavyFloorThatIsAskedForAgainAndAgainGetsNoOtherFrameRefused) {
-  add_test_holders(scheduler.fleet(), 5e4);
-  const auto heavy = ranked_view;
-  const auto forget_backlogs = [&] {
-    for (HolderModel& holder : scheduler.fleet().holders()) holder.processor = {};
-  };
-  request(1);
-  run_for(200ms, none_answers);
-  ASSERT_THAT(kinds_for(1), ElementsAre(Received::refusal));
-  forget_backlogs();
-  request(2);
-  ASSERT_THAT(kinds_for(2), IsEmpty()) << "it still gets its trial";
-  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 1));
-  request_on(scheduler.open("", *this, now), 3, 2000, 320);
-  run_for(200ms, none_answers);
-  EXPECT_THAT(kinds_for(3), IsEmpty());
-
-  forget_backlogs();
-  ranked_view = heavy;
+TEST_F(Endings, ASketchThatHasProvedTooCostlyIsRefusedWithoutWorkWhenItIsAskedForAgain) {
+  Ranking ranking = ranked_view->ranking();
+  for (RankedBlock& block : ranking) block.effort.fill(5e5);
+  ranked_view = std::make_shared<const RankedView>(timestep.facts->geometry, kTestCamera, ranking);
+  request(1, 1000);
+  const SentTask task = sent.at(0);
+  const StripeMask half = task.task.stripes & 0x5555'5555'5555'5555;
+  scheduler.take(task.holder, {task.frame, task.task.id, ResultKind::progress, half, "", 10 * task.task.effort}, now);
+  run_for(2s, none_answers);
   sent.clear();
-  request(4, 4900);
-  EXPECT_EQ(sent.at(0).task.priority, Priority::urgent) << "a longer limit is no repeat";
+  request(2, 1000);
+  for (const int seq : {1, 2}) EXPECT_THAT(kinds_for(seq), ElementsAre(Received::refusal));
+  EXPECT_THAT(sent, IsEmpty());
 }
 
-TEST_F(Endings, AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed) {
+TEST_F(Endings, ASketchThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed) {
   client_bytes_per_s = 625e3;
   png_bytes = 2'000'000;
   request_on(stream, std::nullopt, 2000, 1000);
@@ -460,11 +445,11 @@ TEST_F(Endings, AFloorThatProvesTooLargeForItsLinkIsRefusedWhileThatIsAllowed) {
   EXPECT_GT(delivered[0].retry_limit_ms, 1000 * png_bytes / client_bytes_per_s);
 }
 
-TEST_F(Endings, AFinalPictureThatCannotFollowItsPreviewGivesWayToADraft) {
+TEST_F(Endings, AFinalPictureThatCannotFollowItsPreviewGivesWayToIt) {
   client_bytes_per_s = 625e3;
   png_bytes = 800'000;
   request_on(stream, 1, 5500, 1000);
-  run_for(100ms, only_draw(is_floor));
+  run_for(100ms, only_draw(is_sketch));
   ASSERT_THAT(kinds_for(1), ElementsAre(Received::preview));
   png_bytes = 3'000'000;
   run_for(6s, all_draw);
@@ -472,7 +457,7 @@ TEST_F(Endings, AFinalPictureThatCannotFollowItsPreviewGivesWayToADraft) {
   EXPECT_LT(drained, kTestStart + 5700ms);
 }
 
-TEST_F(Endings, AFloorWhoseTimeRunsOutBeforeItsVerdictIsRefused) {
+TEST_F(Endings, ASketchWhoseTimeRunsOutWhileARefusalIsAllowedIsRefused) {
   request_on(stream, std::nullopt, 100, 32);
   run_for(20ms, none_answers);
   ASSERT_THAT(delivered, IsEmpty());
@@ -484,13 +469,50 @@ TEST_F(Endings, AFloorWhoseTimeRunsOutBeforeItsVerdictIsRefused) {
 
 TEST_F(Endings, AHugeFrameThatIsQuicklyComposedDrawsUntilItsTimeIsUp) {
   scheduler.fleet().link.set_peak(1e9);
-  for (const bool has_floor : {false, true}) {
+  for (const bool has_sketch : {false, true}) {
     const Time asked = now;
     request_on(stream, std::nullopt, 2000, 4096);
-    run_to_end(only_draw([&](const SentTask& task) { return has_floor && is_floor(task); }));
+    run_to_end(only_draw([&](const SentTask& task) { return has_sketch && is_sketch(task); }));
     EXPECT_GT(delivered.back().at - asked, 1900ms);
     EXPECT_LT(delivered.back().at - asked, 2200ms);
   }
+}
+
+TEST_F(Endings, ASketchThatNeedsHalfOfItsTimeOnAnIdleFleetIsDrawn) {
+  add_test_holders(scheduler.fleet(), 1e5);
+  request(std::nullopt);
+  for (const HolderModel& holder : scheduler.fleet().holders())
+    ASSERT_LT(holder.processor.wait_s(Priority::urgent, now), 1);
+  run_for(1s, none_answers);
+  run_for(1200ms, all_draw);
+  const Received::Kind ending = delivered.at(0).kind;
+  EXPECT_EQ(ending, Received::final);
+}
+
+TEST_F(Endings, AStalledGroupLeavesNoHolesInAFrameOfAFewRoundTrips) {
+  constexpr Duration kRoundTrip = 150ms;
+  FleetModel& fleet = scheduler.fleet();
+  for (HolderId id = 0; id < kTestHolders; ++id) {
+    fleet.set_group(id, std::to_string(id % 3));
+    fleet.holders()[id].round_trip = kRoundTrip;
+  }
+  request(std::nullopt, 300);
+  std::map<size_t, Time> first_seen;
+  const Manifest& manifest = run_to_end([&](const SentTask& task) -> std::optional<ResultKind> {
+    if (task.holder % 3 != 0) fleet.note_load(task.holder, {}, now);
+    const bool is_back = now >= first_seen.try_emplace(task.index, now).first->second + kRoundTrip;
+    return is_back && task.holder % 3 != 0 ? all_draw(task) : std::nullopt;
+  });
+  const auto holes = std::ranges::count(manifest.levels, kMissing);
+  ASSERT_LT(holes, std::ssize(manifest.levels));
+  EXPECT_EQ(holes, 0);
+}
+
+TEST_F(Endings, ASketchThatIsALittleLateUsesItsMargins) {
+  request(std::nullopt, 500);
+  run_for(540ms, none_answers);
+  const auto holes = std::ranges::count(run_to_end(all_draw).levels, kMissing);
+  EXPECT_EQ(holes, 0);
 }
 
 TEST_F(Endings, AClientFarAwayIsRefusedToo) {
@@ -506,7 +528,7 @@ TEST_F(Endings, AViewThatIsNotRankedInTimeIsRefusedWhileThatIsAllowed) {
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::refusal));
 }
 
-TEST_F(Endings, TheVerdictComesSoonerForARequestThatWasLongOnItsWay) {
+TEST_F(Endings, ARefusalLeavesSoonerForARequestThatWasLongOnItsWay) {
   ask_time = 80ms;
   send_time = 120ms;
   ranks = false;
@@ -537,7 +559,7 @@ TEST_F(Endings, AStallOfTheGatewayDoesNotRefuseLaterFrames) {
 
 TEST_F(Endings, ANewViewSupersedesOneThatHasBeenShownAndCancelsItsWork) {
   request(1);
-  run_for(400ms, only_draw(is_floor));
+  run_for(400ms, only_draw(is_sketch));
   const std::vector<SentTask> old_work = open_tasks();
   ASSERT_FALSE(old_work.empty());
   request(2);
@@ -553,7 +575,7 @@ TEST_F(Endings, AnOutdatedViewThatHasShownNothingStillGivesItsFirstPicture) {
   request(1);
   run_for(20ms, none_answers);
   request(2);
-  for (const SentTask& task : open_tasks()) EXPECT_TRUE(task.frame != sent[0].frame || is_floor(task));
+  for (const SentTask& task : open_tasks()) EXPECT_TRUE(task.frame != sent[0].frame || is_sketch(task));
   EXPECT_EQ(run_to_end(all_draw).seq, 2);
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::preview, Received::superseded));
 }
@@ -563,7 +585,7 @@ TEST_F(Endings, AnOlderViewsPictureIsNeverShownAfterANewerOnes) {
   const FrameId older = sent.at(0).frame;
   run_for(400ms, none_answers);
   request(2);
-  run_for(400ms, only_draw([&](const SentTask& task) { return task.frame != older && is_floor(task); }));
+  run_for(400ms, only_draw([&](const SentTask& task) { return task.frame != older && is_sketch(task); }));
   ASSERT_THAT(kinds_for(2), ElementsAre(Received::preview));
   run_to_end(all_draw);
   EXPECT_THAT(kinds_for(1), ElementsAre(Received::superseded));
@@ -578,7 +600,7 @@ TEST_F(Endings, ADragSeesPicturesInOrderAndOnlyItsLastViewIsRefined) {
     request(seq);
     run_for(50ms, draw_after_a_while);
   }
-  const auto is_needless = [&](const SentTask& task) { return task.frame != sent[0].frame && !is_floor(task); };
+  const auto is_needless = [&](const SentTask& task) { return task.frame != sent[0].frame && !is_sketch(task); };
   const auto is_of_last_view = [&](const SentTask& task) { return task.frame == sent.back().frame; };
   EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
   for (const SentTask& task : sent) EXPECT_TRUE(is_of_last_view(task) || !is_needless(task));

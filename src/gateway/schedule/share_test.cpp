@@ -12,13 +12,13 @@ class Shares : public ScriptedScheduler {
  protected:
   Shares() { add_test_holders(scheduler.fleet(), 1e8); }
 
-  // Gives the priority of its floor.
+  // Gives the priority of its sketch.
   Priority ask(const std::string& user, int64_t seq, int limit_ms = 2000) {
     const size_t first = sent.size();
     request_on(scheduler.open(user, *this, now), seq, limit_ms, 320);
-    Priority floor = Priority::patient;
-    for (const SentTask& task : std::span(sent).subspan(first)) floor = std::min(floor, task.task.priority);
-    return floor;
+    Priority sketch = Priority::patient;
+    for (const SentTask& task : std::span(sent).subspan(first)) sketch = std::min(sketch, task.task.priority);
+    return sketch;
   }
 
   const Manifest& final_of(int64_t seq) const {
@@ -33,10 +33,10 @@ TEST_F(Shares, AnExportDoesNotTakeTheShareOfItsUsersInteractiveFrame) {
   EXPECT_EQ(ask("ada", 3, 600'000), Priority::background);
 }
 
-TEST_F(Shares, OnlyAFloodsFloorsWaitForOtherUsersDetail) {
+TEST_F(Shares, OnlyAFloodsSketchesWaitForOtherUsersDetail) {
   EXPECT_EQ(ask("ada", 1), Priority::urgent);
-  EXPECT_EQ(ask("ada", 2), Priority::normal);
-  EXPECT_EQ(ask("ada", 3), Priority::normal);
+  EXPECT_EQ(ask("ada", 2), Priority::urgent);
+  EXPECT_EQ(ask("ada", 3), Priority::urgent);
   EXPECT_EQ(ask("ada", 4), Priority::background);
   EXPECT_EQ(ask("bob", 5), Priority::urgent);
 }
@@ -46,17 +46,6 @@ TEST_F(Shares, AFurtherFrameThatWasAdmittedComesWholeThoughOnlyUrgentWorkGetsATu
   run_for(150ms, none_answers);
   run_for(2050ms, only_draw([](const SentTask& task) { return task.task.priority == Priority::urgent; }));
   for (const int64_t seq : {1, 2, 3, 4}) EXPECT_THAT(final_of(seq).levels, Each(testing::Ne(kMissing))) << seq;
-}
-
-TEST_F(Shares, ALighterFloorIsNoRepeatOfAnotherUsersRefusedOneThatHadMoreTime) {
-  add_test_holders(scheduler.fleet(), 2e4);
-  ask("ada", 1, 5000);
-  run_for(200ms, none_answers);
-  ASSERT_THAT(kinds_for(1), testing::ElementsAre(Received::refusal));
-  add_test_holders(scheduler.fleet(), 1e8);
-  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor = {};
-  ranked_view = std::make_shared<const RankedView>(test_ranked_view(timestep, 16));
-  EXPECT_EQ(ask("bob", 2, 500), Priority::urgent);
 }
 
 TEST_F(Shares, TasksThatAreNotDueSoonAreInNoInteractiveFramesWay) {

@@ -120,10 +120,12 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   const StreamId stream = scheduler.open("", *this, kTestStart);
   Time now = kTestStart;
   Time drained;  // When the client will have all that was sent.
-  Duration send_time{}, ask_time{}, mend_time{};
+  Duration send_time{}, ask_time{};
   Duration next_compose_time{};  // The clock jumps by this while the next picture is composed.
   double client_bytes_per_s = INFINITY;
   size_t png_bytes = 0;
+  double png_bytes_per_ray = 0;  // On top of those.
+  double ray_error = 0;          // What each picture shows.
   bool composes = true;
   bool ranks = true;
   std::vector<SentTask> sent;
@@ -153,13 +155,13 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   void compose(FrameId frame, Picture picture) override {
     for (Rank rank = 0; rank < picture.manifest.ids.size(); ++rank) expect_drawn_as_listed(frame, picture, rank);
     if (!composes) return;
-    const Time arrived = now - std::chrono::milliseconds(picture.drawn_ms);
-    pending_.emplace_back([this, frame, arrived, kind = picture.kind, manifest = std::move(picture.manifest)] {
+    const Time arrived = picture.due - std::chrono::milliseconds(picture.manifest.request.limit_ms + kGraceMs);
+    pending_.emplace_back([this, frame, arrived, manifest = std::move(picture.manifest)] {
       std::string png = std::to_string(composed_.size());
-      png.resize(std::max(png.size(), png_bytes));
+      png.resize(std::max<size_t>(png.size(), png_bytes + png_bytes_per_ray * manifest.rays().area()));
       composed_.emplace_back(manifest, arrived);
       now += std::exchange(next_compose_time, {});
-      scheduler.composed(frame, kind, std::move(png), now);
+      scheduler.composed(frame, {png.size(), [png](bool) { return png; }, ray_error}, now);
     });
   }
 
@@ -167,7 +169,7 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   void expect_drawn_as_listed(FrameId frame, const Picture& picture, Rank rank) const {
     const RankedBlock& block = ranked_view->ranking()[rank];
     const Level listed = picture.manifest.levels[rank];
-    const auto [first, end] = ranked_view->stripes_in(picture.plan.cuts.grid, block.first_stripe, block.end_stripe);
+    const auto [first, end] = ranked_view->stripes_in(picture.cuts.grid, block.first_stripe, block.end_stripe);
     for (int stripe = first; stripe < end; ++stripe) {
       int times_blended = 0;
       for (const PackedPart& part : picture.parts) {
@@ -208,7 +210,6 @@ class ScriptedScheduler : public testing::Test, public SchedulerHost, public Fra
   Duration time_to_send(size_t bytes) const override { return send_time + from_seconds(bytes / client_bytes_per_s); }
   Duration time_to_ask() const override { return ask_time; }
   Duration time_to_drain() const override { return std::max(drained - now, Duration()); }
-  Duration time_to_mend() const override { return mend_time; }
 
   std::deque<std::function<void()>> pending_;
   std::vector<std::pair<Manifest, Time>> composed_;  // With its request's arrival. Each PNG begins with its index here.

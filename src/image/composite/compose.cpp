@@ -132,23 +132,24 @@ bool is_well_formed(std::string_view packed, int width, int height) {
   return packed.empty();
 }
 
-std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
-                        const ParallelFor& parallel_for) {
+Composite composite(const View& view, std::span<const Layer> layers, const std::function<std::string()>& manifest_json,
+                    const ParallelFor& parallel_for) {
   const std::vector<Shelf> shelves = shelve_all(layers, view.height, parallel_for);
-  std::string manifest_chunk;
   const auto rays = view.fewer_rays ? std::optional(blend_rays(view, shelves, parallel_for)) : std::nullopt;
-  std::vector<PngBand> bands(band_count(view.height));
-  parallel_for(static_cast<int>(bands.size()) + 1, [&](int job) {
+  Composite made{{.width = view.width, .height = view.height, .bands = std::vector<PngBand>(band_count(view.height))}};
+  parallel_for(band_count(view.height) + 2, [&](int job) {
     if (job == 0) {
-      manifest_chunk = encode_manifest(manifest_json);
-      return;
+      made.png.manifest = DeflatedText(manifest_json());
+    } else if (job == 1) {
+      made.ray_error = rays ? rays->error_between_rays() : 0;
+    } else {
+      const int first_row = (job - 2) * kBandRows;
+      std::vector<uint8_t> rgb(size_t{3} * view.width * std::min(kBandRows, view.height - first_row));
+      rays ? rays->enlarge(first_row, rgb) : blend_rows(view, shelves, first_row, rgb);
+      made.png.bands[job - 2] = encode_band(rgb, view.width);
     }
-    const int first_row = (job - 1) * kBandRows;
-    std::vector<uint8_t> rgb(size_t{3} * view.width * std::min(kBandRows, view.height - first_row));
-    rays ? rays->enlarge(first_row, rgb) : blend_rows(view, shelves, first_row, rgb);
-    bands[job - 1] = encode_band(rgb, view.width);
   });
-  return assemble_png(view.width, view.height, manifest_chunk, bands);
+  return made;
 }
 
 }  // namespace dlvr

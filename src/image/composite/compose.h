@@ -25,9 +25,19 @@ struct Layer {
 // Whether `packed` is a run of whole packed stripes that lie inside the image. Quick: it does not unpack pixels.
 bool is_well_formed(std::string_view packed, int width, int height);
 
+struct Composite {
+  PngParts png;
+  double ray_error = 0;  // See RayImage::error_between_rays. It is 0 unless the view has `fewer_rays`.
+};
+
 // Blends well-formed layers, the nearest first, over the view's background, and enlarges its rays to its pixels.
-// Returns an 8-bit RGB PNG that carries `manifest_json`, compressed, in its maNF chunk.
-std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
-                        const ParallelFor& parallel_for);
+// `manifest_json` is called beside that work.
+Composite composite(const View& view, std::span<const Layer> layers, const std::function<std::string()>& manifest_json,
+                    const ParallelFor& parallel_for);
+
+inline std::string compose_png(const View& view, std::span<const Layer> layers, std::string_view manifest_json,
+                               const ParallelFor& parallel_for) {
+  return composite(view, layers, [&] { return std::string(manifest_json); }, parallel_for).png.assemble();
+}
 
 }  // namespace dlvr

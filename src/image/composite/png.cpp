@@ -31,6 +31,14 @@ std::string chunk(std::string_view type, std::string_view data) {
   return bytes;
 }
 
+// A DEFLATE block that is not compressed, and not its stream's last.
+std::string stored_block(std::string_view bytes) {
+  const size_t size = bytes.size();
+  return std::string{0, static_cast<char>(size), static_cast<char>(size >> 8), static_cast<char>(~size),
+                     static_cast<char>(~size >> 8)}
+      .append(bytes);
+}
+
 void subtract_left(const uint8_t* row, size_t bytes, uint8_t* out) {
   for (size_t n = 0; n < bytes; ++n) out[n] = row[n] - (n < kPixelBytes ? 0 : row[n - kPixelBytes]);
 }
@@ -95,29 +103,35 @@ PngBand encode_band(std::span<const uint8_t> rgb, int width) {
           filtered.size()};
 }
 
-std::string encode_manifest(std::string_view json) {
+DeflatedText::DeflatedText(std::string_view text)
+    : adler(text.empty() ? 1 : libdeflate_adler32(1, text.data(), text.size())), size(text.size()) {
   const std::unique_ptr<libdeflate_compressor, decltype(&libdeflate_free_compressor)> compressor(
       libdeflate_alloc_compressor(1), libdeflate_free_compressor);
   DLVR_CHECK(compressor != nullptr);
-  std::string data(libdeflate_zlib_compress_bound(compressor.get(), json.size()), 0);
-  data.resize(libdeflate_zlib_compress(compressor.get(), json.data(), json.size(), data.data(), data.size()));
-  return chunk("maNF", data);
+  deflated.resize(libdeflate_deflate_compress_bound(compressor.get(), size));
+  deflated.resize(libdeflate_deflate_compress(compressor.get(), text.data(), size, deflated.data(), deflated.size()));
 }
 
-std::string assemble_png(int width, int height, std::string_view manifest_chunk, std::span<const PngBand> bands) {
+size_t PngParts::bytes() const {
+  constexpr size_t kSmallChunksBytes = 128;
+  size_t size = kSmallChunksBytes + manifest.deflated.size();
+  for (const PngBand& band : bands) size += band.chunk.size();
+  return size;
+}
+
+std::string PngParts::assemble(std::string_view start) const {
   constexpr auto kSignature = "\x89PNG\r\n\x1A\n"sv, kEightBitRgb = "\x08\x02\0\0\0"sv;
   constexpr auto kZlibHeader = "\x78\x01"sv, kEmptyLastBlock = "\x03\0"sv;
-  constexpr size_t kSmallChunksBytes = 128;
-  size_t size = kSmallChunksBytes + manifest_chunk.size();
   uint32_t adler = 1;
-  for (const PngBand& band : bands) {
-    size += band.chunk.size();
+  for (const PngBand& band : bands)
     adler = adler32_combine(adler, band.adler, static_cast<z_off_t>(band.filtered_bytes));
-  }
+  const uint32_t start_adler = start.empty() ? 1 : libdeflate_adler32(1, start.data(), start.size());
   std::string png(kSignature);
-  png.reserve(size);
+  png.reserve(bytes());
   png += chunk("IHDR", big_endian(width).append(big_endian(height)).append(kEightBitRgb));
-  png += manifest_chunk;
+  png +=
+      chunk("maNF", std::string(kZlibHeader) + stored_block(start) + manifest.deflated +
+                        big_endian(adler32_combine(start_adler, manifest.adler, static_cast<z_off_t>(manifest.size))));
   png += chunk("IDAT", kZlibHeader);
   for (const PngBand& band : bands) png += band.chunk;
   png += chunk("IDAT", std::string(kEmptyLastBlock).append(big_endian(adler)));

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace dlvr {
 
@@ -17,9 +18,24 @@ struct PngBand {
 // `rgb` holds whole rows of `width` pixels.
 PngBand encode_band(std::span<const uint8_t> rgb, int width);
 
-// A whole maNF chunk.
-std::string encode_manifest(std::string_view json);
+// All of a manifest's JSON but its first few bytes.
+struct DeflatedText {
+  explicit DeflatedText(std::string_view text = {});
 
-std::string assemble_png(int width, int height, std::string_view manifest_chunk, std::span<const PngBand> bands);
+  std::string deflated;
+  uint32_t adler = 1;
+  size_t size = 0;
+};
+
+struct PngParts {
+  // The manifest begins with `start`, so one picture can be sent as a preview and later as the final frame.
+  std::string assemble(std::string_view start = {}) const;
+  // With room for a start of a few bytes.
+  size_t bytes() const;
+
+  int width = 0, height = 0;
+  DeflatedText manifest;
+  std::vector<PngBand> bands;
+};
 
 }  // namespace dlvr

@@ -57,6 +57,32 @@ void RayImage::put_stripe(int index, std::span<const PixelQuad> quads) {
   }
 }
 
+// Each ray is guessed from its neighbours one and three away, which shows what twice the pitch would lose, and from
+// those two and six away, for four times. The same step once more leads to the true pitch.
+double RayImage::error_between_rays() const {
+  constexpr int kReach = 6, kMostSamples = 1 << 16;
+  const auto colour_at = [this](int n) {
+    return __builtin_convertvector(__builtin_convertvector(colours_[n], Ints), Floats) / kStepsPerLevel;
+  };
+  const auto squared = [](Floats off) { return (off[0] * off[0] + off[1] * off[1] + off[2] * off[2]) / 3; };
+  const Floats background = 255 * Floats{background_[0], background_[1], background_[2]};
+  const int row_step = 1 + rays_.width * rays_.height / kMostSamples;
+  double at_twice = 0, at_four_times = 0, foreground = 0;
+  for (int y = kReach; y < rays_.height - kReach; y += row_step) {
+    for (int n = y * rays_.width + kReach; n < (y + 1) * rays_.width - kReach; ++n) {
+      const auto miss = [&](int step) {
+        return squared(
+            colour_at(n) -
+            (9 * (colour_at(n - step) + colour_at(n + step)) - colour_at(n - 3 * step) - colour_at(n + 3 * step)) / 16);
+      };
+      at_twice += miss(1) + miss(rays_.width);
+      at_four_times += miss(2) + miss(2 * rays_.width);
+      foreground += squared(colour_at(n) - background) > 0.1F;
+    }
+  }
+  return at_twice / 2 / (foreground + 1) * std::min(at_twice / (at_four_times + 1), 1.0);
+}
+
 // Three channels a pixel, and room for a last run.
 std::vector<float> RayImage::widened_row(int row) const {
   std::vector<Floats> rays(rays_.width);

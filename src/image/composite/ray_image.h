@@ -22,6 +22,9 @@ class RayImage {
   // Fills the rows of pixels that `rgb` has room for.
   void enlarge(int first_row, std::span<uint8_t> rgb) const;
 
+  // About the mean squared error that a ray for each pixel would mend, in 8-bit levels over the foreground.
+  double error_between_rays() const;
+
  private:
   // The four rays that make a pixel, along one axis.
   struct Taps {

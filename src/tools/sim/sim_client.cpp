@@ -15,7 +15,6 @@ void SimClient::ask(const FrameRequest& request, bool settled) {
 void SimClient::frame(std::optional<int64_t> seq, bool final, std::string png) {
   SimFrame frame;
   std::memcpy(static_cast<void*>(&frame), png.data(), sizeof(frame));
-  if (frame.breaks_order) world_.violations.push_back({"order.inversion", "a draft that lacks events was sent"});
   receive(*seq, final ? AnswerKind::final_frame : AnswerKind::preview, png.size(), frame);
 }
 

@@ -14,7 +14,7 @@ namespace {
 
 // Measured on real gateways.
 constexpr double kRankSecondsPerBlock = 4e-7, kComposeSecondsPerPixel = 15e-9, kComposeSecondsPerByte = 1e-9;
-constexpr double kPngBytesPerPixel = 1, kOrderBytes = 250, kTaskBytes = 120;
+constexpr double kSketchBytesPerPixel = 0.45, kPngBytesPerPixel = 0.75, kOrderBytes = 250, kTaskBytes = 120;
 
 constexpr Rank kUnlisted = ~Rank{0};
 
@@ -137,10 +137,7 @@ void SimGateway::compose(FrameId frame, Picture picture) {
   check_parts(frame, picture, truth);
   for (const Event& event : manifest.events) check_truth_of(event, manifest.request.timestep, truth);
 
-  // A draft may be made only to learn its size.
-  Violations inversions;
-  SimFrame seen{.excused = check_order_rule(manifest, picture.kind == PngKind::draft ? inversions : world_.violations)};
-  seen.breaks_order = !inversions.empty();
+  SimFrame seen{.excused = check_order_rule(manifest, world_.violations)};
   const RayGrid grid = grid_of(*truth.ranked_view, manifest.fewer_rays);
   for (Rank rank = 0; rank < manifest.levels.size(); ++rank) {
     const Level level = manifest.levels[rank];
@@ -151,16 +148,15 @@ void SimGateway::compose(FrameId frame, Picture picture) {
   }
   if (world_.scenario.trace) {
     fmt::print("{:.0f} ms, gateway {}, error {:.1f}, {} missing, {} excused, {}\n", world_.timeline.now_ms(), index_,
-               seen.error, seen.missing, seen.excused, describe(picture));
+               seen.error, seen.missing, seen.excused, picture.summary);
   }
   const double pixels = manifest.request.view.width * manifest.request.view.height;
-  std::string png(sizeof(seen) + kPngBytesPerPixel * pixels, 0);
+  std::string png(sizeof(seen) + (picture.cuts.is_coarsest() ? kSketchBytesPerPixel : kPngBytesPerPixel) * pixels, 0);
   std::memcpy(png.data(), &seen, sizeof(seen));
   double seconds = 1e-3 + kComposeSecondsPerPixel * pixels;
   for (const PackedPart& part : picture.parts) seconds += kComposeSecondsPerByte * part.packed->size();
-  world_.timeline.after(seconds, [this, frame, kind = picture.kind, png = std::move(png)]() mutable {
-    scheduler_.composed(frame, kind, std::move(png), world_.timeline.now());
-  });
+  const Png made{png.size(), [png](bool) { return png; }, truth.ranked_view->marks().back().error[grid][0]};
+  world_.timeline.after(seconds, [this, frame, made] { scheduler_.composed(frame, made, world_.timeline.now()); });
 }
 
 // Every stripe of every drawn block is in the picture once, from this view, at the manifest's level.

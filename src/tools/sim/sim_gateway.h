@@ -15,7 +15,6 @@ struct Expense {
 struct SimFrame {
   std::array<size_t, kLevels> blocks{};
   size_t missing = 0, excused = 0;
-  bool breaks_order = false;
   double error = 0, floor_error = 0;  // The mean squared errors that the score expects of these levels, and of level 3.
 };
 

@@ -1,0 +1,51 @@
+// What a frame's passes share.
+#pragma once
+
+#include <map>
+
+#include "common/protocol/frame.h"
+#include "gateway/plan/assign.h"
+
+namespace dlvr {
+
+struct FrameTimes {
+  Time arrived;
+  Time finish;               // Whatever has come by this is the picture. It follows the measurements of the way out.
+  Time earliest_timeout;     // Holders are given until this at least.
+  double rescue_factor = 0;  // See Tuning::rescue.
+
+  // From here on, whatever is still out gets a backup.
+  Time rescue() const {
+    const double all_s = std::max(to_seconds(finish - arrived), 0.0);
+    return finish - from_seconds(std::min(rescue_factor * std::sqrt(all_s), all_s / 2));
+  }
+  // From here on, whatever has no picture at all is drawn at level 3.
+  Time last_chance() const { return rescue() + (finish - rescue()) * 2 / 5; }
+  // Work that is sent now can be counted on if it is expected by this.
+  Time safe(Time now) const { return now + (finish - now) * 4 / 5; }
+};
+
+// The effort that a gateway has ordered.
+struct WorkTotals {
+  double ordered = 0;
+  double hedged = 0;  // Of that: second tries, and coarser backups, of work that was still under way.
+};
+
+// What is to go out to each holder.
+struct Outgoing {
+  std::map<std::pair<HolderId, RayGrid>, std::vector<Task>> tasks;
+  std::map<HolderId, std::vector<TaskId>> cancels;
+};
+
+struct FrameContext {
+  std::shared_ptr<const RankedView> ranked_view;
+  ReadyTimestep timestep;
+  const FrameTimes& times;
+  FleetModel& fleet;
+  WorkTotals& totals;
+  uint64_t seed = 0;
+  Outgoing outgoing;
+  TaskId passes = 0;  // So many have begun.
+};
+
+}  // namespace dlvr

@@ -1,0 +1,329 @@
+#include "gateway/schedule/pass.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The nth try at a slot is followed by n squared times this, so that work cannot circle among overloaded holders.
+constexpr Duration kPause = 10ms, kDoubtStep = 15ms;
+// So that one frame cannot hold up the gateway's loop.
+constexpr int kReviewsPerTick = 32;
+// Of a pass's own work, and of its error.
+constexpr double kHedgeShare = 0.2;
+// A few holders that hand work back say nothing of the fleet.
+constexpr int kManyDeclined = 8;
+
+// Whether any of these blocks is missing, or coarser than a later one.
+bool needs_event(const std::vector<Level>& levels, const std::vector<Rank>& ranks) {
+  if (ranks.empty()) return false;
+  std::array<Rank, kLevels> last_finer{};
+  for (Rank rank = 0; rank < levels.size(); ++rank) {
+    if (levels[rank] != kMissing) std::fill(last_finer.begin() + levels[rank] + 1, last_finer.end(), rank);
+  }
+  return std::ranges::any_of(ranks,
+                             [&](Rank rank) { return levels[rank] == kMissing || rank < last_finer[levels[rank]]; });
+}
+
+}  // namespace
+
+Pass::Pass(FrameContext& frame, PassPlan plan, Terms terms, Time now)
+    : frame_(frame), times_(frame.times), plan_(std::move(plan)), terms_(terms), begun_(now), dispatcher_(frame) {
+  // Holders take tasks in the order given, so the risky ones go last and displace nothing.
+  std::ranges::stable_sort(plan_.assignments, {}, &Assignment::risky);
+  for (const auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
+    add_slot(dispatcher_.add(estimate));
+    dispatcher_.order(slots_.back().planned, sharing, false, now);
+    if (sharing.shares.empty()) troubled_.insert(slots_.size() - 1);
+  }
+  for (const Slot& slot : slots_) {
+    if (terms.has_twins)
+      order_twin(slot.planned, dispatcher_.drawing(slot.planned).estimate.stripes, plan_.priority, now);
+  }
+}
+
+Pass::~Pass() {
+  for (SlotId id = 0; id < slots_.size(); ++id) close(id);
+}
+
+void Pass::add_slot(DrawingId planned) {
+  slot_of_.push_back(slots_.size());
+  slots_.emplace_back(planned).by_level[dispatcher_.drawing(planned).estimate.finest] = planned;
+  ++open_slots_;
+}
+
+void Pass::close(SlotId id) {
+  if (!std::exchange(slots_[id].is_open, false)) return;
+  --open_slots_;
+  for (const std::optional<DrawingId>& drawing : slots_[id].by_level) {
+    if (drawing) dispatcher_.cancel_tasks(*drawing);
+  }
+}
+
+void Pass::note_change(DrawingId id) {
+  const SlotId slot = slot_of_[id];
+  if (dispatcher_.drawing(id).is_complete() && !can_improve(slots_[slot])) return close(slot);
+  if (dispatcher_.unsure(id)) troubled_.insert(slot);
+}
+
+void Pass::take(HolderId holder, TaskResult result, Time now) {
+  if (const std::optional<DrawingId> id = dispatcher_.take(holder, std::move(result), now)) note_change(*id);
+}
+
+void Pass::lose(HolderId holder, Time now) {
+  for (const DrawingId id : dispatcher_.lose(holder, now)) note_change(id);
+}
+
+void Pass::tick(Time now) {
+  // After a stall of its own, the gateway has yet to read what holders have sent.
+  if (now - std::exchange(ticked_, now) > 4 * kDoubtStep && now > begun_)
+    next_doubt_ = std::min(now + 2 * kDoubtStep, times_.last_chance());
+  if (now >= next_doubt_ && terms_.hedging != HedgeRule::none) {
+    next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
+    for (const DrawingId id : dispatcher_.doubt_overdue(now)) note_change(id);
+  }
+  int reviews = 0;
+  for (auto id = troubled_.begin(); id != troubled_.end() && reviews < kReviewsPerTick;) {
+    const bool is_due = now >= slots_[*id].next_try;
+    reviews += is_due;
+    id = !slots_[*id].is_open || (is_due && review(*id, now)) ? troubled_.erase(id) : std::next(id);
+  }
+}
+
+// The finest complete drawing, if there is one.
+const Drawing* Pass::best_of(const Slot& slot) const {
+  for (const std::optional<DrawingId>& id : slot.by_level) {
+    if (id && dispatcher_.drawing(*id).is_complete()) return &dispatcher_.drawing(*id);
+  }
+  return nullptr;
+}
+
+// Only a real try excuses a coarser level, so a slot stays open until its planned drawing has had one.
+bool Pass::can_improve(const Slot& slot) const {
+  const Drawing* best = best_of(slot);
+  const auto is_open = [&](size_t attempt) { return dispatcher_.attempts()[attempt].owed != 0; };
+  for (const std::optional<DrawingId>& id : slot.by_level) {
+    if (!id) continue;
+    const Drawing& drawing = dispatcher_.drawing(*id);
+    if (&drawing == best) return false;
+    const bool is_wanted = !best || (id == slot.planned && (terms_.full_detail || drawing.excuse() == Excuse::none));
+    if (std::ranges::any_of(drawing.attempts, is_open) || (is_wanted && !dispatcher_.candidates(*id).empty()))
+      return true;
+  }
+  return false;
+}
+
+// Tells whether it needs no further review, unless something changes.
+bool Pass::review(SlotId id, Time now) {
+  Slot& slot = slots_[id];
+  const Drawing& planned = dispatcher_.drawing(slot.planned);
+  if (!dispatcher_.unsure(slot.planned)) return true;
+  ++slot.tries;
+  slot.next_try = now + std::min(slot.tries * slot.tries * kPause, (times_.finish - now) / 8);
+
+  const Piece& piece = planned.estimate.piece;
+  const bool has_nobody = dispatcher_.candidates(slot.planned).empty();
+  const Assigner& assigner = dispatcher_.assigner();
+  if (piece.size() > 1 &&
+      (has_nobody ? !assigner.is_lost(piece) : planned.attempts.empty() && assigner.is_fragile(piece))) {
+    close(id);
+    slot.is_split = true;
+    for (const Piece& part : frame_.ranked_view->split(piece)) {
+      troubled_.insert(slots_.size());
+      add_slot(dispatcher_.add_part(part, slot.planned));
+    }
+    return true;
+  }
+  if (has_nobody) dispatcher_.blame_replicas(slot.planned, now);
+  const bool is_covered = recover(id, now);
+  is_stuck_ |= !has_nobody && dispatcher_.unclaimed(slot.planned) && planned.excuse() != Excuse::none;
+  if (!can_improve(slot)) close(id);
+  return is_covered && !(terms_.full_detail && dispatcher_.unclaimed(slot.planned));
+}
+
+// If a second try that ends late failed too, only level 3 would still fit. So it gets a finer backup as well.
+// At the last chance, only level 3 can be counted on.
+bool Pass::recover(SlotId id, Time now) {
+  const Slot& slot = slots_[id];
+  const Level planned = dispatcher_.drawing(slot.planned).estimate.finest;
+  for (Level level = planned; level < kLevels; ++level) {
+    const std::optional<DrawingId> begun = slot.by_level[level];
+    if (begun && !dispatcher_.unsure(*begun)) return true;
+    const std::optional<Time> expected = try_level(id, level, now);
+    const bool will_do =
+        level == kCoarsest || (level > planned ? now < times_.last_chance() : expected <= times_.rescue());
+    if (expected && will_do) return true;
+  }
+  return false;
+}
+
+// Its holders, but for those that have handed it back, unless it has become urgent since. The groups that have these
+// stripes in hand come last, since a whole group may have stalled.
+std::vector<Drawer> Pass::willing(DrawingId id, StripeMask stripes, Priority priority) const {
+  const Drawing& drawing = dispatcher_.drawing(id);
+  std::vector<Drawer> drawers = dispatcher_.candidates(id);
+  const auto leave_out = [&](HolderId holder, Priority at) {
+    if (at == Priority::urgent || priority != Priority::urgent)
+      std::erase_if(drawers, [&](const Drawer& drawer) { return drawer.holder == holder; });
+  };
+  for (const TaskFailure& failure : drawing.failures) {
+    if (failure.kind == EventKind::timeout && failure.excuse == Excuse::full)
+      leave_out(failure.holder, failure.priority);
+  }
+  const std::vector<HolderModel>& holders = frame_.fleet.holders();
+  for (const size_t n : drawing.attempts) {
+    const Attempt& attempt = dispatcher_.attempts()[n];
+    if (!(attempt.owed & stripes)) continue;
+    leave_out(attempt.holder, attempt.priority);
+    const auto is_beside = [&](const Drawer& one) {
+      return holders[one.holder].group == holders[attempt.holder].group;
+    };
+    if (!std::ranges::all_of(drawers, is_beside)) std::erase_if(drawers, is_beside);
+  }
+  return drawers;
+}
+
+// Orders what cannot be counted on of the slot's drawing at this level, if that is of use. Gives when it is expected.
+std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
+  Slot& slot = slots_[id];
+  Assigner& assigner = dispatcher_.assigner();
+  const Drawing& planned = dispatcher_.drawing(slot.planned);
+  std::optional<DrawingId>& begun = slot.by_level[level];
+  const Piece& piece = planned.estimate.piece;
+  const PieceEstimate estimate = assigner.estimate(piece, planned.estimate.cuts.no_finer_than(level));
+  const std::vector<Drawer> all = begun ? dispatcher_.candidates(*begun) : assigner.candidates(piece, level);
+  if (all.empty()) return std::nullopt;
+  const StripeMask wanted = begun ? dispatcher_.unsure(*begun) : estimate.stripes;
+  const StripeMask unclaimed = begun ? dispatcher_.unclaimed(*begun) : estimate.stripes;
+  const bool is_planned = begun == slot.planned, is_hedge = !dispatcher_.unclaimed(slot.planned);
+
+  const Drawing* best = best_of(slot);
+  const bool is_last_resort = level == kCoarsest;
+  const double otherwise = best ? best->estimate.error : assigner.estimate(piece, {.grid = estimate.cuts.grid}).error;
+  const bool matters = otherwise - estimate.error > std::max(kUnseenError, kHedgeShare * terms_.error);
+  const bool has_budget = spent_s_ <= kHedgeShare * plan_.demand[kHolders] || terms_.hedging == HedgeRule::all;
+  const bool is_late = now >= times_.rescue();
+  const auto is_silent = [&](size_t n) { return !assigner.is_well(dispatcher_.attempts()[n].holder); };
+  if (is_hedge && !has_budget && !matters && !terms_.full_detail && !(is_last_resort && is_late) &&
+      !std::ranges::any_of(planned.attempts, is_silent))
+    return std::nullopt;
+
+  // Only near the end may a piece pass the queues, and only to save its pass or much of that pass's worth.
+  const bool passes_queues =
+      is_late && (is_last_resort || (matters && !is_planned && frame_.fleet.tuning.urgent_backups > 0));
+  const Priority priority =
+      passes_queues ? Priority::urgent : priority_when_due_in(times_.finish - now, plan_.priority);
+  const std::vector<Drawer> drawers = begun ? willing(*begun, wanted, priority) : all;
+  Sharing sharing;
+  if (!drawers.empty()) sharing = assigner.share(estimate, wanted, drawers, priority, now);
+  if (drawers.empty() || sharing.finish > (is_planned && unclaimed ? times_.finish : times_.safe(now))) {
+    // What nobody is drawing is sent if it has any hope, where all else is a hole or a coarser level with no excuse.
+    const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
+    if (!unclaimed || !(is_last_resort || is_owed)) return std::nullopt;
+    sharing = assigner.share(estimate, unclaimed, all, priority, now);
+    const auto has_hope = [&](const Share& share) {
+      const Duration trip = frame_.fleet.holders()[share.by.holder].round_trip;
+      const Duration least = is_last_resort ? from_seconds(share.seconds) : sharing.soonest - now - trip;
+      return least <= frame_.fleet.tuning.hope * (times_.finish - now - trip);
+    };
+    if (!std::ranges::all_of(sharing.shares, has_hope) && !(is_planned && planned.excuse() == Excuse::none))
+      return std::nullopt;
+    sharing.finish = std::max(sharing.finish, times_.finish);
+  }
+
+  if (!begun) {
+    begun = dispatcher_.add(estimate);
+    slot_of_.push_back(id);
+  }
+  if (is_hedge) spent_s_ += sharing.demand[kHolders];
+  dispatcher_.order(*begun, sharing, is_hedge || !is_planned, now);
+  // Near the end there is no time to notice a straggler.
+  if (is_last_resort && is_late && has_budget && !best) order_twin(*begun, wanted, priority, now);
+  return sharing.finish;
+}
+
+void Pass::order_twin(DrawingId id, StripeMask stripes, Priority priority, Time now) {
+  const std::vector<Drawer> others = willing(id, stripes, priority);
+  if (others.empty() || terms_.hedging == HedgeRule::none) return;
+  const Sharing twin = dispatcher_.assigner().share(dispatcher_.drawing(id).estimate, stripes, others, priority, now);
+  if (twin.finish > times_.finish) return;
+  if (now > begun_) spent_s_ += twin.demand[kHolders];
+  dispatcher_.order(id, twin, true, now);
+}
+
+Duration Pass::duration() const {
+  return from_seconds(std::max(dispatcher_.tally().surprise.factor(), 1.0) * to_seconds(plan_.finish - begun_));
+}
+
+bool Pass::is_failing() const {
+  const Dispatcher::Tally& tally = dispatcher_.tally();
+  if (is_over()) return false;
+  if (tally.surprise.factor() > 2 && begun_ + duration() > times_.finish) return true;
+  const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
+  if (terms_.is_sketch) return is_stuck_ || (is_declined && begun_ + 4 * duration() > times_.finish);
+  return is_declined && tally.declined >= kManyDeclined && !terms_.full_detail;
+}
+
+Picture Pass::picture(Time now) const {
+  const RankedView& ranked_view = *frame_.ranked_view;
+  Picture picture{.cuts = plan_.cuts, .summary = summary(now)};
+  Manifest& manifest = picture.manifest;
+  manifest.fewer_rays = ranked_view.fewer_rays(plan_.cuts.grid);
+  for (const RankedBlock& block : ranked_view.ranking()) {
+    manifest.ids.push_back(block.id);
+    manifest.scores.push_back(block.score);
+  }
+  manifest.levels.assign(manifest.ids.size(), kMissing);
+
+  std::vector<const Drawing*> drawn;
+  std::vector<DrawingId> undone;
+  std::vector<Rank> without_event;
+  for (const Slot& slot : slots_) {
+    if (slot.is_split) continue;
+    const Drawing &planned = dispatcher_.drawing(slot.planned), *drawing = best_of(slot);
+    if (drawing) drawn.push_back(drawing);
+    if (drawing == &planned) continue;
+    picture.added_error +=
+        (drawing ? drawing->estimate.error : planned.estimate.missing_error) - planned.estimate.error;
+    picture.error_of_holes += drawing ? 0 : planned.estimate.missing_error;
+    picture.has_holes |= !drawing;
+    undone.push_back(slot.planned);
+    std::vector<Event> events = dispatcher_.events(slot.planned, now);
+    if (events.empty() && !planned.replicas_failed) {
+      for (const RankedView::Entry& entry : ranked_view.entries(planned.estimate.piece))
+        without_event.push_back(entry.rank);
+    }
+    picture.has_timeouts |= slot.is_open && !events.empty();
+    std::ranges::move(events, std::back_inserter(manifest.events));
+  }
+  std::ranges::move(dispatcher_.unsent_events(undone), std::back_inserter(manifest.events));
+
+  std::ranges::sort(drawn, {}, [](const Drawing* drawing) { return drawing->estimate.piece.begin; });
+  for (const Drawing* drawing : drawn) {
+    picture.parts.insert(picture.parts.end(), drawing->parts.begin(), drawing->parts.end());
+    for (const RankedView::Entry& entry : ranked_view.entries(drawing->estimate.piece))
+      manifest.levels[entry.rank] = drawing->estimate.cuts.level(entry.rank);
+  }
+  picture.is_excused = !needs_event(manifest.levels, without_event);
+  return picture;
+}
+
+std::string Pass::summary(Time now) const {
+  const Dispatcher::Tally& tally = dispatcher_.tally();
+  const auto at = [&](Time time) { return (time - times_.arrived) / 1ms; };
+  return fmt::format(
+      "grid {}, cuts {} of {} for an error of {:.1f}, taking {:.3f} s at priority {}, in {} trials; from {} to {} ms, "
+      "expected by {}; {} pieces ({} open), {} tasks ({} declined), {:.2f} times {:.0f}M of effort; log price {:.1f}, "
+      "hidden wait {:.2f}",
+      plan_.cuts.grid, fmt::join(plan_.cuts.ends, " "), frame_.ranked_view->ranking().size(), terms_.error,
+      fmt::join(plan_.demand, " "), static_cast<int>(plan_.priority), plan_.trials, at(begun_), at(now),
+      at(plan_.finish), slots_.size(), open_slots_, dispatcher_.attempts().size(), tally.declined,
+      tally.surprise.factor(), tally.effort / 1e6, frame_.fleet.prices.log_price(kHolders),
+      frame_.fleet.hidden_wait_s());
+}
+
+}  // namespace dlvr
