@@ -124,12 +124,12 @@ def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
 ) -> None:
     # Without the sleeper, a drain ends only if most of its witnesses stay.
     cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2, holders=7 if drains_end else 6)
-    sleeper, its_member, leavers = cluster.gateways[1], cluster.catalog[0], cluster.holders[:3]
+    sleeper, its_member = cluster.gateways[1], cluster.catalog[0]
     sleeper.keep_first("endpoints")
     sleeper.restart()
     noise = Noise(cluster, side=6).put_all()
     wait_for(lambda: noise.draws_whole(gateway=1), "the other gateway to draw it")
-    assert any(sum(holder in leavers for holder in noise.holders(block, gateway=1)) == 3 for block in noise.blocks)
+    leavers = wait_for(lambda: len(homes := noise.holders(0, gateway=1)) == 3 and homes, "a block's three holders")
     sleeper.pause()
     its_member.pause()
     time.sleep(LEASE_S)
