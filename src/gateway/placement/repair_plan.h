@@ -1,83 +1,18 @@
 // Which copies to make next, and where. No I/O, and the same input gives the same answer.
 #pragma once
 
-#include <map>
-#include <set>
 #include <vector>
 
-#include "catalog/records/block_table.h"
-#include "gateway/placement/copy_set.h"
-#include "gateway/placement/cubes.h"
+#include "gateway/placement/needs.h"
 
 namespace dlvr {
 
-struct HolderView {
-  enum Presence {
-    live,
-    absent,  // For less than the grace period.
-    gone,
-  };
-  Presence presence = absent;
-  bool draining = false;
-  bool settled = false;  // Live for a whole grace period, so worth giving its share.
-  int group = 0;
-  double speed = 1;
-  uint64_t room_bytes = UINT64_MAX;
-  bool shunned = false;  // It has just failed to take a copy.
-
-  bool can_take(uint64_t bytes) const { return presence == live && !draining && !shunned && room_bytes >= bytes; }
-};
-
-// Where holders' disks are known to differ from the record.
-struct Findings {
-  CopySet lost;
-  CopySet spare;  // Good copies that are not on record.
-};
-
-// Copies some blocks of one cube to `target`, which then takes one place among their replicas.
-struct CopyJob {
-  TimestepKey of;
-  CubeId cube = 0;
-  std::vector<BlockId> blocks;
-  Replicas replicas{};
-  int place = 0;
-  HolderId target = 0;            // May be replicas[place] itself.
-  std::vector<HolderId> sources;  // The least busy first.
-  uint64_t bytes = 0;
-  bool adopts_draining = false;  // The target is draining, but has the blocks' only live copies.
-};
-
-using CubeKey = std::pair<TimestepKey, CubeId>;
-
-// A cube whose last job failed.
-struct FailedCube {
-  bool resting = false;  // It is not to be tried yet.
-  HolderId target = 0;   // Of that job. The next goes to another, if there is one.
-};
-
-struct RepairView {
-  const HolderView& holder(HolderId id) const;
-
-  std::vector<BlockTable> block_tables;
-  std::vector<HolderView> holders;  // By id.
-  Findings findings;
-  std::vector<CopyJob> running;
-  std::map<CubeKey, FailedCube> failed;
-  uint64_t seed = 0;
-};
-
-struct RepairPlan {
+struct RepairPlan : NeedCounts {
   std::vector<CopyJob> jobs;  // To start now.
-  uint64_t blocks_short = 0, blocks_unreadable = 0;
-  uint64_t copies_to_make = 0, bytes_to_copy = 0;  // Those of running jobs included.
-  uint64_t copies_stuck = 0;                       // Besides those: no holder can take them.
 };
 
 // Replaces copies that are lost, on a holder that is gone, or on a draining one: blocks with the fewest copies first,
 // and only so many at once that every holder's link stays short of a queue.
 RepairPlan plan_repair(const RepairView& view);
-
-// Whether `holder` could take this place without sharing a group with the other two.
-bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder);
 
 }  // namespace dlvr

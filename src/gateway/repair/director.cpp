@@ -11,6 +11,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/placement/rebalance.h"
 #include "gateway/repair/election.h"
+#include "gateway/repair/holder_views.h"
 
 namespace dlvr {
 namespace {
@@ -79,24 +80,12 @@ void Director::take_over() {
 
 RepairView Director::view() const {
   RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
+                  .holders = view_holders(context_, absences_),
                   .findings = auditor_.findings(),
                   .running = {running_.begin(), running_.end()},
                   .seed = random_id()};
-  const PlacementWeights weight = context_.roster.weights();
-  const Time now = Clock::now(), grace_began = now - context_.repair_grace();
-  for (const auto& [id, member] : context_.roster.members()) {
-    view.holders.resize(id + 1);
-    const bool is_gone = member.has_failed_since(grace_began) || absences_.length(id) > context_.repair_grace();
-    view.holders[id] = {.presence = !member.has_failed() ? HolderView::live
-                                    : is_gone            ? HolderView::gone
-                                                         : HolderView::absent,
-                        .draining = member.draining,
-                        .settled = member.has_been_up_since(grace_began),
-                        .group = member.group,
-                        .speed = weight.of(member.speed()),
-                        .room_bytes = member.room_bytes.value_or(0),
-                        .shunned = failed_targets_.is_resting(id, now)};
-  }
+  const Time now = Clock::now();
+  for (size_t id = 0; id < view.holders.size(); ++id) view.holders[id].shunned = failed_targets_.is_resting(id, now);
   return view;
 }
 
