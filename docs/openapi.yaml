@@ -642,6 +642,8 @@ components:
               free_bytes: {type: integer}
               used_bytes: {type: integer}
               copies: {type: integer}
+              part_time: {type: boolean, description: "Its owner says so, or it has been away repeatedly."}
+              grace_s: {type: number, description: How long it may be absent before its copies are made again.}
         repair:
           type: object
           properties:
@@ -650,5 +652,7 @@ components:
             blocks_unreadable: {type: integer}
             copies_to_make: {type: integer}
             seconds_left: {type: number}
+            blocks_short_for_now: {type: integer, description: Those of blocks_short that only wait for part-time holders.}
+            blocks_without_steady_copy: {type: integer, description: Blocks that only part-time holders have.}
             copies_stuck: {type: integer, description: Copies that no holder can take.}
             current: {type: boolean, description: "If false, there may be more than these figures say."}

@@ -55,10 +55,12 @@ function catalogAlarms({ catalog_up, catalog_room, catalog_members, recovering, 
 }
 
 /** @param {ClusterStatus} status */
-function dataAlarms({ repair: { blocks_short, copies_to_make, copies_stuck, copies_unrecorded } }) {
+function dataAlarms({ repair }) {
+  const { blocks_short, blocks_short_for_now, copies_to_make, copies_stuck, copies_unrecorded } = repair;
+  const waits = blocks_short > blocks_short_for_now && copies_to_make === 0;
   const unrecorded = `Holders have ${formatCount(copies_unrecorded)} copies of blocks that are on no record`;
   return [
-    blocks_short > 0 && copies_to_make === 0 ? "Repair is waiting for holders to come back or to join." : "",
+    waits ? "Repair is waiting for holders to come back or to join." : "",
     copies_stuck > 0 ? `No holder can take ${formatCount(copies_stuck)} copies: add one, or make room.` : "",
     copies_unrecorded > 0 ? `${unrecorded}: dlvr recover takes them back.` : "",
   ];

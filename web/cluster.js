@@ -33,13 +33,15 @@ function cards(status, silent, unchecked) {
   const card = (figure, label, bad) => make("div", bad ? "bad" : "", make("strong", "", figure), label);
   const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
   const repairing = repair.copies_to_make > 0 ? `; ${formatSeconds(repair.seconds_left)} of repair left` : "";
+  const missed = holders.some(({ state, part_time }) => state === "down" && !part_time);
+  const short = repair.blocks_short > repair.blocks_short_for_now;
   const members = Object.values(catalog_members);
   const seats = Math.max(members.length, status.catalog_seats || 0);
   const voting = members.filter((state) => state === "up").length;
   return [
-    card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, down > 0),
+    card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, missed),
     card(countOrLeast(blocks, blocks_counted), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
-    card(countOrLeast(repair.blocks_short, repair.current), `short of copies${repairing}`, repair.blocks_short > 0),
+    card(countOrLeast(repair.blocks_short, repair.current), `short of copies${repairing}`, short),
     card(countOrLeast(repair.blocks_unreadable, repair.current), "with no live copy", repair.blocks_unreadable > 0),
     card(`${voting} of ${seats}`, "catalog members vote", !catalog_up || voting < seats),
     unchecked > 0
@@ -53,7 +55,7 @@ function holderRows(holders) {
   const fastest = Math.max(1, ...holders.map(({ speed }) => speed));
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   holders.sort((a, b) => TROUBLE_FIRST.indexOf(a.state) - TROUBLE_FIRST.indexOf(b.state) || byName(a.name, b.name));
-  return holders.map(({ name, group, state, draining, speed, copies, used_bytes, free_bytes }) => {
+  return holders.map(({ name, group, state, draining, part_time, speed, copies, used_bytes, free_bytes }) => {
     const bar = make("div", "");
     bar.style.width = `${(100 * speed) / fastest}%`;
     const figures = [formatCount(copies), formatBytes(used_bytes), formatBytes(free_bytes)];
@@ -62,7 +64,7 @@ function holderRows(holders) {
       "",
       make("td", "", name),
       make("td", "", group),
-      make("td", state, state + (draining ? ", draining" : "")),
+      make("td", state, state + (draining ? ", draining" : part_time ? ", part-time" : "")),
       make("td", "speed", bar),
       ...[formatValue(speed / 1e6), ...figures].map((figure) => make("td", "number", figure)),
     );

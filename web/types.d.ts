@@ -144,6 +144,7 @@ interface HolderStatus {
   state: "up" | "slow" | "down";
   draining: boolean;
   revoked: boolean;
+  part_time: boolean;
   speed: number;
   free_bytes: number;
   used_bytes: number;
@@ -167,6 +168,7 @@ interface ClusterStatus {
   holders: HolderStatus[];
   repair: {
     blocks_short: number;
+    blocks_short_for_now: number;
     blocks_unreadable: number;
     copies_to_make: number;
     copies_stuck: number;

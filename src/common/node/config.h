@@ -30,7 +30,8 @@ struct NodeConfig {
   struct Holder {
     std::vector<std::string> gateways;  // Their `advertise` addresses, to join through.
     int64_t cache_mb = 1024;
-    int64_t disk_mb = 0;  // 0: as much as the disk has room for.
+    int64_t disk_mb = 0;     // 0: as much as the disk has room for.
+    bool part_time = false;  // It is often off, as at night.
   } holder;
 
   struct Gateway {
@@ -50,11 +51,12 @@ struct NodeConfig {
 
   // The same on every node. `dlvr up --set policy.KEY=VALUE` sets them.
   struct Policy {
-    int64_t cluster_edge = 0;         // Blocks are placed in aligned cubes with this many to an edge. 0 is automatic.
-    double repair_grace_s = 600;      // How long a holder may be absent before its copies are made again.
-    double orphan_age_s = 3600;       // How long a copy may be on no record before it is set aside.
-    double set_aside_s = 30 * 86400;  // How long a copy is kept whose block is saved with other content.
-    double scrub_period_s = 14 * 86400;  // How often a holder reads back all that it has.
+    int64_t cluster_edge = 0;     // Blocks are placed in aligned cubes with this many to an edge. 0 is automatic.
+    double repair_grace_s = 600;  // How long a holder may be absent before its copies are made again.
+    double part_time_grace_s = 4 * 86400;  // The same for a part-time holder, at most.
+    double orphan_age_s = 3600;            // How long a copy may be on no record before it is set aside.
+    double set_aside_s = 30 * 86400;       // How long a copy is kept whose block is saved with other content.
+    double scrub_period_s = 14 * 86400;    // How often a holder reads back all that it has.
     // How many holders have each coarse region whose finest level is 1, 2 and 3.
     std::string region_copies = "3,10,110";
     std::string schedule = "default";  // See docs/scheduling.md.
@@ -99,6 +101,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("holder.gateways", config.holder.gateways);
   visit("holder.cache_mb", config.holder.cache_mb);
   visit("holder.disk_mb", config.holder.disk_mb);
+  visit("holder.part_time", config.holder.part_time);
   visit("gateway.http_listen", config.gateway.http_listen);
   visit("gateway.url", config.gateway.url);
   visit("gateway.tls_certificate", config.gateway.tls_certificate);
@@ -113,6 +116,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("policy.region_copies", config.policy.region_copies);
   visit("policy.scrub_period_s", config.policy.scrub_period_s);
   visit("policy.repair_grace_s", config.policy.repair_grace_s);
+  visit("policy.part_time_grace_s", config.policy.part_time_grace_s);
   visit("policy.orphan_age_s", config.policy.orphan_age_s);
   visit("policy.set_aside_s", config.policy.set_aside_s);
   visit("policy.schedule", config.policy.schedule);

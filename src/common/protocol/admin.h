@@ -39,9 +39,11 @@ struct HolderStatus {
   double speed = 0, usual_speed = 0;  // In effort a second.
   uint64_t free_bytes = 0, used_bytes = 0;
   uint64_t copies = 0;  // On record.
+  bool part_time = false;
+  double grace_s = 0;  // How long it may be absent before its copies are made again.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HolderStatus, name, group, address, state, draining, revoked, speed, usual_speed,
-                                   free_bytes, used_bytes, copies)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HolderStatus, name, group, address, state, draining, revoked, speed,
+                                                usual_speed, free_bytes, used_bytes, copies, part_time, grace_s)
 
 struct RepairStatus {
   std::string director;            // The gateway that directs repair. Empty between two.
@@ -51,11 +53,15 @@ struct RepairStatus {
   double seconds_left = 0;
   uint64_t copies_unrecorded = 0;  // On holders, of blocks that the catalog lacks. `dlvr recover` records them.
   uint64_t copies_stuck = 0;       // To be made, but no holder can take them.
-  bool current = true;             // If not, there may be more than these figures say.
+  // Of blocks_short, those that have a live copy, and lack only those of part-time holders that are expected back.
+  uint64_t blocks_short_for_now = 0;
+  uint64_t blocks_without_steady_copy = 0;
+  bool current = true;  // If not, there may be more than these figures say.
   bool operator==(const RepairStatus&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
-                                                seconds_left, copies_unrecorded, copies_stuck, current)
+                                                seconds_left, copies_unrecorded, copies_stuck, blocks_short_for_now,
+                                                blocks_without_steady_copy, current)
 
 struct DrainProgress {
   bool done = false;         // The holder is revoked, and can be destroyed.

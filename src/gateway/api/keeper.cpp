@@ -18,6 +18,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
+#include "gateway/repair/attendance_clerk.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
 #include "gateway/repair/region_director.h"
@@ -68,6 +69,7 @@ struct Keeper::Parts {
         tokens(context, lease, revocations, revocation_copies),
         write_grants(context),
         recovery(context, revocations),
+        attendance(context),
         director(context),
         regions(context) {}
 
@@ -219,6 +221,7 @@ struct Keeper::Parts {
   Tokens tokens;
   WriteGrants write_grants;
   Recovery recovery;
+  AttendanceClerk attendance;
   Director director;
   RegionDirector regions;
 };

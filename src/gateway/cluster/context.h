@@ -33,6 +33,7 @@ struct Context {
   bool directs() const { return catalog.is_up() && catalog.directory().director == node.config().name; }
 
   Duration repair_grace() const { return from_seconds(node.config().policy.repair_grace_s); }
+  GracePeriods grace_periods() const { return {repair_grace(), from_seconds(node.config().policy.part_time_grace_s)}; }
 
   // Lets its bearer do this on any holder, for at least kGrantLifetime.
   std::string grant(const TimestepKey& timestep, wire::StorageGrant::Right right);

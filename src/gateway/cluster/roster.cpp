@@ -22,6 +22,8 @@ constexpr Duration kRoomRecheckInterval = 500ms;
 constexpr Duration kReplacedPollInterval = 500ms;
 constexpr size_t kMaxAddressLength = 300;
 
+int64_t now_unix_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
 bool is_measured(double speed) { return std::isfinite(speed) && speed > 0; }
 
 // Two holders with one name would take each other's place in turn. One that has moved may still answer at its old
@@ -50,6 +52,10 @@ double Roster::Member::speed() const {
   if (is_measured(link->load.usual_speed())) return link->load.usual_speed();
   return is_measured(joining_speed) ? joining_speed : 1;
 }
+
+bool Roster::Member::is_part_time() const { return attendance.is_part_time(now_unix_ms()); }
+
+Duration Roster::Member::grace(const GracePeriods& periods) const { return attendance.grace(now_unix_ms(), periods); }
 
 Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
   catalog.on_edition([this] { follow_directory(); });
@@ -86,6 +92,7 @@ void Roster::follow_directory() {
     member.revoked = record.revoked();
     member.released = is_released(record);
     member.joining_speed = record.speed();
+    member.attendance = Attendance(record);
   }
 }
 
@@ -123,7 +130,8 @@ std::vector<Candidate> Roster::candidates(uint64_t bytes) const {
   for (const auto& [id, member] : members_) {
     const uint64_t room_bytes = member.room_bytes.value_or(UINT64_MAX);
     if (member.has_failed() || member.draining || room_bytes < bytes) continue;
-    candidates.push_back({id, member.group, weight.of(member.speed()), static_cast<double>(room_bytes) / bytes});
+    candidates.push_back(
+        {id, member.group, weight.of(member.speed()), static_cast<double>(room_bytes) / bytes, member.is_part_time()});
   }
   return candidates;
 }
@@ -243,7 +251,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     if (found->second.group() != peer.group) {
       throw Fault(FaultKind::conflict, "other_group", "a holder cannot change its group: give it a new name");
     }
-    return found->second.address() == address;
+    return found->second.address() == address && found->second.part_time() == request.message.part_time();
   };
   const std::function plan = [this](const Directory& directory, Txn& txn) { record_joins(directory, txn); };
   co_await catalog_.try_catch_up();
@@ -259,6 +267,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
     wish.set_group(peer.group);
     wish.set_address(address);
     wish.set_speed(request.message.speed());
+    wish.set_part_time(request.message.part_time());
     co_await catalog_.edit(plan);
   }
   joining_.erase(peer.name);
@@ -272,9 +281,11 @@ void Roster::record_joins(const Directory& directory, Txn& txn) {
     const auto known = directory.holders.find(name);
     if (known == directory.holders.end()) {
       record.set_id(next_id++);
-    } else if (known->second.address() != record.address() && known->second.group() == record.group()) {
-      const record::Holder moved = std::exchange(record, known->second);
-      record.MergeFrom(moved);
+    } else if (known->second.group() == record.group() &&
+               (known->second.address() != record.address() || known->second.part_time() != record.part_time())) {
+      const record::Holder changed = std::exchange(record, known->second);
+      record.MergeFrom(changed);
+      record.set_part_time(changed.part_time());
     } else {
       continue;
     }

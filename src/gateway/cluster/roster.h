@@ -9,6 +9,7 @@
 #include "catalog/records/catalog.h"
 #include "common/node/node.h"
 #include "common/protocol/storage.pb.h"
+#include "gateway/placement/attendance.h"
 #include "gateway/placement/placement.h"
 #include "gateway/placement/weights.h"
 
@@ -27,6 +28,7 @@ class Roster {
     int group = 0;                      // Numbers the groups, on this gateway only.
     bool draining = false, revoked = false, released = false;
     double joining_speed = 0;
+    Attendance attendance;
     std::optional<uint64_t> room_bytes;         // For blocks, which may push regions out. Unknown until it has told.
     uint64_t used_bytes = 0, region_bytes = 0;  // The first includes the second.
     std::map<DatasetId, uint64_t> dataset_bytes;
@@ -41,6 +43,9 @@ class Roster {
     bool has_failed() const { return link->liveness == Liveness::failed; }
     bool has_failed_since(Time time) const { return has_failed() && failure_changed < time; }
     bool has_been_up_since(Time time) const { return !has_failed() && failure_changed < time; }
+    bool is_part_time() const;
+    // How long it may be absent before its copies are made again.
+    Duration grace(const GracePeriods& periods) const;
     // Its usual speed. Positive.
     double speed() const;
   };

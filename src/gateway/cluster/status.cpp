@@ -41,13 +41,18 @@ nlohmann::json policy_of(const NodeConfig& config) {
 }
 
 Async<Shortage> own_shortage(Context& context) {
-  std::vector<HolderId> down;
+  std::vector<Turnout> holders;
+  const Time now = Clock::now();
   for (const auto& [id, member] : context.roster.members()) {
-    if (member.has_failed()) down.push_back(id);
+    const bool down = member.has_failed(), part_time = member.is_part_time();
+    if (!down && !part_time) continue;
+    holders.resize(id + 1);
+    holders[id] = {down, part_time,
+                   down && part_time && !member.has_failed_since(now - member.grace(context.grace_periods()))};
   }
   const std::vector<BlockTable> block_tables = context.catalog.replica().all_block_tables();
-  if (down.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return Shortage();
-  const auto count = [&] { return count_shortage(block_tables, down); };
+  if (holders.empty() && std::ranges::none_of(block_tables, &BlockTable::has_vacancies)) co_return Shortage();
+  const auto count = [&] { return count_shortage(block_tables, holders); };
   co_return co_await run_on(context.workers, count);
 }
 
@@ -68,6 +73,8 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .seconds_left = repair.seconds_left(),
           .copies_unrecorded = repair.copies_unrecorded(),
           .copies_stuck = repair.copies_stuck(),
+          .blocks_short_for_now = own.blocks_short_for_now,
+          .blocks_without_steady_copy = own.blocks_without_steady_copy,
           .current = catalog.is_up() && !directory.recovering && has_fresh_report(directory) &&
                      repair.holders_unchecked() == 0 && repair.recovered_revision() == directory.recovered_revision};
 }
@@ -113,7 +120,8 @@ Async<ClusterStatus> cluster_status(Context& context) {
     const FleetMember& link = *member.link;
     status.holders.push_back({link.name, link.group, link.address, state_of(member), member.draining, member.revoked,
                               link.load.speed(), member.speed(), member.room_bytes.value_or(0), member.used_bytes,
-                              holdings.contains(id) ? holdings.at(id).copies : 0});
+                              holdings.contains(id) ? holdings.at(id).copies : 0, member.is_part_time(),
+                              to_seconds(member.grace(context.grace_periods()))});
   }
   co_return status;
 }
@@ -140,6 +148,10 @@ void add_status_metrics(Context& context) {
   };
   metrics.gauge("dlvr_blocks_short", "Saved blocks with fewer than three live copies.",
                 of_repair(&RepairStatus::blocks_short));
+  metrics.gauge("dlvr_blocks_short_for_now", "Of those, the ones that only wait for part-time holders.",
+                of_repair(&RepairStatus::blocks_short_for_now));
+  metrics.gauge("dlvr_blocks_without_steady_copy", "Saved blocks that only part-time holders have.",
+                of_repair(&RepairStatus::blocks_without_steady_copy));
   metrics.gauge("dlvr_blocks_unreadable", "Saved blocks with no live copy.",
                 of_repair(&RepairStatus::blocks_unreadable));
   metrics.gauge("dlvr_copies_stuck", "Copies that are to be made, but that no holder can take.",

@@ -25,18 +25,23 @@ std::map<HolderId, Holding> count_holdings(std::span<const BlockTable> block_tab
   return holdings;
 }
 
-Shortage count_shortage(std::span<const BlockTable> block_tables, std::span<const HolderId> down) {
-  std::vector<char> is_down(UINT16_MAX + 1);
-  for (const HolderId holder : down) is_down[holder] = true;
-  is_down[kNoHolder] = true;
+Shortage count_shortage(std::span<const BlockTable> block_tables, std::vector<Turnout> holders) {
+  const bool all_is_well = std::ranges::none_of(holders, [](const Turnout& one) { return one.down || one.part_time; });
+  holders.resize(UINT16_MAX + 1);
+  holders[kNoHolder] = {.down = true, .part_time = true};
   Shortage shortage;
   for (const BlockTable& block_table : block_tables) {
-    if (down.empty() && !block_table.has_vacancies()) continue;
+    if (all_is_well && !block_table.has_vacancies()) continue;
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      const auto missing = std::ranges::count_if(replicas, [&](HolderId home) { return is_down[home]; });
+      const auto count = [&](bool Turnout::* trait) {
+        return std::ranges::count_if(replicas, [&](HolderId home) { return holders[home].*trait; });
+      };
+      const auto missing = count(&Turnout::down);
       shortage.blocks_short += missing > 0;
       shortage.blocks_unreadable += missing == kCopies;
+      shortage.blocks_short_for_now += missing > 0 && missing < kCopies && missing == count(&Turnout::expected);
+      shortage.blocks_without_steady_copy += !all_is_well && count(&Turnout::part_time) == kCopies;
     }
   }
   return shortage;

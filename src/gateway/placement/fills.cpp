@@ -14,7 +14,7 @@ std::map<HolderId, Fill> measure_fills(const RepairView& view) {
     if (holder.draining || holder.presence == HolderView::gone) continue;
     const auto bytes = static_cast<double>(holdings[id].bytes);
     const double room = bytes + static_cast<double>(holder.room_bytes) + 1;
-    candidates.push_back({static_cast<HolderId>(id), holder.group, holder.speed, room});
+    candidates.push_back({static_cast<HolderId>(id), holder.group, holder.speed, room, holder.part_time});
     total_bytes += bytes;
   }
   if (total_bytes == 0 || !spans_three_groups(candidates)) return {};

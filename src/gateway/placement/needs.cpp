@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/hash.h"
 #include "gateway/placement/census.h"
+#include "gateway/placement/returns.h"
 
 namespace dlvr {
 namespace {
@@ -18,9 +20,11 @@ struct Places {
 
 class NeedFinder {
  public:
-  explicit NeedFinder(const RepairView& view) : view_(view), troubled_(UINT16_MAX + 1, true), takers_(view) {
+  explicit NeedFinder(const RepairView& view)
+      : view_(view), troubled_(UINT16_MAX + 1, true), part_time_(UINT16_MAX + 1), takers_(view) {
     for (size_t id = 0; id < view.holders.size(); ++id) {
       troubled_[id] = view.holders[id].presence != HolderView::live || view.holders[id].draining;
+      part_time_[id] = view.holders[id].part_time;
     }
     for (const HolderId holder : view.findings.lost.holders()) troubled_[holder] = true;
     for (const CopyJob& job : view.running) busy_cubes_.emplace(job.of, job.cube);
@@ -32,6 +36,7 @@ class NeedFinder {
   Needs find() && {
     const size_t count = view_.block_tables.size();
     for (size_t n = 0; n < count; ++n) survey(view_.block_tables[(view_.seed % count + n) % count]);
+    for (const Reinstatement& one : plan_reinstatements(view_, found_.keeping)) add(one);
     return std::move(found_);
   }
 
@@ -42,23 +47,44 @@ class NeedFinder {
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]])) continue;
+      const bool lacks_steady = part_time_[replicas[0]] && part_time_[replicas[1]] && part_time_[replicas[2]];
+      if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]] || lacks_steady)) continue;
       CopyNeed need{&block_table, cubes.of(block), replicas};
-      add_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), need);
-      const std::vector<HolderId> spares = std::exchange(need.sources, {});
-      const Places places = examine(block, bytes, spares, need);
+      const std::vector<HolderId> spares =
+          live_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), replicas);
+      Places places = examine(block, bytes, spares, need);
+      if (lacks_steady && places.to_fill == 0) places.to_fill = int{find_place_for_steady(bytes, spares, need)};
       const size_t copies = need.sources.size();
       found_.counts.blocks_short += copies < kCopies;
       found_.counts.blocks_unreadable += copies == 0;
       need.sources.insert(need.sources.end(), spares.begin(), spares.end());
       if (need.sources.empty()) continue;
       found_.counts.copies_stuck += places.stuck;
+      if (places.to_fill == 0) continue;
+      need.steady_only = others_are_part_time(view_, replicas, need.place) &&
+                         (need.steady_only || takers_.most_room(replicas, need.place, true) >= bytes);
+      need.target = choose_spare(need, bytes, spares);
+      if (need.target != kNoHolder) found_.keeping.insert(need.target);
       found_.counts.copies_to_make += places.to_fill;
-      found_.counts.bytes_to_copy += places.to_fill * bytes;
-      if (places.to_fill == 0 || busy_cubes_.contains({block_table.key(), need.cube})) continue;
-      auto& needs = found_.by_urgency[copies];
-      if (needs.size() < kMaxNeeds || needs.contains(need)) needs[need].push_back(block);
+      found_.counts.bytes_to_copy += (places.to_fill - int{need.target != kNoHolder}) * bytes;
+      add(copies, need, block);
     }
+  }
+
+  void add(size_t urgency, const CopyNeed& need, BlockId block) {
+    if (busy_cubes_.contains({need.block_table->key(), need.cube})) return;
+    auto& needs = found_.by_urgency[urgency];
+    if (needs.size() < kMaxNeeds || needs.contains(need)) needs[need].push_back(block);
+  }
+
+  void add(const Reinstatement& one) {
+    const Replicas& replicas = one.block_table->replicas()[one.blocks[0]];
+    CopyNeed need{one.block_table, one.cube, replicas, one.place, false, {replicas.begin(), replicas.end()},
+                  one.holder};
+    need.sources.push_back(one.holder);
+    found_.counts.copies_to_make += one.blocks.size();
+    if (view_.holder(one.holder).shunned) return;
+    for (const BlockId block : one.blocks) add(kCopies + 1, need, block);
   }
 
   // Fills in the sources on record, and the place to fill first.
@@ -75,14 +101,14 @@ class NeedFinder {
       const HolderView& holder = view_.holder(need.replicas[place]);
       const bool lost = is_lost(need.replicas[place]);
       // No grace where a spare copy can take the place, which moves no bytes, or where one holds up a drain.
-      const auto takes_place = [&](HolderId spare) { return spare_fits(view_, need, place, spare); };
+      const auto takes_place = [&](HolderId spare) { return spare_fits(need, place, spare); };
       const auto ends_grace = [&](HolderId spare) { return view_.holder(spare).draining || takes_place(spare); };
       const bool gone = holder.presence == HolderView::gone ||
                         (holder.presence == HolderView::absent && std::ranges::any_of(spares, ends_grace));
       const int urgency = lost ? 3 : gone ? 2 : int{holder.draining};
       if (urgency == 0) continue;
       const bool can_be_filled =
-          std::ranges::any_of(spares, takes_place) || takers_.most_room(need.replicas, place) >= bytes;
+          std::ranges::any_of(spares, takes_place) || takers_.most_room(need.replicas, place, false) >= bytes;
       ++(can_be_filled ? places.to_fill : places.stuck);
       if (can_be_filled && urgency > worst) {
         worst = urgency;
@@ -92,15 +118,52 @@ class NeedFinder {
     return places;
   }
 
-  void add_spares(std::span<const Copy> copies, CopyNeed& need) const {
+  // False if no steady holder has the block, or room for it.
+  bool find_place_for_steady(uint64_t bytes, const std::vector<HolderId>& spares, CopyNeed& need) const {
+    const auto has_spare = [&](int place) {
+      return std::ranges::any_of(spares, [&](HolderId id) { return !part_time_[id] && spare_fits(need, place, id); });
+    };
+    const auto has_room = [&](int place) { return takers_.most_room(need.replicas, place, true) >= bytes; };
+    const auto first = static_cast<int>(scramble(need.cube) % kCopies);
+    const std::array places{first, (first + 1) % kCopies, (first + 2) % kCopies};
+    auto place = std::ranges::find_if(places, has_spare);
+    if (place == places.end()) place = std::ranges::find_if(places, has_room);
+    if (place == places.end()) return false;
+    need.place = *place;
+    need.steady_only = true;
+    return true;
+  }
+
+  // It needs no room for the copy. A draining one will do if the block cannot be read otherwise.
+  bool spare_fits(const CopyNeed& need, int place, HolderId spare) const {
+    HolderView holder = view_.holder(spare);
+    if (need.is_unreadable) holder.draining = false;
+    return holder.can_take(0) && fits_groups(view_, need.replicas, place, spare);
+  }
+
+  // One that failed last, or is draining, is only the last resort.
+  HolderId choose_spare(const CopyNeed& need, uint64_t bytes, const std::vector<HolderId>& spares) const {
+    HolderId last_resort = kNoHolder;
+    for (const HolderId id : spares) {
+      if (!spare_fits(need, need.place, id) || !need.admits(view_, id)) continue;
+      const auto failed = view_.failed.find({need.block_table->key(), need.cube});
+      if ((failed == view_.failed.end() || failed->second.target != id) && !view_.holder(id).draining) return id;
+      if (takers_.most_room(need.replicas, need.place, need.steady_only) < bytes) last_resort = id;
+    }
+    return last_resort;
+  }
+
+  std::vector<HolderId> live_spares(std::span<const Copy> copies, const Replicas& replicas) const {
+    std::vector<HolderId> spares;
     for (const Copy& copy : copies) {
       const bool is_live = view_.holder(copy.holder).presence == HolderView::live;
-      if (is_live && !is_home(need.replicas, copy.holder)) need.sources.push_back(copy.holder);
+      if (is_live && !is_home(replicas, copy.holder)) spares.push_back(copy.holder);
     }
+    return spares;
   }
 
   const RepairView& view_;
-  std::vector<char> troubled_;  // By id. A block on three untroubled holders needs no look.
+  std::vector<char> troubled_, part_time_;  // By id. Most blocks need no closer look.
   const Takers takers_;
   std::set<CubeKey> busy_cubes_;
   Needs found_;
@@ -110,25 +173,23 @@ class NeedFinder {
 
 Needs find_needs(const RepairView& view) { return NeedFinder(view).find(); }
 
-// It needs no room for the copy. A draining one will do if the block cannot be read otherwise.
-bool spare_fits(const RepairView& view, const CopyNeed& need, int place, HolderId spare) {
-  HolderView holder = view.holder(spare);
-  if (need.is_unreadable) holder.draining = false;
-  return holder.can_take(0) && fits_place(view, need.replicas, place, spare);
+bool CopyNeed::admits(const RepairView& view, HolderId holder) const {
+  return fits_groups(view, replicas, place, holder) && !(steady_only && view.holder(holder).part_time);
 }
 
 Takers::Takers(const RepairView& view) : view_(view) {
   for (size_t id = 0; id < view.holders.size(); ++id) {
     if (!view.holders[id].can_take(1)) continue;
-    HolderId& taker = roomiest_.try_emplace(view.holders[id].group, id).first->second;
+    HolderId& taker = roomiest_.try_emplace({view.holders[id].group, view.holders[id].part_time}, id).first->second;
     if (view.holders[id].room_bytes > view.holders[taker].room_bytes) taker = id;
   }
 }
 
-uint64_t Takers::most_room(const Replicas& replicas, int place) const {
+uint64_t Takers::most_room(const Replicas& replicas, int place, bool steady_only) const {
   uint64_t most = 0;
-  for (const auto& [group, taker] : roomiest_) {
-    if (fits_place(view_, replicas, place, taker)) most = std::max(most, view_.holder(taker).room_bytes);
+  for (const auto& [kind, taker] : roomiest_) {
+    if (steady_only && view_.holder(taker).part_time) continue;
+    if (fits_groups(view_, replicas, place, taker)) most = std::max(most, view_.holder(taker).room_bytes);
   }
   return most;
 }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "gateway/placement/repair_view.h"
@@ -17,6 +18,11 @@ struct CopyNeed {
   int place = 0;
   bool is_unreadable = false;     // No copy on record is live.
   std::vector<HolderId> sources;  // Live, with the blocks.
+  HolderId target = kNoHolder;    // One of those that is to take the place, so that no bytes move.
+  bool steady_only = false;       // The other two homes are part-time, and a steady holder has room.
+
+  // Whether this holder may take the place, if it has room.
+  bool admits(const RepairView& view, HolderId holder) const;
   auto operator<=>(const CopyNeed&) const = default;
 };
 
@@ -27,16 +33,16 @@ struct NeedCounts {
 };
 
 struct Needs {
-  // The most urgent first, which is by live copies on record. Cubes that have a job, or rest, are left out.
-  std::array<std::map<CopyNeed, std::vector<BlockId>>, kCopies + 1> by_urgency;
+  // The most urgent first, which is by live copies on record, and last the reinstatements. Cubes that have a job, or
+  // rest, are left out.
+  std::array<std::map<CopyNeed, std::vector<BlockId>>, kCopies + 2> by_urgency;
   NeedCounts counts;
+  std::set<HolderId> keeping;  // Some of their spare copies are to go on record. Other holders' may be dropped.
 };
 
-// Those of copies that are lost, on a holder that is gone, or on a draining one.
+// Those of copies that are lost, on a holder that is gone, or on a draining one; of blocks that have no steady home;
+// and of copies that have come back.
 Needs find_needs(const RepairView& view);
-
-// Whether a holder that has the copy already can take the place.
-bool spare_fits(const RepairView& view, const CopyNeed& need, int place, HolderId spare);
 
 // The holders that can take copies.
 class Takers {
@@ -44,11 +50,11 @@ class Takers {
   explicit Takers(const RepairView& view);
 
   // Among those that could take this place.
-  uint64_t most_room(const Replicas& replicas, int place) const;
+  uint64_t most_room(const Replicas& replicas, int place, bool steady_only) const;
 
  private:
   const RepairView& view_;
-  std::map<int, HolderId> roomiest_;  // Of each group.
+  std::map<std::pair<int, bool>, HolderId> roomiest_;  // By group, and by whether they are part-time.
 };
 
 }  // namespace dlvr

@@ -16,6 +16,8 @@ namespace {
 constexpr int kSwapsForEachCopy = 32;
 // Sharing a holder with one neighbour is as bad as a total speed that is off by a fifth.
 constexpr double kCrowdingCost = 0.2 * 0.2;
+// For each pair of part-time holders in a triple. It outweighs all else.
+constexpr double kPartTimePairCost = 100;
 
 // The least x for which the rising function reaches `goal`. It must get there.
 template <class Rising>
@@ -76,7 +78,10 @@ class Polisher {
       crowding += int{triple[0] == index} + int{triple[1] == index} + int{triple[2] == index};
     }
     const double off = speed_of(cube) / mean_speed_ - 1;
-    return off * off + kCrowdingCost * static_cast<double>(crowding);
+    int part_time = 0;
+    for (const HolderId other : triples_[cube]) part_time += int{candidates_[other].part_time};
+    const int pairs = part_time * (part_time - 1) / 2;
+    return off * off + kCrowdingCost * static_cast<double>(crowding) + kPartTimePairCost * pairs;
   }
 
   std::span<const Candidate> candidates_;
@@ -99,6 +104,28 @@ std::vector<Replicas> deal(std::span<const double> shares, CubeId cubes, double 
   return triples;
 }
 
+// Until the steady ones have a third of all speed.
+std::vector<Candidate> with_steady_ones_favoured(std::span<const Candidate> candidates) {
+  double steady = 0, part_time = 0;
+  for (const Candidate& holder : candidates) (holder.part_time ? part_time : steady) += holder.speed;
+  std::vector<Candidate> favoured(candidates.begin(), candidates.end());
+  for (Candidate& holder : favoured) {
+    if (!holder.part_time) holder.speed *= std::max(1.0, part_time / (kCopies - 1) / steady);
+  }
+  return favoured;
+}
+
+// It takes the place of the holder in its own group, if there is one.
+void include_steady_holder(std::array<const Candidate*, kCopies>& chosen, std::span<const Candidate> usable,
+                           uint64_t seed) {
+  if (!std::ranges::all_of(chosen, &Candidate::part_time)) return;
+  const auto lot = [&](const Candidate& holder) { return holder.part_time ? -1 : lot_of(holder, seed); };
+  const Candidate& best = *std::ranges::max_element(usable, {}, lot);
+  if (best.part_time) return;
+  const auto place = std::ranges::find(chosen, best.group, &Candidate::group);
+  (place == chosen.end() ? chosen[seed % kCopies] : *place) = &best;
+}
+
 }  // namespace
 
 bool spans_three_groups(std::span<const Candidate> candidates) {
@@ -110,7 +137,8 @@ bool spans_three_groups(std::span<const Candidate> candidates) {
 std::vector<double> fair_shares(std::span<const Candidate> candidates, double cubes) {
   DLVR_CHECK(spans_three_groups(candidates) && cubes > 0);
   std::map<int, std::vector<Candidate>> groups;
-  for (const Candidate& candidate : candidates) groups[candidate.group].push_back(candidate);
+  const std::vector<Candidate> favoured = with_steady_ones_favoured(candidates);
+  for (const Candidate& candidate : favoured) groups[candidate.group].push_back(candidate);
 
   // `rate` is in cubes for each unit of speed.
   const auto share = [](const Candidate& holder, double rate, double stretch) {
@@ -135,7 +163,8 @@ std::vector<double> fair_shares(std::span<const Candidate> candidates, double cu
     rates[entry.first] = rising(rate) > cubes ? solve(rising, cubes) : rate;
   }
   std::vector<double> shares;
-  for (const Candidate& holder : candidates) shares.push_back(share(holder, rates[holder.group], stretch));
+  shares.reserve(favoured.size());
+  for (const Candidate& holder : favoured) shares.push_back(share(holder, rates[holder.group], stretch));
   return shares;
 }
 
@@ -175,17 +204,15 @@ std::optional<Replicas> usable_replicas(const Replicas& wished, std::span<const 
     const auto found = std::ranges::find(usable, wished[place], &Candidate::id);
     if (found != usable.end() && has_new_group(*found)) chosen[place] = &*found;
   }
-  Replicas replicas{};
-  for (int place = 0; place < kCopies; ++place) {
-    if (chosen[place] == nullptr) {
-      const auto lot = [&](const Candidate& holder) { return has_new_group(holder) ? lot_of(holder, seed) : -1; };
-      const auto best = std::ranges::max_element(usable, {}, lot);
-      if (best == usable.end() || !has_new_group(*best)) return std::nullopt;
-      chosen[place] = &*best;
-    }
-    replicas[place] = chosen[place]->id;
+  for (const Candidate*& place : chosen) {
+    if (place != nullptr) continue;
+    const auto lot = [&](const Candidate& holder) { return has_new_group(holder) ? lot_of(holder, seed) : -1; };
+    const auto best = std::ranges::max_element(usable, {}, lot);
+    if (best == usable.end() || !has_new_group(*best)) return std::nullopt;
+    place = &*best;
   }
-  return replicas;
+  include_steady_holder(chosen, usable, seed);
+  return Replicas{chosen[0]->id, chosen[1]->id, chosen[2]->id};
 }
 
 }  // namespace dlvr

@@ -16,25 +16,29 @@ struct Candidate {
   int group = 0;
   double speed = 1;  // Positive.
   double room = 1;   // In cubes. Positive.
+  bool part_time = false;
 };
 
 bool spans_three_groups(std::span<const Candidate> candidates);
 
 // How many of `cubes` cubes each candidate should have a copy of: in proportion to its speed, as far as its room and
-// one copy for each group allow. If they do not fit at all, every room is stretched alike. Needs three groups.
+// one copy for each group allow. If they do not fit at all, every room is stretched alike. Steady candidates count as
+// faster if they would otherwise not get a copy of each cube between them. Needs three groups.
 std::vector<double> fair_shares(std::span<const Candidate> candidates, double cubes);
 
 // Bounds a layout's record. The cubes past it start again at the layout's beginning.
 constexpr CubeId kMaxLayoutCubes = 1 << 15;
 
 // Replicas for each cube of `grid`. Each candidate gets its fair share to within one cube. Beyond that, as far as may
-// be: all triples have the same total speed, because only its own triple can draw a cube; and a cube shares no holder
-// with its neighbours, or with itself in `previous`, which may be empty. Needs three groups.
+// be: all triples have as many part-time holders, so that each keeps as many copies as can be at night; they have the
+// same total speed, because only its own triple can draw a cube; and a cube shares no holder with its neighbours, or
+// with itself in `previous`, which may be empty. Needs three groups.
 std::vector<Replicas> make_layout(const IndexBox& grid, std::vector<Candidate> candidates,
                                   std::span<const Replicas> previous, uint64_t seed);
 
-// Keeps those of `wished` that are usable, and fills the other places with substitutes, drawn by speed. Callers with
-// the same seed pick the same substitutes, even if they disagree about other holders. Nothing without three groups.
+// Keeps those of `wished` that are usable, and fills the other places with substitutes, drawn by speed. One of the
+// three is steady, if any usable holder is. Callers with the same seed pick the same substitutes, even if they disagree
+// about other holders. Nothing without three groups.
 std::optional<Replicas> usable_replicas(const Replicas& wished, std::span<const Candidate> usable, uint64_t seed);
 
 // The candidate's place in a draw weighted by speed: the highest wins.

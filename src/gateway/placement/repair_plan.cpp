@@ -55,11 +55,10 @@ class Planner {
     std::ranges::stable_sort(job.sources, {},
                              [&](HolderId id) { return std::pair(sending_[id].bytes, -view_.holder(id).speed); });
     if (sending_[job.sources[0]].is_full()) return;
-    const uint64_t room_for = takers_.most_room(need.replicas, need.place) / bytes;
-    const std::optional<HolderId> spare = choose_spare(need, job, room_for == 0);
-    if (!spare) job.blocks.resize(std::min<uint64_t>(blocks.size(), room_for));
+    const uint64_t room_for = takers_.most_room(need.replicas, need.place, need.steady_only) / bytes;
+    if (need.target == kNoHolder) job.blocks.resize(std::min<uint64_t>(blocks.size(), room_for));
     job.bytes = job.blocks.size() * bytes;
-    const std::optional<HolderId> target = spare ? spare : choose_target(block_table, job);
+    const std::optional<HolderId> target = need.target != kNoHolder ? need.target : choose_target(need, job);
     if (!target || receiving_[*target].is_full()) return;
     job.target = *target;
     job.adopts_draining = view_.holder(job.target).draining;
@@ -72,21 +71,9 @@ class Planner {
     return failed == view_.failed.end() ? std::nullopt : std::optional(failed->second.target);
   }
 
-  // A holder that came back with a copy. One that failed last, or is draining, is only the last resort.
-  std::optional<HolderId> choose_spare(const CopyNeed& need, const CopyJob& job, bool is_last_resort) const {
-    std::optional<HolderId> again;
-    for (const HolderId id : job.sources) {
-      if (!spare_fits(view_, need, job.place, id)) continue;
-      if (id != failed_target(job) && !view_.holder(id).draining) return id;
-      if (is_last_resort) again = id;
-    }
-    return again;
-  }
-
-  std::optional<HolderId> choose_target(const BlockTable& block_table, const CopyJob& job) const {
-    const auto fits = [&](HolderId id) {
-      return view_.holder(id).can_take(job.bytes) && fits_place(view_, job.replicas, job.place, id);
-    };
+  std::optional<HolderId> choose_target(const CopyNeed& need, const CopyJob& job) const {
+    const BlockTable& block_table = *need.block_table;
+    const auto fits = [&](HolderId id) { return view_.holder(id).can_take(job.bytes) && need.admits(view_, id); };
     const std::optional<HolderId> failed = failed_target(job);
     const auto may_take = [&](HolderId id) { return fits(id) && id != failed; };
     // The holder that has the rest of the cube.

@@ -13,7 +13,7 @@ namespace dlvr {
 struct HolderView {
   enum Presence {
     live,
-    absent,  // For less than the grace period.
+    absent,  // For less than its grace period.
     gone,
   };
   Presence presence = absent;
@@ -23,6 +23,7 @@ struct HolderView {
   double speed = 1;
   uint64_t room_bytes = UINT64_MAX;
   bool shunned = false;  // It has just failed to take a copy.
+  bool part_time = false;
 
   bool can_take(uint64_t bytes) const { return presence == live && !draining && !shunned && room_bytes >= bytes; }
 };
@@ -66,6 +67,12 @@ struct RepairView {
 };
 
 // Whether `holder` could take this place without sharing a group with the other two.
+bool fits_groups(const RepairView& view, const Replicas& replicas, int place, HolderId holder);
+
+// The same, and without taking away the block's only steady home.
 bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder);
+
+// Whether the other two places have part-time holders.
+bool others_are_part_time(const RepairView& view, const Replicas& replicas, int place);
 
 }  // namespace dlvr

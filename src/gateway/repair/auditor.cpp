@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/net/time_slice.h"
+#include "gateway/placement/needs.h"
+#include "gateway/repair/holder_views.h"
 
 namespace dlvr {
 namespace {
@@ -150,7 +152,12 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     co_await fence(holders);
     audits = co_await audit_holders(context_, holders);
     co_await replace_findings(audits);
+    std::set<HolderId> keeping;
+    if (std::ranges::any_of(audits, [](const auto& entry) { return !entry.second.spare.empty(); })) {
+      keeping = co_await holders_keeping_spares();
+    }
     for (const auto& [holder, audit] : audits) {
+      if (keeping.contains(holder)) keep_until_[holder] = Clock::now() + kKeepMovedCopies;
       if (keep_until_[holder] > Clock::now()) kept.insert(holder);
     }
     std::map<HolderId, Audit> deletions;  // No frame needs those.
@@ -182,6 +189,14 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     }
   }
   destroy_on(context_.workers, std::move(audits));
+}
+
+Async<std::set<HolderId>> Auditor::holders_keeping_spares() {
+  RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
+                  .holders = view_holders(context_, Absences()),
+                  .findings = findings_};
+  const auto find = [&] { return find_needs(std::exchange(view, {})).keeping; };
+  co_return co_await run_on(context_.workers, find);
 }
 
 Async<> Auditor::replace_findings(const std::map<HolderId, Audit>& audits) {

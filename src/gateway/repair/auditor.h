@@ -19,6 +19,7 @@ class Auditor {
   uint64_t copies_unrecorded() const;
   // Those that are not down, and may have lost copies that the findings do not show yet.
   uint32_t holders_unchecked() const;
+  bool has_checked(HolderId holder) const { return checked_.contains(holder); }
 
   // The job's target has these blocks now, and is their home.
   void note_copied(const CopyJob& job, std::span<const BlockId> blocks);
@@ -31,14 +32,16 @@ class Auditor {
   Async<> recheck(std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
   Async<> replace_findings(const std::map<HolderId, Audit>& audits);
+  Async<std::set<HolderId>> holders_keeping_spares();
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
 
   Context& context_;
   std::function<void()> on_findings_;
   Findings findings_;
-  std::map<HolderId, Time> due_;         // A holder without an entry is due now.
-  std::map<HolderId, Time> keep_until_;  // Frames under way may still ask it for copies that have moved away.
+  std::map<HolderId, Time> due_;  // A holder without an entry is due now.
+  // Frames under way may still ask it for copies that have moved away, or its spare copies are going on record.
+  std::map<HolderId, Time> keep_until_;
   std::map<HolderId, uint64_t> unrecorded_;
   std::set<HolderId> checking_, checked_;
   Setbacks<HolderId> failed_;  // Each try raises a fence, which holds up commits.

@@ -5,18 +5,20 @@ namespace dlvr {
 std::vector<HolderView> view_holders(const Context& context, const Absences& absences) {
   std::vector<HolderView> holders;
   const PlacementWeights weight = context.roster.weights();
-  const Time grace_began = Clock::now() - context.repair_grace();
+  const Time now = Clock::now();
   for (const auto& [id, member] : context.roster.members()) {
     holders.resize(id + 1);
-    const bool is_gone = member.has_failed_since(grace_began) || absences.length(id) > context.repair_grace();
+    const Duration grace = member.grace(context.grace_periods());
+    const bool is_gone = member.has_failed_since(now - grace) || absences.length(id) > grace;
     holders[id] = {.presence = !member.has_failed() ? HolderView::live
                                : is_gone            ? HolderView::gone
                                                     : HolderView::absent,
                    .draining = member.draining,
-                   .settled = member.has_been_up_since(grace_began),
+                   .settled = member.has_been_up_since(now - context.repair_grace()),
                    .group = member.group,
                    .speed = weight.of(member.speed()),
-                   .room_bytes = member.room_bytes.value_or(0)};
+                   .room_bytes = member.room_bytes.value_or(0),
+                   .part_time = member.is_part_time()};
   }
   return holders;
 }

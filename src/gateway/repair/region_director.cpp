@@ -229,13 +229,13 @@ const RegionTier* RegionDirector::wanted(const TierKey& key) {
   return tier == tiers.end() ? nullptr : &*tier;
 }
 
-// In order of id: those whose copies count, which an absent holder's do for the grace period.
+// In order of id: those whose copies count, which an absent holder's do for its grace period.
 std::vector<RegionHost> RegionDirector::hosts() const {
   const Time now = Clock::now(), grace_began = now - context_.repair_grace();
   const PlacementWeights weight = context_.roster.weights();
   std::vector<RegionHost> hosts;
   for (const auto& [id, member] : context_.roster.members()) {
-    if (member.draining || member.has_failed_since(grace_began)) continue;
+    if (member.draining || member.has_failed_since(now - member.grace(context_.grace_periods()))) continue;
     const auto avoided = avoided_until_.find(id);
     const bool can_take = member.is_live() && map_.has_heard(id) && spare_bytes(member) > 0 &&
                           (avoided == avoided_until_.end() || avoided->second < now);

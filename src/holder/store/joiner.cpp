@@ -85,6 +85,7 @@ Async<bool> Joiner::try_join(std::string gateway) {
     wire::Join join;
     join.set_address(node_.config().advertise);
     join.set_speed(speed_());
+    join.set_part_time(node_.config().holder.part_time);
     connection = co_await node_.endpoint().dial(gateway, Role::gateway, std::string());
     co_await connection->call<wire::Joined>(join, Lane::control, kJoinTimeout);
     spdlog::info("joined through {}", gateway);

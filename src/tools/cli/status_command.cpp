@@ -124,7 +124,9 @@ std::string work_of(const ClusterStatus& status) {
   if (!status.catalog_up) return "waiting for the catalog";
   if (repair.copies_to_make > 0)
     return fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left);
-  if (repair.blocks_short > 0 || repair.copies_stuck > 0) return "waiting for holders to come back or to join";
+  if (repair.blocks_short > repair.blocks_short_for_now || repair.copies_stuck > 0)
+    return "waiting for holders to come back or to join";
+  if (repair.blocks_short > 0) return "nothing to do, since the part-time holders are expected back";
   if (status.recovering) return "nothing to do for the blocks on record";
   return repair.current ? "nothing to do" : "checking the holders' disks";
 }
@@ -134,6 +136,11 @@ void print_repair(const ClusterStatus& status) {
   fmt::print("blocks    {} saved in {} datasets, {} short of copies, {} with no live copy\n",
              figure(status.blocks, status.blocks_counted && !status.recovering), status.datasets,
              figure(repair.blocks_short, repair.current), figure(repair.blocks_unreadable, repair.current));
+  if (repair.blocks_without_steady_copy > 0) {
+    fmt::print(
+        "          {} are on part-time holders only{}\n", repair.blocks_without_steady_copy,
+        repair.copies_to_make > 0 || repair.blocks_unreadable > 0 ? "" : ": add a steady holder, or make room on one");
+  }
   if (repair.copies_unrecorded > 0 && repair.current) {
     fmt::print("          holders have {} copies of blocks that are on no record: `dlvr recover` takes them back\n",
                repair.copies_unrecorded);
@@ -149,18 +156,22 @@ void print_repair(const ClusterStatus& status) {
 
 void print_holders(std::vector<HolderStatus> holders, bool all, bool counted) {
   if (!all && holders.size() > kMaxHoldersShownUnasked) {
-    std::erase_if(holders, [](const HolderStatus& holder) { return holder.state == "up" && !holder.draining; });
+    std::erase_if(holders, [](const HolderStatus& holder) {
+      return (holder.state == "up" || (holder.state == "down" && holder.part_time)) && !holder.draining;
+    });
   }
   if (holders.empty()) return;
   std::ranges::sort(holders,
                     [](const auto& a, const auto& b) { return strverscmp(a.name.c_str(), b.name.c_str()) < 0; });
-  fmt::print("\n{:<12} {:<8} {:<14} {:>10} {:>10} {:>8} {:>9} {:>9}\n", "holder", "group", "state", "speed M/s",
+  fmt::print("\n{:<12} {:<8} {:<15} {:>10} {:>10} {:>8} {:>9} {:>9}\n", "holder", "group", "state", "speed M/s",
              "usual M/s", "copies", "used GB", "free GB");
   for (const HolderStatus& holder : holders) {
-    fmt::print("{:<12} {:<8} {:<14} {:>10.1f} {:>10.1f} {:>8} {:>9.2f} {:>9.1f}\n", holder.name, holder.group,
-               holder.state + (holder.draining ? ", draining" : ""), holder.speed / 1e6, holder.usual_speed / 1e6,
-               counted ? std::to_string(holder.copies) : "?", holder.used_bytes / kGigabyte,
-               holder.free_bytes / kGigabyte);
+    fmt::print("{:<12} {:<8} {:<15} {:>10.1f} {:>10.1f} {:>8} {:>9.2f} {:>9.1f}\n", holder.name, holder.group,
+               holder.state + (holder.draining    ? ", draining"
+                               : holder.part_time ? ", part-time"
+                                                  : ""),
+               holder.speed / 1e6, holder.usual_speed / 1e6, counted ? std::to_string(holder.copies) : "?",
+               holder.used_bytes / kGigabyte, holder.free_bytes / kGigabyte);
   }
 }
 
@@ -175,6 +186,10 @@ void show_status(const StatusOptions& options) {
   print_gateways(status, access);
   fmt::print("holders   {} up, {} slow, {} down{}\n", count("up"), count("slow"), count("down"),
              retired > 0 ? fmt::format(", {} retired", retired) : "");
+  if (const auto part_time = std::ranges::count_if(status.holders, &HolderStatus::part_time)) {
+    fmt::print("          {} are part-time, and {} of those down\n", part_time,
+               std::ranges::count_if(status.holders, [](auto& one) { return one.part_time && one.state == "down"; }));
+  }
   print_repair(status);
   fmt::print("policy    {}\n", settings_in(status.policy));
   print_certificates(status.certificates_expire);
