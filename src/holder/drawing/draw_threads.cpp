@@ -98,8 +98,8 @@ void DrawThreads::wake() {
 // Threads are made when they are first needed.
 void DrawThreads::follow_meter() {
   const int threads = processor_.threads();
-  if (threads > queue_.threads()) threads_grew_.notify_all();
-  queue_.set_threads(threads);
+  if (threads > 1 && queue_.threads() == 1) threads_grew_.notify_all();
+  queue_.set_threads(processor_.side_by_side());
   for (int n = drawers_.size(); n < threads && !stopping_; ++n) {
     drawers_.emplace_back([this, n](const std::stop_token& stop) { work(stop, n); });
     if (n < kMostReaders) readers_.emplace_back([this, n](const std::stop_token& stop) { read(stop, n); });
@@ -261,26 +261,21 @@ void DrawThreads::measure(Lock& lock) {
   const bool is_due = !measured_ || was_slowed || Clock::now() > counted_ + kCountInterval;
   if (is_due && ProcessorMeter::share_in(middle) >= ProcessorMeter::kWholeShare) count_cores(lock);
   const double cores = std::max(processor_.cores(), ProcessorMeter::share_in(middle));
-  queue_.probed(kProbeWeightSeconds * processor_.effort_per_cpu_s() * cores / processor_.threads(),
+  queue_.probed(kProbeWeightSeconds * processor_.effort_per_cpu_s() * cores / processor_.side_by_side(),
                 kProbeWeightSeconds);
   measured_ = true;
   became_idle_.notify_all();
   wake();
 }
 
-// All threads probe at once, for as long as their number grows.
+// All threads probe at once.
 void DrawThreads::count_cores(Lock& lock) {
   counted_ = Clock::now();
-  SpellTimer timer = start_timer(lock);
-  for (int most = 0; processor_.could_grow() && processor_.threads() > most;) {
-    most = processor_.threads();
-    counting_until_ = Clock::now() + kLongestCount;
-    work_arrived_.notify_all();
-    for (; Clock::now() < counting_until_ && processor_.threads() == most && processor_.could_grow(); follow_meter()) {
-      if (measured_ && queue_.has_work()) break;
-      processor_.ran(probe(lock, timer));
-    }
-  }
+  counting_until_ = counted_ + kLongestCount;
+  work_arrived_.notify_all();
+  const auto is_open = [this] { return processor_.could_grow() && !(measured_ && queue_.has_work()); };
+  for (SpellTimer timer = start_timer(lock); Clock::now() < counting_until_ && is_open(); follow_meter())
+    processor_.ran(probe(lock, timer));
   counting_until_ = {};
 }
 

@@ -46,15 +46,11 @@ void ProcessorMeter::ran(const Spell& spell, bool decisive) {
 
   const bool all_ran = window_.wanted_s / window_.wall_s > 0.75 * threads_;
   window_ = {};
-  if (share < kCrowdedShare) {
-    threads_ = std::clamp<int>(std::lround(got), 1, threads_);
-    cores_ = std::min<double>(got, threads_);
-  } else if (all_ran) {
-    cores_ = share * threads_;
-    if (share >= kWholeShare) threads_ = std::min(2 * threads_, most_threads_);
-  } else {
-    cores_ = std::min<double>(std::max(got, cores_), threads_);
-  }
+  cores_ = std::min<double>(all_ran || share < kCrowdedShare ? got : std::max(got, cores_), threads_);
+  if (cores_ < kCrowdedShare) threads_ = 1;
+  if (share >= kWholeShare) threads_ = most_threads_;
 }
+
+int ProcessorMeter::side_by_side() const { return std::min<int>(std::max(std::lround(cores_), 2L), threads_); }
 
 }  // namespace dlvr

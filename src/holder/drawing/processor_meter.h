@@ -27,11 +27,14 @@ class ProcessorMeter {
   static double share_in(const Spell& spell);
 
   double effort_per_cpu_s() const { return effort_per_cpu_s_; }
-  // How many threads are worth running. It doubles while each gets a whole core, and falls to the cores that they get.
+  // How many threads to run: one while there is less than a core to be had, and otherwise all. Those that are too many
+  // cost little, and take up at once the cores that other programs leave.
   int threads() const { return threads_; }
   bool could_grow() const { return cores_ < kWholeShare * most_threads_; }
   double cores() const { return cores_; }
-  double share() const { return cores_ / threads_; }
+  // How many of the threads run at one time, and the part of a core that each of those gets.
+  int side_by_side() const;
+  double share() const { return cores_ / side_by_side(); }
 
   static constexpr double kWholeShare = 0.8, kCrowdedShare = 0.6;
 

@@ -20,7 +20,8 @@ TEST(ProcessorMeter, FindsTheCoresThatAreFreeAsTheyComeAndGo) {
   for (const double free_cores : {32.0, 6.0, 0.05, 1.0, 32.0}) {
     work(meter, free_cores);
     EXPECT_NEAR(meter.cores(), free_cores, free_cores / 4);
-    EXPECT_LE(meter.threads(), std::max(2 * free_cores, 1.0));
+    EXPECT_EQ(meter.threads(), free_cores < 1 ? 1 : 32);
+    EXPECT_LE(meter.side_by_side(), std::max(free_cores, 2.0));
   }
 }
 
