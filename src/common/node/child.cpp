@@ -8,12 +8,12 @@
 #include <unistd.h>
 
 #include <array>
-#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <thread>
 
 #include "common/base/fault.h"
+#include "common/base/priority.h"
 #include "common/base/text_file.h"
 
 namespace dlvr {
@@ -36,14 +36,6 @@ std::vector<char*> to_argv(const CommandLine& command) {
 
 enum class Life { detached, tied };
 
-// Linux may share cores out among sessions first, and a session has a niceness of its own. Both are only advice.
-void be_nicer(int niceness) {
-  std::array<char, 8> text{};
-  const char* const end = std::to_chars(text.begin(), text.end(), nice(niceness)).ptr;
-  [[maybe_unused]] const ssize_t written =
-      write(open("/proc/self/autogroup", O_WRONLY), text.data(), end - text.data());
-}
-
 // The child inherits no descriptors but these two.
 pid_t start(const CommandLine& command, Life life, int out, int errors, int niceness = 0) {
   const std::vector<char*> argv = to_argv(command);
@@ -51,7 +43,7 @@ pid_t start(const CommandLine& command, Life life, int out, int errors, int nice
   if (pid < 0) throw cannot_run(command.front(), std::strerror(errno));
   if (pid > 0) return pid;
   life == Life::detached ? setsid() : prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (niceness > 0) be_nicer(niceness);
+  if (niceness > 0) set_session_niceness(nice(niceness));
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(out, STDOUT_FILENO);
   dup2(errors, STDERR_FILENO);

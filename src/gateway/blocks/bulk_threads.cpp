@@ -1,12 +1,10 @@
 #include "gateway/blocks/bulk_threads.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "common/base/machine.h"
+#include "common/base/priority.h"
 
 namespace dlvr {
 namespace {
@@ -17,7 +15,7 @@ boost::asio::thread_pool* start_threads() {
   auto* pool = new boost::asio::thread_pool(0);  // It lasts as long as the process.
   for (unsigned n = 0; n < std::clamp(usable_cores(), 2u, 16u); ++n) {
     std::thread([pool] {
-      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNicerBy);
+      be_nicer_by(kNicerBy);
       pool->attach();
     }).detach();
   }

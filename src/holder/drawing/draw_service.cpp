@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 
 #include "common/base/machine.h"
 #include "common/protocol/convert.h"
@@ -52,9 +53,10 @@ wire::Regions to_message(std::span<const RegionKey> added, std::span<const Regio
 DrawService::DrawService(Node& node, Store& store)
     : node_(node),
       store_(store),
+      answers_bell_(node.loop(), eventfd(0, EFD_CLOEXEC)),
       brick_cache_(node.config().holder.cache_mb << 20),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
-      draw_threads_(usable_cores(), brick_cache_, bricks_, throttle_, [this] { send_answers_soon(); }),
+      draw_threads_(usable_cores(), true, brick_cache_, bricks_, throttle_, [this] { send_answers_soon(); }),
       uplink_(node.endpoint(), draw_threads_) {
   add_routes(node.router());
   add_metrics(node.metrics());
@@ -67,6 +69,7 @@ DrawService::DrawService(Node& node, Store& store)
   });
   warm(store.regions());
   spawn(node.loop(), beat());
+  spawn(node.loop(), await_answers());
 }
 
 DrawService::Told::Told(HolderLoad measured) : whole(to_wire(measured)), load(whole) {
@@ -111,6 +114,8 @@ void DrawService::add_metrics(Metrics& metrics) {
   metrics.gauge("dlvr_holder_speed", "Effort a second, just now.", [this] { return load().speed; });
   metrics.gauge("dlvr_holder_cores", "The cores that its threads get, as measured.",
                 [this] { return draw_threads_.cores(); });
+  metrics.gauge("dlvr_holder_starved_seconds", "How long a task would wait for other programs to leave a core.",
+                [this] { return draw_threads_.wait_for_core_s(); });
   metrics.gauge("dlvr_holder_link_bytes_per_second", "What it can send, as measured.",
                 [this] { return node_.endpoint().uplink_bytes_per_s(); });
   metrics.gauge("dlvr_holder_unsent_bytes", "Results that wait for the link.",
@@ -211,11 +216,14 @@ void DrawService::announce(const StoreChange& change) {
 }
 
 void DrawService::send_answers_soon() {
-  if (answers_posted_.exchange(true)) return;
-  asio::post(node_.loop(), [this] {
+  if (!answers_posted_.exchange(true)) eventfd_write(answers_bell_.native_handle(), 1);
+}
+
+Async<> DrawService::await_answers() {
+  for (eventfd_t rings = 0;; send_answers()) {
+    co_await answers_bell_.async_read_some(asio::buffer(&rings, sizeof rings), asio::use_awaitable);
     answers_posted_ = false;
-    send_answers();
-  });
+  }
 }
 
 void DrawService::send_answers() {

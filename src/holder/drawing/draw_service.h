@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/asio/posix/stream_descriptor.hpp>
+
 #include <map>
 
 #include "common/node/node.h"
@@ -50,6 +52,7 @@ class DrawService {
   void announce(const StoreChange& change);
   void warm(std::span<const RegionKey> regions);
   void send_answers_soon();
+  Async<> await_answers();
   void send_answers();
   Async<void> beat();
 
@@ -59,6 +62,8 @@ class DrawService {
   LoadNews news_;
   bool review_due_ = false;
   std::atomic<bool> answers_posted_ = false;
+  // Unlike a post, it takes no lock that a drawing thread could be holding when it loses its core.
+  asio::posix::stream_descriptor answers_bell_;
   BrickCache brick_cache_;
   BrickReader bricks_{store_, brick_cache_};
   Throttle throttle_;

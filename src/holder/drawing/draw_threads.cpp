@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "common/base/priority.h"
+
 namespace dlvr {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr int kFirstProbes = 5, kMostProbesInARow = 3;
 constexpr Duration kProbeInterval = 3s, kSlowedProbeInterval = 400ms;
 constexpr Duration kCountInterval = 30s, kLongestCount = 70ms;
 constexpr Duration kLongestStart = 2s;
+constexpr double kLongProbeSeconds = 0.007;
 
 // A busy holder spends this share of its drawing on probes.
 constexpr double kProbeShare = 0.01;
@@ -26,6 +29,11 @@ constexpr double kMostOverhead = 0.25;
 // While frames keep the holder busy, all other work together gets this share of a core, and a piece done this often.
 constexpr double kOtherWorkShare = 0.1;
 constexpr Duration kLongestWait = 250ms;
+
+constexpr Duration kWatchInterval = 40ms;
+
+// Readers hold the store's locks, and read only for work that was accepted. So they yield less.
+constexpr int kReadersNiceness = 10;
 
 // More would only make a disk seek.
 constexpr int kMostReaders = 4;
@@ -73,37 +81,70 @@ class DrawThreads::SpellTimer {
   Stopwatch watch_;
 };
 
-DrawThreads::DrawThreads(int most_threads, BrickCache& brick_cache, BrickReader& bricks, Throttle& throttle,
-                         std::function<void()> answers_ready)
-    : bricks_(bricks),
+DrawThreads::DrawThreads(int most_threads, bool yields, BrickCache& brick_cache, BrickReader& bricks,
+                         Throttle& throttle, std::function<void()> answers_ready)
+    : yields_(yields),
+      bricks_(bricks),
       throttle_(throttle),
       answers_ready_(std::move(answers_ready)),
       queue_(1, brick_cache, std::bind_front(&BrickReader::look_up, &bricks)),
       processor_(most_threads) {
   Lock lock(mutex_);
   follow_meter();
+  for (int n = 0; n < std::min(most_threads, kMostReaders); ++n)
+    readers_.emplace_back([this, n](const std::stop_token& stop) { read(stop, n); });
+  if (is_watched_at_all()) watcher_ = std::jthread([this] { watch(); });
   became_idle_.wait_for(lock, kLongestStart, [this] { return measured_; });
 }
 
 DrawThreads::~DrawThreads() {
   const std::scoped_lock lock(mutex_);
   stopping_ = true;
+  alert_watcher();
 }
 
 void DrawThreads::wake() {
-  if (measured_ && queue_.has_work()) work_arrived_.notify_all();
+  if (measured_ && queue_.has_work()) {
+    work_arrived_.notify_all();
+    alert_watcher();
+  }
   if (measured_ && queue_.has_reading()) reading_arrived_.notify_all();
 }
 
-// Threads are made when they are first needed.
+// Drawing threads are made when they are first needed.
 void DrawThreads::follow_meter() {
   const int threads = processor_.threads();
   if (threads > 1 && queue_.threads() == 1) threads_grew_.notify_all();
   queue_.set_threads(processor_.side_by_side());
   for (int n = drawers_.size(); n < threads && !stopping_; ++n) {
     drawers_.emplace_back([this, n](const std::stop_token& stop) { work(stop, n); });
-    if (n < kMostReaders) readers_.emplace_back([this, n](const std::stop_token& stop) { read(stop, n); });
   }
+}
+
+// The one thread here that keeps its priority, so that it can speak for those that do not get to run.
+void DrawThreads::watch() {
+  for (Duration cpu_before{};;) {
+    is_watched_.wait(false);
+    Lock lock(mutex_);
+    if (stopping_) return;
+    const Time began = Clock::now();
+    has_rested_ = !wants_core();
+    lock.unlock();
+    std::this_thread::sleep_for(kWatchInterval);
+    lock.lock();
+    const Duration cpu = drawing_clocks_.cpu_time();
+    const bool may_have_waited = wants_core() && !has_rested_ && !throttle_.has_held_since(began);
+    starvation_.watched(may_have_waited ? to_seconds(Clock::now() - began) : 0,
+                        to_seconds(cpu - std::exchange(cpu_before, cpu)));
+    is_watched_ = wants_core() || stopping_;
+    queue_.set_starvation({starvation_.wait_s(), StarvationMeter::kStillShare * processor_.effort_per_cpu_s()});
+    if (starvation_.wait_s() > 0) queue_.decline_late(Clock::now());
+    if (queue_.has_answers()) answers_ready_();
+  }
+}
+
+void DrawThreads::alert_watcher() {
+  if (is_watched_at_all() && !is_watched_.exchange(true)) is_watched_.notify_one();
 }
 
 DrawThreads::SpellTimer DrawThreads::start_timer(Lock& lock) {
@@ -118,9 +159,12 @@ void DrawThreads::work(const std::stop_token& stop, int number) {
   const auto is_wanted = [&] { return number < processor_.threads(); };
   const auto has_turn = [this] { return measured_ && queue_.has_work(); };
   const auto has_work = [&] { return has_turn() || Clock::now() < counting_until_; };
+  const ThreadClocks::Member member(drawing_clocks_);
+  if (yields_) run_only_on_idle_cores();
   Lock lock(mutex_);
   if (number == 0) measure(lock);
   while (threads_grew_.wait(lock, stop, is_wanted) && !stop.stop_requested()) {
+    has_rested_ = has_rested_ || !wants_core();
     if (!work_arrived_.wait_for(lock, stop, number == 0 ? probe_interval() : 1h, has_work)) {
       if (number == 0 && !stop.stop_requested()) measure(lock);
       continue;
@@ -164,7 +208,10 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
   effort_since_probe_ += turn.effort();
   queue_.finish_turn(std::move(turn), Clock::now());
   wake();
-  if (queue_.has_answers()) answers_ready_();
+  if (!queue_.has_answers()) return;
+  lock.unlock();  // The thread that this wakes may take its core, and needs the lock.
+  answers_ready_();
+  lock.lock();
 }
 
 // A stripe cannot be put down, so work that should come before it is drawn by a stand-in while this thread waits.
@@ -176,6 +223,7 @@ void DrawThreads::pause_turn(const Job& job, SpellTimer& timer) {
   --running_;
   lock.unlock();
   std::jthread([&] {
+    const ThreadClocks::Member member(drawing_clocks_);
     Lock own_lock(mutex_);
     for (SpellTimer own_timer = start_timer(own_lock); is_overtaken();) take_turn(own_lock, own_timer);
   }).join();
@@ -188,6 +236,7 @@ void DrawThreads::pause_turn(const Job& job, SpellTimer& timer) {
 void DrawThreads::read(const std::stop_token& stop, int number) {
   const auto is_wanted = [&] { return number < processor_.threads(); };
   const auto has_reading = [this] { return measured_ && queue_.has_reading(); };
+  if (yields_) be_nicer_by(kReadersNiceness);
   Lock lock(mutex_);
   while (threads_grew_.wait(lock, stop, is_wanted) && !stop.stop_requested()) {
     if (!has_reading()) {
@@ -220,13 +269,14 @@ double DrawThreads::take_step(ReadStep& step) {
 
 Duration DrawThreads::probe_interval() const {
   const HolderLoad load = queue_.load();
-  return load.speed < load.usual_speed / 2 ? kSlowedProbeInterval : kProbeInterval;
+  return load.speed < load.usual_speed / 2 || starvation_.wait_s() > 0 ? kSlowedProbeInterval : kProbeInterval;
 }
 
 DrawThreads::Spell DrawThreads::probe(Lock& lock, SpellTimer& timer) {
   effort_since_probe_ = 0;
   const int running_before = ++running_;
   lock.unlock();
+  alert_watcher();
   Stopwatch watch;
   const double effort = task_renderer_.probe();
   const double cpu_s = watch.lap().cpu_s;
@@ -237,9 +287,22 @@ DrawThreads::Spell DrawThreads::probe(Lock& lock, SpellTimer& timer) {
   return spell;
 }
 
+// A thread that wakes up is granted a few milliseconds even on a core that is taken, and one probe would fit into
+// those.
+DrawThreads::Spell DrawThreads::long_probe(Lock& lock, SpellTimer& timer) {
+  const Time began = Clock::now();
+  Spell all = probe(lock, timer);
+  while (all.own_cpu_s < kLongProbeSeconds && !stopping_ && !queue_.has_work() && !throttle_.has_held_since(began)) {
+    const Spell one = probe(lock, timer);
+    all = {all.wall_s + one.wall_s, 0, all.own_cpu_s + one.own_cpu_s, all.process_cpu_s + one.process_cpu_s,
+           std::max(all.running, one.running)};
+  }
+  return all;
+}
+
 // At the start, and after a rest. A probe that is slow is repeated, since it may only have lost its core for a moment.
 void DrawThreads::measure(Lock& lock) {
-  if (Clock::now() > other_work_seen_ + kProbeInterval) {
+  if (Clock::now() > other_work_seen_ + kProbeInterval && starvation_.wait_s() == 0) {
     lock.unlock();
     malloc_trim(0);  // All is quiet, so the memory that uploads and frames have freed goes back.
     if (!measured_) task_renderer_.probe();  // The first one builds the scene.
@@ -248,10 +311,10 @@ void DrawThreads::measure(Lock& lock) {
   const bool was_slowed = probe_interval() == kSlowedProbeInterval;
   const double expected = std::min(processor_.cores(), 1.0);
   SpellTimer timer = start_timer(lock);
-  std::vector<Spell> spells{probe(lock, timer)};
+  std::vector<Spell> spells{long_probe(lock, timer)};
   const auto is_odd = [&] { return std::abs(std::log(ProcessorMeter::share_in(spells.back()) / expected)) > 0.3; };
   while (std::ssize(spells) < (!measured_ ? kFirstProbes : is_odd() ? kMostProbesInARow : 1)) {
-    spells.push_back(probe(lock, timer));
+    spells.push_back(long_probe(lock, timer));
   }
   std::ranges::sort(spells, {}, ProcessorMeter::share_in);
   const Spell& middle = spells[spells.size() / 2];
@@ -280,6 +343,7 @@ void DrawThreads::count_cores(Lock& lock) {
 }
 
 void DrawThreads::give_way() {
+  if (yields_) be_nicer_by(kNicest);
   thread_local Duration cpu_before{};
   const Duration cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID);
   const double piece_cpu_s = to_seconds(cpu - std::exchange(cpu_before, cpu));

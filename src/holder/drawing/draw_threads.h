@@ -5,7 +5,9 @@
 #include <thread>
 
 #include "holder/drawing/processor_meter.h"
+#include "holder/drawing/starvation_meter.h"
 #include "holder/drawing/task_renderer.h"
+#include "holder/drawing/thread_clocks.h"
 #include "holder/drawing/throttle.h"
 
 namespace dlvr {
@@ -15,8 +17,9 @@ namespace dlvr {
 // task, and the end of a slowdown is noticed though no gateway sends it work.
 class DrawThreads {
  public:
-  // Returns once the speed is measured. `answers_ready` is called on one of the threads.
-  DrawThreads(int most_threads, BrickCache& brick_cache, BrickReader& bricks, Throttle& throttle,
+  // Returns once the speed is measured. `answers_ready` is called on one of the threads. If they yield, they draw
+  // only on cores that nothing else wants, and hand back what they cannot get one for.
+  DrawThreads(int most_threads, bool yields, BrickCache& brick_cache, BrickReader& bricks, Throttle& throttle,
               std::function<void()> answers_ready);
   ~DrawThreads();
 
@@ -33,7 +36,12 @@ class DrawThreads {
     return processor_.cores();
   }
 
-  // For the threads of other work, between its pieces: lets frames go first, though not for ever.
+  double wait_for_core_s() {
+    const std::scoped_lock lock(mutex_);
+    return starvation_.wait_s();
+  }
+
+  // For the threads of other work, between its pieces: lets other programs and frames go first, though not for ever.
   void give_way();
 
  private:
@@ -54,12 +62,19 @@ class DrawThreads {
   double take_step(ReadStep& step);
   void wake();
   void follow_meter();
+  // A slowed holder's threads sleep most of the time, which looks the same as a wait for a core.
+  bool is_watched_at_all() const { return yields_ && !throttle_.is_always_on(); }
+  void alert_watcher();
+  void watch();
+  bool wants_core() const { return running_ > 0 || (measured_ && queue_.has_work()); }
 
   void measure(Lock& lock);
   void count_cores(Lock& lock);
   Spell probe(Lock& lock, SpellTimer& timer);
+  Spell long_probe(Lock& lock, SpellTimer& timer);
   Duration probe_interval() const;
 
+  const bool yields_;
   BrickReader& bricks_;
   TaskRenderer task_renderer_{bricks_};
   Throttle& throttle_;
@@ -69,12 +84,17 @@ class DrawThreads {
   std::condition_variable became_idle_;
   DrawQueue queue_;
   ProcessorMeter processor_;
+  StarvationMeter starvation_;
+  std::atomic<bool> is_watched_ = false;
+  bool has_rested_ = false;  // Since the watcher last looked.
+  ThreadClocks drawing_clocks_;
   int running_ = 0;  // Threads in a turn or a probe.
   double probe_effort_ = 0, effort_since_probe_ = 0;
   bool measured_ = false, stopping_ = false;
   Time counting_until_, counted_;  // While cores are counted, all threads probe.
   Time other_work_seen_, other_work_due_;
   std::vector<std::jthread> drawers_, readers_;
+  std::jthread watcher_;
 };
 
 }  // namespace dlvr

@@ -21,6 +21,7 @@ Time Throttle::charge(bool rested) {
   if (slowdown_ == 0 && further_ == 1) return paid_until_ = now;
   paid_until_ += from_seconds(to_seconds(used) * std::max(slowdown_, 1.0) * further_);
   paid_until_ = std::max(paid_until_, rested ? now : now - kLongestOversleep);
+  held_until_ = paid_until_;
   return paid_until_;
 }
 

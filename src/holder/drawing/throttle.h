@@ -24,6 +24,10 @@ class Throttle {
   // Sleeps until all the CPU time used so far has been paid for, or all but the last `leeway` of it.
   void pace(Duration leeway = {});
 
+  bool is_always_on() const { return slowdown_ > 0; }
+  // Whether it has made any thread sleep since then.
+  bool has_held_since(Time time) const { return held_until_.load() > time; }
+
   // While one lives, its thread's CPU time is not charged. For heartbeats, which are not to be slowed.
   class Exemption {
    public:
@@ -45,6 +49,7 @@ class Throttle {
   std::atomic<Duration> exempt_cpu_{};
   Duration charged_cpu_{};
   Time paid_until_;
+  std::atomic<Time> held_until_;
 };
 
 }  // namespace dlvr

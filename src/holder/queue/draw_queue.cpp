@@ -69,7 +69,7 @@ class DrawQueue::Forecast {
     double last_s = 0;  // The drawing of the last entry.
   };
 
-  explicit Forecast(const DrawQueue& queue) : queue_(queue) {}
+  explicit Forecast(const DrawQueue& queue) : queue_(queue), ends_{.processor_s = queue.starvation_.wait_s} {}
 
   Ends with(const Entry& entry) const {
     const Fetcher& fetcher = queue_.fetcher_;
@@ -206,7 +206,8 @@ bool DrawQueue::decline_late_once(Time now) {
       return forecast.delivery_s(*entry, forecast.with(*entry)) <= to_seconds(entry->deadline - now);
     };
     const bool is_normal = entry->job->task.priority == Priority::normal;
-    if (entry->waiting && !is_in_time(with_all)) {
+    // What is all under way will soon be done, unless its threads have lost their cores.
+    if ((entry->waiting || starvation_.wait_s > 0) && !is_in_time(with_all)) {
       if (last_new && is_normal && entry->is_accepted && is_in_time(without_new)) {
         decline(*last_new);
         return false;
@@ -404,6 +405,8 @@ void DrawQueue::answer(Entry& entry, ResultKind kind) {
 HolderLoad DrawQueue::load() const {
   HolderLoad load{meter_.speed(), meter_.usual_speed()};
   load.reads = fetcher_.costs();
+  if (starvation_.wait_s > 0) load.speed = std::min(load.speed, starvation_.most_speed);
+  load.backlog_s.fill(starvation_.wait_s);
   load.link_bytes_per_s = uplink_.bytes_per_s;
   load.unsent_bytes = uplink_.unsent_bytes;
   Forecast forecast(*this);

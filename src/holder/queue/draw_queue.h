@@ -55,12 +55,19 @@ struct Uplink {
   std::set<Requester> stalled;
 };
 
+// Other programs have all the cores. The speed meter learns that only when a turn ends, which may take seconds.
+struct Starvation {
+  double wait_s = 0;  // For a core, as any drawing must expect it. 0 if the holder is not starved.
+  double most_speed = 0;
+};
+
 class DrawQueue {
  public:
   DrawQueue(int threads, BrickCache& brick_cache, LookUp look_up = {})
       : threads_(threads), fetcher_(brick_cache, std::move(look_up)) {}
   void set_threads(int threads) { threads_ = threads; }
   int threads() const { return threads_; }
+  void set_starvation(Starvation starvation) { starvation_ = starvation; }
 
   // Work waits while much is unsent to its requester. If some does, call this again soon.
   void set_uplink(Uplink uplink) { uplink_ = std::move(uplink); }
@@ -148,6 +155,7 @@ class DrawQueue {
   Entries::iterator drop(Entries::iterator entry);
 
   int threads_;
+  Starvation starvation_;
   Entries entries_;  // By priority, then deadline, then arrival.
   Time reviewed_;    // The latest time that it was told.
   std::vector<QueueAnswer> answers_;

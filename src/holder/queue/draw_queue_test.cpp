@@ -90,6 +90,20 @@ TEST_F(DrawQueueTest, DrawsByPriorityThenDeadlineThenArrival) {
   EXPECT_TRUE(queue.is_idle());
 }
 
+TEST_F(DrawQueueTest, AWaitForACoreIsToldAndHandsBackEvenWhatIsUnderWay) {
+  add(1, 1ms, 2s);
+  const Turn stuck = queue.start_turn();
+  add(2, 1ms, 2s);
+  add(3, 1ms, 60s);
+  queue.set_starvation({.wait_s = 3, .most_speed = 10});
+  queue.decline_late(now);
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(1, 2));
+  EXPECT_THAT(queue.load().backlog_s, testing::Each(testing::Ge(3)));
+  EXPECT_EQ(queue.load().speed, 10);
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(3));
+}
+
 TEST_F(DrawQueueTest, UrgentWorkOvertakesALongTaskThatHasBegun) {
   add(1, 5s, 60s);
   const Time begun = now;

@@ -1,5 +1,6 @@
 
 #include "common/base/machine.h"
+#include "common/base/priority.h"
 #include "gateway/api/server.h"
 #include "gateway/frames/frame_service.h"
 #include "tools/cli/command.h"
@@ -8,6 +9,7 @@ namespace dlvr {
 namespace {
 
 [[noreturn]] void run_gateway(const std::filesystem::path& config_file) {
+  take_short_turns();
   Node node(NodeConfig::load(config_file, Role::gateway));
   asio::thread_pool workers(std::clamp(usable_cores(), 2u, 16u));
   FrameService frames(node);

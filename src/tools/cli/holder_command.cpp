@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "common/base/priority.h"
 #include "holder/drawing/draw_service.h"
 #include "holder/store/cut_service.h"
 #include "holder/store/joiner.h"
@@ -35,6 +36,7 @@ void keep_freed_memory() {
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { start_again(config_file); });
   const CutService cutting(node, store, [&] { drawing.give_way(); });
   Joiner joiner(node, [&] { return drawing.load().usual_speed; });
+  take_short_turns();
   node.run();
 }
 
