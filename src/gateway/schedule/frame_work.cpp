@@ -247,7 +247,7 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
     sketch_.reset();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.is_sketch && frame_.fleet.tuning.measures > 0)
+  if (shown.cuts.grid > 0 && !shown.has_holes && frame_.fleet.tuning.measures > shown.is_sketch)
     planner_.note_ray_error(shown.cuts, ray_error);
   if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);

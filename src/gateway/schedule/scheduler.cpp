@@ -208,8 +208,7 @@ void Scheduler::advance(Frame& frame, Time now) {
   if (std::optional<Picture> picture = work.take_picture(now)) {
     // Holes that no fault explains are not shown if the frame has another way to end, or should have had one.
     const bool is_unfinished = picture->has_holes && picture->has_timeouts && !has_png;
-    const bool is_needless = is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived;
-    if (is_unfinished && (is_needless || delivery_.can_refuse(frame.id, now))) return give_up(frame, now);
+    if (is_unfinished && (is_needless(frame) || delivery_.can_refuse(frame.id, now))) return give_up(frame, now);
     if (is_unfinished && frame.is_forced) {
       work.note_png(false, 0, now);
       if (work.is_over(now)) give_up(frame, now);
@@ -290,9 +289,15 @@ bool Scheduler::refuse_in_time(Frame& frame, Duration lacking, Duration needed, 
   return true;
 }
 
-// Ends a frame that has no true picture to show. Its stream needs a refusal unless it has had another answer meanwhile.
+// An outdated view, whose stream has had an answer since it came, and since any that it stands in for.
+bool Scheduler::is_needless(const Frame& frame) const {
+  const Stream& stream = streams_.at(frame.stream);
+  return is_outdated(frame) && stream.answered > std::max(frame.times.arrived, stream.last_superseded);
+}
+
+// Ends a frame that has no true picture to show.
 void Scheduler::give_up(Frame& frame, Time now) {
-  if (is_outdated(frame) && streams_.at(frame.stream).answered > frame.times.arrived) return supersede(frame);
+  if (is_needless(frame)) return supersede(frame);
   refuse(frame, now - frame.times.arrived, now - frame.times.arrived, now);
 }
 
@@ -311,10 +316,11 @@ void Scheduler::refuse(Frame& frame, Duration lacking, Duration needed, Time now
 }
 
 void Scheduler::supersede(Frame& frame) {
-  FrameSink& sink = *streams_.at(frame.stream).sink;
+  Stream& stream = streams_.at(frame.stream);
+  stream.last_superseded = std::max(stream.last_superseded, frame.times.arrived);
   const int64_t seq = *frame.seq;
   end(frame);
-  sink.superseded(seq);
+  stream.sink->superseded(seq);
 }
 
 void Scheduler::end(Frame& frame) {

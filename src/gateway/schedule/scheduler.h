@@ -80,10 +80,12 @@ class Scheduler {
     std::deque<FrameId> frames;  // The oldest first.
     FrameId newest = 0;          // The others are outdated, and only owe a first picture.
     Time answered;               // When it last got a picture or a refusal.
+    Time last_superseded;        // When the newest request that ended so had arrived.
   };
 
   Frame* find(FrameId frame);
   bool is_outdated(const Frame& frame) const { return streams_.at(frame.stream).newest != frame.id; }
+  bool is_needless(const Frame& frame) const;
   void outdate(Frame& frame);
   void start_if_due(Frame& frame, Time now);
   FrameWork::Terms terms_of(const Frame& frame) const;
