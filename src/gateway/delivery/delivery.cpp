@@ -235,7 +235,8 @@ std::optional<Delivery::Departure> Delivery::take(Time now) {
     if (is_outdated(frame) && !is_worth_showing(frame, now)) return supersede(frame, now);
     const std::optional<bool> final = leaves_as_final(frame, now);
     if (final && link_of(frame).time_to_drain() <= Outlet::kOverlap &&
-        outlet_.may_leave(frame.ticket, slot_for(frame, frame.kept->bytes), *final, reserve_.margin(), now))
+        outlet_.may_leave(frame.ticket, slot_for(frame, frame.kept->bytes), *final || is_outdated(frame),
+                          reserve_.margin(), now))
       ready.emplace_back(&frame, *final);
   }
   if (ready.empty()) return std::nullopt;

@@ -56,15 +56,15 @@ Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
   return std::max(sent_by_, now) + time_for(bytes);
 }
 
-bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const {
+bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool is_last, Duration margin, Time now) const {
   if (sent_by_ > now + kOverlap) return false;
-  if (final && now + kOverlap + margin >= latest_start(ticket, png)) return true;
+  if (is_last && now + kOverlap + margin >= latest_start(ticket, png)) return true;
   if (now < beside_until_ && leaves_beside(ticket, png.bytes, now)) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);
-  // A final picture frees its own slot, which leaves room for the later ones.
+  // A frame's last picture frees its own slot, which leaves room for the later ones.
   return std::ranges::none_of(slots_, [&](const auto& entry) {
     const auto& [other, slot] = entry;
-    return (!final || other < ticket) && sent_by + margin > latest_start(other, slot) + kOverlap;
+    return (!is_last || other < ticket) && sent_by + margin > latest_start(other, slot) + kOverlap;
   });
 }
 

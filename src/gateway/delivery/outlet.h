@@ -42,7 +42,7 @@ class Outlet {
   Time earliest_start(const Ticket& ticket, Time now) const;
 
   // A PNG waits for a gap between the other frames' slots, or else for its own. Slots begin `margin` early.
-  bool may_leave(const Ticket& ticket, const Slot& png, bool final, Duration margin, Time now) const;
+  bool may_leave(const Ticket& ticket, const Slot& png, bool is_last, Duration margin, Time now) const;
   // Gives when the link will have carried it.
   Time note_sent(const Ticket& ticket, size_t bytes, Time now);
   // When the link will have carried the PNGs that have left, but for one that leaves beside them.
