@@ -18,6 +18,7 @@ from .movies import orbit, save_movie, time_sweep
 from .provenance import load_manifests
 from .readers import open_volume
 from .readers.yt_grid import from_yt
+from .reduced import Histogram, Profile, Statistics
 from .slices import Slice
 from .stream import Stream
 from .volume import Volume
@@ -29,12 +30,15 @@ __all__ = [
     "Client",
     "DlvrError",
     "Frame",
+    "Histogram",
     "Late",
     "MissingBlocksWarning",
     "NotFullDetail",
     "OtherDataWarning",
+    "Profile",
     "Refused",
     "Slice",
+    "Statistics",
     "Stream",
     "Unreachable",
     "Volume",

@@ -18,6 +18,7 @@ from .link import LinkGauge
 from .local import read_cluster
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
+from .reductions import Reductions
 from .series import as_volumes, describe, describe_appended
 from .slices import Slice, read_slice
 from .snapshot import Snapshot
@@ -38,7 +39,7 @@ def _first_ready(dataset: Json) -> int:
     return int(min(dataset["ready"], default=0))
 
 
-class Client:
+class Client(Reductions):
     """A user's connection to a cluster. Threads may share it, and forked processes may inherit it.
 
     What is left out comes from DLVR_URL (URLs with commas between them), DLVR_TOKEN and DLVR_CA_FILE. One gateway is

@@ -15,6 +15,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 from urllib.parse import quote, urlsplit
 
@@ -128,6 +129,17 @@ def _send(
     connection.request(method, target, slices, headers | {"Content-Length": str(len(body))})
 
 
+def _pass_lines(response: http.client.HTTPResponse, on_line: Callable[[bytes], None]) -> None:
+    """readline() would take a broken connection for the answer's end."""
+    begun = bytearray()
+    while more := response.read1(_SLICE_BYTES):
+        *ends, rest = more.split(b"\n")
+        for end in ends:
+            on_line(bytes(begun + end))
+            begun.clear()
+        begun += rest
+
+
 class Hangup(ForkSafe):
     """Lets another thread end the calls that were given this. A gateway cancels a frame whose caller hangs up."""
 
@@ -226,15 +238,17 @@ class Gateways(ForkSafe):
         self,
         method: str,
         path: str,
-        payload: bytes | None = None,
+        payload: bytes | Callable[[], bytes] | None = None,
         *,
         limit_s: float = 2.0,
         timeout_s: float = USUAL_TIMEOUT_S,
+        on_line: Callable[[bytes], None] | None = None,
     ) -> bytes:
-        """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer."""
-        return Backoff().run(lambda: self._first_answer(method, path, payload, limit_s, timeout_s))
+        """As call(). A gateway that shows signs of life has `timeout_s` to begin its answer. See exchange() too."""
+        send = partial(self.exchange, method=method, path=path, body=payload, timeout_s=timeout_s, on_line=on_line)
+        return Backoff().run(lambda: self._first_answer(send, limit_s, timeout_s))
 
-    def _first_answer(self, method: str, path: str, payload: bytes | None, limit_s: float, timeout_s: float) -> bytes:
+    def _first_answer(self, send: Callable[..., bytes], limit_s: float, timeout_s: float) -> bytes:
         outcomes: queue.SimpleQueue[tuple[str, bytes | Exception]] = queue.SimpleQueue()
         hangup, patience_s = Hangup(), patience_for(limit_s)
 
@@ -243,9 +257,7 @@ class Gateways(ForkSafe):
         def ask(url: str, timing: Timing, is_repeat: bool = False) -> None:
             idle_s = 0 if is_repeat else LONGEST_IDLE_S
             try:
-                answer = self.exchange(
-                    url, method, path, payload, timeout_s=timeout_s, hangup=hangup, timing=timing, longest_idle_s=idle_s
-                )
+                answer = send(url, hangup=hangup, timing=timing, longest_idle_s=idle_s)
                 self._slowest_s = max(timing.header_s, _FADING_OF_SLOWEST * self._slowest_s)
                 outcomes.put((url, answer))
             except Refused as refusal:
@@ -306,10 +318,12 @@ class Gateways(ForkSafe):
         headers: dict[str, str] | None = None,
         timing: Timing | None = None,
         longest_idle_s: float = LONGEST_IDLE_S,
+        on_line: Callable[[bytes], None] | None = None,
     ) -> bytes:
         """One call to one gateway, which may be silent for `timeout_s`. Raises Refused or Unreachable.
 
-        A `body` that is a function is called once the connection is open.
+        A `body` that is a function is called once the connection is open. `on_line` gets the lines of an answer in
+        lines of JSON as they come, which are then not returned.
         """
         target = urlsplit(url).path + path  # A proxy may serve the gateway under a path.
         timing = timing or Timing()
@@ -329,6 +343,8 @@ class Gateways(ForkSafe):
                         _send(connection, method, target, payload, {**self.headers, **(headers or {})})
                     response = connection.getresponse()
                     begun, timing.unheard_since = time.monotonic(), None
+                    if on_line and response.getheader("Content-Type") == "application/x-ndjson":
+                        _pass_lines(response, on_line)
                     answer = response.read()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
@@ -338,6 +354,9 @@ class Gateways(ForkSafe):
                 if was_idle and isinstance(error, TimeoutError):
                     self.close_idle(url)  # The others may have died in the same way.
                 raise unreachable(url, error) from error
+            except BaseException:
+                connection.close()
+                raise
             timing.header_s, timing.body_s = begun - sent, time.monotonic() - begun
             with self._lock:
                 self._idle[url].append((connection, time.monotonic()))

@@ -53,6 +53,10 @@ void TileSet::add(std::span<const TilePiece> pieces, std::string bytes) {
   buffers_.push_back(std::move(buffer));
 }
 
+void TileSet::add_in_place(std::span<const TilePiece> pieces, std::span<const std::byte> coded) {
+  for (const TilePiece& piece : pieces) point_at({&piece, 1}, coded.subspan(piece.offset, piece.size));
+}
+
 void TileSet::point_at(std::span<const TilePiece> pieces, std::span<const std::byte> bytes) {
   if (bytes.size() != bytes_of(pieces)) throw bad_tiles();
   const std::byte* next = bytes.data();
@@ -113,12 +117,22 @@ void TileSet::decode(const TileSelection& selection, const IndexBox& box, std::s
     const IndexBox& to = is_inside ? box : part;
     const TileTarget target{is_inside ? &values[box.offset(part.low)] : whole_tile.data(), to.size(0),
                             int64_t{to.size(0)} * to.size(1)};
-    if (!decode_tile({part.size(0), part.size(1), part.size(2)}, index_->entries()[tile].form,
-                     TileIndex::dither_seed(part, index_->raw_checksum()),
-                     std::span(sections_[tile]).first(selection[tile]), target))
-      throw bad_tiles();
+    decode(tile, part, selection[tile], target);
     if (!is_inside) copy_overlap(part, whole_tile, box, values);
   }
+}
+
+void TileSet::decode_exactly(size_t tile, float* values) const {
+  DLVR_CHECK(depths_[tile] == index_->entries()[tile].sections());
+  const IndexBox voxels = index_->grid().voxels_of(index_->grid().tiles().at(static_cast<int64_t>(tile)));
+  decode(tile, voxels, depths_[tile], {values, voxels.size(0), int64_t{voxels.size(0)} * voxels.size(1)});
+}
+
+void TileSet::decode(size_t tile, const IndexBox& voxels, size_t sections, const TileTarget& target) const {
+  if (!decode_tile({voxels.size(0), voxels.size(1), voxels.size(2)}, index_->entries()[tile].form,
+                   TileIndex::dither_seed(voxels, index_->raw_checksum()), std::span(sections_[tile]).first(sections),
+                   target))
+    throw bad_tiles();
 }
 
 }  // namespace dlvr

@@ -25,6 +25,9 @@ class TileSet {
   // `pieces` are the first few that lacking() gave, and `bytes` has them back to back. Throws bad_tiles(), and then
   // has added nothing.
   void add(std::span<const TilePiece> pieces, std::string bytes);
+  // The same, but they lie at their offsets in `coded`, which must outlive the set and its copies. If it throws, it
+  // has added those before the bad one.
+  void add_in_place(std::span<const TilePiece> pieces, std::span<const std::byte> coded);
   // Takes what another set of the same level has more.
   void merge(const TileSet& other);
 
@@ -35,8 +38,11 @@ class TileSet {
   // kLeftOut, a NaN.
   // Throws bad_tiles().
   void decode(const TileSelection& selection, const IndexBox& box, std::span<float> values) const;
+  // One tile that it holds whole, x fastest. Throws likewise.
+  void decode_exactly(size_t tile, float* values) const;
 
  private:
+  void decode(size_t tile, const IndexBox& voxels, size_t sections, const TileTarget& target) const;
   void point_at(std::span<const TilePiece> pieces, std::span<const std::byte> bytes);
 
   std::shared_ptr<const TileIndex> index_;

@@ -1,4 +1,4 @@
-dlvr_folder(api USES http access recovery repair look node schedule)
+dlvr_folder(api USES http access recovery reduce repair look node schedule)
 
 file(GLOB web_files CONFIGURE_DEPENDS
   ${PROJECT_SOURCE_DIR}/web/*.html ${PROJECT_SOURCE_DIR}/web/*.css ${PROJECT_SOURCE_DIR}/web/*.js

@@ -45,6 +45,10 @@ class BlockTraffic {
 
   // Hold the result while holders cut a box out of blocks of so many bytes. Throws likewise.
   Async<FairShare::Share> turn_to_cut(std::string user, size_t block_bytes, Time deadline);
+  // Hold the result during a reduction. Null if the deadline passes first.
+  Async<FairShare::Share> turn_to_reduce(std::string user, Time deadline) {
+    return reducing_.take(std::move(user), 1, deadline);
+  }
 
   // Hold the result while a frame is being made.
   [[nodiscard]] Tally make_way();
@@ -65,6 +69,7 @@ class BlockTraffic {
   FairShare room_;
   FairShare to_holders_, from_holders_;  // These bound what is already on its way when a frame begins.
   FairShare cutting_;                    // Bounds what holders are asked to read from their disks.
+  FairShare reducing_{[] { return kMaxReductions; }, [](size_t held, size_t) { return held <= kMaxUserReductions; }};
   size_t frames_under_way_ = 0;
   Time yield_until_, inward_paid_until_;
   bool limiting_ = false;

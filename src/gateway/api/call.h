@@ -43,6 +43,8 @@ struct Call {
   std::string body;
   BlockPath upload;                                // Of a block's PUT, as of its header.
   std::optional<BlockTraffic::Transfer> transfer;  // Of the block that is the body, or the answer.
+  // Sends a line of JSON ahead of the Answer. The status is then 200, and the Answer or the refusal is the last line.
+  std::function<Async<>(std::string)> send_line;
 };
 
 struct Answer {

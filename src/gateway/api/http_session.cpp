@@ -9,6 +9,8 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <fmt/core.h>
 
+#include <sstream>
+
 #include "common/base/huge_pages.h"
 #include "common/http/call_reader.h"
 #include "common/http/headers.h"
@@ -56,6 +58,7 @@ class Exchange {
     }
     if (!answer) co_return false;
 
+    if (is_in_lines_) co_return co_await end_lines(std::move(*answer));
     const bool keep_alive = parser_.is_done() && parser_.keep_alive() && admitted_;
     co_await write(*answer, keep_alive);
     if (!parser_.is_done()) co_await linger(*caller_);
@@ -120,6 +123,7 @@ class Exchange {
     co_await api_.keeper.confirm(permit_);
     require_service();
     if (route.body == Body::block) co_await call.require_stated_checksum();
+    call.send_line = std::bind_front(&Exchange::send_line, this);
     Answer answer = co_await route.answer(call);
     // The cluster's own token may have come this far without a lease.
     if (only_reads_ || route.method == "GET") permit_.require();
@@ -221,10 +225,48 @@ class Exchange {
     return response;
   }
 
-  Async<> write(Answer& answer, bool keep_alive) {
+  void count_answer(int status) {
     api_.node.metrics()
-        .counter("dlvr_http_answers_total", "HTTP answers.", fmt::format(R"(status="{}")", answer.status))
+        .counter("dlvr_http_answers_total", "HTTP answers.", fmt::format(R"(status="{}")", status))
         .add();
+  }
+
+  // HTTP/1.0, which some proxies speak, has no chunks. There the lines end with the connection.
+  bool takes_chunks() const { return parser_.get().version() >= 11; }
+
+  Async<> send_line(std::string line) {
+    std::ostringstream text;
+    if (!std::exchange(is_in_lines_, true)) {
+      Answer begun{.content_type = "application/x-ndjson"};
+      count_answer(begun.status);
+      auto response = response_for(begun, takes_chunks() && parser_.keep_alive());
+      response.erase(field::content_length);
+      response.chunked(takes_chunks());
+      response.set("X-Accel-Buffering", "no");
+      text << response.base();
+    }
+    text << (takes_chunks() ? fmt::format("{:x}\r\n{}\r\n", line.size(), line) : line);
+    for (std::string_view rest = text.view(); !rest.empty();) {
+      caller_->close_after(kStallTimeout);
+      const auto some = asio::buffer(rest, kReadBytes);
+      rest.remove_prefix(co_await asio::async_write(caller_->stream(), some, asio::use_awaitable));
+    }
+    caller_->close_after(Duration::max());
+  }
+
+  Async<bool> end_lines(Answer last) {
+    if (last.status != 200) {
+      Json refusal = Json::parse(last.body);
+      refusal["http_status"] = last.status;
+      last.body = dump(refusal) + '\n';
+    }
+    co_await send_line(std::move(last.body));
+    co_await send_line("");
+    co_return takes_chunks() && parser_.keep_alive();
+  }
+
+  Async<> write(Answer& answer, bool keep_alive) {
+    count_answer(answer.status);
     auto response = response_for(answer, keep_alive);
     if (transfer_) co_return co_await write_block(response);
     caller_->begin_send(answer.content_type == "image/png" ? response.body().size() : 0);
@@ -255,7 +297,7 @@ class Exchange {
   const CallReader::Parser& parser_ = reader_.parser();
   Permit permit_;
   std::optional<BlockTraffic::Transfer> transfer_;  // Of the block that is the answer.
-  bool from_gateway_page_ = false, only_reads_ = true;
+  bool from_gateway_page_ = false, only_reads_ = true, is_in_lines_ = false;
   bool admitted_ = false;  // A connection that is over a limit or has a bad token is not kept.
 };
 

@@ -18,6 +18,7 @@
 #include "gateway/cluster/status.h"
 #include "gateway/recovery/missing_holders.h"
 #include "gateway/recovery/recovery.h"
+#include "gateway/reduce/reducing.h"
 #include "gateway/repair/attendance_clerk.h"
 #include "gateway/repair/director.h"
 #include "gateway/repair/drain.h"
@@ -370,6 +371,11 @@ Async<std::string> Keeper::read_box(BlockPath path, LevelBox box, std::function<
   co_await parts_->lease.require();
   const DatasetPtr dataset = co_await find_same_dataset(parts_->context, path.dataset, path.dataset_id, path.timestep);
   co_return co_await dlvr::read_box(parts_->context, dataset, path.timestep, box, std::move(still_wanted));
+}
+
+Async<std::string> Keeper::reduce(const ReductionRequest& request, const ReductionHooks& hooks) {
+  co_await parts_->lease.require();
+  co_return co_await dlvr::reduce(parts_->context, request, hooks);
 }
 
 Async<std::vector<BlockHolder>> Keeper::block_holders(BlockPath path) {

@@ -24,6 +24,8 @@ namespace dlvr {
 
 class Node;
 struct RecoveryReport;
+struct ReductionHooks;
+struct ReductionRequest;
 
 // Names a block, or with its first fields a dataset or a timestep.
 struct BlockPath {
@@ -86,6 +88,8 @@ class Keeper {
   Async<Geometry> geometry(BlockPath& path);
   // After geometry(). See gateway/blocks/box_reading.h.
   Async<std::string> read_box(BlockPath path, LevelBox box, std::function<void()> still_wanted);
+  // See gateway/reduce/reducing.h.
+  Async<std::string> reduce(const ReductionRequest& request, const ReductionHooks& hooks);
 
   // The bodies and answers are the messages of common/protocol/ingest.proto.
   Async<std::string> plan_ingest(std::string body, Permit permit);

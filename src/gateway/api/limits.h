@@ -21,6 +21,8 @@ constexpr int kMaxStrangers = 1024;           // Connections from one address th
 constexpr size_t kMaxBlockBytesHeld = size_t{1} << 30;
 // The same for the blocks that holders are cutting boxes out of.
 constexpr size_t kMaxBlockBytesBeingCut = size_t{8} << 30;
+// Reductions that run at once. Further ones wait.
+constexpr size_t kMaxReductions = 32, kMaxUserReductions = 4;
 constexpr Duration kLongestWaitForRoom = std::chrono::seconds(45);
 // A block that moves more slowly than this, for so long, loses its room if another user waits.
 constexpr double kSlowestBlockBytesPerS = 64e3;

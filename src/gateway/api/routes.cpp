@@ -13,6 +13,7 @@
 #include "gateway/api/caller.h"
 #include "gateway/api/look_routes.h"
 #include "gateway/api/posted_frame.h"
+#include "gateway/api/reduction_route.h"
 #include "gateway/api/voxel_routes.h"
 #include "gateway/api/web_files.h"
 
@@ -288,6 +289,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/datasets/*/timesteps/*/blocks/*/holders", Rights::read, Body::none, get_block_holders},
     {"GET", "/v1/datasets/*/timesteps/*/voxels", Rights::read, Body::none, get_voxels},
     {"GET", "/v1/datasets/*/timesteps/*/value", Rights::read, Body::none, get_value},
+    {"POST", "/v1/reductions", Rights::read, Body::other, post_reduction},
     {"POST", "/v1/ingest/plan", Rights::write, Body::other, plan_ingest},
     {"POST", "/v1/ingest/commit", Rights::write, Body::other, commit_ingest},
     {"GET", "/v1/tokens", Rights::admin, Body::none, get_tokens},

@@ -21,6 +21,7 @@ class DrawService {
 
   // See DrawThreads::give_way.
   void give_way() { draw_threads_.give_way(); }
+  double cores() { return draw_threads_.cores(); }
   HolderLoad load();
 
  private:

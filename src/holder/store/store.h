@@ -28,6 +28,12 @@ struct NewItem {
   bool coded = false;  // Whether they are encode_level's bytes, and not floats.
 };
 
+// Room for a coded level, which is used again and again.
+struct ScanBuffer {
+  std::unique_ptr<std::byte[]> bytes;
+  size_t size = 0;
+};
+
 // Thread-safe. What it lists is synced. A copy that fails its checksum is never returned, and is no longer
 // listed, but a block's bytes stay: they may be the last. Any read may throw "disk_failed", which may pass.
 class Store {
@@ -65,6 +71,9 @@ class Store {
   TileSet open_tiles(const ItemKey& key, Level level);
   // Adds at least these of the pieces that `tiles` lacks. Its index may then be another.
   void read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
+  // The same for a single pass over much of a level, with no copy and no fresh memory: `tiles` then borrows `buffer`.
+  void scan_tiles(const ItemKey& key, Level level, const TileSelection& wanted, TileSet& tiles, ScanBuffer& buffer,
+                  const Pace& pace);
 
   // Appends these levels to `bytes`, and gives the item's checksums. Does neither if it is absent or damaged.
   std::optional<LevelChecksums> append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes);
@@ -117,6 +126,7 @@ class Store {
   bool read_floats(const Place& place, File& file, Level level, std::span<float> values);
   bool read_coded(const Place& place, File& file, Level level, std::string& bytes);
   bool read_pieces(const Place& place, File& file, Level level, std::span<const TilePiece> pieces, TileSet& tiles);
+  bool read_all_tiles(const Place& place, File& file, Level level, TileSet& tiles);
   bool is_whole(const Place& place, File& file);
   void check_twins(const std::shared_ptr<Pack>& pack);
   void discard(const ItemKey& key, const Place& place);

@@ -1,6 +1,7 @@
 // The reading half of Store. Every byte is checked before it is handed out.
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <cstring>
 #include <ranges>
 
@@ -44,6 +45,17 @@ std::span<std::byte> grow(std::string& bytes, size_t more) {
   if (bytes.size() + more > bytes.capacity()) reserve_huge(bytes, bytes.size() + more);
   bytes.resize(bytes.size() + more);
   return std::as_writable_bytes(std::span(bytes)).last(more);
+}
+
+size_t end_of(const TilePiece& piece) { return piece.offset + piece.size; }
+
+// The first few, which are read in one call.
+std::span<const TilePiece> first_run(std::span<const TilePiece> pieces) {
+  size_t count = 1;
+  while (count < pieces.size() && pieces[count].offset <= end_of(pieces[count - 1]) + kBridgedGapBytes &&
+         end_of(pieces[count]) <= pieces[0].offset + kLongestRunBytes)
+    ++count;
+  return pieces.first(count);
 }
 
 }  // namespace
@@ -117,16 +129,13 @@ bool Store::read_pieces(const Place& place, File& file, Level level, std::span<c
   thread_local std::string run;
   std::string bytes;
   reserve_huge(bytes, dlvr::bytes_of(pieces));
-  const auto end_of = [](const TilePiece& piece) { return piece.offset + piece.size; };
-  for (size_t first = 0, end = 1; first < pieces.size(); first = end++) {
-    const size_t start = pieces[first].offset;
-    while (end < pieces.size() && pieces[end].offset <= end_of(pieces[end - 1]) + kBridgedGapBytes &&
-           end_of(pieces[end]) <= start + kLongestRunBytes)
-      ++end;
-    const size_t size = end_of(pieces[end - 1]) - start;
+  for (auto rest = pieces; !rest.empty();) {
+    const auto some = first_run(rest);
+    const size_t start = some.front().offset, size = end_of(some.back()) - start;
     run.resize(std::max(run.size(), size));
     if (!read_bytes(place, file, level, start, std::as_writable_bytes(std::span(run)).first(size))) return false;
-    for (size_t n = first; n < end; ++n) bytes.append(run, pieces[n].offset - start, pieces[n].size);
+    for (const TilePiece& piece : some) bytes.append(run, piece.offset - start, piece.size);
+    rest = rest.subspan(some.size());
   }
   return passes([&] { tiles.add(pieces, std::move(bytes)); });
 }
@@ -170,13 +179,43 @@ TileSet Store::open_tiles(const ItemKey& key, Level level) {
 void Store::read_tiles(const ItemKey& key, Level level, std::span<const TilePiece> pieces, TileSet& tiles) {
   if (pieces.empty()) return;
   read_copy(key, level, [&](const Place& place, File& file) {
-    if (place.pack->table.tiled && read_pieces(place, file, level, pieces, tiles)) return true;
-    // The index may be that of another coding of the same voxels, so only the copy's own can tell of damage.
-    std::string bytes;
-    if (!read_coded(place, file, level, bytes)) return false;
-    tiles = TileSet(place.box(level), place.item().checksums[level], std::move(bytes));
-    return true;
+    return (place.pack->table.tiled && read_pieces(place, file, level, pieces, tiles)) ||
+           read_all_tiles(place, file, level, tiles);
   });
+}
+
+void Store::scan_tiles(const ItemKey& key, Level level, const TileSelection& wanted, TileSet& tiles, ScanBuffer& buffer,
+                       const Pace& pace) {
+  if (covers(tiles.depths(), wanted)) return;
+  if (const size_t size = tiles.index().coded_bytes(); size > buffer.size) {
+    buffer = {};
+    buffer = {std::make_unique_for_overwrite<std::byte[]>(std::bit_ceil(size)), std::bit_ceil(size)};
+    advise_huge(buffer.bytes.get(), buffer.size);
+  }
+  const std::span<std::byte> coded(buffer.bytes.get(), buffer.size);
+  const auto scan = [&](const Place& place, File& file) {
+    const std::vector<TilePiece> pieces = tiles.lacking(wanted);
+    for (std::span rest(pieces); !rest.empty(); pace()) {
+      const auto some = first_run(rest);
+      const size_t start = some.front().offset;
+      if (!read_bytes(place, file, level, start, coded.subspan(start, end_of(some.back()) - start)) ||
+          !passes([&] { tiles.add_in_place(some, coded); }))
+        return false;
+      rest = rest.subspan(some.size());
+    }
+    return true;
+  };
+  read_copy(key, level, [&](const Place& place, File& file) {
+    return (place.pack->table.tiled && scan(place, file)) || read_all_tiles(place, file, level, tiles);
+  });
+}
+
+// An index may be that of another coding of the same voxels, so only the copy's own can tell of damage.
+bool Store::read_all_tiles(const Place& place, File& file, Level level, TileSet& tiles) {
+  std::string bytes;
+  if (!read_coded(place, file, level, bytes)) return false;
+  tiles = TileSet(place.box(level), place.item().checksums[level], std::move(bytes));
+  return true;
 }
 
 std::optional<LevelChecksums> Store::append(const ItemKey& key, Level finest, Level coarsest, std::string& bytes) {

@@ -4,6 +4,7 @@ dlvr_folder(cli
     client
     frames
     drawing
+    reducing
     formats
     ingest
     launch

@@ -4,6 +4,7 @@
 
 #include "common/base/priority.h"
 #include "holder/drawing/draw_service.h"
+#include "holder/reducing/reduce_service.h"
 #include "holder/store/cut_service.h"
 #include "holder/store/joiner.h"
 #include "holder/store/service.h"
@@ -35,6 +36,7 @@ void keep_freed_memory() {
   DrawService drawing(node, store);
   const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { start_again(config_file); });
   const CutService cutting(node, store, [&] { drawing.give_way(); });
+  ReduceService reducing(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   Joiner joiner(node, [&] { return drawing.load().usual_speed; });
   take_short_turns();
   node.run();

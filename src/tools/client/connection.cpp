@@ -1,6 +1,7 @@
 #include "tools/client/connection.h"
 
 #include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -17,6 +18,7 @@ namespace http = boost::beast::http;
 
 constexpr uint64_t kMaxAnswerBytes = uint64_t{1} << 30;
 constexpr int kTlsRoundTrips = 2;
+constexpr Duration kLongestSilenceBetweenLines = std::chrono::seconds(120);
 
 std::string body_or_throw(HttpAnswer answer) {
   if (answer.status / 100 == 2) return std::move(answer.body);
@@ -55,10 +57,30 @@ struct GatewayConnection::State {
     parser.body_limit(kMaxAnswerBytes);
     co_await http::async_read_header(line->stream(), buffer, parser, asio::use_awaitable);
     const Time begun = Clock::now();
-    co_await http::async_read(line->stream(), buffer, parser, asio::use_awaitable);
+    if (call.on_line && parser.get()[http::field::content_type] == "application/x-ndjson")
+      co_await read_lines(buffer, parser, call.on_line);
+    if (!parser.is_done()) co_await http::async_read(line->stream(), buffer, parser, asio::use_awaitable);
     reusable = !write_error && parser.keep_alive();
     answer = {static_cast<int>(parser.get().result_int()), std::move(parser.get().body()), begun - sent,
               Clock::now() - begun};
+  }
+
+  asio::awaitable<void> read_lines(boost::beast::flat_buffer& buffer, http::response_parser<http::string_body>& parser,
+                                   const std::function<void(std::string_view)>& on_line) {
+    parser.body_limit(boost::none);
+    std::string& text = parser.get().body();
+    for (asio::steady_timer silence(line->io()); !parser.is_done();) {
+      silence.expires_after(kLongestSilenceBetweenLines);
+      silence.async_wait([this](boost::system::error_code cancelled) {
+        if (!cancelled) line->close();
+      });
+      size_t searched = text.size();
+      co_await http::async_read_some(line->stream(), buffer, parser, asio::use_awaitable);
+      silence.cancel();
+      for (size_t end = 0; (end = text.find('\n', std::exchange(searched, 0))) != std::string::npos;
+           text.erase(0, end + 1))
+        on_line(std::string_view(text).substr(0, end));
+    }
   }
 
   // `deadline` is asked for once the round trip is known, with whether the connection is new.

@@ -47,6 +47,8 @@ void ProgressLine::finish(const UploadProgress& progress) {
   started_ = shown_ = Clock::now();
 }
 
+void ProgressLine::erase() const { fmt::print(stderr, "{}", terminal_ ? kEraseLine : ""); }
+
 void ProgressLine::say(const std::string& text) const {
   fmt::print(stderr, "{}{}\n", terminal_ ? kEraseLine : "", text);
 }

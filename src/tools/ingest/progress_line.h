@@ -11,7 +11,7 @@ namespace dlvr {
 // Shows an upload on standard error: one line that is redrawn on a terminal, and a line now and then in a log.
 class ProgressLine {
  public:
-  explicit ProgressLine(const Geometry& geometry);
+  explicit ProgressLine(const Geometry& geometry = {{1, 1, 1}});
 
   void show(const UploadProgress& progress);
   void show(const CoarseCopies& copies);
@@ -19,10 +19,11 @@ class ProgressLine {
   void finish(const UploadProgress& progress);
   // A line that stays.
   void say(const std::string& text) const;
+  // For other long work.
+  void show_if_due(const std::string& text);
+  void erase() const;
 
  private:
-  void show_if_due(const std::string& text);
-
   double block_bytes_;  // The mean.
   bool terminal_;
   Time started_, shown_;

@@ -1,0 +1,95 @@
+"""One reduction's call, which outlasts the gateway that it began on."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import threading
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+from tqdm.auto import tqdm
+
+from .errors import MissingBlocksWarning, Refused, Unreachable
+from .frame import Json
+from .gateways import Gateways, to_json
+from .voxels import READ_TIMEOUT_S
+
+# Gets the share of the work that is done, from 0 to 1.
+ShareDone = Callable[[float], None]
+
+
+class _Bar:
+    """On standard error, from the first news on. A quick call has none."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._bar: Any = None
+
+    def __call__(self, done: float) -> None:
+        if self._bar is None and done < 1:
+            self._bar = tqdm(total=1, desc=self._name, delay=1, bar_format="{l_bar}{bar}| {elapsed}<{remaining}")
+        if self._bar is not None:
+            self._bar.update(done - self._bar.n)
+
+    def close(self) -> None:
+        if self._bar is not None:
+            self._bar.close()
+
+
+class _Call:
+    """Two gateways may answer at once, if the first seemed stalled. Their results are the same."""
+
+    def __init__(self, request: Json, progress: ShareDone | None) -> None:
+        self._request, self._progress = request | {"progress": True}, progress
+        self._lock = threading.Lock()
+        self._timesteps: list[int] = []
+        self._results: dict[int, Json] = {}
+        self._done_before = self._done = 0.0
+
+    def body(self) -> bytes:
+        """Asks only for what has not come, with the same edges."""
+        with self._lock:
+            left = [timestep for timestep in self._timesteps if timestep not in self._results]
+            if not left:
+                return to_json(self._request).encode()
+            first = self._results[self._timesteps[0]]
+            self._done_before = self._done
+            rest = {"timesteps": left, "dataset_id": first["dataset_id"], "bins": first.get("bins")}
+            return to_json(self._request | rest).encode()
+
+    def take(self, text: bytes) -> None:
+        line = json.loads(text)
+        with self._lock:
+            if line["status"] == "running":
+                self._done = max(self._done, self._done_before + (1 - self._done_before) * line["done"])
+                if self._progress:
+                    self._progress(self._done)
+            elif line["status"] == "ok":
+                self._timesteps = self._timesteps or line.get("timesteps", [line["timestep"]])
+                self._results.setdefault(line["timestep"], line)
+            else:
+                raise Refused(line, line["http_status"])
+
+    def results(self) -> list[Json]:
+        with self._lock:
+            if not self._timesteps or set(self._timesteps).difference(self._results):
+                raise Unreachable("the gateway's answer broke off")
+            progress, self._progress = self._progress, None
+            if progress:
+                progress(1.0)
+            return [self._results[timestep] for timestep in self._timesteps]
+
+
+def call_reduction(gateways: Gateways, request: Json, progress: bool | ShareDone) -> list[Json]:
+    """Gives each timestep's answer."""
+    with contextlib.closing(_Bar(request["dataset"])) as bar:
+        call = _Call(request, bar if progress is True else progress or None)
+        last = gateways.call_for_bytes("POST", "/v1/reductions", call.body, timeout_s=READ_TIMEOUT_S, on_line=call.take)
+        if last:
+            call.take(last)
+        answers = call.results()
+    if missing := sum(len(answer["missing_blocks"]) for answer in answers):
+        warnings.warn(f"{missing} blocks are missing from this result", MissingBlocksWarning, stacklevel=4)
+    return answers

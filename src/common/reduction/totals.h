@@ -1,0 +1,60 @@
+// What a reduction has found in some blocks. Blocks may be added in any order and any grouping, to the same bits.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/reduction/reduction.h"
+#include "common/reduction/reproducible_sum.h"
+
+namespace dlvr {
+
+// Of the voxels in one bin. Without a field of weights, each has a weight of 1.
+struct BinSums {
+  uint64_t count = 0;
+  double weights = 0, values = 0, squares = 0;  // The last two are weighted.
+  float low = HUGE_VALF, high = -HUGE_VALF;
+};
+
+// Of equal values, the one that comes first in the volume wins.
+struct Extreme {
+  void lower_to(const Extreme& other) {
+    if (std::pair(other.value, other.voxel) < std::pair(value, voxel)) *this = other;
+  }
+
+  float value = HUGE_VALF;
+  int64_t voxel = 0;  // Its offset in the whole level.
+};
+
+class Totals {
+ public:
+  Totals() = default;
+  explicit Totals(const wire::Reduction& reduction);
+
+  // The sums of one whole block.
+  void add(size_t bin, const BinSums& sums);
+
+  // Only the bins that have voxels.
+  std::string packed() const;
+  // Throws the Fault for a malformed message, and may then have added a part.
+  void add_packed(std::span<const std::byte> packed);
+
+  size_t size() const { return counts_.size(); }
+  // What the reduction's kind leaves out is as in an empty bin.
+  BinSums at(size_t bin) const;
+
+  // Only without axes. The second is of the negated values.
+  Extreme lowest, highest;
+
+ private:
+  struct Moments {
+    ReproducibleSum values, squares;
+    float low = HUGE_VALF, high = -HUGE_VALF;
+  };
+
+  std::vector<uint64_t> counts_;
+  std::vector<ReproducibleSum> weights_;  // These two are empty unless the reduction needs them.
+  std::vector<Moments> moments_;
+};
+
+}  // namespace dlvr

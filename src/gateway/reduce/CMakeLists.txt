@@ -1,0 +1,1 @@
+dlvr_folder(reduce USES blocks reduction)

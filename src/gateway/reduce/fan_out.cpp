@@ -1,0 +1,303 @@
+#include "gateway/reduce/fan_out.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+
+#include "common/net/time_slice.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "gateway/blocks/bulk_threads.h"
+#include "gateway/blocks/upload_target.h"
+#include "gateway/reduce/dealer.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 20ms, kRetryPause = 250ms;
+constexpr size_t kMostBlocksOnLoop = 2048;
+
+// A batch lasts many round trips, and so long that its result takes only a small share of either link.
+constexpr Duration kShortestTime = 500ms, kLongestTime = 30s;
+constexpr int kRoundTripsPerBatch = 10;
+constexpr double kResultsShareOfLink = 0.1, kNarrowLinkBytesPerS = 2.5e6;
+
+constexpr size_t kMostResultBytes = 64 << 20;
+
+struct Arrival {
+  HolderId holder = 0;
+  enum class Kind { computed, answered, failed } kind = Kind::failed;
+  Parcel<wire::Reduced> answer;
+  std::shared_ptr<const void> room;
+};
+
+// Shared with the calls to holders, which may outlast the round.
+struct Mailbox {
+  bool is_wanted(HolderId holder, uint64_t id) const {
+    const auto found = wanted.find(holder);
+    return found != wanted.end() && found->second == id;
+  }
+  void post(Arrival arrival) {
+    if (!is_closed) arrivals.push_back(std::move(arrival));
+    changed.notify_all();
+  }
+
+  std::map<HolderId, uint64_t> wanted;  // Batches' ids.
+  std::deque<Arrival> arrivals;
+  Signal changed;
+  bool is_closed = false;
+};
+
+Async<> ask(Roster& roster, std::shared_ptr<Mailbox> mailbox, RoomForResult room, HolderId holder,
+            wire::ReduceBlocks order, Duration patience) {
+  const uint64_t id = order.id();
+  Arrival arrival{holder};
+  try {
+    arrival.answer = co_await roster.fetch<wire::Reduced>(holder, std::move(order), patience);
+    const size_t bytes = arrival.answer.message.kept_bytes();
+    require_wire(bytes <= kMostResultBytes, "size of a result");
+    if (bytes > 0) {
+      mailbox->post({holder, Arrival::Kind::computed});
+      const std::function is_wanted = [mailbox, holder, id] { return mailbox->is_wanted(holder, id); };
+      arrival.room = co_await room(bytes, is_wanted);
+      wire::CollectTotals collect;
+      collect.set_id(id);
+      const auto kept = co_await roster.fetch<wire::Reduced>(holder, collect, transfer_time(bytes));
+      require_wire(kept.attachment.size() == bytes, "size of a result");
+      arrival.answer.attachment = kept.attachment;
+    }
+    arrival.kind = Arrival::Kind::answered;
+  } catch (const Fault& fault) {
+    spdlog::debug("holder {} did not reduce its batch: {}", holder, fault.what());
+  }
+  mailbox->post(std::move(arrival));
+}
+
+bool holds(const BlockTable& table, BlockId block, HolderId holder) {
+  return std::ranges::find(table.replicas()[block], holder) != table.replicas()[block].end();
+}
+
+Homes homes_of(std::span<const BlockTable> tables, BlockId block) {
+  static_assert(Homes::kNobody == kNoHolder);
+  Homes homes{tables[0].replicas()[block]};
+  std::ranges::sort(homes.holders);
+  for (int place = 0; place < kCopies; ++place) {
+    for (const BlockTable& table : tables) homes.fetches[place] += holds(table, block, homes.holders[place]) ? 0 : 1;
+  }
+  return homes;
+}
+
+size_t level_bytes(const FanOut& job) {
+  const size_t edge = job.reduction.geometry().block() >> job.reduction.level();
+  return sizeof(float) * edge * edge * edge * job.datasets.size();
+}
+
+// One try at some blocks, with their places as they were on record at its start.
+class Round {
+ public:
+  Round(Context& context, const FanOut& job, std::vector<BlockTable> tables)
+      : context_(context), job_(job), tables_(std::move(tables)) {}
+
+  // Gives those that are left.
+  Async<std::vector<BlockId>> run(std::span<const BlockId> blocks) {
+    const auto prepare = [&] {
+      dealer_ = std::make_unique<Dealer>(blocks, std::bind_front(homes_of, std::span(tables_)), level_bytes(job_),
+                                         std::bind_front(&Round::standing_of, this));
+      holders_ = dealer_->holders();
+    };
+    if (blocks.size() <= kMostBlocksOnLoop) {
+      prepare();
+    } else {
+      co_await run_on(bulk_threads(), prepare);
+    }
+    std::exception_ptr failure;
+    try {
+      co_await work();
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    mailbox_->is_closed = true;
+    mailbox_->arrivals.clear();
+    for (TimeSlice slice; !mailbox_->wanted.empty(); co_await slice.yield_if_spent())
+      stop(mailbox_->wanted.begin()->first);
+    std::vector<BlockId> left = failure || dealer_->blocks_left() == 0 ? std::vector<BlockId>() : dealer_->left();
+    if (blocks.size() > kMostBlocksOnLoop) destroy_on(bulk_threads(), std::move(dealer_));
+    if (failure) std::rethrow_exception(failure);
+    co_return left;
+  }
+
+ private:
+  Async<> work() {
+    TimeSlice slice;
+    for (Time next_look; dealer_->blocks_left() > 0; co_await slice.yield_if_spent()) {
+      if (!mailbox_->arrivals.empty()) {
+        Arrival arrival = std::move(mailbox_->arrivals.front());
+        mailbox_->arrivals.pop_front();
+        if (settle(arrival)) co_await job_.take(std::move(arrival.answer.attachment));
+      } else if (dealer_->batches_out() > 0) {
+        co_await mailbox_->changed.wait(next_look);
+      }
+      if (dealer_->blocks_left() == 0 || (dealer_->batches_out() > 0 && Clock::now() < next_look)) continue;
+      // Idle holders are looked at no more often than leaves the loop nine tenths of its time.
+      const Time began = Clock::now();
+      for (const HolderId holder : holders_) {
+        deal(holder);
+        co_await slice.yield_if_spent();
+      }
+      next_look = Clock::now() + std::clamp(9 * (Clock::now() - began), kTick, 10 * kTick);
+      if (dealer_->batches_out() == 0) break;
+      co_await job_.tick(job_.blocks.size() - dealer_->blocks_left());
+    }
+  }
+
+  // Gives whether its result counts.
+  bool settle(const Arrival& arrival) {
+    const HolderId holder = arrival.holder;
+    Dealer::Settlement settlement;
+    if (arrival.kind == Arrival::Kind::computed) {
+      dealer_->note_computed(holder, Clock::now());
+      return false;
+    }
+    if (arrival.kind == Arrival::Kind::failed) {
+      stop(holder);
+      dealer_->fail(holder);
+    } else {
+      const wire::Reduced& answer = arrival.answer.message;
+      mailbox_->wanted.erase(holder);
+      settlement =
+          dealer_->settle(holder, {answer.done().data(), answer.done().data() + answer.done_size()},
+                          {answer.lacking().data(), answer.lacking().data() + answer.lacking_size()}, Clock::now());
+      if (settlement.counts) result_bytes_ = static_cast<double>(arrival.answer.attachment.size());
+    }
+    for (const HolderId spoiled : settlement.spoiled) stop(spoiled);
+    deal(holder);
+    return settlement.counts;
+  }
+
+  Dealer::Standing standing_of(HolderId holder) const {
+    const Roster::Member* member = context_.roster.find(holder);
+    if (member == nullptr) return {};
+    const double speed = member->link->load.speed();
+    return {member->is_live() && !member->revoked, std::isnormal(speed) && speed > 0 ? speed : member->speed(),
+            member->link->round_trip};
+  }
+
+  Duration time_for(HolderId holder) const {
+    const double link =
+        std::min(context_.link_bytes_per_s() / static_cast<double>(holders_.size()), kNarrowLinkBytesPerS);
+    const Duration for_result =
+        from_seconds(std::min(result_bytes_ / (kResultsShareOfLink * link), to_seconds(kLongestTime)));
+    return std::max({kShortestTime, for_result, kRoundTripsPerBatch * standing_of(holder).round_trip});
+  }
+
+  void deal(HolderId holder) {
+    const Duration time = time_for(holder);
+    const std::vector<BlockId> blocks = dealer_->deal(holder, time, Clock::now());
+    if (blocks.empty()) return;
+    static uint64_t last_id = 0;
+    wire::ReduceBlocks order;
+    order.set_id(mailbox_->wanted[holder] = ++last_id);
+    order.set_time_ms(time / 1ms);
+    *order.mutable_reduction() = job_.reduction;
+    for (const BlockTable& table : tables_) describe(table, blocks, holder, *order.add_fields());
+    // Each of a holder's threads may begin a block at the last moment.
+    const Duration patience = time + transfer_time(level_bytes(job_));
+    spawn(context_.node.loop(), ask(context_.roster, mailbox_, job_.room, holder, std::move(order), patience));
+  }
+
+  void describe(const BlockTable& table, std::span<const BlockId> blocks, HolderId holder, wire::FieldBlocks& field) {
+    std::map<Replicas, wire::SourcedBlocks*> sets;
+    for (const BlockId block : blocks) {
+      add_key(*field.mutable_blocks(), table.key_of(block));
+      if (holds(table, block, holder)) continue;
+      wire::SourcedBlocks*& set = sets[table.replicas()[block]];
+      if (set == nullptr) {
+        set = field.add_elsewhere();
+        for (const HolderId peer : by_lot(table.replicas()[block], block)) {
+          if (standing_of(peer).is_live) *set->add_sources() = context_.roster.source(peer);
+        }
+      }
+      add_key(*set->mutable_blocks(), table.key_of(block));
+    }
+    if (!sets.empty()) field.set_grant(context_.grant(table.key(), wire::StorageGrant::READ));
+  }
+
+  // Each comes first as often as its share of their speed.
+  Replicas by_lot(Replicas peers, BlockId block) const {
+    std::ranges::sort(peers, std::greater(), [&](HolderId peer) {
+      const auto dice = static_cast<double>(scramble(uint64_t{block} << 16 | peer) >> 11);
+      return std::log(std::ldexp(dice, -53)) / standing_of(peer).speed;
+    });
+    return peers;
+  }
+
+  void stop(HolderId holder) {
+    const auto batch = mailbox_->wanted.extract(holder);
+    const FleetMember* member = context_.node.fleet().find(holder);
+    if (!batch || !member || !member->connection) return;
+    wire::StopReducing message;
+    message.set_id(batch.mapped());
+    member->connection->send(message);
+  }
+
+  Context& context_;
+  const FanOut& job_;
+  const std::vector<BlockTable> tables_;
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  std::unique_ptr<Dealer> dealer_;
+  std::vector<HolderId> holders_;
+  double result_bytes_ = 0;  // Of the latest.
+};
+
+Async<std::vector<BlockTable>> tables_of(Context& context, const FanOut& job) {
+  std::vector<BlockTable> tables;
+  tables.reserve(job.datasets.size());
+  for (const DatasetPtr& dataset : job.datasets)
+    tables.push_back(co_await saved_timestep(context, dataset, job.timestep));
+  co_return tables;
+}
+
+}  // namespace
+
+Async<BlockTable> saved_timestep(Context& context, DatasetPtr dataset, uint32_t timestep) {
+  const Dataset& description = dataset->description;
+  for (bool has_caught_up = false;; has_caught_up = true) {
+    co_await find_same_dataset(context, description.name, dataset->id, timestep);
+    const BlockTable table = co_await context.block_table(dataset, timestep);
+    if (table.is_complete()) co_return table;
+    if (has_caught_up) {
+      throw context.denial({FaultKind::conflict, "not_ready",
+                            fmt::format("timestep {} of \"{}\": only {} of its {} blocks are saved", timestep,
+                                        description.name, table.saved_count(), description.geometry.block_count())},
+                           dataset);
+    }
+    co_await context.catalog.catch_up_unless_down();
+  }
+}
+
+Async<std::vector<BlockId>> fan_out(Context& context, const FanOut& job) {
+  std::vector<BlockId> left = job.blocks;
+  std::vector<Fingerprint> contents;
+  for (Time give_up = Time::max();;) {
+    std::vector<BlockTable> tables = co_await tables_of(context, job);
+    for (size_t field = 0; field < tables.size(); ++field) {
+      if (field == contents.size()) contents.push_back(tables[field].content());
+      if (contents[field] != tables[field].content())
+        throw Fault(FaultKind::conflict, "dataset_replaced", "the timestep has been saved anew in the meantime");
+    }
+    const size_t before = left.size();
+    Round round(context, job, std::move(tables));
+    left = co_await round.run(left);
+    if (left.size() < before || give_up == Time::max()) give_up = Clock::now() + job.patience;
+    if (left.empty() || Clock::now() > give_up) co_return left;
+    // Holders may come back, and repair may have moved the blocks.
+    co_await job.tick(job.blocks.size() - left.size());
+    co_await sleep_for(kRetryPause);
+    co_await context.catalog.try_catch_up();
+  }
+}
+
+}  // namespace dlvr

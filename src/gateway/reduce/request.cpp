@@ -1,0 +1,223 @@
+#include "gateway/reduce/request.h"
+
+#include <fmt/format.h>
+
+#include <cfloat>
+#include <ranges>
+
+#include "common/base/fault.h"
+#include "common/protocol/convert.h"
+#include "common/protocol/dataset_json.h"
+
+namespace dlvr {
+namespace {
+
+Fault bad_request(const std::string& message) { return {FaultKind::bad_input, "bad_request", message}; }
+
+bool flag(const JsonField& object, std::string_view key) {
+  const auto field = object.find(key);
+  return field && field->boolean();
+}
+
+// So that squares of lengths stay finite.
+Vec3 centre_of(const JsonField& field) {
+  constexpr double kFarthest = 1e150;
+  if (length(field.vec3()) > kFarthest) field.refuse("is too far away");
+  return field.vec3();
+}
+
+void set_centre(wire::BinAxis& axis, const Vec3& centre) {
+  axis.mutable_centre()->Assign(centre.begin(), centre.end());
+}
+
+bool rises(const google::protobuf::RepeatedField<double>& edges) {
+  return std::isfinite(*edges.rbegin() - edges[0]) &&
+         std::ranges::adjacent_find(edges, [](double a, double b) { return !(a < b); }) == edges.end();
+}
+
+std::vector<uint32_t> timesteps_of(const JsonField& field) {
+  std::vector<uint32_t> timesteps;
+  if (field.json() == "all") return timesteps;
+  if (!field.json().is_array()) field.refuse("must be a list of timesteps, or \"all\"");
+  for (const JsonField& timestep : field.items(1, kMaxTimesteps))
+    timesteps.push_back(timestep.integer(0, kMaxTimesteps));
+  return timesteps;
+}
+
+Box bounds_of(const JsonField& field) {
+  field.allow_only({"min", "max"});
+  const auto min = field.find("min"), max = field.find("max");
+  return {min ? min->vec3() : Vec3{{-HUGE_VAL, -HUGE_VAL, -HUGE_VAL}},
+          max ? max->vec3() : Vec3{{HUGE_VAL, HUGE_VAL, HUGE_VAL}}};
+}
+
+wire::BinAxis sphere_of(const JsonField& field) {
+  field.allow_only({"centre", "radius"});
+  wire::BinAxis sphere;
+  sphere.set_by(wire::BinAxis::RADIUS);
+  set_centre(sphere, centre_of(field["centre"]));
+  sphere.add_edges(0);
+  sphere.add_edges(field["radius"].positive());
+  return sphere;
+}
+
+// From the centre, or along the axis, as far as voxels can count.
+std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction& reduction, bool is_log) {
+  const Geometry geometry = from_wire(reduction.geometry());
+  const Box bounds = box_of(reduction).bounds(geometry);
+  if (axis.by() != wire::BinAxis::RADIUS) return {bounds.min[axis.by()], bounds.max[axis.by()]};
+  Vec3 farthest{};
+  for (int n = 0; n < 3; ++n) farthest[n] = std::max(axis.centre(n) - bounds.min[n], bounds.max[n] - axis.centre(n));
+  double radius = length(farthest);
+  if (std::ranges::equal(reduction.sphere().centre(), axis.centre()))
+    radius = std::min(radius, reduction.sphere().edges(1));
+  return {is_log ? std::min(std::ranges::min(geometry.spacing) * (1 << reduction.level()), radius) / 2 : 0, radius};
+}
+
+}  // namespace
+
+ReductionRequest::ReductionRequest(const Json& json) {
+  const JsonField request(json);
+  request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps", "level", "weight", "bins", "box",
+                      "sphere", "where", "allow_missing", "progress"});
+  kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram"}));
+  reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
+  field_named(request["dataset"]);
+  if (const auto id = request.find("dataset_id")) dataset_id = dataset_id_from_json(*id);
+  if (const auto timestep = request.find("timestep"))
+    timesteps = {static_cast<uint32_t>(timestep->integer(0, kMaxTimesteps))};
+  if (const auto series = request.find("timesteps")) {
+    if (!timesteps.empty()) series->refuse("cannot go with timestep");
+    timesteps = timesteps_of(*series);
+    is_series = true;
+  }
+  if (const auto level = request.find("level")) reduction.set_level(static_cast<int>(level->integer(0, kCoarsest)));
+  if (const auto weight = request.find("weight")) reduction.set_weight(field_named(*weight));
+  if (const auto stated = request.find("box")) box = bounds_of(*stated);
+  if (const auto sphere = request.find("sphere")) *reduction.mutable_sphere() = sphere_of(*sphere);
+  if (const auto where = request.find("where")) read_where(*where);
+  allows_missing = flag(request, "allow_missing");
+  wants_progress = flag(request, "progress");
+
+  const auto stated = request.find("bins");
+  if (kind == Kind::statistics) {
+    if (stated) stated->refuse("are for a profile or a histogram");
+    return;
+  }
+  const Json one_axis = Json::array({Json::object()});
+  int64_t all = 1;
+  for (const JsonField& entry : stated.value_or(JsonField(one_axis)).items(1, kMaxBinAxes))
+    all *= bins.emplace_back(read_bins(entry)).count;
+  if (all > kMaxBins) throw bad_request(fmt::format("bins: there may be {} in all, not {}", kMaxBins, all));
+}
+
+uint32_t ReductionRequest::field_named(const JsonField& name) {
+  const auto found = std::ranges::find(datasets, name.text());
+  if (found != datasets.end()) return found - datasets.begin();
+  if (datasets.size() == kMaxReducedFields)
+    name.refuse(fmt::format("is one dataset too many: a reduction may read {}", kMaxReducedFields));
+  validate_name(name.text());
+  datasets.push_back(name.text());
+  wire::ValueRange& range = *reduction.add_ranges();
+  range.set_low(-FLT_MAX);
+  range.set_high(FLT_MAX);
+  return datasets.size() - 1;
+}
+
+void ReductionRequest::read_where(const JsonField& where) {
+  for (const JsonField& entry : where.items(0, size_t{2} * kMaxReducedFields)) {
+    entry.allow_only({"dataset", "min", "max"});
+    const auto name = entry.find("dataset"), min = entry.find("min"), max = entry.find("max");
+    if (min && max && min->number() > max->number()) max->refuse("must not be below min");
+    const int field = name ? static_cast<int>(field_named(*name)) : 0;
+    wire::ValueRange& range = *reduction.mutable_ranges(field);
+    if (min) range.set_low(std::max(range.low(), float_at_least(min->number())));
+    if (max) range.set_high(std::min(range.high(), float_at_most(max->number())));
+  }
+}
+
+ReductionRequest::Bins ReductionRequest::read_bins(const JsonField& entry) {
+  entry.allow_only({"by", "dataset", "centre", "edges", "count", "range", "scale"});
+  const auto by = entry.find("by"), name = entry.find("dataset"), centre = entry.find("centre");
+  Bins read;
+  wire::BinAxis& axis = read.axis;
+  axis.set_by(kind == Kind::profile && !name ? wire::BinAxis::RADIUS : wire::BinAxis::VALUE);
+  if (by) axis.set_by(static_cast<wire::BinAxis::By>(by->one_of({"x", "y", "z", "radius", "value"})));
+  if (name && axis.by() != wire::BinAxis::VALUE) name->refuse("is for bins by value");
+  if (centre && axis.by() != wire::BinAxis::RADIUS) centre->refuse("is for bins by radius");
+  if (name) axis.set_field(field_named(*name));
+  if (centre) set_centre(axis, centre_of(*centre));
+
+  const auto count = entry.find("count"), range = entry.find("range"), scale = entry.find("scale");
+  if (const auto edges = entry.find("edges")) {
+    if (count || range || scale) edges->refuse("cannot go with count, range or scale");
+    for (const JsonField& edge : edges->items(2, kMaxAxisBins + 1)) axis.add_edges(edge.number());
+    if (!rises(axis.edges())) edges->refuse("must rise");
+    read.count = axis.edges_size() - 1;
+  }
+  if (count) read.count = static_cast<int>(count->integer(1, kMaxAxisBins));
+  read.is_log = scale && scale->one_of({"linear", "log"}) == 1;
+  if (range) {
+    const std::vector<JsonField> ends = range->items(2, 2);
+    read.range = {read.is_log ? ends[0].positive() : ends[0].number(), ends[1].number()};
+    if (ends[0].number() >= ends[1].number()) range->refuse("must rise");
+  }
+  return read;
+}
+
+wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets) {
+  const Geometry& geometry = datasets[0]->geometry;
+  for (const Dataset* other : datasets) {
+    if (other->geometry == geometry) continue;
+    throw bad_request(fmt::format(R"(the datasets "{}" and "{}" must have the same shape, block, origin and spacing)",
+                                  datasets[0]->name, other->name));
+  }
+  wire::Reduction reduction = request.reduction;
+  *reduction.mutable_geometry() = to_wire(geometry);
+  const auto level = static_cast<Level>(reduction.level());
+  const IndexBox all = geometry.voxels_of(geometry.grid(), level);
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto indices = std::views::iota(0, all.high[axis]);
+    const auto first_from = [&](double place) {
+      const auto centre = [&](int32_t index) { return voxel_centre(geometry, level, axis, index); };
+      return static_cast<int32_t>(std::ranges::lower_bound(indices, place, {}, centre) - indices.begin());
+    };
+    reduction.add_low(request.box ? first_from(request.box->min[axis]) : 0);
+    reduction.add_high(request.box ? first_from(request.box->max[axis]) : all.high[axis]);
+    if (reduction.low(axis) < reduction.high(axis)) continue;
+    throw bad_request(fmt::format("box: it holds no voxel's centre. Along {}, those run from {} to {} in steps of {}",
+                                  "xyz"[axis], voxel_centre(geometry, level, axis, 0),
+                                  voxel_centre(geometry, level, axis, all.high[axis] - 1),
+                                  geometry.spacing[axis] * (1 << level)));
+  }
+  return reduction;
+}
+
+wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction,
+                       std::optional<std::array<double, 2>> values) {
+  wire::BinAxis axis = bins.axis;
+  if (axis.by() == wire::BinAxis::RADIUS && axis.centre().empty()) {
+    const Geometry geometry = from_wire(reduction.geometry());
+    const Box volume = geometry.bounds_of(geometry.grid());
+    set_centre(axis, 0.5 * (volume.min + volume.max));
+    if (reduction.has_sphere()) *axis.mutable_centre() = reduction.sphere().centre();
+  }
+  if (!axis.edges().empty()) return axis;
+  auto [low, high] = bins.range ? *bins.range : values ? *values : reach_of(axis, reduction, bins.is_log);
+  if (low > high) low = high = 1;
+  if (low == high) {
+    const double margin = bins.is_log ? low / 2 : std::max(0.5, std::abs(low) * FLT_EPSILON);
+    low -= margin;
+    high += margin;
+  }
+  const double first = bins.is_log ? std::log10(low) : low,
+               step = ((bins.is_log ? std::log10(high) : high) - first) / bins.count;
+  axis.add_edges(low);
+  for (int n = 1; n < bins.count; ++n) axis.add_edges(bins.is_log ? std::pow(10, n * step + first) : n * step + first);
+  axis.add_edges(high);
+  if (rises(axis.edges()) && (low > 0 || !bins.is_log)) return axis;
+  throw bad_request(fmt::format("bins: the range from {} to {} cannot be cut into {} {} bins", low, high, bins.count,
+                                bins.is_log ? "logarithmic" : "equal"));
+}
+
+}  // namespace dlvr

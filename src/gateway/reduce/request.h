@@ -1,0 +1,47 @@
+// A reduction as a user asks for it. docs/reductions.md describes the keys.
+#pragma once
+
+#include "common/protocol/dataset.h"
+#include "common/protocol/json.h"
+#include "common/reduction/reduction.h"
+
+namespace dlvr {
+
+struct ReductionRequest {
+  enum class Kind { statistics, profile, histogram };
+
+  // Its edges are empty until they are resolved.
+  struct Bins {
+    wire::BinAxis axis;
+    int count = 64;
+    bool is_log = false;
+    std::optional<std::array<double, 2>> range;
+  };
+
+  ReductionRequest() = default;
+  // Throws a bad_input Fault that names the key.
+  explicit ReductionRequest(const Json& json);
+
+  Kind kind = Kind::statistics;
+  std::vector<std::string> datasets;  // By field.
+  std::optional<DatasetId> dataset_id;
+  std::vector<uint32_t> timesteps;  // If none, all that are ready, or the first.
+  bool is_series = false, allows_missing = false, wants_progress = false;
+  std::optional<Box> box;
+  std::vector<Bins> bins;
+  wire::Reduction reduction;  // Without what depends on the geometry, and without axes.
+
+ private:
+  uint32_t field_named(const JsonField& name);
+  void read_where(const JsonField& where);
+  Bins read_bins(const JsonField& entry);
+};
+
+// Fills in the geometry and the box. Throws a bad_input Fault if the datasets' grids differ, or no voxel is in the box.
+wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset* const> datasets);
+
+// Sets the edges. `values` is the lowest and the highest that count, for an axis by value without a range.
+wire::BinAxis resolved(const ReductionRequest::Bins& bins, const wire::Reduction& reduction,
+                       std::optional<std::array<double, 2>> values = std::nullopt);
+
+}  // namespace dlvr

@@ -1,0 +1,74 @@
+#include "gateway/reduce/result.h"
+
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+// JSON writes NaN as null.
+double mean_of(const BinSums& bin) {
+  if (bin.weights == 0) return NAN;
+  return bin.low == bin.high ? bin.low : bin.values / bin.weights;
+}
+
+double deviation_of(const BinSums& bin) {
+  if (bin.weights == 0) return NAN;
+  return bin.low == bin.high ? 0 : std::sqrt(std::max(bin.squares / bin.weights - mean_of(bin) * mean_of(bin), 0.0));
+}
+
+// A number, a list, or a list of rows.
+template <class Get>
+Json by_bin(const wire::Reduction& reduction, std::span<const BinSums> bins, Get get) {
+  if (reduction.axes().empty()) return get(bins[0]);
+  const size_t length = reduction.axes().rbegin()->edges_size() - 1;
+  Json rows = Json::array();
+  for (; !bins.empty(); bins = bins.subspan(length)) {
+    Json& row = rows.emplace_back(Json::array());
+    for (const BinSums& bin : bins.first(length)) row.push_back(get(bin));
+  }
+  return reduction.axes_size() == 1 ? std::move(rows[0]) : std::move(rows);
+}
+
+Json to_json(const ReductionRequest& request, const wire::BinAxis& axis) {
+  Json json = {{"by", std::array{"x", "y", "z", "radius", "value"}[axis.by()]},
+               {"edges", std::vector(axis.edges().begin(), axis.edges().end())}};
+  if (axis.by() == wire::BinAxis::VALUE) json["dataset"] = request.datasets[axis.field()];
+  if (axis.by() == wire::BinAxis::RADIUS) json["centre"] = std::vector(axis.centre().begin(), axis.centre().end());
+  return json;
+}
+
+Json place_of(const Geometry& geometry, Level level, const Extreme& extreme) {
+  if (!std::isfinite(extreme.value)) return nullptr;
+  const Index3 voxel = geometry.voxels_of(geometry.grid(), level).at(extreme.voxel);
+  Json place = Json::array();
+  for (int axis = 0; axis < 3; ++axis) place.push_back(voxel_centre(geometry, level, axis, voxel[axis]));
+  return place;
+}
+
+}  // namespace
+
+Json to_json(const ReductionRequest& request, const wire::Reduction& reduction, const Totals& totals) {
+  const Geometry geometry = from_wire(reduction.geometry());
+  const auto level = static_cast<Level>(reduction.level());
+  const double volume = std::ldexp(geometry.spacing[0] * geometry.spacing[1] * geometry.spacing[2], 3 * level);
+  std::vector<BinSums> bins(totals.size());
+  for (size_t bin = 0; bin < bins.size(); ++bin) bins[bin] = totals.at(bin);
+
+  Json json = {{"level", level}, {"voxel_volume", volume}};
+  const auto add = [&](const char* key, auto get) { json[key] = by_bin(reduction, bins, get); };
+  for (const wire::BinAxis& axis : reduction.axes()) json["bins"].push_back(to_json(request, axis));
+  add("count", [](const BinSums& bin) { return bin.count; });
+  if (reduction.has_weight()) add("weight", [](const BinSums& bin) { return bin.weights; });
+  if (request.kind == ReductionRequest::Kind::histogram) return json;
+  add("min", [](const BinSums& bin) { return double{bin.low}; });
+  add("max", [](const BinSums& bin) { return double{bin.high}; });
+  add("mean", mean_of);
+  add("std", deviation_of);
+  add("integral", [volume](const BinSums& bin) { return bin.values * volume; });
+  if (request.kind == ReductionRequest::Kind::profile) return json;
+  json["min_at"] = place_of(geometry, level, totals.lowest);
+  json["max_at"] = place_of(geometry, level, totals.highest);
+  return json;
+}
+
+}  // namespace dlvr

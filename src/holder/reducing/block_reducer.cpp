@@ -1,0 +1,240 @@
+#include "holder/reducing/block_reducer.h"
+
+#include <cfloat>
+
+#include "common/protocol/convert.h"
+
+namespace dlvr {
+namespace {
+
+constexpr size_t kTilesPerPace = 256;
+constexpr size_t kCellsPerBin = 4, kMostBinsWithCells = 4096;
+// A tile that meets no more bins is summed once for each, in vectors. Otherwise its voxels go to theirs one by one.
+constexpr int kFewBins = 10;
+
+int bins_of(const PlaceBins& axis) { return axis.bins(); }
+int bins_of(const ValueBins& axis) { return axis.bins; }
+int bins_of(const std::variant<PlaceBins, ValueBins>& axis) {
+  return std::visit([](const auto& any) { return bins_of(any); }, axis);
+}
+
+IndexBox overlap(IndexBox box, const IndexBox& other) {
+  for (int axis = 0; axis < 3; ++axis) {
+    box.low[axis] = std::max(box.low[axis], other.low[axis]);
+    box.high[axis] = std::max(box.low[axis], std::min(box.high[axis], other.high[axis]));
+  }
+  return box;
+}
+
+void leave_out_around(const IndexBox& part, const IndexBox& tile, float* values) {
+  if (part == tile) return;
+  float* next = values;
+  for (int z = part.low[2]; z < part.high[2]; ++z) {
+    for (int y = part.low[1]; y < part.high[1]; ++y) {
+      float* const row = values + tile.offset({part.low[0], y, z});
+      while (next < row) *next++ = NAN;
+      next = row + part.size(0);
+    }
+  }
+  std::fill(next, values + tile.count(), NAN);
+}
+
+}  // namespace
+
+ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
+    : geometry((validate(reduction), from_wire(reduction.geometry()))),
+      box(box_of(reduction)),
+      bins(bin_count(reduction)),
+      with_moments(reduction.kind() != wire::Reduction::COUNTS),
+      with_places(reduction.kind() == wire::Reduction::MOMENTS && reduction.axes().empty()) {
+  for (const wire::ValueRange& range : reduction.ranges()) ranges.push_back({range.low(), range.high()});
+  if (reduction.has_weight()) weight = reduction.weight();
+  if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
+  for (const wire::BinAxis& axis : reduction.axes()) {
+    if (axis.by() == wire::BinAxis::VALUE) {
+      axes.emplace_back(ValueBins(axis));
+    } else {
+      axes.emplace_back(PlaceBins(geometry, box.level, axis));
+    }
+  }
+  if (reduction.kind() == wire::Reduction::EXTREMES) found = {reduction.found().low(), reduction.found().high()};
+}
+
+struct BlockReducer::Scratch {
+  std::array<TileArray<float>, kMaxReducedFields> fields;
+  TileArray<int32_t> slots, bins;
+};
+
+BlockReducer::BlockReducer(const ReductionPlan& plan)
+    : plan_(plan),
+      scratch_(std::make_unique_for_overwrite<Scratch>()),
+      cells_per_bin_(plan.bins <= kMostBinsWithCells ? kCellsPerBin : 1),
+      counts_(plan.bins * cells_per_bin_),
+      weights_(plan.weight ? counts_.size() : 0),
+      moments_(plan.with_moments ? counts_.size() : 0) {
+  if (!plan.found) return;
+  lowest_.value = plan.found->low;
+  highest_.value = -plan.found->high;
+}
+
+BlockReducer::~BlockReducer() = default;
+
+std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, std::span<const TileSet> fields,
+                                                          size_t tile) const {
+  if (part.count() == 0) return std::nullopt;
+  std::array<TileRange, kMaxReducedFields> ranges{};
+  for (size_t field = 0; field < fields.size(); ++field) {
+    const TileRange held = fields[field].index().entries()[tile].range, wanted = plan_.ranges[field];
+    ranges[field] = {std::max(wanted.low, held.low), std::min(wanted.high, held.high)};
+    if (ranges[field].low > ranges[field].high) return std::nullopt;
+  }
+  if (plan_.found && ranges[0].low >= lowest_.value && -ranges[0].high >= highest_.value) return std::nullopt;
+  Slots slots;
+  for (size_t n = 0; n < plan_.axes.size(); ++n) {
+    const auto* by_value = std::get_if<ValueBins>(&plan_.axes[n]);
+    slots[n] =
+        by_value ? by_value->slots_of(ranges[by_value->field]) : std::get<PlaceBins>(plan_.axes[n]).slots_of(part);
+    if (slots[n].misses(bins_of(plan_.axes[n]))) return std::nullopt;
+  }
+  return slots;
+}
+
+std::vector<bool> BlockReducer::choose(BlockId block, std::span<const TileSet> fields) const {
+  const TileGrid& grid = fields[0].index().grid();
+  const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
+  std::vector<bool> chosen(grid.size());
+  for (size_t tile = 0; tile < grid.size(); ++tile)
+    chosen[tile] = slots_of(overlap(grid.voxels_of(grid.tiles().at(tile)), own), fields, tile).has_value();
+  return chosen;
+}
+
+void BlockReducer::reduce(BlockId block, std::span<const TileSet> fields, const std::vector<bool>& chosen,
+                          const std::function<void()>& pace) {
+  const TileGrid& grid = fields[0].index().grid();
+  const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
+  for (size_t tile = 0, decoded = 0; tile < grid.size(); ++tile) {
+    const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
+    const std::optional<Slots> slots = chosen[tile] ? slots_of(part, fields, tile) : std::nullopt;
+    if (!slots) continue;
+    for (size_t field = 0; field < fields.size(); ++field) {
+      fields[field].decode_exactly(tile, scratch_->fields[field].data());
+      if (++decoded % kTilesPerPace == 0) pace();
+    }
+    reduce_tile(voxels, part, *slots);
+  }
+}
+
+void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const Slots& slots) {
+  auto& [fields, voxel_slots, voxel_bins] = *scratch_;
+  float* const values = fields[0].data();
+  const auto voxels = static_cast<int>(tile.count()), count = (voxels + kSumLanes - 1) / kSumLanes * kSumLanes;
+  leave_out_around(part, tile, values);
+  for (size_t field = 0; field < plan_.ranges.size(); ++field) {
+    std::fill(&fields[field][voxels], &fields[field][count], NAN);
+    const TileRange range = plan_.ranges[field];
+    if (field > 0 || range.low > -FLT_MAX || range.high < FLT_MAX)
+      leave_out_beyond(range, fields[field].data(), count, values);
+  }
+
+  // The bins that the tile may meet are `rows` runs of `length`, which lie `stride` apart.
+  int first = 0, rows = 1, length = 1, stride = 1;
+  const auto axes_slots = std::span(slots).first(plan_.axes.size());
+  const bool is_mixed = std::ranges::any_of(axes_slots, [](SlotRange range) { return range.first != range.last; });
+  if (is_mixed) std::fill_n(voxel_bins.data(), count, 0);
+  for (size_t n = 0; n < plan_.axes.size(); ++n) {
+    const int bins = bins_of(plan_.axes[n]), low = std::max(slots[n].first, 1), high = std::min(slots[n].last, bins);
+    first = first * bins + low - 1;
+    rows = std::exchange(length, high - low + 1);
+    stride = bins;
+    if (!is_mixed) continue;
+    if (const auto* by_value = std::get_if<ValueBins>(&plan_.axes[n])) {
+      find_slots(*by_value, slots[n], fields[by_value->field].data(), count, voxel_slots.data());
+    } else {
+      find_slots(std::get<PlaceBins>(plan_.axes[n]), slots[n], tile, voxel_slots.data());
+      std::fill(&voxel_slots[voxels], &voxel_slots[count], 0);
+    }
+    refine_bins(voxel_slots.data(), bins, count, voxel_bins.data(), values);
+  }
+
+  const TileSummands summands{values, plan_.weight ? fields[*plan_.weight].data() : nullptr, count, plan_.with_moments};
+  if (rows * length > kFewBins) {
+    if (plan_.weight) return plan_.with_moments ? scatter<true, true>(summands) : scatter<true, false>(summands);
+    return plan_.with_moments ? scatter<false, true>(summands) : scatter<false, false>(summands);
+  }
+  for (int n = 0; n < rows * length; ++n) {
+    const int bin = first + n / length * stride + n % length;
+    const BinSums sums = sum_tile(summands, rows * length > 1 ? voxel_bins.data() : nullptr, bin);
+    if (sums.count == 0) continue;
+    add(bin, sums);
+    if (plan_.with_places || plan_.found) note_extremes(tile, sums);
+  }
+}
+
+void BlockReducer::add(size_t bin, const BinSums& sums) {
+  const size_t cell = bin * cells_per_bin_;
+  if (counts_[cell] == 0) used_cells_.push_back(cell);
+  counts_[cell] += sums.count;
+  if (plan_.weight) weights_[cell] += sums.weights;
+  if (!plan_.with_moments) return;
+  Moments& moments = moments_[cell];
+  moments = {moments.values + sums.values, moments.squares + sums.squares, std::min(moments.low, sums.low),
+             std::max(moments.high, sums.high)};
+}
+
+template <bool kWeighted, bool kMoments>
+void BlockReducer::scatter(const TileSummands& tile) {
+  const int32_t* const bins = scratch_->bins.data();
+  const size_t cells_per_bin = cells_per_bin_, count = tile.count;
+  uint32_t* const counts = counts_.data();
+  double* const weights = weights_.data();
+  Moments* const all_moments = moments_.data();
+  for (size_t n = 0; n < count; ++n) {
+    const float value = tile.values[n];
+    if (!std::isfinite(value)) continue;
+    const size_t cell = bins[n] * cells_per_bin + (n & (cells_per_bin - 1));
+    if (counts[cell]++ == 0) [[unlikely]]
+      used_cells_.push_back(cell);
+    const double weight = kWeighted ? tile.weights[n] : 1;
+    if constexpr (kWeighted) weights[cell] += weight;
+    if constexpr (kMoments) {
+      Moments& moments = all_moments[cell];
+      moments = {moments.values + weight * value, moments.squares + weight * value * value,
+                 std::min(moments.low, value), std::max(moments.high, value)};
+    }
+  }
+}
+
+void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
+  const IndexBox level = plan_.geometry.voxels_of(plan_.geometry.grid(), plan_.box.level);
+  const TileArray<float>& values = scratch_->fields[0];
+  const auto note = [&](Extreme& extreme, float value, float ranked) {
+    if (ranked > extreme.value) return;
+    extreme.lower_to({ranked + 0.0F, level.offset(tile.at(std::ranges::find(values, value) - values.begin()))});
+  };
+  note(lowest_, sums.low, sums.low);
+  note(highest_, sums.high, -sums.high);
+}
+
+void BlockReducer::move_into(Totals& totals) {
+  for (const uint32_t used : used_cells_) {
+    if (counts_[used] == 0) continue;
+    const size_t bin = used / cells_per_bin_;
+    BinSums sums;
+    for (size_t cell = bin * cells_per_bin_; cell < (bin + 1) * cells_per_bin_; ++cell) {
+      sums.count += std::exchange(counts_[cell], 0);
+      if (plan_.weight) sums.weights += std::exchange(weights_[cell], 0);
+      if (!plan_.with_moments) continue;
+      const Moments moments = std::exchange(moments_[cell], {});
+      sums.values += moments.values;
+      sums.squares += moments.squares;
+      sums.low = std::min(sums.low, moments.low);
+      sums.high = std::max(sums.high, moments.high);
+    }
+    totals.add(bin, sums);
+  }
+  used_cells_.clear();
+  totals.lowest.lower_to(lowest_);
+  totals.highest.lower_to(highest_);
+}
+
+}  // namespace dlvr

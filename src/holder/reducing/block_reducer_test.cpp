@@ -1,0 +1,200 @@
+#include "holder/reducing/block_reducer.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cfloat>
+#include <random>
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+#include "common/tiles/coded_level.h"
+
+namespace dlvr {
+namespace {
+
+const Geometry kGeometry{{75, 41, 37}, 32, {{-3, 0.1, 1e3}}, {{0.5, 0.7, 0.3}}};
+const IndexBox kAll{{}, kGeometry.shape};
+constexpr int kFields = 3;
+
+// One is smooth, one is noise over many decades, and one has whole numbers of both signs. Each has its own gaps.
+float value_at(int field, const Index3& voxel) {
+  const uint64_t dice = scramble(kFields * kAll.offset(voxel) + field + 1);
+  if (dice % 41 == 0) return std::array{NAN, HUGE_VALF, -HUGE_VALF}[dice % 3];
+  if (field == 0)
+    return voxel[0] > 60 && voxel[1] > 20 ? NAN : std::sin(0.01F * voxel[0]) + 0.003F * (voxel[1] - voxel[2]);
+  if (field == 1) return std::exp(static_cast<float>(dice % 100'000) * 2e-4F - 10);
+  return dice % 7 == 0 ? -0.0F : static_cast<float>(dice % 201) - 100;
+}
+
+const std::vector<TileSet>& tiles_of(BlockId block, int fields) {
+  static std::map<std::pair<BlockId, int>, std::vector<TileSet>> made;
+  std::vector<TileSet>& sets = made[{block, fields}];
+  const IndexBox box = stored_box(kGeometry, IndexBox::of(kGeometry.block_at(block)), 0);
+  while (std::ssize(sets) < fields) {
+    std::vector<float> values(box.count());
+    for (int64_t n = 0; n < box.count(); ++n) values[n] = value_at(static_cast<int>(sets.size()), box.at(n));
+    std::string coded;
+    const uint64_t checksum = encode_level(box, values, coded);
+    sets.emplace_back(box, checksum, std::move(coded));
+  }
+  return sets;
+}
+
+Totals reduced(const wire::Reduction& reduction, std::span<const BlockId> blocks) {
+  const ReductionPlan plan(reduction);
+  BlockReducer reducer(plan);
+  Totals totals(reduction);
+  for (const BlockId block : blocks) {
+    const std::vector<TileSet>& fields = tiles_of(block, reduction.ranges_size());
+    reducer.reduce(block, fields, reducer.choose(block, fields), [] {});
+    reducer.move_into(totals);
+  }
+  return totals;
+}
+
+std::optional<size_t> plain_bin(const wire::BinAxis& axis, const Index3& voxel) {
+  Vec3 at{};
+  for (int n = 0; n < 3; ++n) at[n] = kGeometry.origin[n] + (voxel[n] + 0.5) * kGeometry.spacing[n];
+  double key = axis.by() < 3 ? at[axis.by()] : value_at(static_cast<int>(axis.field()), voxel);
+  if (axis.by() == wire::BinAxis::RADIUS) {
+    at = at - Vec3{{axis.centre(0), axis.centre(1), axis.centre(2)}};
+    key = std::sqrt(dot(at, at));
+  }
+  const auto& edges = axis.edges();
+  if (key < edges[0] || key > *edges.rbegin()) return std::nullopt;
+  return std::min<size_t>(std::ranges::upper_bound(edges, key) - edges.begin(), edges.size() - 1) - 1;
+}
+
+std::optional<size_t> plain_bin(const wire::Reduction& reduction, const Index3& voxel) {
+  for (int field = 0; field < reduction.ranges_size(); ++field) {
+    const float value = value_at(field, voxel);
+    if (!(value >= reduction.ranges(field).low() && value <= reduction.ranges(field).high())) return std::nullopt;
+  }
+  if (reduction.has_sphere() && !plain_bin(reduction.sphere(), voxel)) return std::nullopt;
+  size_t bin = 0;
+  for (const wire::BinAxis& axis : reduction.axes()) {
+    const std::optional<size_t> along = plain_bin(axis, voxel);
+    if (!along) return std::nullopt;
+    bin = bin * (axis.edges_size() - 1) + *along;
+  }
+  return bin;
+}
+
+void expect_plain_result(const wire::Reduction& reduction, const Totals& totals) {
+  std::vector<BinSums> sums(totals.size()), sizes(totals.size());
+  Extreme highest;
+  const IndexBox box = box_of(reduction).voxels;
+  for (int64_t n = 0; n < box.count(); ++n) {
+    const std::optional<size_t> bin = plain_bin(reduction, box.at(n));
+    if (!bin) continue;
+    const float value = value_at(0, box.at(n));
+    const double weight = reduction.has_weight() ? value_at(static_cast<int>(reduction.weight()), box.at(n)) : 1;
+    for (auto [to, w, v] : {std::tuple(&sums[*bin], weight, value), {&sizes[*bin], std::abs(weight), std::abs(value)}})
+      *to = {to->count + 1,           to->weights + w,      to->values + w * v,
+             to->squares + w * v * v, std::min(to->low, v), std::max(to->high, v)};
+    highest.lower_to({-value, kAll.offset(box.at(n))});
+  }
+  if (reduction.kind() == wire::Reduction::EXTREMES) {
+    ASSERT_EQ(std::pair(totals.lowest.value, -totals.highest.value), std::pair(sums[0].low, sums[0].high));
+    return;
+  }
+  for (size_t bin = 0; bin < sums.size(); ++bin) {
+    const BinSums found = totals.at(bin);
+    ASSERT_EQ(found.count, sums[bin].count) << bin;
+    ASSERT_NEAR(found.weights, sums[bin].weights, 1e-12 * sizes[bin].weights);
+    if (reduction.kind() == wire::Reduction::COUNTS) continue;
+    ASSERT_NEAR(found.values, sums[bin].values, 1e-12 * sizes[bin].values);
+    ASSERT_NEAR(found.squares, sums[bin].squares, 1e-12 * sizes[bin].squares);
+    ASSERT_EQ(std::pair(found.low, found.high), std::pair(sums[bin].low, sums[bin].high));
+    if (reduction.axes().empty()) {
+      ASSERT_EQ(totals.highest.voxel, highest.voxel);
+    }
+  }
+}
+
+class Dice {
+ public:
+  explicit Dice(int seed) : random_(seed) {}
+
+  wire::Reduction reduction() {
+    wire::Reduction made;
+    *made.mutable_geometry() = to_wire(kGeometry);
+    const int fields = 1 + below(kFields);
+    for (int axis = 0; axis < 3; ++axis) {
+      made.add_low(below(3) == 0 ? below(20) : 0);
+      made.add_high(kGeometry.shape[axis] - (below(3) == 0 ? below(15) : 0));
+    }
+    for (int field = 0; field < fields; ++field) {
+      wire::ValueRange& range = *made.add_ranges();
+      range.set_low(below(5) == 0 ? 0 : -FLT_MAX);
+      range.set_high(below(5) == 0 ? 0.5 : FLT_MAX);
+    }
+    if (below(2) == 0) made.set_weight(below(fields));
+    if (below(3) == 0) *made.mutable_sphere() = axis(wire::BinAxis::RADIUS, 0, 1);
+    for (int left = below(3); left > 0; --left) {
+      const auto by = static_cast<wire::BinAxis::By>(std::min(below(7), 4));
+      *made.add_axes() = axis(by, below(fields), std::array{1, 2, 8, 100, 500}[below(5)]);
+    }
+    made.set_kind(static_cast<wire::Reduction::Kind>(below(made.axes().empty() ? 3 : 2)));
+    made.mutable_found()->set_low(HUGE_VALF);
+    made.mutable_found()->set_high(-HUGE_VALF);
+    return made;
+  }
+
+ private:
+  int below(int count) { return static_cast<int>(random_() % count); }
+
+  // Many edges fall on voxels' values, centres and radii.
+  wire::BinAxis axis(wire::BinAxis::By by, int field, int bins) {
+    wire::BinAxis made;
+    made.set_by(by);
+    made.set_field(field);
+    for (int n = 0; n < 3; ++n) made.add_centre(voxel_centre(kGeometry, 0, n, below(50)));
+    for (int n = 0; n <= bins; ++n) {
+      const double share = static_cast<double>(n) / bins;
+      made.add_edges(by == wire::BinAxis::RADIUS ? 15 * share
+                     : by < 3 ? voxel_centre(kGeometry, 0, by, 3) + 25 * share * kGeometry.spacing[by]
+                              : std::array{share - 0.25, std::exp(16 * share - 8), 100 * share - 50}[field]);
+    }
+    return made;
+  }
+
+  std::mt19937 random_;
+};
+
+TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
+  for (int seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    const wire::Reduction reduction = Dice(seed).reduction();
+    std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+    const Totals totals = reduced(reduction, blocks);
+    ASSERT_NO_FATAL_FAILURE(expect_plain_result(reduction, totals));
+    if (reduction.kind() == wire::Reduction::EXTREMES) continue;
+    std::mt19937 random(seed);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      std::ranges::shuffle(blocks, random);
+      const bool is_same = reduced(reduction, blocks).packed() == totals.packed();
+      hwy::SetSupportedTargetsForTest(0);
+      ASSERT_TRUE(is_same) << hwy::TargetName(target);
+    }
+  }
+}
+
+TEST(BlockReducer, ChoosesOnlyTilesThatCanCount) {
+  wire::Reduction reduction;
+  *reduction.mutable_geometry() = to_wire(kGeometry);
+  for (int axis = 0; axis < 3; ++axis) {
+    reduction.add_low(0);
+    reduction.add_high(axis == 2 ? 10 : 32);
+  }
+  reduction.add_ranges()->set_low(0.3F);
+  reduction.mutable_ranges(0)->set_high(FLT_MAX);
+  const ReductionPlan plan(reduction);
+  EXPECT_EQ(BlockReducer(plan).choose(0, tiles_of(0, 1)),
+            (std::vector{false, true, false, true, false, false, false, false}));
+}
+
+}  // namespace
+}  // namespace dlvr

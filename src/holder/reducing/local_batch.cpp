@@ -1,0 +1,169 @@
+#include "holder/reducing/local_batch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/protocol/convert.h"
+#include "common/protocol/copy.h"
+
+namespace dlvr {
+namespace {
+
+// A piece is worth a trip to a thread, and is a millisecond or two of work unless one block is more.
+constexpr size_t kPieceBytes = 4 << 20, kMostBlocksPerPiece = 64;
+constexpr size_t kMostBinsOnLoop = 4096;
+
+size_t level_bytes(const ReductionPlan& plan) {
+  const size_t edge = (plan.geometry.block >> plan.box.level) + 2 * kBorder;
+  return sizeof(float) * edge * edge * edge;
+}
+
+TileSelection whole_tiles(const TileIndex& index, const std::vector<bool>& chosen) {
+  TileSelection selection = index.everything();
+  for (size_t tile = 0; tile < selection.size(); ++tile) {
+    if (!chosen[tile]) selection[tile] = 0;
+  }
+  return selection;
+}
+
+}  // namespace
+
+LocalBatch::LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace)
+    : order_(std::move(order)),
+      plan_(order_.reduction()),
+      store_(store),
+      buffers_(buffers),
+      pace_(pace),
+      block_bytes_(level_bytes(plan_)),
+      blocks_per_piece_(std::clamp<size_t>(kPieceBytes / block_bytes_ / plan_.ranges.size(), 1, kMostBlocksPerPiece)) {
+  require_wire(order_.fields_size() == order_.reduction().ranges_size(), "list of fields");
+  for (const wire::FieldBlocks& field : order_.fields()) {
+    require_wire(std::ranges::equal(field.blocks().blocks(), order_.fields(0).blocks().blocks()), "list of blocks");
+    for (const wire::SourcedBlocks& set : field.elsewhere()) {
+      for (const BlockId block : set.blocks().blocks()) sources_[{keys_.size(), block}] = &set;
+    }
+    keys_.push_back(from_wire(field.blocks()));
+  }
+  for (const BlockKey& key : keys_[0]) require_wire(key.block < plan_.geometry.block_count(), "block");
+}
+
+bool LocalBatch::is_small() const { return plan_.bins <= kMostBinsOnLoop; }
+
+std::span<const BlockKey> LocalBatch::keys_of(size_t field, size_t piece) const {
+  const auto rest = std::span(keys_[field]).subspan(piece * blocks_per_piece_);
+  return rest.first(std::min(rest.size(), blocks_per_piece_));
+}
+
+std::vector<LocalBatch::Errand> LocalBatch::errands(size_t piece) const {
+  std::vector<Errand> errands;
+  for (size_t field = 0; may_fetch() && field < keys_.size(); ++field) {
+    for (const BlockKey& key : keys_of(field, piece)) {
+      const auto set = sources_.find({field, key.block});
+      if (set == sources_.end() || store_.has(key)) continue;
+      auto errand = std::ranges::find(errands, &set->second->sources(), &Errand::sources);
+      if (errand == errands.end()) errand = errands.insert(errand, {field, {}, &set->second->sources()});
+      errand->keys.push_back(key);
+    }
+  }
+  return errands;
+}
+
+wire::ReadBlocks LocalBatch::request_for(const Errand& errand) const {
+  wire::ReadBlocks request;
+  for (const BlockKey& key : errand.keys) add_key(*request.mutable_blocks(), key);
+  request.set_finest(plan_.box.level);
+  request.set_coarsest(plan_.box.level);
+  request.set_grant(order_.fields(static_cast<int>(errand.field)).grant());
+  return request;
+}
+
+LocalBatch::Fetched LocalBatch::check_copies(const Errand& errand, const Parcel<wire::BlockCopies>& copies) const {
+  if (copies.message.copies().empty()) throw Fault(FaultKind::not_found, "absent", "the holder has no such copy");
+  const auto& [field, keys, sources] = errand;
+  const Level level = plan_.box.level;
+  Fetched fetched;
+  auto bytes = copies.attachment.bytes();
+  for (const wire::BlockCopy& copy : copies.message.copies()) {
+    const auto key = std::ranges::find(keys, copy.block(), &BlockKey::block);
+    require_wire(key != keys.end(), "block");
+    const IndexBox block = IndexBox::of(plan_.geometry.block_at(key->block));
+    const CodedCopy coded(plan_.geometry, block, copy, level, level, bytes);
+    require_wire(fingerprint_of(coded.checksums()) == key->fingerprint, "fingerprint");
+    const IndexBox box = stored_box(plan_.geometry, block, level);
+    fetched.try_emplace({field, key->block}, TileSet::viewing(box, coded.checksums()[level], coded.levels()[level]),
+                        copies.attachment);
+  }
+  pace_();
+  return fetched;
+}
+
+std::unique_ptr<BlockReducer> LocalBatch::take_reducer() {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!idle_reducers_.empty()) {
+      std::unique_ptr<BlockReducer> reducer = std::move(idle_reducers_.back());
+      idle_reducers_.pop_back();
+      return reducer;
+    }
+  }
+  return std::make_unique<BlockReducer>(plan_);
+}
+
+void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
+  const std::shared_ptr<ScanBuffers::ByField> buffers = buffers_.take();
+  std::unique_ptr<BlockReducer> reducer = take_reducer();
+  size_t index = piece * blocks_per_piece_;
+  for (const BlockKey& key : keys_of(0, piece)) {
+    try {
+      reduce_block(index++, fetched, *reducer, *buffers);
+    } catch (const Fault& fault) {
+      if (is_stopped_) return;
+      spdlog::debug("cannot reduce block {}: {}", key.block, fault.what());
+      reducer = take_reducer();
+      const std::scoped_lock lock(mutex_);
+      reply_.add_lacking(key.block);
+    }
+  }
+  pace_();
+  const std::scoped_lock lock(mutex_);
+  idle_reducers_.push_back(std::move(reducer));
+}
+
+void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer& reducer,
+                              ScanBuffers::ByField& buffers) {
+  const BlockId block = keys_[0][index].block;
+  const Level level = plan_.box.level;
+  const IndexBox box = stored_box(plan_.geometry, IndexBox::of(plan_.geometry.block_at(block)), level);
+  const Pace go_on = [this] { pace(); };
+  std::vector<TileSet> fields;
+  for (size_t field = 0; field < keys_.size(); ++field) {
+    const auto copy = fetched.find({field, block});
+    fields.push_back(copy != fetched.end() ? copy->second.first : store_.open_tiles(keys_[field][index], level));
+    require_wire(fields.back().index().grid().voxels() == box, "geometry");
+  }
+  const std::vector<bool> chosen = reducer.choose(block, fields);
+  for (size_t field = 0; field < keys_.size(); ++field) {
+    TileSet& tiles = fields[field];
+    store_.scan_tiles(keys_[field][index], level, whole_tiles(tiles.index(), chosen), tiles, buffers[field], go_on);
+  }
+  reducer.reduce(block, fields, chosen, go_on);
+
+  const std::scoped_lock lock(mutex_);
+  if (!totals_) totals_.emplace(order_.reduction());
+  reducer.move_into(*totals_);
+  reply_.add_done(block);
+}
+
+void LocalBatch::pace() const {
+  if (is_stopped_) throw stopped();
+  pace_();
+}
+
+Parcel<wire::Reduced> LocalBatch::finish() {
+  const std::scoped_lock lock(mutex_);
+  Parcel<wire::Reduced> reply{std::move(reply_), totals_ ? Attachment::of(totals_->packed()) : Attachment()};
+  idle_reducers_.clear();
+  totals_.reset();
+  return reply;
+}
+
+}  // namespace dlvr

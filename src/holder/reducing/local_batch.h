@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "common/net/connection.h"
+#include "holder/reducing/block_reducer.h"
+#include "holder/reducing/scan_buffers.h"
+
+namespace dlvr {
+
+// One wire::ReduceBlocks on its holder. It is cut into pieces of a few blocks, which threads reduce side by side.
+// Thread-safe.
+class LocalBatch {
+ public:
+  // Blocks of one field that the holder lacks, and that the same peers have.
+  struct Errand {
+    size_t field = 0;
+    std::vector<BlockKey> keys;
+    const google::protobuf::RepeatedPtrField<wire::Source>* sources = nullptr;
+  };
+  // By field and block. The tiles lie in the attachment.
+  using Fetched = std::map<std::pair<size_t, BlockId>, std::pair<TileSet, Attachment>>;
+
+  // Throws a Fault if the message is malformed.
+  LocalBatch(wire::ReduceBlocks order, Store& store, ScanBuffers& buffers, const Pace& pace);
+
+  size_t pieces() const { return (keys_[0].size() + blocks_per_piece_ - 1) / blocks_per_piece_; }
+  size_t block_bytes() const { return block_bytes_; }
+  bool may_fetch() const { return !sources_.empty(); }
+  // Whether finish() is quick enough for the loop.
+  bool is_small() const;
+
+  std::vector<Errand> errands(size_t piece) const;
+  wire::ReadBlocks request_for(const Errand& errand) const;
+  // Throws a Fault unless a peer's answer has some of the blocks, and nothing wrong.
+  Fetched check_copies(const Errand& errand, const Parcel<wire::BlockCopies>& copies) const;
+
+  void reduce(size_t piece, const Fetched& fetched);
+  Parcel<wire::Reduced> finish();
+
+  static Fault stopped() { return {FaultKind::unavailable, "stopped", "the gateway no longer wants this"}; }
+  void stop() { is_stopped_ = true; }
+  bool is_stopped() const { return is_stopped_; }
+
+ private:
+  std::span<const BlockKey> keys_of(size_t field, size_t piece) const;
+  std::unique_ptr<BlockReducer> take_reducer();
+  void reduce_block(size_t index, const Fetched& fetched, BlockReducer& reducer, ScanBuffers::ByField& buffers);
+  void pace() const;
+
+  const wire::ReduceBlocks order_;
+  const ReductionPlan plan_;
+  Store& store_;
+  ScanBuffers& buffers_;
+  const Pace& pace_;
+  const size_t block_bytes_, blocks_per_piece_;
+  std::vector<std::vector<BlockKey>> keys_;  // By field.
+  std::map<std::pair<size_t, BlockId>, const wire::SourcedBlocks*> sources_;
+  std::atomic<bool> is_stopped_ = false;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::vector<std::unique_ptr<BlockReducer>> idle_reducers_;
+  std::optional<Totals> totals_;
+  wire::Reduced reply_;
+};
+
+}  // namespace dlvr

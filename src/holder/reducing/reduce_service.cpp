@@ -1,0 +1,157 @@
+#include "holder/reducing/reduce_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/base/machine.h"
+#include "common/net/parallel.h"
+
+namespace dlvr {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kMostThreads = 16;
+
+// Larger totals wait until the gateway has room for them.
+constexpr size_t kMostSentTotalsBytes = 32 << 10;
+constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
+
+// Of other holders' blocks, unless a single piece has more.
+constexpr size_t kMostFetchingBytes = 256 << 20;
+
+// A peer puts frames first, and reads all that it is asked for before it sends any.
+constexpr Duration kPatience = 100ms, kLongestSilence = 30s;
+Duration slow_time(size_t bytes) { return from_seconds(static_cast<double>(bytes) / 20e6); }
+
+}  // namespace
+
+ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores)
+    : node_(node), store_(store), pace_(std::move(pace)), cores_(std::move(cores)) {
+  Router& router = node.router();
+  router.serve<wire::ReduceBlocks, wire::Reduced>(Role::gateway, std::bind_front(&ReduceService::reduce, this),
+                                                  Lane::bulk);
+  const auto collect = [this](Incoming<wire::CollectTotals> call) -> Async<Parcel<wire::Reduced>> {
+    const auto found = entries_.find({call.from.get(), call.message.id()});
+    if (found == entries_.end() || found->second.batch)
+      throw Fault(FaultKind::not_found, "absent", "the holder keeps no such totals");
+    co_return Parcel<wire::Reduced>{{}, entries_.extract(found).mapped().kept};
+  };
+  router.serve<wire::CollectTotals, wire::Reduced>(Role::gateway, collect, Lane::bulk);
+  router.on<wire::StopReducing>(
+      Role::gateway, [this](const Incoming<wire::StopReducing>& in) { drop({in.from.get(), in.message.id()}); });
+  node.metrics().gauge("dlvr_holder_reductions", "Batches of blocks that are being reduced.",
+                       [this] { return entries_.size(); });
+}
+
+Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> call) {
+  const Time deadline = Clock::now() + std::chrono::milliseconds(call.message.time_ms());
+  const Name name{call.from.get(), call.message.id()};
+  const auto batch = std::make_shared<LocalBatch>(std::move(call.message), store_, buffers_, pace_);
+  drop(name);
+  entries_[name] = {call.from, batch};
+  if (!threads_) threads_.emplace(std::min(usable_cores(), kMostThreads));
+  if (!std::exchange(is_tidying_, true)) spawn(node_.loop(), tidy_while_busy());
+
+  const size_t width = static_cast<size_t>(std::ceil(cores_())) + (batch->may_fetch() ? 2 : 0);
+  const std::function take_piece = [&](size_t piece) { return reduce_piece(batch, piece, deadline); };
+  co_await for_each_index(batch->pieces(), width, take_piece);
+  const auto finish = [&] { return batch->finish(); };
+  Parcel<wire::Reduced> reply;
+  if (batch->is_small()) {
+    reply = finish();
+  } else {
+    reply = co_await run_on(*threads_, finish);
+  }
+  if (batch->is_stopped()) co_return Parcel<wire::Reduced>{std::move(reply.message)};
+  entries_.erase(name);
+  if (reply.attachment.size() > kMostSentTotalsBytes) {
+    reply.message.set_kept_bytes(reply.attachment.size());
+    entries_[name] = {call.from, nullptr, std::exchange(reply.attachment, {}), Clock::now() + kLongestKept};
+  }
+  co_return reply;
+}
+
+Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline) {
+  const auto is_wanted = [&] { return !batch->is_stopped() && (piece == 0 || Clock::now() < deadline); };
+  if (!is_wanted()) co_return;
+  LocalBatch::Fetched fetched;
+  std::shared_ptr<void> room;
+  if (const std::vector<LocalBatch::Errand> errands = batch->errands(piece); !errands.empty()) {
+    size_t bytes = 0;
+    for (const LocalBatch::Errand& errand : errands) bytes += errand.keys.size() * batch->block_bytes();
+    room = co_await room_to_fetch(bytes);
+    if (!is_wanted()) co_return;
+    const std::function run_errand = [&](size_t n) { return fetch(batch, errands[n], fetched); };
+    co_await for_each_index(errands.size(), kMostThreads, run_errand);
+  }
+  const auto work = [&] { batch->reduce(piece, std::exchange(fetched, {})); };
+  co_await run_on(*threads_, work);
+}
+
+// Throws a Fault unless it brings some of the blocks.
+Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
+                                                     size_t source, std::shared_ptr<Asked> asked) {
+  if (batch->is_stopped()) throw LocalBatch::stopped();
+  const wire::Source& from = errand.sources->at(static_cast<int>(source));
+  const ConnectionPtr peer = co_await node_.endpoint().dial_shared(from.address(), Role::holder, from.name());
+  asked->at(source) = {peer, peer->calls_made() + 1};
+  const wire::ReadBlocks request = batch->request_for(errand);
+  const Duration patience = kLongestSilence + slow_time(errand.keys.size() * batch->block_bytes());
+  const auto copies = co_await peer->transfer<wire::BlockCopies>(request, patience);
+  const auto check = [&] { return batch->check_copies(errand, copies); };
+  co_return co_await run_on(*threads_, check);
+}
+
+// The next peer is asked too once the last has failed, or is slow to begin.
+Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
+                             LocalBatch::Fetched& fetched) {
+  try {
+    while (!errand.keys.empty()) {
+      const auto asked = std::make_shared<Asked>();
+      const auto moved = [asked](size_t source) {
+        const auto& [peer, calls] = asked->at(source);
+        return peer ? peer->bulk_reply_heard(calls) : Time();
+      };
+      const Hedging hedging{std::min<size_t>(errand.sources->size(), kCopies),
+                            kPatience + slow_time(errand.keys.size() * batch->block_bytes()), Time::max(), moved};
+      const std::function ask = [=, this](size_t source) { return fetch_from(batch, errand, source, asked); };
+      fetched.merge(co_await first_success(hedging, ask));
+      std::erase_if(errand.keys, [&](const BlockKey& key) { return fetched.contains({errand.field, key.block}); });
+    }
+  } catch (const Fault& fault) {
+    spdlog::debug("could not fetch blocks to reduce: {}", fault.what());
+  }
+}
+
+// First come, first served.
+Async<std::shared_ptr<void>> ReduceService::room_to_fetch(size_t bytes) {
+  const size_t turn = fetches_queued_++;
+  while (turn != fetches_begun_ || (fetching_bytes_ > 0 && fetching_bytes_ + bytes > kMostFetchingBytes))
+    co_await room_changed_.wait();
+  ++fetches_begun_;
+  fetching_bytes_ += bytes;
+  room_changed_.notify_all();
+  co_return std::shared_ptr<void>(nullptr, [this, bytes](void*) {
+    fetching_bytes_ -= bytes;
+    room_changed_.notify_all();
+  });
+}
+
+void ReduceService::drop(const Name& name) {
+  const auto entry = entries_.extract(name);
+  if (entry && entry.mapped().batch) entry.mapped().batch->stop();
+}
+
+Async<> ReduceService::tidy_while_busy() {
+  do {
+    co_await sleep_for(kTidyPeriod);
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      const auto& [name, entry] = *next++;
+      if (!entry.gateway->is_open() || Clock::now() > entry.kept_until) drop(name);
+    }
+  } while (buffers_.was_used() || !entries_.empty());
+  is_tidying_ = false;
+  asio::post(*threads_, [this] { buffers_.clear(); });
+}
+
+}  // namespace dlvr

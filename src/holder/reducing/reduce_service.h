@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+
+#include <map>
+
+#include "common/net/concurrency.h"
+#include "common/node/node.h"
+#include "common/protocol/reduction.pb.h"
+#include "holder/reducing/local_batch.h"
+
+namespace dlvr {
+
+// Reduces batches of a holder's blocks for gateways, on threads of its own. Batches take turns, piece by piece.
+class ReduceService {
+ public:
+  // `pace` lets frames go first. `cores` says how many the holder gets.
+  ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores);
+
+ private:
+  struct Entry {
+    ConnectionPtr gateway;
+    std::shared_ptr<LocalBatch> batch;  // Null once it has ended.
+    Attachment kept;
+    Time kept_until = Time::max();
+  };
+  using Name = std::pair<const Connection*, uint64_t>;
+  using Asked = std::array<std::pair<ConnectionPtr, uint32_t>, kCopies>;  // Each peer, and the number of its call.
+
+  Async<Parcel<wire::Reduced>> reduce(Incoming<wire::ReduceBlocks> call);
+  Async<> reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline);
+  Async<> fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand, LocalBatch::Fetched& fetched);
+  Async<LocalBatch::Fetched> fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
+                                        size_t source, std::shared_ptr<Asked> asked);
+  Async<std::shared_ptr<void>> room_to_fetch(size_t bytes);
+  void drop(const Name& name);
+  Async<> tidy_while_busy();
+
+  Node& node_;
+  Store& store_;
+  const Pace pace_;
+  const std::function<double()> cores_;
+  std::map<Name, Entry> entries_;
+  bool is_tidying_ = false;
+  ScanBuffers buffers_;
+  size_t fetching_bytes_ = 0, fetches_queued_ = 0, fetches_begun_ = 0;
+  Signal room_changed_;
+  std::optional<asio::thread_pool> threads_;  // Most holders never need them.
+};
+
+}  // namespace dlvr

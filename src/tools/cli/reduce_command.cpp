@@ -1,0 +1,218 @@
+// The commands that have the holders reduce a timestep to a few numbers.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "common/base/fault.h"
+#include "tools/cli/command.h"
+#include "tools/cli/upload_options.h"
+#include "tools/client/reduction_call.h"
+#include "tools/ingest/progress_line.h"
+
+namespace dlvr {
+namespace {
+
+std::vector<std::string> split(const std::string& text, char mark) {
+  std::vector<std::string> parts;
+  for (const auto part : std::views::split(text, mark)) parts.emplace_back(part.begin(), part.end());
+  return parts;
+}
+
+Json number_in(const std::string& text, const char* option) {
+  double number = 0;
+  if (text.empty()) return nullptr;
+  if (!CLI::detail::lexical_cast(text, number) || !std::isfinite(number))
+    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("{}: '{}' is no finite number", option, text));
+  return number;
+}
+
+// "all", or numbers and ranges such as 0,5,10-20.
+Json timesteps_in(const std::string& text) {
+  if (text == "all") return text;
+  Json timesteps = Json::array();
+  for (const std::string& part : split(text, ',')) {
+    const size_t dash = part.find('-');
+    const Json first = number_in(part.substr(0, dash), "--timesteps"),
+               last = number_in(part.substr(dash + 1), "--timesteps");
+    const int64_t from = JsonField(first, "--timesteps").integer(0, kMaxTimesteps);
+    for (int64_t n = from; n <= JsonField(last, "--timesteps").integer(from, kMaxTimesteps); ++n)
+      timesteps.push_back(n);
+  }
+  return timesteps;
+}
+
+Json range_in(const std::string& text) {
+  std::vector<std::string> parts = split(text, ':');
+  if (parts.size() != 2 && parts.size() != 3)
+    throw Fault(FaultKind::bad_input, "bad_request", fmt::format("--where: '{}' must be [DATASET:]MIN:MAX", text));
+  return {{"dataset", parts.size() == 3 ? Json(parts[0]) : Json()},
+          {"min", number_in(parts[parts.size() - 2], "--where")},
+          {"max", number_in(parts.back(), "--where")}};
+}
+
+// Null counts as absent.
+template <class Value>
+Json or_null(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+Json or_null(const std::vector<double>& values) { return values.empty() ? Json() : Json(values); }
+
+struct BinOptions {
+  void add_to(CLI::App& command, const std::string& prefix) {
+    command.add_option(prefix + "bins", count, "How many bins (64)");
+    command.add_option(prefix + "range", range, "Their outer edges (those of what counts)")
+        ->delimiter(',')
+        ->expected(2)
+        ->type_name("LOW,HIGH");
+    command.add_option(prefix + "scale", scale, "linear or log (linear)");
+    command.add_option(prefix + "edges", edges, "All the edges, in place of those three")->delimiter(',');
+  }
+
+  Json json() const {
+    return {{"by", or_null(by)},       {"dataset", or_null(dataset)}, {"centre", or_null(centre)},
+            {"count", or_null(count)}, {"range", or_null(range)},     {"scale", or_null(scale)},
+            {"edges", or_null(edges)}};
+  }
+
+  std::optional<std::string> by, dataset, scale;
+  std::optional<int> count;
+  std::vector<double> centre, range, edges;
+};
+
+struct ReduceOptions {
+  void add_to(CLI::App& command) {
+    cluster.add_to(command);
+    command.add_option("--dataset", dataset, "Its name")->required();
+    command.add_option("--timestep", timestep, "By default, the first that is ready");
+    command.add_option("--timesteps", timesteps, "A series: all, or a list such as 0,5,10-20");
+    command.add_option("--level", level, "0 is as saved, and level L has means of 2^L voxels a side (0)");
+    command.add_option("--weight", weight, "A dataset on the same grid, to weigh each voxel by");
+    add_triple(command, "--min", min, "Only within a box: its low corner, in the dataset's own units");
+    add_triple(command, "--max", max, "Its high corner");
+    command.add_option("--sphere", sphere, "Only within a sphere")->delimiter(',')->expected(4)->type_name("X,Y,Z,R");
+    command.add_option("--where", where, "Only where a dataset's values lie in a range. One end may be left empty")
+        ->type_name("[DATASET:]MIN:MAX");
+    command.add_flag("--allow-missing", allows_missing, "Leave out blocks that have no live copy, and list them");
+    command.add_flag("--json", json, "Print a line of JSON for each timestep, and no table");
+  }
+
+  Json request(const char* kind) const {
+    Json asked = {{"kind", kind},
+                  {"dataset", dataset},
+                  {"timestep", or_null(timestep)},
+                  {"level", level},
+                  {"weight", or_null(weight)},
+                  {"box", {{"min", or_null(min)}, {"max", or_null(max)}}},
+                  {"allow_missing", allows_missing}};
+    if (timesteps) asked["timesteps"] = timesteps_in(*timesteps);
+    if (!sphere.empty()) asked["sphere"] = {{"centre", {sphere[0], sphere[1], sphere[2]}}, {"radius", sphere[3]}};
+    for (const std::string& range : where) asked["where"].push_back(range_in(range));
+    if (kind != std::string_view("statistics")) asked["bins"].push_back(bins[0].json());
+    if (bins[1].dataset) asked["bins"].push_back(bins[1].json());
+    return asked;
+  }
+
+  AccessOptions cluster;
+  std::string dataset;
+  std::optional<std::string> timesteps, weight;
+  std::optional<uint32_t> timestep;
+  int level = 0;
+  std::vector<double> min, max, sphere;
+  std::vector<std::string> where;
+  std::array<BinOptions, 2> bins;
+  bool allows_missing = false, json = false;
+};
+
+using Row = std::vector<std::pair<std::string, Json>>;
+
+// `bin` has an index along each axis.
+Row row_of(const Json& result, const std::vector<size_t>& bin) {
+  Row row{{"timestep", result.at("timestep")}, {"time", result.at("time")}};
+  for (size_t n = 0; n < bin.size(); ++n) {
+    const Json& axis = result.at("bins")[n];
+    const std::string name = axis.value("dataset", axis.at("by"));
+    row.emplace_back(name + "_from", axis.at("edges")[bin[n]]);
+    row.emplace_back(name + "_to", axis.at("edges")[bin[n] + 1]);
+  }
+  for (const char* key : {"count", "weight", "min", "max", "mean", "std", "integral"}) {
+    if (!result.contains(key)) continue;
+    const Json* number = &result[key];
+    for (const size_t index : bin) number = &number->at(index);
+    row.emplace_back(key, *number);
+  }
+  for (const std::string key : {"min_at", "max_at"}) {
+    for (int axis = 0; axis < 3 && result.contains(key); ++axis)
+      row.emplace_back(key + '_' + "xyz"[axis], result[key].is_null() ? Json() : result[key][axis]);
+  }
+  return row;
+}
+
+void print_rows(const Json& result, std::vector<size_t> bin, bool& has_heading) {
+  if (result.contains("bins") && bin.size() < result["bins"].size()) {
+    const size_t count = result["bins"][bin.size()].at("edges").size() - 1;
+    for (bin.push_back(0); bin.back() < count; ++bin.back()) print_rows(result, bin, has_heading);
+    return;
+  }
+  const Row row = row_of(result, bin);
+  const auto text = [](const Json& number) { return number.is_null() ? "nan" : dump(number); };
+  if (!std::exchange(has_heading, true)) fmt::print("{}\n", fmt::join(std::views::keys(row), "\t"));
+  fmt::print("{}\n", fmt::join(std::views::values(row) | std::views::transform(text), "\t"));
+}
+
+void run(const ReduceOptions& options, const char* kind) {
+  const Json request = options.request(kind);
+  Client client(options.cluster.access());
+  ProgressLine progress;
+  bool has_heading = false;
+  const auto take = [&](const Json& result) {
+    progress.erase();
+    if (const size_t missing = result.at("missing_blocks").size())
+      progress.say(fmt::format("warning: timestep {} lacks {} blocks", dump(result.at("timestep")), missing));
+    options.json ? fmt::print("{}\n", dump(result)) : print_rows(result, {}, has_heading);
+    std::fflush(stdout);
+  };
+  call_reduction(client, request, take, [&](double done) { progress.show_if_due(fmt::format("{:.0f}%", 100 * done)); });
+}
+
+CLI::App& add_command(CLI::App& program, const std::shared_ptr<ReduceOptions>& options, const char* kind,
+                      const char* help) {
+  CLI::App& command = *program.add_subcommand(kind, help);
+  options->add_to(command);
+  command.callback([options, kind] { run(*options, kind); });
+  return command;
+}
+
+const Command kStatistics(Topic::data, [](CLI::App& program) {
+  add_command(program, std::make_shared<ReduceOptions>(), "statistics", "Print the extremes, mean and integral")
+      .footer(R"(Examples:
+  dlvr statistics --dir demo --dataset nova --timesteps all
+  dlvr statistics --dir demo --dataset nova --sphere 128,128,128,40 --where 1.5: --json)");
+});
+
+const Command kProfile(Topic::data, [](CLI::App& program) {
+  const auto options = std::make_shared<ReduceOptions>();
+  CLI::App& command = add_command(program, options, "profile", "Print statistics for each shell, slab or range");
+  BinOptions& bins = options->bins[0];
+  add_triple(command, "--centre", bins.centre, "Of the shells (the sphere's, or the volume's)");
+  command.add_option("--by", bins.by, "radius, x, y or z (radius)");
+  command.add_option("--against", bins.dataset, "Bin by this dataset's values instead");
+  bins.add_to(command, "--");
+  command.footer("Example:\n  dlvr profile --dir demo --dataset nova --centre 128,128,128 --bins 32 --range 0,128");
+});
+
+const Command kHistogram(Topic::data, [](CLI::App& program) {
+  const auto options = std::make_shared<ReduceOptions>();
+  CLI::App& command = add_command(program, options, "histogram", "Count voxels by the values of one dataset, or two");
+  options->bins[0].add_to(command, "--");
+  CLI::Option* second = command.add_option("--with", options->bins[1].dataset, "A second dataset, for a phase plot");
+  options->bins[1].add_to(command, "--with-");
+  for (const char* name : {"bins", "range", "scale", "edges"})
+    command.get_option(std::string("--with-") + name)->needs(second);
+  command.footer(R"(Examples:
+  dlvr histogram --dir demo --dataset nova --bins 100 --scale log
+  dlvr histogram --dir demo --dataset density --with temperature --scale log --with-scale log --weight density)");
+});
+
+}  // namespace
+}  // namespace dlvr

@@ -1,0 +1,153 @@
+"""A reduction has the same bits whoever answers, says what it lacks, and ends when it is no longer wanted."""
+
+import http.client
+import json
+
+import numpy as np
+import pytest
+
+import dlvr
+from harness import pause_together, wait_for
+
+RANDOM = np.random.default_rng(5)
+FIELDS = {name: RANDOM.lognormal(0, 9, (2, 90, 100, 110)).astype(np.float32) for name in ("first", "second")}
+FIELDS["first"][RANDOM.random(FIELDS["first"].shape) < 0.1] = np.nan
+LONG = {"kind": "histogram", "dataset": "first", "weight": "second", "timesteps": [0, 1] * 20_000, "progress": True}
+
+
+def loaded(cluster):
+    with dlvr.Client.local(cluster.dir) as client:
+        for name, values in FIELDS.items():
+            client.upload(name, *values, progress=False, block=16)
+    return cluster
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return loaded(start_cluster(holders=9, gateways=2))
+
+
+def answers(client):
+    return [
+        client.statistics("first").answer,
+        client.profile("first", weight="second", timestep=1).answer,
+        client.phase("first", "second", 300, scale="log", weight="second").answer,
+    ]
+
+
+def begin(cluster, request, token=None):
+    """Gives the connection, and the answer once its first line is there."""
+    connection = http.client.HTTPConnection(cluster.gateways[0].url.removeprefix("http://"), timeout=60)
+    connection.request(
+        "POST", "/v1/reductions", json.dumps(request), {"Authorization": f"Bearer {token or cluster.token}"}
+    )
+    return connection, connection.getresponse()
+
+
+def is_idle(cluster):
+    return not any(holder.metrics()["dlvr_holder_reductions"] for holder in cluster.holders)
+
+
+def test_the_bits_are_the_same_whichever_holders_are_killed_paused_or_slow(cluster):
+    client = dlvr.Client.local(cluster.dir)
+    sound = answers(client)
+    assert sound[0]["max"] == np.nanmax(FIELDS["first"][0])
+    groups = [[holder for holder in cluster.holders if holder.group == each.group] for each in cluster.holders[:3]]
+    for holder in groups[0]:
+        cluster.fault("slow", holder, 300)
+    assert answers(client) == sound
+    for holder in groups[0]:
+        holder.kill()
+    pause_together(groups[1])
+    assert answers(client) == sound
+
+
+def test_holders_and_a_gateway_may_fail_in_the_middle(cluster):
+    client = dlvr.Client.local(cluster.dir)
+    options = {"scale": "log", "weight": "second", "timesteps": [0, 1]}
+    sound = client.histogram("first", **options)
+    for holder in cluster.holders:
+        cluster.fault("slow", holder, 150)
+    first_gateway = next(gateway for gateway in cluster.gateways if gateway.url == client._gateways.urls[0])
+    faults = [cluster.holders[0].kill, cluster.holders[1].pause, first_gateway.kill]
+    shares = []
+
+    def progress(done):
+        shares.append(done)
+        if faults:
+            faults.pop(0)()
+        for holder in [] if faults else cluster.holders[2:]:
+            cluster.fault("slow", holder, 1)
+
+    found = client.histogram("first", progress=progress, **options)
+    assert not faults and shares == sorted(shares) and shares[-1] == 1
+    assert found.edges.tolist() == sound.edges.tolist() and found.weight.tolist() == sound.weight.tolist()
+
+
+def test_a_series_goes_on_at_another_gateway(cluster):
+    client = dlvr.Client.local(cluster.dir)
+    client.append("first", *FIELDS["second"], first_timestep=2, progress=False)
+    sound = client.histogram("first", scale="log", timesteps="all")
+    for holder in cluster.holders:
+        cluster.fault("slow", holder, 100)
+    first_gateway = next(gateway for gateway in cluster.gateways if gateway.url == client._gateways.urls[0])
+
+    def progress(done):
+        if 5 / 8 < done < 1:  # Four passes find the range, and the fifth the first timestep.
+            first_gateway.kill()
+
+    found = client.histogram("first", scale="log", timesteps="all", progress=progress)
+    assert not first_gateway.running
+    assert found.edges.tolist() == sound.edges.tolist() and found.count.tolist() == sound.count.tolist()
+
+
+def test_a_block_without_a_live_copy_is_awaited_and_then_named(cluster):
+    client = dlvr.Client.local(cluster.dir)
+    sound = client.statistics("first").answer
+    homes = cluster.call("GET", "/v1/datasets/first/timesteps/0/blocks/0/holders").json()
+    holders = [cluster.node(home["holder"]) for home in homes]
+    pause_together(holders)
+    assert client.statistics("first", progress=lambda _: holders[0].resume()).answer == sound
+
+    for holder in holders:
+        holder.kill()
+    with pytest.raises(dlvr.Refused, match=r"no live copy \(0\b") as refusal:
+        client.statistics("first")
+    assert (refusal.value.status, refusal.value.reason) == (503, "no_live_copy")
+    with pytest.warns(dlvr.MissingBlocksWarning):
+        partial = client.statistics("first", allow_missing=True)
+    z, y, x = np.indices(FIELDS["first"].shape[1:]) // 16
+    rest = FIELDS["first"][0][~np.isin(x + 7 * (y + 7 * z), partial.missing_blocks)].astype(float)
+    assert 0 in partial.missing_blocks and partial.count == np.isfinite(rest).sum()
+    assert partial.integral == pytest.approx(np.nansum(rest), rel=1e-12)
+
+
+def test_damaged_copies_change_nothing(start_cluster):
+    cluster = start_cluster(holders=3)
+    client = dlvr.Client.local(cluster.dir)
+    for name, values in FIELDS.items():
+        client.upload(name, *values, progress=False, block=64)
+    sound = answers(client)
+    for pack in (file for holder in cluster.holders[:2] for file in holder.dir.rglob("*.blocks")):
+        data = np.memmap(pack, np.uint8, "r+")
+        data[len(data) // 3 : len(data) // 2 : 5000] ^= 1
+        data.flush()
+    assert pack and answers(client) == sound
+
+
+def test_hanging_up_or_losing_the_token_ends_the_work(cluster):
+    for holder in cluster.holders:
+        cluster.fault("slow", holder, 100)
+    connection, response = begin(cluster, LONG)
+    assert json.loads(response.readline())["status"] == "running"
+    wait_for(lambda: not is_idle(cluster), "the holders to work")
+    response.close()
+    connection.close()
+    wait_for(lambda: all(is_idle(cluster) for _ in range(20)), "the holders to stop")
+
+    token = cluster.call("POST", "/v1/tokens", {"name": "reader", "rights": "read"}).json()["token"]
+    begun = [begin(cluster, LONG, token) for _ in range(17)]
+    assert [response.status for _, response in begun] == [200] * 16 + [429]
+    assert cluster.call("DELETE", "/v1/tokens/reader").status == 200
+    assert {json.loads(response.read().splitlines()[-1])["http_status"] for _, response in begun[:16]} == {401}
+    wait_for(lambda: is_idle(cluster), "the holders to stop")
