@@ -32,6 +32,8 @@ struct NodeConfig {
     int64_t cache_mb = 1024;
     int64_t disk_mb = 0;     // 0: as much as the disk has room for.
     bool part_time = false;  // It is often off, as at night.
+    double link_mbit = 0;    // The most traffic, each way. 0: no limit.
+    bool yields = true;      // Every other program on the machine gets a core first.
   } holder;
 
   struct Gateway {
@@ -102,6 +104,8 @@ void for_each_key(Config& config, Visit visit) {
   visit("holder.cache_mb", config.holder.cache_mb);
   visit("holder.disk_mb", config.holder.disk_mb);
   visit("holder.part_time", config.holder.part_time);
+  visit("holder.link_mbit", config.holder.link_mbit);
+  visit("holder.yields", config.holder.yields);
   visit("gateway.http_listen", config.gateway.http_listen);
   visit("gateway.url", config.gateway.url);
   visit("gateway.tls_certificate", config.gateway.tls_certificate);
