@@ -101,11 +101,8 @@ def test_a_late_frame_is_reported_and_never_shown(page: Browser) -> None:
 
 
 def test_a_refusal_is_told_in_plain_words_and_offers_a_limit(browser: Browser, start_cluster: StartCluster) -> None:
-    cluster = with_nova(start_cluster("--slowdown", "30:30", holders=3))
-    # A fast processor could otherwise just about draw level 3 in time.
-    for holder in cluster.holders:
-        cluster.fault("slow", holder, 10)
-    wait_for(lambda: all(holder["state"] == "slow" for holder in status_of(cluster)["holders"]), "the slowdown to show")
+    # Some of each picture must come from another group, and no answer from there can be in time.
+    cluster = with_nova(start_cluster("--rtt-ms", 300, "--set", "region_copies=0,0,0", holders=6, groups=6))
     browser.sign_in(link(cluster, limit_ms=100), cluster.token)
     browser.wait_for_state("refused")
     assert "too busy to draw even a coarse picture in 0.1 s" in browser["problem"].text

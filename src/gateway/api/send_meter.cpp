@@ -16,6 +16,8 @@ constexpr double kRoundsToDouble = 1.25;
 
 // A shorter delay may be a thread that waited for a processor.
 constexpr Duration kLeastSurprise = 50ms;
+// BBR holds a send back for 200 ms every ten seconds, which says nothing of the link. Frames keep time for that.
+constexpr Duration kLongestStall = 270ms;
 // A limit that is not met again doubles in this time.
 constexpr double kLimitDoublingSeconds = 10;
 constexpr Duration kSlowingLasts = 60s;
@@ -44,7 +46,7 @@ std::optional<double> SendMeter::bytes_per_s(Time now) const {
   }
   const Sample& last = samples_.back();
   const bool has_narrowed =
-      now < last.at + kFresh && last.bytes / last.bytes_per_s > last.bytes / median + to_seconds(kLeastSurprise);
+      now < last.at + kFresh && last.bytes / last.bytes_per_s > last.bytes / median + to_seconds(kLongestStall);
   return has_narrowed ? last.bytes_per_s : median;
 }
 

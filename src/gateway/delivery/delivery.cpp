@@ -154,9 +154,8 @@ Time Delivery::drawing_deadline(FrameId id) const {
   const Frame& frame = frames_.at(id);
   const Duration needed = reserve_.margin() + compose_time(frame);
   if (!frame.kept) return last_hope(frame, frame.bytes) - needed;
-  const Time start = latest_start(frame, frame.bytes);
-  const Time cautious = start - std::min(kStallAllowance, frame.time_allowed() / 4);
-  return std::min(start - needed, std::max(cautious, earliest_timeout(id)));
+  const Duration for_stall = std::min(kStallAllowance, frame.time_allowed() / 4);
+  return latest_start(frame, frame.bytes) - std::max(needed, for_stall + compose_time(frame) / 2);
 }
 
 // It holds if the picture has 3/4 of the bytes of the frame's last one.
@@ -184,6 +183,7 @@ bool Delivery::put(FrameId id, Png png, const Source& source, Time now) {
     outlet_.reserve(frame.ticket, slot_for(frame, frame.bytes = png.bytes));
   frame.kept = std::move(png);
   frame.shows = false;
+  frame.is_finished = source.has_timeouts;
   return true;
 }
 

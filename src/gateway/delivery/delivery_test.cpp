@@ -255,7 +255,7 @@ TEST_F(DeliveryTest, OnlyAFrameThatHasAPictureKeepsTimeForASendThatStalls) {
   EXPECT_NEAR(to_seconds(delivery.drawing_deadline(frame) - kStart), 2.2 - 0.1 - 0.04 - 0.008, 0.002);
   make(frame, unshown, 500'000);
   delivery.expect_pass(frame, 0, now);
-  EXPECT_NEAR(to_seconds(delivery.drawing_deadline(frame) - kStart), 2.2 - 0.25 - 0.006, 0.002);
+  EXPECT_NEAR(to_seconds(delivery.drawing_deadline(frame) - kStart), 2.2 - 0.25 - 0.02 - 0.007, 0.002);
 }
 
 TEST_F(DeliveryTest, ASmallSketchGivesASlowClientsFrameItsTimeBack) {
@@ -265,7 +265,7 @@ TEST_F(DeliveryTest, ASmallSketchGivesASlowClientsFrameItsTimeBack) {
   now += 200ms;
   make(frame, unshown, 200'000);
   delivery.expect_pass(frame, 0, now);
-  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1400ms);
+  EXPECT_GT(delivery.drawing_deadline(frame), kStart + 1300ms);
 }
 
 TEST_F(DeliveryTest, APictureThatIsTooLargeGivesWayToTheLastThatFits) {

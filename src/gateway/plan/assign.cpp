@@ -199,7 +199,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
                         Priority priority, Time now) const {
   const Tuning& tuning = fleet_.tuning;
   const bool is_urgent = priority == Priority::urgent;
-  const double grain_s = is_urgent ? tuning.floor_grain : tuning.fine_grain;
+  const double grain_s = is_urgent || !fleet_.prices.is_contended() ? tuning.floor_grain : tuning.fine_grain;
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;

@@ -177,7 +177,8 @@ void FrameWork::tick(Time now) {
     if (ReadyTimestep::Homes newest = frame_.timestep.newest_replicas()) frame_.timestep.replicas = std::move(newest);
   }
   if (now >= times.finish) return;
-  if (sketch_ && sketch_cuts_.grid < sparsest() && sketch_->is_failing()) {
+  const bool has_time = times.finish - now > now - times.arrived;
+  if (sketch_ && sketch_cuts_.grid < sparsest() && has_time && sketch_->is_failing()) {
     const Priority priority = sketch_->plan().priority;
     sketch_.reset();
     begin_sketch(planner_.plan({.grid = sparsest()}, terms_for(priority, now)), now);

@@ -43,9 +43,9 @@ TEST_F(Overload, SketchesThatAreOverdueOnHoldersThatSeemIdleGetTheNextFrameRefus
 TEST_F(Overload, TheRefusalsEndWithTheOverdueSketches) {
   others_ask(3);
   run_behind(900ms);
-  run_for(10ms, all_draw);
-  request(1);
-  EXPECT_THAT(run_to_end(all_draw).levels, Each(0));
+  run_for(500ms, all_draw);
+  request(1, 600);
+  EXPECT_EQ(run_to_end(all_draw).levels.front(), 0);
 }
 
 TEST_F(Overload, TwoOverdueSketchesGetNobodyRefused) {
