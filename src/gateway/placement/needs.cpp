@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "common/base/hash.h"
 #include "gateway/placement/census.h"
+#include "gateway/placement/placement.h"
 #include "gateway/placement/returns.h"
 
 namespace dlvr {
@@ -12,6 +12,11 @@ namespace {
 
 // Of each urgency, among those that can be met. The next plan begins at another timestep.
 constexpr size_t kMaxNeeds = 4096;
+
+constexpr size_t kImprovement = kCopies + 1;
+
+// A fifth of the blocks lack one at first. Each cube has its turn on one day in so many, so that little moves in a day.
+constexpr uint64_t kDaysForSecondSteadyHome = 30;
 
 // Of one block's places that need another holder.
 struct Places {
@@ -47,28 +52,41 @@ class NeedFinder {
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      const bool lacks_steady = part_time_[replicas[0]] && part_time_[replicas[1]] && part_time_[replicas[2]];
+      const int steady = kCopies - part_time_[replicas[0]] - part_time_[replicas[1]] - part_time_[replicas[2]];
+      const bool lacks_steady = steady == 0 || (steady < view_.steady_homes && has_turn(block_table, cubes.of(block)));
       if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]] || lacks_steady)) continue;
       CopyNeed need{&block_table, cubes.of(block), replicas};
       const std::vector<HolderId> spares =
           live_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), replicas);
       Places places = examine(block, bytes, spares, need);
-      if (lacks_steady && places.to_fill == 0) places.to_fill = int{find_place_for_steady(bytes, spares, need)};
       const size_t copies = need.sources.size();
       found_.counts.blocks_short += copies < kCopies;
       found_.counts.blocks_unreadable += copies == 0;
       need.sources.insert(need.sources.end(), spares.begin(), spares.end());
       if (need.sources.empty()) continue;
       found_.counts.copies_stuck += places.stuck;
-      if (places.to_fill == 0) continue;
-      need.steady_only = others_are_part_time(view_, replicas, need.place) &&
-                         (need.steady_only || takers_.most_room(replicas, need.place, true) >= bytes);
-      need.target = choose_spare(need, bytes, spares);
+      const bool is_repair = places.to_fill > 0;
+      if (is_repair) {
+        need.steady_only = wants_steady(view_, replicas, need.place) && has_steady_room(need, need.place, bytes);
+        need.target = choose_spare(need, bytes, spares);
+      } else if (lacks_steady && find_place_for_steady(bytes, spares, need)) {
+        places.to_fill = 1;
+      } else {
+        continue;
+      }
       if (need.target != kNoHolder) found_.keeping.insert(need.target);
       found_.counts.copies_to_make += places.to_fill;
       found_.counts.bytes_to_copy += (places.to_fill - int{need.target != kNoHolder}) * bytes;
-      add(copies, need, block);
+      add(is_repair ? copies : steady == 0 ? kCopies : kImprovement, need, block);
     }
+  }
+
+  bool has_turn(const BlockTable& block_table, CubeId cube) const {
+    return (seed_of(block_table.key(), cube) + view_.day) % kDaysForSecondSteadyHome == 0;
+  }
+
+  bool has_steady_room(const CopyNeed& need, int place, uint64_t bytes) const {
+    return takers_.most_room(need.replicas, place, true) >= bytes;
   }
 
   void add(size_t urgency, const CopyNeed& need, BlockId block) {
@@ -84,7 +102,7 @@ class NeedFinder {
     need.sources.push_back(one.holder);
     found_.counts.copies_to_make += one.blocks.size();
     if (view_.holder(one.holder).shunned) return;
-    for (const BlockId block : one.blocks) add(kCopies + 1, need, block);
+    for (const BlockId block : one.blocks) add(kImprovement, need, block);
   }
 
   // Fills in the sources on record, and the place to fill first.
@@ -102,7 +120,9 @@ class NeedFinder {
       const bool lost = is_lost(need.replicas[place]);
       // No grace where a spare copy can take the place, which moves no bytes, or where one holds up a drain.
       const auto takes_place = [&](HolderId spare) { return spare_fits(need, place, spare); };
-      const auto ends_grace = [&](HolderId spare) { return view_.holder(spare).draining || takes_place(spare); };
+      const auto ends_grace = [&](HolderId spare) {
+        return view_.holder(spare).draining || (takes_place(spare) && fits_place(view_, need.replicas, place, spare));
+      };
       const bool gone = holder.presence == HolderView::gone ||
                         (holder.presence == HolderView::absent && std::ranges::any_of(spares, ends_grace));
       const int urgency = lost ? 3 : gone ? 2 : int{holder.draining};
@@ -118,20 +138,20 @@ class NeedFinder {
     return places;
   }
 
-  // False if no steady holder has the block, or room for it.
-  bool find_place_for_steady(uint64_t bytes, const std::vector<HolderId>& spares, CopyNeed& need) const {
-    const auto has_spare = [&](int place) {
-      return std::ranges::any_of(spares, [&](HolderId id) { return !part_time_[id] && spare_fits(need, place, id); });
-    };
-    const auto has_room = [&](int place) { return takers_.most_room(need.replicas, place, true) >= bytes; };
-    const auto first = static_cast<int>(scramble(need.cube) % kCopies);
-    const std::array places{first, (first + 1) % kCopies, (first + 2) % kCopies};
-    auto place = std::ranges::find_if(places, has_spare);
-    if (place == places.end()) place = std::ranges::find_if(places, has_room);
-    if (place == places.end()) return false;
-    need.place = *place;
+  // In place of a part-time home. False if no steady holder has the block, or room for it.
+  bool find_place_for_steady(uint64_t bytes, std::vector<HolderId> spares, CopyNeed& need) const {
+    std::erase_if(spares, [&](HolderId id) { return part_time_[id]; });
     need.steady_only = true;
-    return true;
+    std::optional<int> with_room;
+    for (int turn = 0; turn < kCopies; ++turn) {
+      need.place = static_cast<int>((need.cube + turn) % kCopies);
+      if (!part_time_[need.replicas[need.place]]) continue;
+      need.target = choose_spare(need, bytes, spares);
+      if (need.target != kNoHolder) return true;
+      if (has_steady_room(need, need.place, bytes)) with_room = need.place;
+    }
+    need.place = with_room.value_or(0);
+    return with_room.has_value();
   }
 
   // It needs no room for the copy. A draining one will do if the block cannot be read otherwise.
@@ -145,7 +165,8 @@ class NeedFinder {
   HolderId choose_spare(const CopyNeed& need, uint64_t bytes, const std::vector<HolderId>& spares) const {
     HolderId last_resort = kNoHolder;
     for (const HolderId id : spares) {
-      if (!spare_fits(need, need.place, id) || !need.admits(view_, id)) continue;
+      if (!spare_fits(need, need.place, id)) continue;
+      if (need.steady_only && !fits_place(view_, need.replicas, need.place, id)) continue;
       const auto failed = view_.failed.find({need.block_table->key(), need.cube});
       if ((failed == view_.failed.end() || failed->second.target != id) && !view_.holder(id).draining) return id;
       if (takers_.most_room(need.replicas, need.place, need.steady_only) < bytes) last_resort = id;

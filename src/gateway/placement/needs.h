@@ -19,7 +19,7 @@ struct CopyNeed {
   bool is_unreadable = false;     // No copy on record is live.
   std::vector<HolderId> sources;  // Live, with the blocks.
   HolderId target = kNoHolder;    // One of those that is to take the place, so that no bytes move.
-  bool steady_only = false;       // The other two homes are part-time, and a steady holder has room.
+  bool steady_only = false;       // The block needs a steady home here, and a steady holder has room.
 
   // Whether this holder may take the place, if it has room.
   bool admits(const RepairView& view, HolderId holder) const;
@@ -33,14 +33,14 @@ struct NeedCounts {
 };
 
 struct Needs {
-  // The most urgent first, which is by live copies on record, and last the reinstatements. Cubes that have a job, or
-  // rest, are left out.
+  // The most urgent first, which is by live copies on record, and last what is only an improvement. Cubes that
+  // have a job, or rest, are left out.
   std::array<std::map<CopyNeed, std::vector<BlockId>>, kCopies + 2> by_urgency;
   NeedCounts counts;
   std::set<HolderId> keeping;  // Some of their spare copies are to go on record. Other holders' may be dropped.
 };
 
-// Those of copies that are lost, on a holder that is gone, or on a draining one; of blocks that have no steady home;
+// Those of copies that are lost, on a holder that is gone, or on a draining one; of blocks that lack a steady home;
 // and of copies that have come back.
 Needs find_needs(const RepairView& view);
 

@@ -104,13 +104,14 @@ std::vector<Replicas> deal(std::span<const double> shares, CubeId cubes, double 
   return triples;
 }
 
-// Until the steady ones have a third of all speed.
+// Until the steady ones have a third of all speed for each home that they should be.
 std::vector<Candidate> with_steady_ones_favoured(std::span<const Candidate> candidates) {
   double steady = 0, part_time = 0;
   for (const Candidate& holder : candidates) (holder.part_time ? part_time : steady) += holder.speed;
+  const int wanted = steady_homes_wanted(steady, part_time);
   std::vector<Candidate> favoured(candidates.begin(), candidates.end());
   for (Candidate& holder : favoured) {
-    if (!holder.part_time) holder.speed *= std::max(1.0, part_time / (kCopies - 1) / steady);
+    if (!holder.part_time) holder.speed *= std::max(1.0, part_time * wanted / (kCopies - wanted) / steady);
   }
   return favoured;
 }

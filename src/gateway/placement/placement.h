@@ -21,9 +21,13 @@ struct Candidate {
 
 bool spans_three_groups(std::span<const Candidate> candidates);
 
+// How many of a block's homes should be steady, by the total speeds of the two kinds of holders. One keeps it readable
+// at night. Two keep it so while a steady one is down too, and are wanted unless that would overload them.
+constexpr int steady_homes_wanted(double steady, double part_time) { return steady >= 1.5 * part_time ? 2 : 1; }
+
 // How many of `cubes` cubes each candidate should have a copy of: in proportion to its speed, as far as its room and
 // one copy for each group allow. If they do not fit at all, every room is stretched alike. Steady candidates count as
-// faster if they would otherwise not get a copy of each cube between them. Needs three groups.
+// faster if they would otherwise not get their copies of each cube. Needs three groups.
 std::vector<double> fair_shares(std::span<const Candidate> candidates, double cubes);
 
 // Bounds a layout's record. The cubes past it start again at the layout's beginning.

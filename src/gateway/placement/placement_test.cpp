@@ -107,6 +107,32 @@ TEST(MakeLayout, PartsNeighboursAndTimesteps) {
   EXPECT_LT(clashes, layout.size() / 200);  // Chance would give a tenth.
 }
 
+size_t steady_homes(const Replicas& replicas, const std::vector<Candidate>& by_id) {
+  return std::ranges::count_if(replicas, [&](HolderId id) { return !by_id[id].part_time; });
+}
+
+TEST(MakeLayout, GivesNearlyEveryCubeTheSteadyHomesThatItShouldHave) {
+  for (const auto& [part_time, wanted] : {std::pair(60, 2U), {80, 2U}, {120, 1U}, {216, 1U}}) {
+    std::vector<Candidate> candidates = fleet(240, 6);
+    for (int id = 0; id < part_time; ++id) candidates[id].part_time = true;
+    const auto lacks_some = [&](const Replicas& replicas) { return steady_homes(replicas, candidates) < wanted; };
+    EXPECT_LT(std::ranges::count_if(make_layout(kGrid, candidates, {}, 1), lacks_some), kGrid.count() / 20)
+        << part_time;
+  }
+}
+
+TEST(UsableReplicas, IncludeASteadyHolderIfThereIsOne) {
+  std::vector<Candidate> all = fleet(30, 5);
+  for (Candidate& holder : all) holder.part_time = true;
+  EXPECT_THAT(usable_replicas({0, 1, 2}, all, 1), testing::Optional(ElementsAre(0, 1, 2)));
+  all[6].part_time = all[9].part_time = false;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const Replicas replicas = *usable_replicas({0, 1, 2}, all, scramble(seed));
+    EXPECT_EQ(steady_homes(replicas, all), 1);
+    EXPECT_EQ(groups_of(replicas, all), 3);
+  }
+}
+
 TEST(UsableReplicas, ReplacesOnlyThoseThatAreOutWithTheSameSubstitute) {
   const std::vector<Candidate> all = fleet(30, 5);
   const Replicas wished = {0, 1, 2};

@@ -1,5 +1,7 @@
 #include "gateway/placement/repair_view.h"
 
+#include "gateway/placement/placement.h"
+
 namespace dlvr {
 
 const HolderView& RepairView::holder(HolderId id) const {
@@ -18,12 +20,21 @@ bool fits_groups(const RepairView& view, const Replicas& replicas, int place, Ho
 
 bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder) {
   const bool ousts_steady = view.holder(holder).part_time && !view.holder(replicas[place]).part_time;
-  return fits_groups(view, replicas, place, holder) && !(ousts_steady && others_are_part_time(view, replicas, place));
+  return fits_groups(view, replicas, place, holder) && !(ousts_steady && wants_steady(view, replicas, place));
 }
 
-bool others_are_part_time(const RepairView& view, const Replicas& replicas, int place) {
-  const auto is_part_time = [&](int step) { return view.holder(replicas[(place + step) % kCopies]).part_time; };
-  return is_part_time(1) && is_part_time(2);
+bool wants_steady(const RepairView& view, const Replicas& replicas, int place) {
+  const auto steady = [&](int step) { return int{!view.holder(replicas[(place + step) % kCopies]).part_time}; };
+  return steady(1) + steady(2) < view.steady_homes;
+}
+
+int steady_homes_wanted(std::span<const HolderView> holders) {
+  double steady = 0, part_time = 0;
+  for (const HolderView& holder : holders) {
+    if (!holder.draining && holder.presence != HolderView::gone)
+      (holder.part_time ? part_time : steady) += holder.speed;
+  }
+  return steady_homes_wanted(steady, part_time);
 }
 
 }  // namespace dlvr

@@ -64,15 +64,19 @@ struct RepairView {
   std::vector<CopyJob> running;
   std::map<CubeKey, FailedCube> failed;
   uint64_t seed = 0;
+  int steady_homes = 1;  // That each block should have. See steady_homes_wanted().
+  int64_t day = 0;       // Rises by one every 24 hours.
 };
 
 // Whether `holder` could take this place without sharing a group with the other two.
 bool fits_groups(const RepairView& view, const Replicas& replicas, int place, HolderId holder);
 
-// The same, and without taking away the block's only steady home.
+// The same, and without taking away a steady home that the block should have.
 bool fits_place(const RepairView& view, const Replicas& replicas, int place, HolderId holder);
 
-// Whether the other two places have part-time holders.
-bool others_are_part_time(const RepairView& view, const Replicas& replicas, int place);
+// Whether the other two places have fewer steady holders than the block should have.
+bool wants_steady(const RepairView& view, const Replicas& replicas, int place);
+
+int steady_homes_wanted(std::span<const HolderView> holders);
 
 }  // namespace dlvr

@@ -192,9 +192,7 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
 }
 
 Async<std::set<HolderId>> Auditor::holders_keeping_spares() {
-  RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
-                  .holders = view_holders(context_, Absences()),
-                  .findings = findings_};
+  RepairView view = view_cluster(context_, Absences(), findings_);
   const auto find = [&] { return find_needs(std::exchange(view, {})).keeping; };
   co_return co_await run_on(context_.workers, find);
 }

@@ -23,4 +23,13 @@ std::vector<HolderView> view_holders(const Context& context, const Absences& abs
   return holders;
 }
 
+RepairView view_cluster(const Context& context, const Absences& absences, Findings findings) {
+  RepairView view{.block_tables = context.catalog.replica().all_block_tables(),
+                  .holders = view_holders(context, absences),
+                  .findings = std::move(findings),
+                  .day = std::chrono::milliseconds(unix_ms(Clock::now())) / std::chrono::days(1)};
+  view.steady_homes = steady_homes_wanted(view.holders);
+  return view;
+}
+
 }  // namespace dlvr

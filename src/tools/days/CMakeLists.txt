@@ -1,0 +1,1 @@
+dlvr_folder(days USES placement)
