@@ -220,7 +220,7 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
     const bool waits_for_sketch = picture.has_holes && sketch_ && !is_cut;
     if (finer_->is_over() && !waits_for_sketch) finer_.reset();
     if (!waits_for_sketch && is_better(picture, rival)) return hand_over(std::move(picture), false);
-    if (!waits_for_sketch && (!finer_ || is_over(now)))
+    if (!waits_for_sketch && (!finer_ || is_over()))
       spdlog::debug("lost a pass, {}: {}",
                     picture.has_holes    ? "to holes"
                     : picture.is_excused ? "to backups"
@@ -254,7 +254,7 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
 }
 
-bool FrameWork::is_over(Time now) const {
+bool FrameWork::is_over() const {
   if (taken_) return false;
   if (!sketch_ && !finer_) return !refine_at_;
   return cut_at_ >= last_cut();

@@ -45,7 +45,7 @@ class FrameWork {
   std::optional<Picture> take_picture(Time now);
   void note_png(bool is_kept, double ray_error, Time now);
   // Whether no better picture will come.
-  bool is_over(Time now) const;
+  bool is_over() const;
 
   Overdue overdue() const;
   // Nothing for a task that is not of a pass under way.

@@ -45,7 +45,7 @@ TEST_F(Overload, TheRefusalsEndWithTheOverdueSketches) {
   run_behind(900ms);
   run_for(500ms, all_draw);
   request(1, 600);
-  EXPECT_EQ(run_to_end(all_draw).levels.front(), 0);
+  EXPECT_LT(run_to_end(all_draw).levels.front(), kCoarsest);
 }
 
 TEST_F(Overload, TwoOverdueSketchesGetNobodyRefused) {

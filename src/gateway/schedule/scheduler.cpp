@@ -211,7 +211,7 @@ void Scheduler::advance(Frame& frame, Time now) {
     if (is_unfinished && (is_needless(frame) || delivery_.can_refuse(frame.id, now))) return give_up(frame, now);
     if (is_unfinished && frame.is_forced) {
       work.note_png(false, 0, now);
-      if (work.is_over(now)) give_up(frame, now);
+      if (work.is_over()) give_up(frame, now);
       return;
     }
     frame.composing = {picture->cuts.grid, picture->cuts.is_coarsest() && !has_png, now, picture->has_timeouts};
@@ -219,9 +219,9 @@ void Scheduler::advance(Frame& frame, Time now) {
     picture->manifest.request = frame.request;
     picture->manifest.seq = frame.seq;
     host_.compose(frame.id, std::move(*picture));
-  } else if (work.is_over(now) && !has_png) {
+  } else if (work.is_over() && !has_png) {
     return give_up(frame, now);
-  } else if (work.is_over(now) && !is_outdated(frame)) {
+  } else if (work.is_over() && !is_outdated(frame)) {
     work.cancel_all();
     delivery_.finish(frame.id);
   }

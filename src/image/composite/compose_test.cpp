@@ -209,7 +209,8 @@ TEST(Png, KeepsEveryByteOfFlatSmoothAndNoisyBands) {
     for (size_t n = 3; round % 5 > 0 && n < rgb.size(); ++n)
       rgb[n] = rgb[n - 3] + (random() % (1 << round % 13) == 0 ? step(random) : 0);
     const std::vector<PngBand> bands(2, encode_band(rgb, width));
-    const Image image = decode_png(PngParts{width, 2 * rows, DeflatedText(), {bands.begin(), bands.end()}}.assemble());
+    const Image image =
+        decode_png(PngParts{width, 2 * rows, DeflatedText("{}"), {bands.begin(), bands.end()}}.assemble());
     for (size_t n = 0; n < 2 * rgb.size(); ++n) ASSERT_EQ(image.pixels[n / 3][n % 3], rgb[n % rgb.size()]) << round;
   }
 }

@@ -20,7 +20,8 @@ PngBand encode_band(std::span<const uint8_t> rgb, int width);
 
 // All of a manifest's JSON but its first few bytes.
 struct DeflatedText {
-  explicit DeflatedText(std::string_view text = {});
+  DeflatedText() = default;
+  explicit DeflatedText(std::string_view text);
 
   std::string deflated;
   uint32_t adler = 1;
