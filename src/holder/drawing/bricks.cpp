@@ -70,6 +70,7 @@ struct BrickReader::Held {
   std::shared_ptr<const Brick> brick;  // If the cache had one that will do.
   std::shared_ptr<const TileSet> tiles;
   TileSelection wanted;
+  std::once_flag decoding;
   std::vector<float> memory;  // For a brick that is to be kept, as far as it has been touched.
 };
 
@@ -247,16 +248,30 @@ std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fe
   return brick;
 }
 
+BrickReader::Held& BrickReader::decoded(const Job& job, const Fetch& fetch) {
+  Held& held = *static_cast<Held*>(fetch.workspace.get());
+  std::call_once(held.decoding, [&] {
+    held.brick = decode(job, fetch, held);
+    held.tiles.reset();
+  });
+  return held;
+}
+
+void BrickReader::decode_ahead(const Job& job, const Fetch& fetch) {
+  try {
+    decoded(job, fetch);
+  } catch (const Fault& fault) {
+    spdlog::debug("cannot decode: {}", fault.what());
+  }
+}
+
 Scene BrickReader::scene_for(Job& job) {
   if (job.borrowed) return {job.task.blocks, job.borrowed(job)};
   Scene scene{job.task.blocks, std::vector<std::shared_ptr<const Brick>>(job.task.levels->size())};
   std::array<std::shared_ptr<const Brick>, kLevels> latest;
   auto fetch = job.fetches.begin();
   for_each_brick(*job.subject, job.task, [&](size_t offset, const BrickKey& key, bool is_new) {
-    if (is_new) {
-      const std::shared_ptr<void> held = std::move(fetch->workspace);
-      latest[key.level] = decode(job, *fetch++, *static_cast<const Held*>(held.get()));
-    }
+    if (is_new) latest[key.level] = std::move(decoded(job, *fetch++).brick);
     scene.bricks[offset] = latest[key.level];
   });
   return scene;

@@ -26,6 +26,8 @@ class BrickReader {
   FetchState look_up(const Job& job, Fetch& fetch);
   // Fills in the step's outcome, but not its timing.
   void read(ReadStep& step);
+  // Does a part of scene_for's work, so that several threads can share it. A Fault is left for that to throw.
+  void decode_ahead(const Job& job, const Fetch& fetch);
   // Once all the job's fetches are loaded. It uses them up, and may throw a Fault.
   Scene scene_for(Job& job);
 
@@ -48,6 +50,7 @@ class BrickReader {
   void take_from_cache(const Job& job, const Fetch& fetch, Held& held);
   void hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held);
   FetchState state_of(const Job& job, const Fetch& fetch, const Held& held) const;
+  Held& decoded(const Job& job, const Fetch& fetch);
   std::shared_ptr<const Brick> decode(const Job& job, const Fetch& fetch, const Held& held);
 
   Store& store_;

@@ -185,17 +185,17 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
   const double effort_per_cpu_s = processor_.effort_per_cpu_s();
   const int running_before = ++running_;
   lock.unlock();
-  Stopwatch::Lap reading;
+  double decoding_cpu_s = 0, wait_s = 0;
   for (Slice& slice : turn.slices) {
     task_renderer_.learn_optics(slice);
     Stopwatch watch;
-    task_renderer_.prepare(slice);
-    const Stopwatch::Lap lap = watch.lap();
-    reading = {reading.wall_s + lap.wall_s, reading.cpu_s + lap.cpu_s};
+    wait_s += task_renderer_.prepare(slice);
+    decoding_cpu_s += watch.lap().cpu_s;
     task_renderer_.draw(slice, [&] { pause_turn(*slice.job, timer); });
     slice.effort = watch.lap().cpu_s * effort_per_cpu_s;
   }
   Spell spell = timer.end();
+  spell.wait_s = wait_s;
   lock.lock();
   spell.running = std::max(running_before, running_--);
   processor_.ran(spell);
@@ -204,7 +204,7 @@ void DrawThreads::take_turn(Lock& lock, SpellTimer& timer) {
   const double others = spell.running == 1 ? spell.process_cpu_s / std::max(spell.own_cpu_s, 1e-9) - 1 : 0;
   const double overhead = processor_.threads() == 1 ? std::clamp(others, 0.0, kMostOverhead) : 0;
   turn.draw_seconds = (1 + overhead) * turn.effort() / effort_per_cpu_s / processor_.share();
-  turn.decode_seconds = reading.cpu_s / processor_.share();
+  turn.decode_seconds = decoding_cpu_s / processor_.share();
   effort_since_probe_ += turn.effort();
   queue_.finish_turn(std::move(turn), Clock::now());
   wake();

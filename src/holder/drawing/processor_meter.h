@@ -12,7 +12,7 @@ class ProcessorMeter {
   // A stretch of one thread's work.
   struct Spell {
     double wall_s = 0;
-    double wait_s = 0;  // The part of that in which it waited for the disk.
+    double wait_s = 0;  // The part of that in which it waited for the disk, or for another thread.
     double own_cpu_s = 0, process_cpu_s = 0;
     int running = 1;  // How many threads drew or probed meanwhile.
   };

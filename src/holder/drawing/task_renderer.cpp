@@ -54,6 +54,7 @@ struct ProbeScene {
 }  // namespace
 
 struct TaskRenderer::Workspace {
+  std::atomic<size_t> next_fetch = 0;
   std::once_flag prepared;
   std::optional<Caster> caster;
   std::optional<ResultKind> failure;  // Why there is no caster.
@@ -74,11 +75,16 @@ std::shared_ptr<const Optics> TaskRenderer::optics_for(const Transfer& transfer)
   return recent_optics_.emplace_front(transfer, make_optics(transfer)).second;
 }
 
-void TaskRenderer::prepare(Slice& slice) {
+double TaskRenderer::prepare(Slice& slice) {
   Job& job = *slice.job;
-  if (job.cancelled) return;
+  if (job.cancelled) return 0;
   Workspace& workspace = workspace_of(job);
+  for (size_t n = 0; !job.cancelled && (n = workspace.next_fetch++) < job.fetches.size();)
+    bricks_.decode_ahead(job, job.fetches[n]);
+  if (job.cancelled) return 0;
+  std::optional waiting_since = Clock::now();
   std::call_once(workspace.prepared, [&] {
+    waiting_since.reset();
     const Subject& subject = *job.subject;
     try {
       workspace.caster.emplace(subject.geometry, subject.view, optics_for(subject.view.transfer),
@@ -89,6 +95,7 @@ void TaskRenderer::prepare(Slice& slice) {
     }
   });
   slice.failure = workspace.failure;
+  return waiting_since ? to_seconds(Clock::now() - *waiting_since) : 0;
 }
 
 void TaskRenderer::draw(Slice& slice, const Pause& pause) {

@@ -16,8 +16,9 @@ class TaskRenderer {
 
   // Makes the tables of the slice's transfer function, unless they are kept. That is neither reading nor drawing.
   void learn_optics(const Slice& slice) { optics_for(slice.job->subject->view.transfer); }
-  // Decodes the slice's bricks, unless an earlier slice of its job did. Notes a failure if they cannot be had.
-  void prepare(Slice& slice);
+  // Decodes those of the job's bricks that no other slice has begun. Notes a failure if they cannot be had. Returns the
+  // seconds for which it waited for another slice to finish that.
+  double prepare(Slice& slice);
   // After prepare.
   void draw(Slice& slice, const Pause& pause = {});
 

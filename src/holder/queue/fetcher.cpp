@@ -135,9 +135,7 @@ void Fetcher::finish(const ReadStep& step, double speed, Time now) {
   if ((step.failure || fetch.state.is_loaded()) && step.job == wished_) wished_.reset();
 }
 
-void Fetcher::decoded(double bytes, double effort) {
-  if (bytes > 0) decoding_.add(bytes, effort);
-}
+void Fetcher::decoded(double bytes, double effort) { decoding_.add(bytes, effort); }
 
 ReadCosts Fetcher::costs() const {
   ReadCosts costs;

@@ -51,7 +51,7 @@ class Fetcher {
   ReadStep start(std::shared_ptr<Job> job, Fetch& fetch, double speed);
   void finish(const ReadStep& step, double speed, Time now);
   void note_time(Time now) { disk_.note_time(now); }
-  // Making bricks of so many bytes ready to be drawn took this effort.
+  // Making bricks of so many bytes ready to be drawn took this effort. Threads that share a task tell its bytes once.
   void decoded(double bytes, double effort);
 
   // What a fetch has still to take.
