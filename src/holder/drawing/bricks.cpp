@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/base/huge_pages.h"
 #include "image/render/brick.h"
 
 namespace dlvr {
@@ -22,13 +23,18 @@ struct Decoded {
   bool is_whole = false;
 };
 
-// A large brick that is drawn once. Its memory then goes to the spares.
+// A large brick that is drawn once. Its memory then goes back to the spares.
 struct Passing {
   Passing(std::shared_ptr<SpareBuffers> to, const Geometry& geometry, Voxels voxels)
-      : spares(std::move(to)), brick(geometry, std::move(voxels)) {}
+      : spares(std::move(to)), brick(geometry, std::move(voxels)) {
+    spares->bytes_out += memory_bytes(brick);
+  }
   Passing(const Passing&) = delete;
   Passing& operator=(const Passing&) = delete;
-  ~Passing() { spares->give(std::move(brick.voxels.values)); }
+  ~Passing() {
+    spares->bytes_out -= memory_bytes(brick);
+    spares->give(std::move(brick.voxels.values));
+  }
 
   std::shared_ptr<SpareBuffers> spares;
   Brick brick;
@@ -231,16 +237,24 @@ std::shared_ptr<const Brick> BrickReader::decode_once(const Geometry& geometry, 
   return {passing, &passing->brick};
 }
 
-// A small one that is to be kept gets all the tiles that are at hand, so that it serves other views too.
+// Once the spares are all out, a large brick takes fresh memory in any case. Keeping it then costs nothing more.
+bool BrickReader::keeps_at_once(const Fetch& fetch, size_t bytes) const {
+  if (!fetch.is_large()) return cache_.wants_decoded(fetch.key, bytes);
+  return spares_->bytes_out + bytes > kMostSpareBytes && cache_.used_bytes() + bytes < cache_.limit_bytes() / 2;
+}
+
+// One that is to be kept gets all the tiles that are at hand, so that it serves other views too.
 std::shared_ptr<const Brick> BrickReader::decode(const Job& job, const Fetch& fetch, const Held& held) {
   if (held.brick) return held.brick;
   const Geometry& geometry = job.subject->geometry;
   const TileSet& tiles = *held.tiles;
   if (tiles.index().crop_to(held.wanted).count() == 0) return nullptr;
   const IndexBox box = tiles.index().crop_to(tiles.depths());
-  if (fetch.is_large() || !cache_.wants_decoded(fetch.key, sizeof(float) * room_for(box)))
+  if (!keeps_at_once(fetch, sizeof(float) * room_for(box)))
     return decode_once(geometry, fetch.key.level, tiles, held.wanted);
-  Voxels voxels{fetch.key.level, box, std::vector<float>(box.count())};
+  Voxels voxels{fetch.key.level, box, {}};
+  reserve_huge(voxels.values, room_for(box));
+  voxels.values.resize(box.count());
   const TileSelection depths = chooser_for(job.subject)->usable(tiles.index(), fetch.key.level, tiles.depths());
   tiles.decode(depths, box, voxels.values);
   auto brick = make_brick(geometry, std::move(voxels));

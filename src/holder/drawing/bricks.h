@@ -43,6 +43,7 @@ class BrickReader {
 
   std::shared_ptr<const TileChooser> chooser_for(const std::shared_ptr<const Subject>& subject);
   bool is_worth_keeping(const Fetch& fetch) const;
+  bool keeps_at_once(const Fetch& fetch, size_t bytes) const;
   void keep_decoded(const Job& job, const Fetch& fetch, Held& held);
   void offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
                      const std::shared_ptr<const Brick>& brick);

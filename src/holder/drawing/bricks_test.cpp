@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "common/protocol/convert.h"
 #include "common/tiles/coded_level.h"
 #include "holder/store/faulty_disk.h"
@@ -115,6 +117,23 @@ TEST_F(BrickReaderTest, AHotLargeBrickIsDecodedWholeOnlyByAWishAndThenServesEver
   EXPECT_EQ(use(above(0.5, 100)), kept);
   EXPECT_EQ(kept->voxels.at({5, 6, 7}), value_at({5, 6, 7}));
   EXPECT_EQ(fetcher.next_wish(), nullptr);
+}
+
+TEST_F(BrickReaderTest, ALargeBrickIsKeptAtOnceWhenNoSpareMemoryIsLeftForIt) {
+  std::vector<std::shared_ptr<const Brick>> drawing;
+  size_t bytes = 0;
+  while (cache.used_bytes(BrickForm::decoded) == 0 && bytes < cache.limit_bytes() / 2)
+    bytes += memory_bytes(*drawing.emplace_back(use(above(0))));
+  EXPECT_NEAR(bytes, 160 << 20, 5 << 20);
+  EXPECT_EQ(use(above(0)), drawing.back());
+  EXPECT_NEAR(use(above(0, 1000))->voxels.at({5, 6, 7}), value_at({5, 6, 7}), 1e-3);
+}
+
+TEST_F(BrickReaderTest, AnotherThreadMayDecodeAtTheSameTime) {
+  const std::shared_ptr<Job> job = job_for(above(0));
+  ASSERT_EQ(read(job), std::nullopt);
+  const std::jthread helper([&] { reader.decode_ahead(*job, job->fetches.at(0)); });
+  EXPECT_NEAR(reader.scene_for(*job).bricks.at(0)->voxels.at({1, 2, 3}), value_at({1, 2, 3}), 1e-2);
 }
 
 TEST_F(BrickReaderTest, CoarseTilesOfOneViewNeverShowInAnotherForWhichTheyAreClear) {

@@ -56,7 +56,8 @@ DrawService::DrawService(Node& node, Store& store)
       answers_bell_(node.loop(), eventfd(0, EFD_CLOEXEC)),
       brick_cache_(node.config().holder.cache_mb << 20),
       throttle_(node.config().injected.slowdown, node.fault_slowdown()),
-      draw_threads_(usable_cores(), node.config().holder.yields, brick_cache_, bricks_, throttle_, [this] { send_answers_soon(); }),
+      draw_threads_(usable_cores(), node.config().holder.yields, brick_cache_, bricks_, throttle_,
+                    [this] { send_answers_soon(); }),
       uplink_(node.endpoint(), draw_threads_) {
   add_routes(node.router());
   add_metrics(node.metrics());

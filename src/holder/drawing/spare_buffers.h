@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <vector>
@@ -18,6 +19,9 @@ class SpareBuffers {
 
   // Touches a little more memory, towards a stock for bricks of `count` values. Tells whether any was lacking.
   bool stock_up(size_t count);
+
+  // For its users to count what they will give back.
+  std::atomic<size_t> bytes_out = 0;
 
  private:
   const size_t limit_bytes_;
