@@ -26,6 +26,8 @@ class BrickReader {
   FetchState look_up(const Job& job, Fetch& fetch);
   // Fills in the step's outcome, but not its timing.
   void read(ReadStep& step);
+  // Does a part of scene_for's work, so that several threads can share it. A Fault is left for that to throw.
+  void decode_ahead(const Job& job, const Fetch& fetch);
   // Once all the job's fetches are loaded. It uses them up, and may throw a Fault.
   Scene scene_for(Job& job);
 
@@ -41,6 +43,7 @@ class BrickReader {
 
   std::shared_ptr<const TileChooser> chooser_for(const std::shared_ptr<const Subject>& subject);
   bool is_worth_keeping(const Fetch& fetch) const;
+  bool keeps_at_once(const Fetch& fetch, size_t bytes) const;
   void keep_decoded(const Job& job, const Fetch& fetch, Held& held);
   void offer_decoded(const Fetch& fetch, const TileSet& tiles, const TileSelection& depths,
                      const std::shared_ptr<const Brick>& brick);
@@ -48,6 +51,7 @@ class BrickReader {
   void take_from_cache(const Job& job, const Fetch& fetch, Held& held);
   void hold(const Job& job, const Fetch& fetch, TileSet tiles, Held& held);
   FetchState state_of(const Job& job, const Fetch& fetch, const Held& held) const;
+  Held& decoded(const Job& job, const Fetch& fetch);
   std::shared_ptr<const Brick> decode(const Job& job, const Fetch& fetch, const Held& held);
 
   Store& store_;
