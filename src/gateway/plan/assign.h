@@ -62,19 +62,21 @@ struct Sharing {
 class Assigner {
  public:
   Assigner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet,
-           std::vector<HolderModel>& holders, uint64_t seed)
+           std::vector<HolderModel>& holders, uint64_t seed, double effort_bias = 1)
       : ranked_view_(ranked_view),
         timestep_(timestep),
         fleet_(fleet),
         rates_(fleet.rates.of(ranked_view.style())),
         holders_(holders),
         capacity_(fleet.capacity()),
-        seed_(seed) {}
+        seed_(seed),
+        effort_bias_(effort_bias) {}
 
   PieceEstimate estimate(const Piece& piece, const Cuts& cuts) const;
   double effort(const PieceEstimate& estimate) const {
-    return estimate.raw_effort * (*rates_)[estimate.cuts.grid][estimate.finest].effort.factor();
+    return effort_bias_ * estimate.raw_effort * (*rates_)[estimate.cuts.grid][estimate.finest].effort.factor();
   }
+  double effort_bias() const { return effort_bias_; }
   double bytes(const PieceEstimate& estimate) const {
     return estimate.pixels * (*rates_)[estimate.cuts.grid][estimate.finest].bytes_per_pixel.factor();
   }
@@ -125,6 +127,7 @@ class Assigner {
   std::vector<HolderModel>& holders_;
   double capacity_;
   uint64_t seed_;
+  double effort_bias_;
   std::vector<HolderId> shunned_;
   mutable std::pair<Time, std::vector<HolderId>> idle_;  // As they were found then.
 };

@@ -24,26 +24,28 @@ void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found)
 
 PassPlan Planner::plan(const Cuts& cuts, const PassTerms& terms) const {
   std::vector<HolderModel> holders = fleet_.holders();
-  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed);
+  Assigner assigner(ranked_view_, timestep_, fleet_, holders, terms.seed, cuts.is_coarsest() ? 1 : bias_.effort);
   return cover(assigner, cuts, terms);
 }
 
 double Planner::error_of(const Cuts& cuts) const {
   const std::vector<RankedView::Mark>& marks = ranked_view_.marks();
-  double error = marks.back().error_with(cuts.grid, kCoarsest, ray_weight_);
+  double error = marks.back().error_with(cuts.grid, kCoarsest, bias_.ray_error);
   for (Level level = 0; level < kCoarsest; ++level) {
     const RankedView::Mark& mark = *--std::ranges::upper_bound(marks, cuts.ends[level], {}, &RankedView::Mark::rank);
-    error += mark.error_with(cuts.grid, level, ray_weight_) - mark.error_with(cuts.grid, level + 1, ray_weight_);
+    error +=
+        mark.error_with(cuts.grid, level, bias_.ray_error) - mark.error_with(cuts.grid, level + 1, bias_.ray_error);
   }
   return error;
 }
 
 // Coarse levels hide the detail that rays would lose, so such a picture can only raise the estimate.
 void Planner::note_ray_error(const Cuts& cuts, double measured) {
-  constexpr double kNoise = 0.3, kLeastWeight = 0.5, kMostWeight = 10;
+  constexpr double kNoise = 0.3, kLeastWeight = 0.5, kMostWeight = 20;
   const double expected = ranked_view_.marks().back().error[cuts.grid][0];
   const bool shows_all = error_of({cuts.ends}) < expected;
-  ray_weight_ = std::clamp((measured + kNoise) / (expected + kNoise), shows_all ? kLeastWeight : 1, kMostWeight);
+  const double least = shows_all ? kLeastWeight : bias_.ray_error;
+  bias_.ray_error = std::clamp((measured + kNoise) / (expected + kNoise), least, kMostWeight);
 }
 
 Seconds Planner::demand_of_full_detail() const {
@@ -66,8 +68,8 @@ CutTerms Planner::cut_terms(const Tariff& tariff) const {
   }
   if (!may_be_large(timestep_.facts->geometry, 0, 0)) byte_read = 0;
   return {.tariff = tariff,
-          .costs = {1 / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
-          .ray_weight = ray_weight_};
+          .costs = {bias_.effort / capacity, byte_read, 1 / fleet_.link.bytes_per_s(), fleet_.loop.task_s()},
+          .ray_weight = bias_.ray_error};
 }
 
 // The more of the time a piece needs, the less there is for a second try, and the likelier it ends a level coarser.

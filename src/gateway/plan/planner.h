@@ -9,8 +9,8 @@ namespace dlvr {
 
 class Planner {
  public:
-  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet)
-      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet) {}
+  Planner(const RankedView& ranked_view, const ReadyTimestep& timestep, const FleetModel& fleet, ViewBias bias = {})
+      : ranked_view_(ranked_view), timestep_(timestep), fleet_(fleet), bias_(bias) {}
 
   PassPlan plan(const Cuts& cuts, const PassTerms& terms) const;
   // The best grid and cuts that the tariff allows and the holders can meet, if they are worth replacing a picture with
@@ -22,6 +22,8 @@ class Planner {
   double error_of(const Cuts& cuts) const;
   // A picture with these cuts has shown what its rays lose.
   void note_ray_error(const Cuts& cuts, double measured);
+  void set_effort_bias(double factor) { bias_.effort = factor; }
+  const ViewBias& bias() const { return bias_; }
   Seconds demand_of_full_detail() const;
 
  private:
@@ -33,7 +35,7 @@ class Planner {
   const RankedView& ranked_view_;
   const ReadyTimestep& timestep_;
   const FleetModel& fleet_;
-  double ray_weight_ = 1;
+  ViewBias bias_;
 };
 
 }  // namespace dlvr

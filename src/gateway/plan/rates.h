@@ -35,6 +35,11 @@ using Rates = std::array<std::array<Rate, kLevels>, kRayGrids>;
 // Before any task has been seen.
 Rates first_rates();
 
+// By what factors one view has proved to differ from what the score and the rates expect of it.
+struct ViewBias {
+  double ray_error = 1, effort = 1;
+};
+
 // Names a dataset under one transfer function.
 using Style = uint64_t;
 

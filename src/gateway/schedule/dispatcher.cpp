@@ -9,6 +9,7 @@ namespace {
 
 // On a slower link than this, bytes are dearer than the holders' time to save them.
 constexpr double kThriftyBytesPerSecond = 40e6;
+constexpr double kMostBias = 8;
 constexpr TaskId kTasksPerPass = 1 << 22;
 // A second try ends a pass sooner only when little else of it is out.
 constexpr double kTailShare = 0.2;
@@ -19,13 +20,13 @@ Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? 
 
 }  // namespace
 
-Dispatcher::Dispatcher(FrameContext& frame)
+Dispatcher::Dispatcher(FrameContext& frame, double effort_bias)
     : frame_(frame),
       ranked_view_(*frame.ranked_view),
       times_(frame.times),
       fleet_(frame.fleet),
       first_task_(frame.passes++ * kTasksPerPass),
-      assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed) {}
+      assigner_(ranked_view_, frame.timestep, fleet_, fleet_.holders(), frame.seed, effort_bias) {}
 
 DrawingId Dispatcher::add(const PieceEstimate& estimate) {
   std::vector<Level> levels(estimate.piece.box.count(), kMissing);
@@ -95,14 +96,22 @@ void Dispatcher::order(DrawingId id, const Sharing& sharing, bool is_hedge, Time
   }
 }
 
-// A task that was given up teaches as much as it drew.
+double Dispatcher::effort_bias() const {
+  double expected = 0;
+  for (const Attempt& attempt : attempts_)
+    expected += attempt.part * attempt.part_seen * assigner_.effort(drawings_[attempt.drawing].estimate);
+  return std::clamp((tally_.effort_seen + 1) / (expected / assigner_.effort_bias() + 1), 1 / kMostBias, kMostBias);
+}
+
+// A task's first stripes are no fair sample. But a sketch that is refused for them must teach something.
 void Dispatcher::end(Attempt& attempt) {
   attempt.owed = 0;
   if (attempt.is_first) tally_.effort_out -= attempt.effort;
   fleet_.link.expect(attempt.priority, -std::max(attempt.bytes - attempt.bytes_seen, 0.0));
   fleet_.loop.end(attempt.priority);
   const PieceEstimate& estimate = drawings_[attempt.drawing].estimate;
-  if (const double part = attempt.part * attempt.part_seen; part > 0) {
+  if (const double part = attempt.part * attempt.part_seen;
+      attempt.part_seen > (estimate.cuts.is_coarsest() ? 0 : 0.99)) {
     fleet_.rates.observe(ranked_view_.style(), estimate.cuts.grid, estimate.finest,
                          {attempt.effort_seen, part * estimate.raw_effort, attempt.bytes_seen, part * estimate.pixels});
   }
@@ -173,7 +182,8 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
 
   const size_t bytes = result.packed.size();
   const double part = 1.0 * std::popcount(result.stripes & attempt.owed) / std::popcount(attempt.stripes);
-  tally_.surprise.observe(result.effort, part * attempt.effort);
+  tally_.effort_seen += result.effort;
+  tally_.effort_foreseen += part * attempt.effort;
   attempt.part_seen += part;
   fleet_.link.expect(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
   attempt.effort_seen += result.effort;

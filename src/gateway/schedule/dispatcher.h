@@ -73,16 +73,18 @@ class Dispatcher {
   struct Tally {
     double effort = 0, effort_out = 0, effort_declined = 0;
     int declined = 0;
-    Overdue overdue;                         // Of interactive work on holders that still report.
-    Correction surprise{1, kEffortPerTask};  // The effort that they took, over what was expected.
+    Overdue overdue;                              // Of interactive work on holders that still report.
+    double effort_seen = 0, effort_foreseen = 0;  // Of all the stripes that have come.
   };
 
-  explicit Dispatcher(FrameContext& frame);
+  Dispatcher(FrameContext& frame, double effort_bias);
 
   Assigner& assigner() { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
   const std::vector<Attempt>& attempts() const { return attempts_; }
   const Tally& tally() const { return tally_; }
+  // The effort that its tasks have taken, over what the rates now make of them.
+  double effort_bias() const;
   bool has_ordered(TaskId task) const { return task - first_task_ < attempts_.size(); }
 
   DrawingId add(const PieceEstimate& estimate);

@@ -25,7 +25,7 @@ FrameWork::FrameWork(FrameContext context, const SchedulePolicy& policy, Terms t
     : frame_(std::move(context)),
       policy_(policy),
       terms_(terms),
-      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet) {}
+      planner_(*frame_.ranked_view, frame_.timestep, frame_.fleet, terms.bias) {}
 
 RayGrid FrameWork::sparsest() const {
   const RayGrid most = terms_.every_ray ? 0 : frame_.ranked_view->sparsest_grid();
@@ -76,7 +76,7 @@ void FrameWork::begin_sketch(PassPlan sketch, Time now) {
   const bool has_twins = sketch.priority == Priority::urgent && fleet.urgent_share() < fleet.tuning.twins &&
                          std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
   sketch_.emplace(frame_, std::move(sketch),
-                  Pass::Terms{policy_.hedging, planner_.error_of(sketch_cuts_), true, has_twins}, now);
+                  Pass::Terms{policy_.hedging, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
   sketch_->tick(now);
 }
 
@@ -139,8 +139,10 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
 }
 
 void FrameWork::begin_pass(PassPlan plan, Time now) {
-  const Pass::Terms terms{
-      .hedging = policy_.hedging, .error = planner_.error_of(plan.cuts), .full_detail = terms_.full_detail};
+  const Pass::Terms terms{.hedging = policy_.hedging,
+                          .error = planner_.error_of(plan.cuts),
+                          .effort_bias = plan.cuts.is_coarsest() ? 1 : bias().effort,
+                          .full_detail = terms_.full_detail};
   finer_.emplace(frame_, std::move(plan), terms, now);
   refine_at_.reset();
 }
@@ -218,6 +220,7 @@ std::optional<Picture> FrameWork::take_picture(Time now) {
     const auto rival =
         sketch ? Shown{sketch->cuts, sketch->added_error, sketch->error_of_holes, sketch->has_holes} : kept_;
     const bool waits_for_sketch = picture.has_holes && sketch_ && !is_cut;
+    planner_.set_effort_bias(finer_->effort_bias());
     if (finer_->is_over() && !waits_for_sketch) finer_.reset();
     if (!waits_for_sketch && is_better(picture, rival)) return hand_over(std::move(picture), false);
     if (!waits_for_sketch && (!finer_ || is_over()))

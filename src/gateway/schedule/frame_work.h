@@ -13,11 +13,13 @@ class FrameWork {
     bool full_detail = false, every_ray = false;
     bool is_patient = false;  // It can wait for interactive frames.
     int others = 0;           // The frames of the same user that it comes behind.
+    ViewBias bias;            // As a view much like it has shown.
   };
 
   FrameWork(FrameContext context, const SchedulePolicy& policy, Terms terms);
 
   const Terms& terms() const { return terms_; }
+  const ViewBias& bias() const { return planner_.bias(); }
   const Ranking& ranking() const { return frame_.ranked_view->ranking(); }
 
   // Books and sends nothing, so that the frame can still be refused.

@@ -32,7 +32,12 @@ bool needs_event(const std::vector<Level>& levels, const std::vector<Rank>& rank
 }  // namespace
 
 Pass::Pass(FrameContext& frame, PassPlan plan, Terms terms, Time now)
-    : frame_(frame), times_(frame.times), plan_(std::move(plan)), terms_(terms), begun_(now), dispatcher_(frame) {
+    : frame_(frame),
+      times_(frame.times),
+      plan_(std::move(plan)),
+      terms_(terms),
+      begun_(now),
+      dispatcher_(frame, terms.effort_bias) {
   // Holders take tasks in the order given, so the risky ones go last and displace nothing.
   std::ranges::stable_sort(plan_.assignments, {}, &Assignment::risky);
   for (const auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
@@ -255,17 +260,22 @@ void Pass::order_twin(DrawingId id, StripeMask stripes, Priority priority, Time 
   dispatcher_.order(id, twin, true, now);
 }
 
-Duration Pass::duration() const {
-  return from_seconds(std::max(dispatcher_.tally().surprise.factor(), 1.0) * to_seconds(plan_.finish - begun_));
+// The effort that its tasks have taken, over what was expected. The first few say little.
+double Pass::surprise() const {
+  const Dispatcher::Tally& tally = dispatcher_.tally();
+  const double prior = tally.effort / 20 + kEffortPerTask;
+  return (tally.effort_seen + prior) / (tally.effort_foreseen + prior);
 }
+
+Duration Pass::duration() const { return from_seconds(std::max(surprise(), 1.0) * to_seconds(plan_.finish - begun_)); }
 
 bool Pass::is_failing() const {
   const Dispatcher::Tally& tally = dispatcher_.tally();
   if (is_over()) return false;
-  if (tally.surprise.factor() > 2 && begun_ + duration() > times_.finish) return true;
   const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
-  if (terms_.is_sketch) return is_stuck_ || (is_declined && begun_ + 4 * duration() > times_.finish);
-  return is_declined && tally.declined >= kManyDeclined && !terms_.full_detail;
+  if (!terms_.is_sketch) return is_declined && tally.declined >= kManyDeclined && !terms_.full_detail;
+  if (is_declined && begun_ + 4 * duration() > times_.finish) return true;
+  return is_stuck_ || (surprise() > 2 && begun_ + duration() > times_.finish);
 }
 
 Picture Pass::picture(Time now) const {
@@ -321,9 +331,8 @@ std::string Pass::summary(Time now) const {
       "hidden wait {:.2f}",
       plan_.cuts.grid, fmt::join(plan_.cuts.ends, " "), frame_.ranked_view->ranking().size(), terms_.error,
       fmt::join(plan_.demand, " "), static_cast<int>(plan_.priority), plan_.trials, at(begun_), at(now),
-      at(plan_.finish), slots_.size(), open_slots_, dispatcher_.attempts().size(), tally.declined,
-      tally.surprise.factor(), tally.effort / 1e6, frame_.fleet.prices.log_price(kHolders),
-      frame_.fleet.hidden_wait_s());
+      at(plan_.finish), slots_.size(), open_slots_, dispatcher_.attempts().size(), tally.declined, surprise(),
+      tally.effort / 1e6, frame_.fleet.prices.log_price(kHolders), frame_.fleet.hidden_wait_s());
 }
 
 }  // namespace dlvr

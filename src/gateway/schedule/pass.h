@@ -16,7 +16,8 @@ class Pass {
  public:
   struct Terms {
     HedgeRule hedging = HedgeRule::priced;
-    double error = 0;          // As planned.
+    double error = 0;  // As planned.
+    double effort_bias = 1;
     bool is_sketch = false;    // Nothing stands behind it.
     bool has_twins = false;    // Each piece goes to two groups at once.
     bool full_detail = false;  // It tries until its time is up.
@@ -40,6 +41,7 @@ class Pass {
   // Whether its holders' answers show that it is too much as a whole.
   bool is_failing() const;
   const Overdue& overdue() const { return dispatcher_.tally().overdue; }
+  double effort_bias() const { return dispatcher_.effort_bias(); }
   // How long it takes in all, going by those answers.
   Duration duration() const;
   // Leaves the manifest's request and seq to the caller.
@@ -58,6 +60,7 @@ class Pass {
     Time next_try;
   };
 
+  double surprise() const;
   void add_slot(DrawingId planned);
   void close(SlotId id);
   void note_change(DrawingId id);

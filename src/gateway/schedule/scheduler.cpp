@@ -14,6 +14,13 @@ using namespace std::chrono_literals;
 constexpr Duration kUnbearableLag = 60ms;
 constexpr size_t kFewFrames = 4, kManyFrames = 64;
 
+// The same thing in the same colours, from about as far.
+bool is_turned(const View& before, const View& view) {
+  const auto zoom = [](const Camera& camera) { return camera.opening * length(camera.position - camera.target); };
+  return before.transfer == view.transfer && before.clip == view.clip && before.camera.target == view.camera.target &&
+         std::abs(zoom(before.camera) - zoom(view.camera)) < zoom(view.camera) / 4;
+}
+
 }  // namespace
 
 Scheduler::Frame* Scheduler::find(FrameId frame) {
@@ -94,6 +101,7 @@ FrameWork::Terms Scheduler::terms_of(const Frame& frame) const {
     if (terms.is_patient || !other.work->terms().is_patient) others.insert(other.stream);
   }
   terms.others = std::ssize(others);
+  if (const Stream& own = streams_.at(frame.stream); is_turned(own.last_view, request.view)) terms.bias = own.last_bias;
   return terms;
 }
 
@@ -234,6 +242,9 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   const double ray_error = png.ray_error;
   const bool is_kept = delivery_.put(id, std::move(png), frame->composing, now);
   frame->work->note_png(is_kept, ray_error, now);
+  Stream& stream = streams_.at(frame->stream);
+  stream.last_view = frame->request.view;
+  stream.last_bias = frame->work->bias();
   update_times(*frame);
   // A sketch's size was a guess. If it is far too large, even a late refusal is of more use, since it names a limit.
   const Duration lateness = is_outdated(*frame) || frame->is_shown ? 0s : delivery_.lateness(id, now);

@@ -81,6 +81,8 @@ class Scheduler {
     FrameId newest = 0;          // The others are outdated, and only owe a first picture.
     Time answered;               // When it last got a picture or a refusal.
     Time last_superseded;        // When the newest request that ended so had arrived.
+    View last_view;              // Of its last picture.
+    ViewBias last_bias;
   };
 
   Frame* find(FrameId frame);
