@@ -142,7 +142,8 @@ std::optional<PassPlan> Planner::plan_better(double error, const Tariff& tariff,
         terms.densest = std::max<RayGrid>(terms.densest, grid + choice.cuts.is_coarsest());
     }
     calibrate(terms.costs, choice.demand, plan.demand);
-    const double risk = late ? 0 : std::max(risk_of(plan, pass) - terms.risk[grid], 0.0);
+    // At worst the picture that there is stays.
+    const double risk = late ? 0 : std::max(std::min(risk_of(plan, pass), error / 4) - terms.risk[grid], 0.0);
     for (RayGrid other = 0; other < kRayGrids && trial <= kTrialsOfGrids; ++other)
       terms.risk[other] += risk * std::pow(kRiskOfHalfTheRays, std::max(other - grid, 0));
     const CutChoice tried{choice.cuts, plan.demand, choice.error + risk};

@@ -32,10 +32,12 @@ bool Tariff::has_room_for(const Seconds& demand) const {
   return true;
 }
 
-void Prices::note_arrival(const Seconds& backlog) { contended_ = std::ranges::max(backlog) > kIdleSeconds; }
+void Prices::note_arrival(const Seconds& backlog) {
+  if (std::ranges::max(backlog) > kIdleSeconds) contended_s_ = kMemorySeconds;
+}
 
 void Prices::note_declined(double seconds, const Tuning& tuning) {
-  if (!contended_) return;
+  if (!is_contended()) return;
   declined_s_ += seconds;
   log_prices_[kHolders] = std::min(log_prices_[kHolders] + tuning.declined * seconds, kHighestLogPrice);
 }
@@ -43,11 +45,12 @@ void Prices::note_declined(double seconds, const Tuning& tuning) {
 void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuning) {
   const double kept = std::exp(-to_seconds(elapsed) / kMemorySeconds);
   ordered_s_ *= kept, declined_s_ *= kept;
+  contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
     const double target = resource < kGatewayLink ? tuning.holders_target : tuning.gateway_target;
     // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
     const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
-    const double excess = contended_ ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
+    const double excess = is_contended() ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
     log_prices_[resource] =
         std::clamp(log_prices_[resource] + gain * excess * to_seconds(elapsed), 0.0, kHighestLogPrice);
   }
@@ -55,13 +58,12 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
 
 Tariff Prices::tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const {
   Tariff tariff{.favour = tuning.favour};
-  if (contended_) tariff.steepness = tuning.steepness / time_s;
-  if (!contended_) tariff.free_s = tuning.free;
+  if (is_contended()) tariff.steepness = tuning.steepness / time_s;
+  if (!is_contended()) tariff.free_s = tuning.free;
   for (int resource = 0; resource < kResources; ++resource) {
     const double wait_s = std::min(backlog[resource], time_s);
-    double surge = contended_ ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : tuning.lone;
-    // A gateway's bytes and tasks count while they are still being drawn, when they are in nobody's way.
-    if (resource >= kGatewayLink) surge = tariff.steepness * std::max(wait_s - tuning.gateway_target / 2, 0.0);
+    const double lone = resource < kGatewayLink ? tuning.lone : 0;  // Other gateways may want the holders.
+    const double surge = is_contended() ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
     // Holders draw later frames' floors first, but a gateway knows no priorities and has to leave room for them.
     tariff.room[resource] =

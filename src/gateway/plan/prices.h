@@ -31,7 +31,8 @@ struct Tariff {
 
 class Prices {
  public:
-  // A frame that finds nothing waiting is in nobody's way. Until another finds otherwise, prices only fall.
+  // A frame that finds something waiting is not alone, and others are likely to come for a while. Otherwise prices only
+  // fall.
   void note_arrival(const Seconds& backlog);
   // Holders keep their backlogs short by handing work back, so that counts too.
   void note_ordered(double seconds) { ordered_s_ += seconds; }
@@ -42,13 +43,13 @@ class Prices {
   Tariff tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const;
   // Whether much of what was ordered has lately been handed back. With no new orders that ends within a few seconds.
   bool is_overrun() const { return declined_s_ > 0.1 * ordered_s_ + 0.005; }
-  bool is_contended() const { return contended_; }
+  bool is_contended() const { return contended_s_ > 0; }
   double log_price(Resource resource) const { return log_prices_[resource]; }
 
  private:
   Seconds log_prices_{};
   double ordered_s_ = 0, declined_s_ = 0;  // Both fade.
-  bool contended_ = false;
+  double contended_s_ = 0;                 // For so long yet.
 };
 
 }  // namespace dlvr

@@ -16,8 +16,8 @@ TEST(Prices, BringAnyLoadsBacklogToItsTarget) {
   for (const double backlog_if_free : {0.3, 1.5, 20.0}) {
     Prices prices;
     Seconds backlog{backlog_if_free};
-    prices.note_arrival(backlog);
     for (int step = 0; step < 600; ++step) {
+      prices.note_arrival(backlog);
       prices.follow(backlog, 50ms, kTuning);
       backlog[kHolders] = backlog_if_free * std::exp(-prices.log_price(kHolders) / 3);
     }

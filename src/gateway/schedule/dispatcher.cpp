@@ -144,7 +144,8 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
   const bool is_link_full = fleet_.link.is_full(now);
   const Duration queue = from_seconds(fleet_.link.queue_s(now));
   const double patience = (1 + tuning.patience) * (tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
-  const auto slack = tuning.overdue * (times_.finish - times_.arrived);
+  const auto slack =
+      tuning.overdue * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {
     const HolderModel& holder = fleet_.holders()[attempt.holder];
     const bool is_urgent = attempt.priority == Priority::urgent;
@@ -188,6 +189,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
   fleet_.link.expect(attempt.priority, -std::clamp<double>(attempt.bytes - attempt.bytes_seen, 0, bytes));
   attempt.effort_seen += result.effort;
   attempt.bytes_seen += bytes;
+  tally_.bytes_seen += bytes;
   if (const StripeMask fresh = result.stripes & attempt.owed & ~drawing.done) {
     drawing.done |= fresh;
     if (!result.packed.empty())

@@ -15,9 +15,11 @@ class DragPace {
   // come.
   Time note_request(Time arrived, Duration time_allowed) {
     const Duration gap = arrived - std::exchange(last_request_, arrived);
-    const bool is_drag = gap < kLongestDragGap;
-    return is_drag ? arrived + std::min(gap * 3 / 2, time_allowed / 4) : arrived;
+    is_drag_ = gap < kLongestDragGap;
+    return is_drag_ ? arrived + std::min(gap * 3 / 2, time_allowed / 4) : arrived;
   }
+
+  bool is_at_rest() const { return !is_drag_; }
 
   void note_sketch(const Seconds& demand, const Seconds& backlog, const Tuning& tuning, Time now) {
     step_s_ = std::max(std::ranges::max(demand), std::ranges::max(backlog)) / tuning.drag_share;
@@ -34,6 +36,7 @@ class DragPace {
 
   Time last_request_, last_start_;
   double step_s_ = 0;
+  bool is_drag_ = false;
 };
 
 }  // namespace dlvr

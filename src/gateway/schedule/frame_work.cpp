@@ -47,8 +47,8 @@ PassPlan FrameWork::plan_sketch(Time now) const {
   return now + time_needed(patient, now) <= frame_.times.finish ? patient : plan;
 }
 
-// A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So the
-// forecast has a margin of up to two, as far as that allows.
+// A frame may be refused once level 3 with every ray does not fit, or twice that if it asks for every ray. So its
+// own work has a margin of up to two, as far as that allows.
 Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   if (sketch.assignments.empty()) return {};
   const FleetModel& fleet = frame_.fleet;
@@ -56,18 +56,20 @@ Duration FrameWork::time_needed(const PassPlan& sketch, Time now) const {
   const double dearer = (efforts[0][kCoarsest] + 1) / (efforts[sketch.cuts.grid][kCoarsest] + 1);
   const double margin = terms_.every_ray ? 2 : std::clamp(dearer, 1.0, 2.0);
   Duration trip{};
+  double own_s = std::ranges::max(sketch.demand);
   for (const Assignment& assignment : sketch.assignments) {
-    for (const Share& share : assignment.sharing.shares)
+    for (const Share& share : assignment.sharing.shares) {
       trip = std::max(trip, fleet.holders()[share.by.holder].round_trip);
+      own_s = std::max(own_s, share.seconds + share.disk_seconds);
+    }
   }
   // Other gateways admit frames at the same time, which this one cannot see yet. The fuller the queues, the more.
   const Seconds backlog = fleet.backlog(sketch.priority, now);
   const double holders_s = to_seconds(sketch.finish - now - trip) + std::max(backlog[kHolders], backlog[kDisks]) +
-                           fleet.link.queue_s(now) + fleet.hidden_wait_s();
-  return trip + from_seconds(margin * std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
-                                                (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop]) *
-                                                    std::max(fleet.tuning.hope / margin, 1.0)}) +
-                             fleet.link.filler_s(now));
+                           std::max(fleet.link.queue_s(now), fleet.hidden_wait_s());
+  const double all_s = std::max({holders_s, backlog[kGatewayLink] + sketch.demand[kGatewayLink],
+                                 fleet.tuning.hope * (backlog[kGatewayLoop] + sketch.demand[kGatewayLoop])});
+  return trip + from_seconds(all_s + (margin - 1) * own_s + fleet.link.filler_s(now));
 }
 
 void FrameWork::begin_sketch(PassPlan sketch, Time now) {

@@ -158,10 +158,10 @@ bool Pass::recover(SlotId id, Time now) {
   for (Level level = planned; level < kLevels; ++level) {
     const std::optional<DrawingId> begun = slot.by_level[level];
     if (begun && !dispatcher_.unsure(*begun)) return true;
-    const std::optional<Time> expected = try_level(id, level, now);
-    const bool will_do =
-        level == kCoarsest || (level > planned ? now < times_.last_chance() : expected <= times_.rescue());
-    if (expected && will_do) return true;
+    const bool is_in_vain =
+        now >= times_.last_chance() && level < kCoarsest && !(level == planned && dispatcher_.unclaimed(slot.planned));
+    const std::optional<Time> expected = is_in_vain ? std::nullopt : try_level(id, level, now);
+    if (expected && (level > planned || level == kCoarsest || *expected <= times_.rescue())) return true;
   }
   return false;
 }
@@ -327,12 +327,14 @@ std::string Pass::summary(Time now) const {
   const auto at = [&](Time time) { return (time - times_.arrived) / 1ms; };
   return fmt::format(
       "grid {}, cuts {} of {} for an error of {:.1f}, taking {:.3f} s at priority {}, in {} trials; from {} to {} ms, "
-      "expected by {}; {} pieces ({} open), {} tasks ({} declined), {:.2f} times {:.0f}M of effort; log price {:.1f}, "
-      "hidden wait {:.2f}",
+      "expected by {}; {} pieces ({} open), {} tasks ({} declined), {:.2f} times {:.0f}M of effort, {:.1f} of {:.1f} "
+      "MB; "
+      "log price {:.1f}, hidden wait {:.2f}",
       plan_.cuts.grid, fmt::join(plan_.cuts.ends, " "), frame_.ranked_view->ranking().size(), terms_.error,
       fmt::join(plan_.demand, " "), static_cast<int>(plan_.priority), plan_.trials, at(begun_), at(now),
       at(plan_.finish), slots_.size(), open_slots_, dispatcher_.attempts().size(), tally.declined, surprise(),
-      tally.effort / 1e6, frame_.fleet.prices.log_price(kHolders), frame_.fleet.hidden_wait_s());
+      tally.effort / 1e6, tally.bytes_seen / 1e6, plan_.bytes / 1e6, frame_.fleet.prices.log_price(kHolders),
+      frame_.fleet.hidden_wait_s());
 }
 
 }  // namespace dlvr

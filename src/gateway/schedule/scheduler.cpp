@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 constexpr Duration kUnbearableLag = 60ms;
 constexpr size_t kFewFrames = 4, kManyFrames = 64;
 
+// On the gateway's link. A dearer picture is shown only as the first or the last.
+constexpr Duration kCheapPreview = 30ms;
+
 // The same thing in the same colours, from about as far.
 bool is_turned(const View& before, const View& view) {
   const auto zoom = [](const Camera& camera) { return camera.opening * length(camera.position - camera.target); };
@@ -109,7 +112,8 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   Frame* frame = find(id);
   if (!frame) return;
   fleet_.rates.meet(ranked_view->style());
-  fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
+  // In a drag, what is waiting may be its own stream's.
+  if (streams_.at(frame->stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
   auto work = std::make_unique<FrameWork>(
       FrameContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
       terms_of(*frame));
@@ -254,7 +258,7 @@ void Scheduler::composed(FrameId id, Png png, Time now) {
   // A first picture does not wait for the next plan, unless that may show it to be the last.
   const bool is_first = frame->seq && !frame->is_shown && frame->composing.is_sketch;
   if (!is_first) refine(*frame, now);
-  if (is_kept && frame->seq) delivery_.show(id);
+  if (is_kept && frame->seq && (is_first || delivery_.time_on_outlet(id) < kCheapPreview)) delivery_.show(id);
   advance(*frame, now);
   deliver(now);
 }
