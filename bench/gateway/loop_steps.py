@@ -127,6 +127,7 @@ def main() -> None:
     parser.add_argument("--fields", type=int, default=5)
     parser.add_argument("--timesteps", type=int, default=120)
     parser.add_argument("--holders-in-group", type=int, default=500, help="there are six groups")
+    parser.add_argument("--percent-calling", type=int, default=0, help="these holders open no port")
     parser.add_argument("words", nargs="*", default=[""], help="after the start, only events with one of these")
     options = parser.parse_args()
     settings = "--set", f"repair_grace_s={GRACE_S}", "--set", f"gateway.summaries_mb={SUMMARIES_MB}"
@@ -141,7 +142,7 @@ def main() -> None:
             DLVR.parent / "stand_in_fleet",
             *(cluster.gateways[0].config_file, authority.with_suffix(".pem"), authority),
             *("--fields", options.fields, "--timesteps", options.timesteps, "--summarised", SUMMARISED),
-            *("--holders-in-group", options.holders_in_group),
+            *("--holders-in-group", options.holders_in_group, "--percent-calling", options.percent_calling),
         ]
         with subprocess.Popen([*map(str, command)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as fleet:
             assert fleet.stdout

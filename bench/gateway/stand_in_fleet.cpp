@@ -27,7 +27,7 @@ const Geometry kGeometry{.shape = {8192, 8192, 8192}, .block = 256};
 
 struct Options {
   std::filesystem::path config, authority_certificate, authority_key;
-  uint32_t fields = 5, timesteps = 120, holders_in_group = 500, summarised = 0;
+  uint32_t fields = 5, timesteps = 120, holders_in_group = 500, summarised = 0, percent_calling = 0;
 };
 
 using Holders = std::deque<StandInHolder>;
@@ -44,13 +44,15 @@ Async<> put_all(Etcd& etcd, Puts puts) {
 
 Puts start_holders(asio::io_context& loop, const Options& options, Holders& holders) {
   const Authority authority{read_text(options.authority_certificate), read_text(options.authority_key)};
+  const std::string gateway = NodeConfig::load(options.config).advertise;
   Puts puts;
   for (uint32_t id = 0; id < kGroups * options.holders_in_group; ++id) {
     const Identity identity{fmt::format("stand-in{}", id), Role::holder, fmt::format("g{}", id % kGroups)};
     record::Holder holder;
     holder.set_id(id);
     holder.set_group(identity.group);
-    holder.set_address(holders.emplace_back(loop, authority.issue(identity)).listen());
+    StandInHolder& stand_in = holders.emplace_back(loop, authority.issue(identity), gateway);
+    holder.set_address(id % 100 < options.percent_calling ? "127.0.0.1:0" : stand_in.listen());
     puts.push_back({keys::kHolders + identity.name, holder.SerializeAsString()});
   }
   return puts;
@@ -125,6 +127,7 @@ int main(int argc, char** argv) {
   program.add_option("--timesteps", options.timesteps);
   program.add_option("--holders-in-group", options.holders_in_group, "There are six groups");
   program.add_option("--summarised", options.summarised, "Only so many timesteps of the first field get summaries");
+  program.add_option("--percent-calling", options.percent_calling, "These open no port");
   CLI11_PARSE(program, argc, argv);
 
   NodeConfig config = NodeConfig::load(options.config);

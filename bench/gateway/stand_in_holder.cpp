@@ -26,7 +26,8 @@ void StandInHolder::serve(Answer answer, Duration work) {
   });
 }
 
-StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credentials) : endpoint_(loop, credentials) {
+StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credentials, const std::string& gateway)
+    : endpoint_(loop, credentials), lines_(endpoint_, {gateway}) {
   endpoint_.on_accept([this](const ConnectionPtr& gateway) {
     wire::Regions all;
     for (const RegionKey& region : regions) *all.add_added() = to_wire(region);

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "common/net/endpoint.h"
+#include "common/net/gateway_lines.h"
 #include "common/protocol/evidence.pb.h"
 #include "common/volume/keys.h"
 
@@ -14,7 +14,7 @@ constexpr Fingerprint made_up_fingerprint(BlockId block) { return scramble(block
 // Answers a gateway's calls about storage as a holder would, but keeps only the names of its blocks and regions.
 class StandInHolder {
  public:
-  StandInHolder(asio::io_context& loop, const Credentials& credentials);
+  StandInHolder(asio::io_context& loop, const Credentials& credentials, const std::string& gateway);
 
   std::string listen() { return endpoint_.listen("127.0.0.1:0", Role::gateway); }
   void set_in_service(bool in_service) { endpoint_.set_in_service(in_service); }
@@ -35,6 +35,7 @@ class StandInHolder {
   wire::Stored drop(const wire::DropData& request);
 
   Endpoint endpoint_;
+  GatewayLines lines_;
   ConnectionPtr gateway_;
   wire::NotedDatasets noted_;
 };

@@ -90,6 +90,10 @@ class Connection {
   virtual Time bulk_reply_heard(uint32_t calls) const = 0;
   virtual uint32_t calls_made() const = 0;
 
+  // For a holder. Its packets have been lost for 2 s, and TCP tries ever more rarely, so a new connection may do
+  // better.
+  virtual bool is_stuck() const = 0;
+
   virtual bool is_open() const = 0;
   // Drops what is unsent, and fails the calls in progress.
   virtual void close() = 0;

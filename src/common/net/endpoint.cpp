@@ -1,6 +1,7 @@
 #include "common/net/endpoint.h"
 
 #include <boost/asio/dispatch.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +9,8 @@
 #include <map>
 #include <set>
 
+#include "common/base/secret.h"
+#include "common/net/errand.h"
 #include "common/net/tcp.h"
 #include "common/net/tls_connection.h"
 #include "common/protocol/net.pb.h"
@@ -19,6 +22,8 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr Duration kHandshakeTimeout = 20s;
+// A holder that its gateway cannot dial may still be near, behind the same firewall.
+constexpr Duration kHeadStart = 50ms;
 constexpr Duration kSharedIdle = 60s;
 constexpr Duration kAnonymousIdle = 5min;
 constexpr Duration kSweepPeriod = 20s;
@@ -27,12 +32,43 @@ bool is_idle(const TlsConnection& connection, Duration limit) {
   return !connection.has_calls() && Clock::now() - connection.last_heard() > limit;
 }
 
+void close_from_afar(const std::shared_ptr<TlsStream>& stream) {
+  asio::dispatch(stream->get_executor(), [stream] { stream->lowest_layer().close(); });
+}
+
+template <class T>
+Async<T> on_thread_of(TlsStream& stream, Async<T> work) {
+  return asio::co_spawn(stream.get_executor(), std::move(work), asio::use_awaitable);
+}
+
+// These run on the stream's own thread.
+Async<Identity> introduce(std::shared_ptr<TlsStream> stream, std::string address, Identity expected,
+                          LinkSettings link) {
+  if (!stream->lowest_layer().is_open()) co_await connect_tcp(stream->lowest_layer(), address, kHandshakeTimeout);
+  const CloseLater in_time(stream->lowest_layer(), kHandshakeTimeout);
+  tune_socket(stream->lowest_layer(), link);
+  co_await stream->async_handshake(TlsStream::client, asio::use_awaitable);
+  Identity peer = verified_peer(*stream);
+  if (peer.role != expected.role || (!expected.name.empty() && peer.name != expected.name)) {
+    throw Fault(FaultKind::forbidden, "wrong_peer", fmt::format("{} {} answered", to_string(peer.role), peer.name));
+  }
+  co_return peer;
+}
+
+Async<std::optional<wire::Errand>> answer(std::shared_ptr<TlsStream> stream) {
+  co_await stream->async_handshake(TlsStream::server, asio::use_awaitable);
+  co_return co_await hear_errand(*stream);
+}
+
 // One try at connecting. It runs by itself, so that those who wait for it can leave on time whatever it is stuck on.
 struct Dial {
-  explicit Dial(asio::io_context& loop) : ended(loop) {}
+  Dial(asio::io_context& loop, Identity expected, Duration timeout)
+      : expected(std::move(expected)), ended(loop, timeout) {}
 
+  const Identity expected;
   IoThread* io_thread = nullptr;
-  std::shared_ptr<TlsStream> stream;
+  std::vector<std::shared_ptr<TlsStream>> streams;  // Those that have not become the connection.
+  int ways_left = 1;
   asio::steady_timer ended;  // Expires at the timeout, or sooner once there is an outcome.
   std::shared_ptr<TlsConnection> connection;
   std::string failure = "it did not answer in time";
@@ -40,6 +76,10 @@ struct Dial {
   Time last_used = Clock::now();
 
   bool is_over() const { return ended.expiry() <= Clock::now(); }
+  void fail_one_way(const std::runtime_error& error) {
+    failure = error.what();
+    if (--ways_left == 0) ended.expires_at(Time());
+  }
 };
 
 Async<ConnectionPtr> outcome(std::shared_ptr<Dial> dial, std::string description) {
@@ -47,12 +87,12 @@ Async<ConnectionPtr> outcome(std::shared_ptr<Dial> dial, std::string description
     boost::system::error_code woken;
     co_await dial->ended.async_wait(asio::redirect_error(asio::use_awaitable, woken));
   }
+  for (const auto& stream : std::exchange(dial->streams, {})) close_from_afar(stream);
   if (dial->connection) {
     // Only now, so that the caller has the connection before its first message is handled.
     if (!std::exchange(dial->reading, true)) dial->connection->start_reading();
     co_return dial->connection;
   }
-  asio::dispatch(dial->stream->get_executor(), [stream = dial->stream] { stream->lowest_layer().close(); });
   throw Fault(FaultKind::unavailable, "unreachable", fmt::format("cannot reach {}: {}", description, dial->failure));
 }
 
@@ -73,6 +113,9 @@ struct Endpoint::State {
     return std::make_shared<TlsStream>(ShapedSocket(std::move(socket), shared.link), tls);
   }
 
+  IoThread* next_thread() const { return io_threads ? &io_threads->next() : nullptr; }
+  asio::io_context& loop_of(IoThread* thread) const { return thread ? thread->loop() : loop; }
+
   bool is_shut_out(const Identity& peer) const {
     return revoked.contains(peer.name) || (peer.role == Role::holder && revoked_holders.contains(peer.name));
   }
@@ -91,28 +134,32 @@ struct Endpoint::State {
     const size_t anonymous = peer.role == Role::anonymous ? 1 : 0;
     auto connection = std::make_shared<TlsConnection>(std::move(stream), std::move(peer), std::move(host), shared,
                                                       delayed, io_thread);
-    const size_t dialled = io_thread ? 1 : 0;
     anonymous_connections += anonymous;
-    dialled_connections += dialled;
-    connection->on_close([this, anonymous, dialled, place = connections.insert(connections.end(), connection)] {
+    connection->on_close([this, anonymous, place = connections.insert(connections.end(), connection)] {
+      exempt.erase(place->get());
       connections.erase(place);
       anonymous_connections -= anonymous;
-      dialled_connections -= dialled;
     });
     if (!std::exchange(sweeping, true)) spawn(loop, sweep());
     return connection;
   }
 
   Async<> accept(tcp::socket socket, Roles allowed, ConnectionLimits limits) {
-    if (!in_service || connections.size() - dialled_connections >= limits.total) co_return;
+    if (!in_service || connections.size() - exempt.size() >= limits.total || has_hung_up(socket)) co_return;
     tune_socket(socket, shared.link.settings());
-    const auto stream = wrap(std::move(socket));
-    co_await shake_hands(stream, limits.handshakes);
+    IoThread* const io_thread = next_thread();
+    const auto stream = wrap(move_to(loop_of(io_thread), socket));
     try {
+      const std::optional<wire::Errand> errand = co_await shake_hands(stream, limits.handshakes);
       Identity peer = verified_peer(*stream);
-      if (!in_service || !allowed.contains(peer.role)) co_return;
+      if (!in_service || is_shut_out(peer)) co_return;
+      if (errand) {
+        if (errands) co_await errands->serve(peer.role, *errand, move_to(loop, stream->lowest_layer()));
+        co_return;
+      }
+      if (!allowed.contains(peer.role) || (peer.role == Role::anonymous && io_thread)) co_return;
       if (peer.role == Role::anonymous && anonymous_connections >= limits.anonymous && !drop_stranger()) co_return;
-      const auto connection = adopt(stream, std::move(peer), false, nullptr);
+      const auto connection = adopt(stream, std::move(peer), false, io_thread);
       connection->start_reading();
       for (const auto& observer : accept_observers) observer(connection);
     } catch (const Fault& refusal) {
@@ -130,56 +177,97 @@ struct Endpoint::State {
   }
 
   // At the limit the oldest handshake gives way, so that idle sockets cannot keep real peers out.
-  Async<> shake_hands(std::shared_ptr<TlsStream> stream, size_t limit) {
-    const auto timeout = std::make_shared<asio::steady_timer>(loop, kHandshakeTimeout);
+  Async<std::optional<wire::Errand>> shake_hands(std::shared_ptr<TlsStream> stream, size_t limit) {
+    asio::steady_timer timeout(loop, kHandshakeTimeout);
     const uint64_t number = ++last_handshake;
-    timeout->async_wait([this, number](auto error) {
+    timeout.async_wait([this, number](auto error) {
       if (!error) drop_handshake(number);
     });
     if (handshakes.size() >= limit) drop_handshake(handshakes.begin()->first);
     handshakes[number] = stream;
-    boost::system::error_code error;
-    co_await stream->async_handshake(TlsStream::server, asio::redirect_error(asio::use_awaitable, error));
-    handshakes.erase(number);
-    if (error) throw boost::system::system_error(error);
+    try {
+      std::optional<wire::Errand> errand = co_await on_thread_of(*stream, answer(stream));
+      if (handshakes.erase(number) == 0) throw Fault(FaultKind::unavailable, "timeout", "its handshake took too long");
+      co_return errand;
+    } catch (const std::runtime_error&) {
+      handshakes.erase(number);
+      throw;
+    }
   }
 
   void drop_handshake(uint64_t number) {
-    if (const auto entry = handshakes.extract(number)) entry.mapped()->lowest_layer().close();
+    if (const auto entry = handshakes.extract(number)) close_from_afar(entry.mapped());
   }
 
-  std::shared_ptr<Dial> begin_dial(std::string address, Identity expected, Duration timeout) {
-    auto dial = std::make_shared<Dial>(loop);
-    dial->io_thread = io_threads ? &io_threads->next() : nullptr;
-    dial->stream = wrap(tcp::socket(io_threads ? dial->io_thread->loop() : loop));
-    dial->ended.expires_after(timeout);
-    spawn(loop, run_dial(dial, std::move(address), std::move(expected)));
+  std::shared_ptr<Dial> begin_dial(std::string address, Identity expected, Duration timeout,
+                                   const wire::Detour* detour = nullptr) {
+    auto dial = std::make_shared<Dial>(loop, std::move(expected), timeout);
+    dial->io_thread = next_thread();
+    if (detour) spawn(loop, run_detour(dial, *detour));
+    dial->ways_left = detour ? 2 : 1;
+    spawn(loop, run_dial(dial, tcp::socket(loop_of(dial->io_thread)), std::move(address)));
     return dial;
   }
 
-  // On the stream's own thread.
-  static Async<Identity> connect(std::shared_ptr<TlsStream> stream, std::string address, LinkSettings link) {
-    co_await connect_tcp(stream->lowest_layer(), address);
-    tune_socket(stream->lowest_layer(), link);
-    co_await stream->async_handshake(TlsStream::client, asio::use_awaitable);
-    co_return verified_peer(*stream);
-  }
-
-  Async<> run_dial(std::shared_ptr<Dial> dial, std::string address, Identity expected) {
+  // A socket that is not open is connected to `address` first.
+  Async<> run_dial(std::shared_ptr<Dial> dial, tcp::socket socket, std::string address) {
+    if (dial->is_over()) co_return;
+    const auto stream = dial->streams.emplace_back(wrap(std::move(socket)));
     try {
-      auto connecting = connect(dial->stream, address, shared.link.settings());
-      Identity peer = co_await asio::co_spawn(dial->stream->get_executor(), std::move(connecting), asio::use_awaitable);
-      if (peer.role != expected.role || (!expected.name.empty() && peer.name != expected.name)) {
-        throw Fault(FaultKind::forbidden, "wrong_peer", fmt::format("{} {} answered", to_string(peer.role), peer.name));
-      }
+      auto introducing = introduce(stream, address, dial->expected, shared.link.settings());
+      Identity peer = co_await on_thread_of(*stream, std::move(introducing));
       // Only the dialling end injects the round trip, which spares holders the timers.
       const double rtt_s = peer.group == identity.group ? 0 : shared.link.settings().rtt_ms / 1000;
       if (rtt_s > 0) co_await sleep_for(from_seconds(2 * rtt_s));  // TCP's handshake, and TLS's.
-      if (!dial->is_over()) dial->connection = adopt(dial->stream, std::move(peer), rtt_s > 0, dial->io_thread);
+      if (dial->is_over()) co_return;
+      dial->connection = adopt(stream, std::move(peer), rtt_s > 0, dial->io_thread);
+      if (dial->io_thread) exempt.insert(dial->connection.get());
+      std::erase(dial->streams, stream);
+      dial->ended.expires_at(Time());
     } catch (const std::runtime_error& error) {
-      dial->failure = error.what();
+      dial->fail_one_way(error);
     }
-    dial->ended.expires_at(Time());
+  }
+
+  Async<> run_detour(std::shared_ptr<Dial> dial, wire::Detour detour) {
+    co_await sleep_for(kHeadStart);
+    if (dial->is_over()) co_return;
+    try {
+      tcp::socket socket = co_await follow(std::move(detour));
+      co_await run_dial(dial, std::move(socket), std::string());
+    } catch (const std::runtime_error& error) {
+      dial->fail_one_way(error);
+    }
+  }
+
+  // A node that can be dialled needs no relay.
+  Async<tcp::socket> follow(wire::Detour detour) {
+    try {
+      if (errands) co_return co_await errands->meet(detour);
+    } catch (const Fault& fault) {
+      spdlog::debug("taking the relay {}: {}", detour.relay().name(), fault.what());
+    }
+    const Identity relay{detour.relay().name(),
+                         detour.relay().name() == detour.gateway() ? Role::gateway : Role::holder};
+    wire::Errand errand;
+    *errand.mutable_reach() = detour;
+    tcp::socket socket = co_await run_errand(detour.relay().address(), relay, errand);
+    char is_there = 0;
+    {
+      const CloseLater in_time(socket, kHandshakeTimeout);
+      co_await asio::async_read(socket, asio::buffer(&is_there, 1), asio::use_awaitable);
+    }
+    co_return socket;
+  }
+
+  Async<tcp::socket> run_errand(std::string address, Identity expected, wire::Errand errand) {
+    const auto stream = wrap(tcp::socket(loop_of(next_thread())));
+    ask_for_errand(*stream);
+    auto introducing = introduce(stream, address, expected, shared.link.settings());
+    const Identity peer = co_await on_thread_of(*stream, std::move(introducing));
+    if (is_shut_out(peer)) throw Fault(FaultKind::forbidden, "revoked", peer.name + " is revoked");
+    co_await on_thread_of(*stream, say_errand(*stream, errand));
+    co_return move_to(loop, stream->lowest_layer());
   }
 
   Async<> sweep() {
@@ -203,17 +291,20 @@ struct Endpoint::State {
   Identity identity;
   asio::ssl::context tls;
   TlsConnection::Shared shared;
-  IoThreads* io_threads = nullptr;  // For the connections that a gateway dials.
+  const uint64_t run = random_id();
+  IoThreads* io_threads = nullptr;  // Only a gateway has them.
+  Errands* errands = nullptr;
   std::set<std::string> revoked, revoked_holders;
   GrantClocks grant_clocks;
   std::vector<std::function<void(const ConnectionPtr&)>> accept_observers;
   std::list<std::shared_ptr<TlsConnection>> connections;
   size_t anonymous_connections = 0;
-  size_t dialled_connections = 0;  // A gateway's. However many holders it has, more can still join through it.
+  std::set<const Connection*> exempt;
   std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes;  // Oldest first.
   uint64_t last_handshake = 0;
+  Time callers_held_until;
   std::map<std::tuple<std::string, Role, std::string>, std::shared_ptr<Dial>> shared_dials;
-  bool sweeping = false, in_service = true;
+  bool sweeping = false, in_service = true, listens = false;
 };
 
 Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkSettings link)
@@ -224,7 +315,9 @@ Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkS
                                            const int64_t clock_s = ping.message.grant_clock_s();
                                            if (peer.role == Role::gateway && clock_s != 0)
                                              state_->grant_clocks.note(peer.name, clock_s);
-                                           co_return Parcel<wire::Ping>();
+                                           Parcel<wire::Ping> reply;
+                                           if (peer.role == Role::gateway) reply.message.set_run(state_->run);
+                                           co_return reply;
                                          });
 }
 
@@ -236,6 +329,7 @@ Endpoint::~Endpoint() {
 asio::io_context& Endpoint::loop() { return state_->loop; }
 const Credentials& Endpoint::credentials() const { return state_->credentials; }
 const Identity& Endpoint::identity() const { return state_->identity; }
+uint64_t Endpoint::run() const { return state_->run; }
 Router& Endpoint::router() { return state_->shared.router; }
 Link& Endpoint::link() { return state_->shared.link; }
 BulkGate& Endpoint::bulk_gate() { return state_->shared.bulk_gate; }
@@ -245,10 +339,27 @@ Time Endpoint::last_listened() const { return state_->io_threads ? state_->io_th
 size_t Endpoint::connection_count() const { return state_->connections.size(); }
 
 std::string Endpoint::listen(const std::string& address, Roles allowed, ConnectionLimits limits) {
-  return listen_tcp(loop(), address, [this, allowed, limits](tcp::socket socket) {
+  const auto accept = [this, allowed, limits](tcp::socket socket) {
     return state_->accept(std::move(socket), allowed, limits);
-  });
+  };
+  state_->listens = true;
+  return listen_tcp(loop(), address, accept, [this] { return Clock::now() < state_->callers_held_until; });
 }
+
+bool Endpoint::listens() const { return state_->listens; }
+void Endpoint::hold_callers(Duration time) { state_->callers_held_until = Clock::now() + time; }
+
+Async<> Endpoint::accept(tcp::socket socket, Roles allowed) { return state_->accept(std::move(socket), allowed, {}); }
+
+void Endpoint::exempt(const Connection& connection) {
+  if (connection.is_open()) state_->exempt.insert(&connection);
+}
+
+void Endpoint::count_as_accepted(const ConnectionPtr& connection) {
+  for (const auto& observer : state_->accept_observers) observer(connection);
+}
+
+bool Endpoint::is_in_service() const { return state_->in_service; }
 
 void Endpoint::on_accept(std::function<void(const ConnectionPtr&)> observer) {
   state_->accept_observers.push_back(std::move(observer));
@@ -264,14 +375,31 @@ Async<ConnectionPtr> Endpoint::dial(std::string address, Role role, std::string 
   return outcome(state_->begin_dial(address, {name, role}, timeout), name + " at " + address);
 }
 
-Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::string name, Duration timeout) {
+Async<ConnectionPtr> Endpoint::dial_over(tcp::socket socket, Role role, std::string name, std::stop_token give_up) {
+  const Identity expected{name, role};
+  const auto dial = std::make_shared<Dial>(loop(), expected, kHandshakeTimeout);
+  dial->io_thread = state_->next_thread();
+  spawn(loop(), state_->run_dial(dial, move_to(state_->loop_of(dial->io_thread), socket), {}));
+  const std::stop_callback end_it(give_up, [&dial] { dial->ended.expires_at(Time()); });
+  const std::string description = name.empty() ? "it" : name;
+  co_return co_await outcome(dial, description);
+}
+
+Async<ConnectionPtr> Endpoint::dial_shared(std::string address, Role role, std::string name, Duration timeout,
+                                           const wire::Detour* detour) {
   auto& dial = state_->shared_dials[{address, role, name}];
   if (!dial || (dial->connection ? !dial->connection->is_open() : dial->is_over())) {
-    dial = state_->begin_dial(address, {name, role}, timeout);
+    dial = state_->begin_dial(address, {name, role}, timeout, detour);
   }
   dial->last_used = Clock::now();
   return outcome(dial, name + " at " + address);
 }
+
+Async<tcp::socket> Endpoint::run_errand(std::string address, Role role, std::string name, wire::Errand errand) {
+  return state_->run_errand(std::move(address), {std::move(name), role}, std::move(errand));
+}
+
+void Endpoint::set_errands(Errands& errands) { state_->errands = &errands; }
 
 void Endpoint::revoke(const std::string& name) {
   if (state_->revoked.insert(name).second) state_->hang_up_on_revoked();

@@ -8,7 +8,10 @@
 #include <unordered_map>
 
 #include "common/base/fault.h"
+#include "common/base/secret.h"
+#include "common/net/concurrency.h"
 #include "common/net/silence.h"
+#include "common/net/tcp.h"
 #include "common/net/time_slice.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/net.pb.h"
@@ -26,9 +29,15 @@ constexpr Duration kRedialAfter = 20s;
 constexpr Duration kDialTimeout = 5s, kPingTimeout = 5s;
 // While other first dials are still ending, one that has not may only be waiting for its turn on this gateway.
 constexpr Duration kDialsSettleAfter = 500ms;
-// Handshakes share the processor, so thousands at once would all run out of time. An older one is waiting for its peer.
-constexpr size_t kMostYoungDials = 256;
-constexpr Duration kDialIsYoung = 1s;
+// Handshakes share the processor, so thousands at once would all run out of time. A dial gives up its place once it is
+// probably waiting for its peer: soon if TCP has had no answer, and much later if it has.
+constexpr size_t kMostBusyDials = 256;
+constexpr Duration kConnectIsBusy = 1s, kHandshakeIsBusy = 10s;
+// How long a holder's call waits for the gateway's dial.
+constexpr Duration kDialPatience = 1s;
+// How long a refused dial waits for the holder's call.
+constexpr Duration kCallPatience = 1s;
+constexpr Duration kMembershipPatience = 20s, kKnockAgainAfter = 60s;
 constexpr HolderId kJudgedAtOnce = 32;
 constexpr Duration kThreadStalledAfter = 120ms;
 
@@ -36,8 +45,9 @@ constexpr Duration kThreadStalledAfter = 120ms;
 Duration ping_pause(int pings) { return pings < 3 ? 1s : 10s; }
 
 struct Member : FleetMember {
-  bool was_dialled = false;
-  int dials = 0;          // Under way, or waiting for their time. A greeting adds one.
+  bool was_dialled = false, was_met = false, was_refused = false;
+  int dials = 0;  // Under way, or waiting for their time. An offer adds one.
+  Signal dial_ended;
   bool is_known = false;  // The taker of news has seen its load and its round trip.
   Time heard;             // The connection's last_heard(), at the last tick.
   Duration silence{};     // By the ListeningClock.
@@ -57,8 +67,12 @@ std::vector<RegionKey> sorted_keys(const google::protobuf::RepeatedPtrField<wire
 
 }  // namespace
 
-Duration redial_pause(Duration down_for, size_t absent) {
-  return down_for < 2min ? 100ms : std::clamp<Duration>(static_cast<int>(absent) * 10ms, 100ms, 2s);
+Duration redial_pause(size_t absent) { return std::clamp<Duration>(static_cast<int>(absent) * 10ms, 100ms, 5s); }
+
+Fault name_in_use(const FleetMember& other) {
+  return {FaultKind::conflict, "name_in_use",
+          fmt::format("another holder runs as {} at {}: stop it, or give this one keys of its own", other.name,
+                      other.connection ? other.connection->peer_host() : other.address)};
 }
 
 struct Fleet::State {
@@ -82,69 +96,142 @@ struct Fleet::State {
     start_dials();
   }
 
-  // A holder that has called this gateway is back. Its next dial may be far off, or stuck on a packet that was lost.
-  void dial_at_once(const std::string& name) {
-    const auto found = by_name.find(name);
-    if (found == by_name.end() || found->second->liveness != Liveness::failed || found->second->dials > 1) return;
-    if (found->second->connection) return found->second->connection->close();
-    spawn(endpoint.loop(), dial_after({}, found->second));
+  Async<Parcel<wire::Offer>> consider(Incoming<wire::Offer> offer) {
+    const Identity& peer = offer.from->peer();
+    if (!by_name.contains(peer.name)) co_await awaited[peer.name].wait(Clock::now() + kMembershipPatience);
+    if (!by_name.contains(peer.name)) throw Fault(FaultKind::unavailable, "not_joined", "it has not joined yet");
+    const MemberPtr member = by_name.at(peer.name);
+    require_group(*member, *offer.from);
+    if (member->connection) co_await test_connection(member, offer.message.run());
+    if (!member->connection && offer.from->is_open()) {
+      const bool was_failed = member->liveness == Liveness::failed;
+      member->silence = {};
+      member->was_refused = false;
+      set_liveness(*member, Liveness::quiet);
+      if (member->is_dialable) {
+        // Its next dial may be far off, or stuck on a packet that was lost.
+        if (was_failed && member->dials <= 1) spawn(endpoint.loop(), dial_after({}, member));
+        co_await member->dial_ended.wait(Clock::now() + kDialPatience);
+      }
+      if (member->connection) co_await test_connection(member, offer.message.run());
+    }
+    if (!member->connection && offer.from->is_open()) take(member, offer.from);
+    co_return Parcel<wire::Offer>();
+  }
+
+  // Ends the member's connection if it is dead. Throws if it leads to another process than `run`.
+  Async<> test_connection(MemberPtr member, uint64_t run) {
+    const ConnectionPtr connection = member->connection;
+    const Time began = Clock::now();
+    const wire::Ping ping;
+    std::optional<Parcel<wire::Ping>> reply;
+    try {
+      if (member->liveness != Liveness::failed)
+        reply = co_await connection->call<wire::Ping>(ping, Lane::control, kFailedAfter);
+    } catch (const Fault& fault) {
+      spdlog::debug("{}", fault.what());
+    }
+    if (reply && reply->message.run() != run) throw name_in_use(*member);
+    if (!connection->is_open() || connection->last_heard() < began) detach(member, connection);
+  }
+
+  static void require_group(const Member& member, Connection& connection) {
+    if (connection.peer().group == member.group) return;
+    throw Fault(FaultKind::conflict, "other_group", member.name + " has keys of another group than its record");
+  }
+
+  void take(const MemberPtr& member, const ConnectionPtr& connection) {
+    if (std::exchange(member->is_dialable, false)) spdlog::info("holder {} is reached by its own call", member->name);
+    endpoint.exempt(*connection);
+    connection->send(wire::OfferTaken());
+    attach(member, connection);
+    spawn(endpoint.loop(), knock(member, connection));
+  }
+
+  // The holder's call may only have been quicker, or its firewall may be opened.
+  Async<> knock(MemberPtr member, ConnectionPtr connection) {
+    const wire::Errand nothing;
+    co_await sleep_for(static_cast<int>(random_id() % members.size()) * 5ms);
+    for (Duration pause = 1s; connection->is_open() && !member->is_dialable;
+         pause = std::min(4 * pause, kKnockAgainAfter)) {
+      try {
+        co_await endpoint.run_errand(member->address, Role::holder, member->name, nothing);
+        co_return note_dialable(*member);
+      } catch (const std::runtime_error& error) {
+        spdlog::debug("cannot dial {}: {}", member->name, error.what());
+      }
+      co_await sleep_for(pause);
+    }
+  }
+
+  void note_dialable(Member& member) const {
+    if (!std::exchange(member.is_dialable, true)) tell(liveness_observers, member);
   }
 
   void start_dials() {
-    young_dials.erase(young_dials.begin(), young_dials.lower_bound({Clock::now() - kDialIsYoung, 0}));
+    busy_dials.erase(busy_dials.begin(), busy_dials.lower_bound({Clock::now(), 0}));
     const TimeSlice slice;  // The next tick, or the next dial that ends, carries on.
-    for (; !to_dial.empty() && young_dials.size() < kMostYoungDials && !slice.is_spent(); to_dial.pop_front()) {
-      const Time now = Clock::now();
-      young_dials.emplace(now, to_dial.front()->id);
-      spawn(endpoint.loop(), dial(to_dial.front(), now));
+    for (; !to_dial.empty() && busy_dials.size() < kMostBusyDials && !slice.is_spent(); to_dial.pop_front()) {
+      const MemberPtr& member = to_dial.front();
+      if (member->connection) {
+        --member->dials;
+      } else {
+        spawn(endpoint.loop(), dial(member, *busy_dials.emplace(Clock::now() + kConnectIsBusy, member->id).first));
+      }
     }
   }
 
-  Async<> dial(MemberPtr member, Time began) {
+  Async<> dial(MemberPtr member, std::pair<Time, HolderId> place) {
+    co_await asio::post(endpoint.loop(), asio::use_awaitable);  // Or it might end inside start_dials().
+    const Time began = Clock::now();
     member->was_dialled = true;
     try {
-      const ConnectionPtr connection =
-          co_await endpoint.dial(member->address, Role::holder, member->name, kDialTimeout);
-      if (connection->peer().group != member->group) {
-        connection->close();
-        throw Fault(FaultKind::conflict, "other_group", member->name + " has keys of another group than its record");
-      }
+      asio::ip::tcp::socket socket(endpoint.loop());
+      co_await connect_tcp(socket, member->address, kDialTimeout);
+      busy_dials.erase(place);
+      busy_dials.insert(place = {Clock::now() + kHandshakeIsBusy, member->id});
+      // Most of those who call meanwhile are about to be dialled, and would cost a second handshake.
+      if (!to_dial.empty() && member->is_being_dialled()) endpoint.hold_callers(kDialsSettleAfter);
+      const ConnectionPtr connection = co_await endpoint.dial_over(std::move(socket), Role::holder, member->name);
+      if (connection->peer().group != member->group) connection->close();
+      require_group(*member, *connection);
+      note_dialable(*member);
       member->connection ? connection->close() : attach(member, connection);
-    } catch (const Fault& fault) {
-      spdlog::debug("{}", fault.what());
-      // A first dial that runs out of time is judged by watch().
-      if (!member->connection && Clock::now() < began + kDialTimeout) set_liveness(*member, Liveness::failed);
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("cannot dial {}: {}", member->name, error.what());
     }
-    if (--member->dials == 0 && !member->connection) {
-      const size_t absent = members.size() - by_connection.size();
-      spawn(endpoint.loop(), dial_after(redial_pause(Clock::now() - member->since, absent), member));
-    }
-    young_dials.erase({began, member->id});
+    busy_dials.erase(place);
+    member->was_refused = !member->connection && Clock::now() < began + kDialTimeout;
+    if (member->connection || began >= member->since) member->dial_ended.notify_all();
+    if (--member->dials == 0 && !member->connection) dial_again(member);
     start_dials();
   }
 
+  void dial_again(const MemberPtr& member) {
+    spawn(endpoint.loop(), dial_after(redial_pause(members.size() - by_connection.size()), member));
+  }
+
   void attach(const MemberPtr& member, const ConnectionPtr& connection) {
-    if (member->is_being_dialled()) dials_settled = {};
+    if (!std::exchange(member->was_met, true) && member->is_being_dialled()) dials_settled = {};
     member->connection = connection;
     member->silence = {};
     regions->expect_everything(member->id);
     connection->read_with(reader_for(*member));
     by_connection[connection.get()] = member.get();
-    connection->on_close([this, member] {
-      detach(*member);
-      spawn(endpoint.loop(), dial_after(redial_pause({}, 1), member));
-    });
+    connection->on_close([this, member, connection] { detach(member, connection); });
+    if (!gateways.gateways().empty()) connection->send(gateways);
     spawn(endpoint.loop(), measure_round_trips(member, connection));
     tell(connect_observers, *member);
   }
 
-  void detach(Member& member) {
-    const ConnectionPtr connection = std::exchange(member.connection, nullptr);
-    set_liveness(member, Liveness::failed);
-    if (!connection) return;
+  void detach(const MemberPtr& member, const ConnectionPtr& connection) {
+    if (member->connection != connection) return;
+    member->connection = nullptr;
+    set_liveness(*member, Liveness::failed);
     by_connection.erase(connection.get());
     connection->close();
-    tell(disconnect_observers, member);
+    tell(disconnect_observers, *member);
+    if (member->dials == 0) dial_again(member);
   }
 
   // Queues only ever add to a round trip, so the estimate falls at once and rises slowly.
@@ -189,7 +276,8 @@ struct Fleet::State {
 
   void judge_dial(Member& member) const {
     member.silence += ListeningClock::kTick;
-    if (member.silence >= kFailedAfter && dials_settled >= kDialsSettleAfter) set_liveness(member, Liveness::failed);
+    const Duration patience = member.was_refused ? kCallPatience : kFailedAfter;
+    if (member.silence >= patience && dials_settled >= kDialsSettleAfter) set_liveness(member, Liveness::failed);
   }
 
   void judge(Member& member, Duration listened, bool congested) const {
@@ -249,9 +337,11 @@ struct Fleet::State {
   std::vector<Observer> connect_observers, disconnect_observers, liveness_observers;
   std::function<void(const FleetMember&, HolderNews&)> news_taker;
   std::shared_ptr<RegionMap> regions = std::make_shared<RegionMap>();
+  std::unordered_map<std::string, Signal> awaited;  // Holders that have called before they were members.
+  wire::Gateways gateways;
   std::deque<MemberPtr> to_dial;
-  std::set<std::pair<Time, HolderId>> young_dials;
-  Duration dials_settled{};  // For how long the gateway has run since a first dial succeeded.
+  std::set<std::pair<Time, HolderId>> busy_dials;  // Each until then.
+  Duration dials_settled{};                        // For how long the gateway has run since a first dial succeeded.
   bool has_met_all = false;
   bool was_congested = false;  // Since the members were last judged.
 };
@@ -262,7 +352,7 @@ Fleet::Fleet(Endpoint& endpoint) : state_(std::make_unique<State>(endpoint)) {
   endpoint.router().on<wire::Report>(Role::holder, [](const Incoming<wire::Report>&) {});
   endpoint.router().on<wire::Bricks>(Role::holder, [](const Incoming<wire::Bricks>&) {});
   endpoint.router().on<wire::Regions>(Role::holder, [](const Incoming<wire::Regions>&) {});
-  endpoint.on_accept([this](const ConnectionPtr& caller) { state_->dial_at_once(caller->peer().name); });
+  endpoint.router().serve<wire::Offer, wire::Offer>(Role::holder, std::bind_front(&State::consider, state_.get()));
   spawn(endpoint.loop(), state_->watch());
 }
 
@@ -272,8 +362,8 @@ void Fleet::set_member(HolderId id, const std::string& name, const std::string& 
   MemberPtr& member = state_->members[id];
   const bool is_new = !member;
   if (is_new) member = std::make_shared<Member>();
-  if (member->connection && (member->address != address || member->name != name || member->group != group))
-    member->connection->close();
+  const bool has_moved = member->address != address && member->is_dialable;
+  if (member->connection && (has_moved || member->name != name || member->group != group)) member->connection->close();
   if (member->name != name) state_->by_name[name] = member;
   member->name = name;
   member->group = group;
@@ -285,6 +375,16 @@ void Fleet::set_member(HolderId id, const std::string& name, const std::string& 
   member->since = Clock::now();
   spawn(state_->endpoint.loop(), state_->dial_after({}, member));
   tell(state_->liveness_observers, *member);
+  if (auto waiting = state_->awaited.extract(name)) waiting.mapped().notify_all();
+}
+
+void Fleet::set_gateways(wire::Gateways gateways) {
+  if (gateways.SerializeAsString() == state_->gateways.SerializeAsString()) return;
+  state_->gateways = std::move(gateways);
+  spawn_each(state_->endpoint.loop(), members(), [this](const FleetMember* member) -> Async<> {
+    if (member->connection) member->connection->send(state_->gateways);
+    co_return;
+  });
 }
 
 bool Fleet::has_met_all() {

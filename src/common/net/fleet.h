@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/fault.h"
 #include "common/base/ids.h"
 #include "common/net/endpoint.h"
 #include "common/protocol/report_wire.h"
@@ -30,17 +31,21 @@ struct FleetMember {
   Time since;                // When `liveness` last changed.
   ConnectionPtr connection;  // Null while there is none. A quiet or failed member may still have one.
   wire::Load load;           // The latest speeds and link, and no more. All zero before the first.
+  bool is_dialable = true;   // Unless it has called, and no dial has reached it since.
   Duration round_trip{};     // Measured on the control lane, leaving out passing queues.
 
   // It is new, and there is no knowing yet whether it is up.
   bool is_being_dialled() const { return !connection && liveness != Liveness::failed; }
 };
 
-// A holder that is back counts as failed until its next dial. So dials are put off only to bound their rate, while many
-// holders stay away.
-Duration redial_pause(Duration down_for, size_t absent);
+// Bounds the rate of dials while many holders are away. One that is back calls, and does not wait for this.
+Duration redial_pause(size_t absent);
 
-// A gateway's connections to all holders. Silence counts against a holder only while the gateway hears other holders,
+// For a holder whose name another process is running under.
+Fault name_in_use(const FleetMember& other);
+
+// A gateway's connections to all holders. It dials each, and takes the connection that a holder offers if its own
+// does not come about. Silence counts against a holder only while the gateway hears other holders,
 // and all its threads run, so a gateway that was itself paused or cut off blames nobody for it. Fleet handles
 // all that holders send unasked.
 class Fleet {
@@ -50,6 +55,9 @@ class Fleet {
 
   // Adds a member, or changes its address. Repeating it is harmless.
   void set_member(HolderId id, const std::string& name, const std::string& group, const std::string& address);
+
+  // Holders are told, so that they can call those too.
+  void set_gateways(wire::Gateways gateways);
 
   // Whether each member so far has told its load and answered a ping, or has failed. Once true it stays so, so first
   // ask it when the catalog has been read.
@@ -79,7 +87,7 @@ class Fleet {
   void on_connect(Observer observer);
   // The connection is gone, and with it all that was asked over it.
   void on_disconnect(Observer observer);
-  // `liveness` has changed, or the member is new.
+  // `liveness` has changed, or the member is new, or has turned out to be dialable.
   void on_liveness(Observer observer);
   // Sets the one taker of heartbeats and reports.
   void on_news(std::function<void(const FleetMember&, HolderNews&)> taker);

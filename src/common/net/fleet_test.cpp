@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "common/net/gateway_lines.h"
 #include "common/net/io_threads.h"
 #include "common/net/silence.h"
 #include "common/net/test_network.h"
@@ -16,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 using enum Liveness;
 using testing::ElementsAre;
+
+constexpr const char* kNoPort = "127.0.0.1:0";
 
 Async<> send_heartbeats(ConnectionPtr gateway) {
   wire::Load load;
@@ -39,12 +42,21 @@ class FleetTest : public TestNetwork {
     return holder;
   }
 
+  // It calls the gateway, as well as answering it.
+  Endpoint& add_caller(const Identity& identity) {
+    Endpoint& holder = add(identity);
+    holder.on_accept([this](const ConnectionPtr& gateway) { spawn(loop_, send_heartbeats(gateway)); });
+    lines_.emplace_back(holder, std::vector{gateway_.listen("127.0.0.1:0", Role::holder)});
+    return holder;
+  }
+
   void record_changes() {
     fleet_.on_liveness([this](const FleetMember& member) { changes_[member.id].push_back(member.liveness); });
   }
 
   Endpoint& gateway_ = add(Identity{"gw", Role::gateway, "g0"});
   Fleet fleet_{gateway_};
+  std::list<GatewayLines> lines_;
   RegionKey region_;  // What every holder has.
   std::map<HolderId, std::vector<Liveness>> changes_;
 };
@@ -133,20 +145,87 @@ TEST_F(FleetTest, AHolderThatCallsIsDialledAtOnceAndKeepsThatConnection) {
   run_until([&] { return fleet_.find(1)->liveness == failed; });
   record_changes();
 
-  Endpoint& returned = add(Identity{"h1", Role::holder, "g1"});
-  int dials = 0;
-  returned.on_accept([&](const ConnectionPtr& gateway) {
-    ++dials;
-    spawn(loop_, send_heartbeats(gateway));
-  });
+  Endpoint& returned = add_caller({"h1", Role::holder, "g1"});
+  int connections = 0;
+  returned.on_accept([&](const ConnectionPtr&) { ++connections; });
   fleet_.set_member(1, "h1", "g1", returned.listen("127.0.0.1:0", Role::gateway));
-  const ConnectionPtr greeting = connect(returned, gateway_);
   run_until([&] { return fleet_.is_live(1); });
   EXPECT_LT(Clock::now(), first_dial_ends);
 
   run(sleep_for(first_dial_ends + 500ms - Clock::now()));
-  EXPECT_THAT(changes_[1], ElementsAre(live));
-  EXPECT_EQ(dials, 1);
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, live));
+  EXPECT_EQ(connections, 1);
+  EXPECT_TRUE(fleet_.find(1)->is_dialable);
+}
+
+TEST_F(FleetTest, AHolderThatTakesNoCallsIsMetByItsOwnAndNeverBlamed) {
+  record_changes();
+  add_caller({"h1", Role::holder, "g1"});
+  EXPECT_NE(lines_.back().problem(), "");
+  fleet_.set_member(1, "h1", "g1", kNoPort);
+  run_until([&] { return fleet_.has_met_all(); });
+  EXPECT_THAT(changes_[1], ElementsAre(quiet, live));
+  EXPECT_FALSE(fleet_.find(1)->is_dialable);
+  EXPECT_EQ(lines_.back().problem(), "");
+
+  const ConnectionPtr first = fleet_.connection(1);
+  first->close();
+  run_until([&] { return fleet_.is_live(1) && fleet_.connection(1) != first; });
+}
+
+TEST_F(FleetTest, AHolderThatOpensAPortKeepsItsConnection) {
+  Endpoint& holder = add_caller({"h1", Role::holder, "g1"});
+  fleet_.set_member(1, "h1", "g1", kNoPort);
+  run_until([&] { return fleet_.is_live(1); });
+  const ConnectionPtr first = fleet_.connection(1);
+  fleet_.set_member(1, "h1", "g1", holder.listen("127.0.0.1:0", Role::gateway));
+  run_until([&] { return fleet_.find(1)->is_dialable; });
+  EXPECT_EQ(fleet_.connection(1), first);
+}
+
+TEST_F(FleetTest, AHolderCallsTheGatewaysThatItIsToldOf) {
+  Endpoint& added = add(Identity{"gw2", Role::gateway, "g0"});
+  Fleet its_fleet(added);
+  add_caller({"h1", Role::holder, "g1"});
+  for (Fleet* fleet : {&fleet_, &its_fleet}) fleet->set_member(1, "h1", "g1", kNoPort);
+  run_until([&] { return fleet_.is_live(1); });
+  wire::Gateways gateways;
+  gateways.add_gateways()->set_address(added.listen("127.0.0.1:0", Role::holder));
+  fleet_.set_gateways(gateways);
+  run_until([&] { return its_fleet.is_live(1); });
+}
+
+TEST_F(FleetTest, ASecondCallerOfOneNameWaitsUntilTheFirstHasGone) {
+  Endpoint& first = add_caller({"h1", Role::holder, "g1"});
+  fleet_.set_member(1, "h1", "g1", kNoPort);
+  run_until([&] { return fleet_.is_live(1); });
+  const ConnectionPtr connection = fleet_.connection(1);
+  add_caller({"h1", Role::holder, "g1"});
+  run_until([&] { return lines_.back().problem().find("another holder runs as h1") != std::string::npos; });
+  EXPECT_EQ(fleet_.connection(1), connection);
+  first.link().set_cut(true);
+  run_until([&] { return lines_.back().problem().empty(); });
+  EXPECT_FALSE(connection->is_open());
+}
+
+TEST_F(FleetTest, ACallerThatIsRevokedOrOfAnotherGroupIsNotTaken) {
+  gateway_.revoke_holder("h1");
+  add_caller({"h1", Role::holder, "g1"});
+  add_caller({"h2", Role::holder, "g2"});
+  for (const HolderId id : {1, 2}) fleet_.set_member(id, "h" + std::to_string(id), "g1", kNoPort);
+  fleet_.on_connect([](const FleetMember& member) { ADD_FAILURE() << member.name; });
+  run_until([&] { return lines_.back().problem().find("another group") != std::string::npos; });
+  run_until([&] { return lines_.front().problem().find("127.0.0.1") != std::string::npos && fleet_.has_met_all(); });
+}
+
+TEST_F(FleetTest, AHolderThatIsOutOfServiceDoesNotCall) {
+  Endpoint& holder = add_caller({"h1", Role::holder, "g1"});
+  holder.set_in_service(false);
+  fleet_.set_member(1, "h1", "g1", kNoPort);
+  run_until([&] { return fleet_.find(1)->liveness == failed; });
+  EXPECT_EQ(gateway_.connection_count(), 0);
+  holder.set_in_service(true);
+  run_until([&] { return fleet_.is_live(1); });
 }
 
 TEST_F(FleetTest, AHolderWithKeysOfAnotherGroupIsDown) {
@@ -180,9 +259,9 @@ TEST_F(FleetTest, AllAreMetOnlyOnceEachHasAnsweredOrFailed) {
   EXPECT_TRUE(fleet_.has_met_all());
 }
 
-TEST(Redialling, AFewHoldersAreFoundAsSoonAfterALongAbsenceAsAfterAShortOne) {
-  EXPECT_EQ(redial_pause(24h, 10), redial_pause(1s, 1));
-  for (size_t absent = 1; absent <= 200; ++absent) EXPECT_LE(absent / to_seconds(redial_pause(24h, absent)), 101);
+TEST(Redialling, AFewHoldersAreFoundAsSoonAsOne) {
+  EXPECT_EQ(redial_pause(10), redial_pause(1));
+  for (size_t absent = 1; absent <= 500; ++absent) EXPECT_LE(absent / to_seconds(redial_pause(absent)), 101);
 }
 
 TEST(ListeningClock, APauseOfTheGatewayCountsAsOneTick) {

@@ -11,7 +11,7 @@ SendState SendState::of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {info.tcpi_notsent_bytes, info.tcpi_rwnd_limited};
+  return {info.tcpi_notsent_bytes, info.tcpi_rwnd_limited, info.tcpi_retransmits > 0 ? info.tcpi_last_ack_recv : 0};
 }
 
 }  // namespace dlvr

@@ -10,6 +10,7 @@ struct SendState {
 
   int64_t unsent_bytes = 0;
   uint64_t held_by_peer_us = 0;  // How long, in all, the peer's receive window has been full.
+  uint32_t unanswered_ms = 0;    // Since the peer last acknowledged anything, if bytes are being sent again.
 };
 
 }  // namespace dlvr

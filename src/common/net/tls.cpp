@@ -16,14 +16,25 @@ constexpr int kCappedReceiveBytes = 96 << 10;
 constexpr int kKeepAliveIdleS = 60;
 constexpr int kKeepAliveIntervalS = 10;
 
-const std::string kAlpnList = static_cast<char>(kWireVersion.size()) + std::string(kWireVersion);
-const auto* const kAlpnBytes = reinterpret_cast<const unsigned char*>(kAlpnList.data());
+const std::string kErrandVersion = std::string(kWireVersion) + "/errand";
+
+std::basic_string<unsigned char> alpn_list(std::string_view version) {
+  return static_cast<unsigned char>(version.size()) + std::basic_string<unsigned char>(version.begin(), version.end());
+}
 
 int choose_version(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* chosen_size, const unsigned char* offered,
                    unsigned offered_size, void* /*user*/) {
-  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, kAlpnBytes,
-                                            kAlpnList.size(), offered, offered_size);
+  static const auto kSpoken = alpn_list(kWireVersion) + alpn_list(kErrandVersion);
+  const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, kSpoken.data(),
+                                            kSpoken.size(), offered, offered_size);
   return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+std::string_view version_of(TlsStream& stream) {
+  const unsigned char* version = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(stream.native_handle(), &version, &size);
+  return {reinterpret_cast<const char*>(version), size};
 }
 
 }  // namespace
@@ -40,16 +51,21 @@ asio::ssl::context make_tls_context(const Credentials& credentials) {
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(native, 0);
   SSL_CTX_set_mode(native, SSL_MODE_NO_AUTO_CHAIN);  // The peer has the CA's certificate already.
-  SSL_CTX_set_alpn_protos(native, kAlpnBytes, kAlpnList.size());
+  const auto offered = alpn_list(kWireVersion);
+  SSL_CTX_set_alpn_protos(native, offered.data(), offered.size());
   SSL_CTX_set_alpn_select_cb(native, choose_version, nullptr);
   return context;
 }
 
+void ask_for_errand(TlsStream& stream) {
+  const auto offered = alpn_list(kErrandVersion);
+  SSL_set_alpn_protos(stream.native_handle(), offered.data(), offered.size());
+}
+
+bool is_errand(TlsStream& stream) { return version_of(stream) == kErrandVersion; }
+
 Identity verified_peer(TlsStream& stream) {
-  const unsigned char* version = nullptr;
-  unsigned size = 0;
-  SSL_get0_alpn_selected(stream.native_handle(), &version, &size);
-  if (std::string_view(reinterpret_cast<const char*>(version), size) != kWireVersion) {
+  if (version_of(stream) != kWireVersion && !is_errand(stream)) {
     throw Fault(FaultKind::bad_input, "wrong_version", "the peer does not speak " + std::string(kWireVersion));
   }
   const X509* certificate = SSL_get0_peer_certificate(stream.native_handle());

@@ -16,6 +16,10 @@ asio::ssl::context make_tls_context(const Credentials& credentials);
 // After the handshake. Throws a Fault if the peer speaks another version.
 Identity verified_peer(TlsStream& stream);
 
+// See errand.h. The dialler asks for one before the handshake.
+void ask_for_errand(TlsStream& stream);
+bool is_errand(TlsStream& stream);
+
 // Keeps the kernel's queues short, since lanes cannot overtake inside them.
 void tune_socket(asio::ip::tcp::socket& socket, const LinkSettings& link);
 

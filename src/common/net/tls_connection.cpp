@@ -24,6 +24,7 @@ constexpr Duration kPromptWrite = std::chrono::milliseconds(1);
 constexpr size_t kMostChunkHeaderBytes = 64;
 
 constexpr Duration kLookAtUnsent = std::chrono::seconds(1);
+constexpr uint32_t kStuckAfterMs = 2000;
 
 // An IoThread reads only so far ahead of the loop.
 constexpr size_t kMostBytesAhead = 1 << 20;
@@ -106,6 +107,10 @@ void TlsConnection::after_link(Step step) {
   shared_.link.delay([self = shared_from_this(), step = std::move(step)]() mutable {
     if (self->open_) step();
   });
+}
+
+bool TlsConnection::is_stuck() const {
+  return SendState::of(stream_->lowest_layer().native_handle()).unanswered_ms >= kStuckAfterMs;
 }
 
 void TlsConnection::close() {

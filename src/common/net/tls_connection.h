@@ -45,6 +45,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   Time last_heard() const override { return last_heard_; }
   Time bulk_reply_heard(uint32_t calls) const override { return bulk_reply_ <= calls ? reply_heard_.load() : Time(); }
   uint32_t calls_made() const override { return last_call_; }
+  bool is_stuck() const override;
   bool is_open() const override { return open_; }
   void close() override;
   void on_close(std::function<void()> observer) override;

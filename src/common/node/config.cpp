@@ -82,7 +82,7 @@ void NodeConfig::validate() const {
   if (name.empty()) throw bad_key("name", "is missing");
   if (data_dir.empty()) throw bad_key("data_dir", "is missing");
   if (keys_dir.empty()) throw bad_key("keys_dir", "is missing");
-  if (listen.empty()) throw bad_key("listen", "is missing");
+  if (listen.empty() && (role != Role::holder || holder.gateways.empty())) throw bad_key("listen", "is missing");
   if (!status_listen.empty() && !HostPort::parse(status_listen).is_loopback()) {
     throw bad_key("status_listen", "must be on loopback, since that port has neither TLS nor authentication");
   }
@@ -104,7 +104,7 @@ NodeConfig NodeConfig::load_partial(const fs::path& file) {
 
 NodeConfig NodeConfig::load(const fs::path& file) {
   NodeConfig config = load_partial(file);
-  if (config.advertise.empty()) config.advertise = config.listen;
+  if (config.advertise.empty() || config.listen.empty()) config.advertise = config.listen;
   config.validate();
   return config;
 }

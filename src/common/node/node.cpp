@@ -19,6 +19,8 @@
 namespace dlvr {
 namespace {
 
+constexpr Duration kSummonTimeout = std::chrono::seconds(5);
+
 Credentials start(const NodeConfig& config) {
   become_node(config);
   Credentials credentials = CredentialFiles::of_cluster(config.keys_dir).load();
@@ -54,6 +56,8 @@ void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
                   count([state](const FleetMember* member) { return member->liveness == state; }),
                   fmt::format(R"(state="{}")", name));
   }
+  metrics.gauge("dlvr_holders_calling", "Live holders that this gateway cannot dial.",
+                count([](const FleetMember* member) { return member->liveness == live && !member->is_dialable; }));
   metrics.gauge("dlvr_holders_ready", "Live holders whose speed is known.",
                 count([](const FleetMember* member) { return member->liveness == live && member->load.speed() > 0; }));
 }
@@ -64,7 +68,13 @@ Node::Node(NodeConfig config)
     : config_(std::move(config)),
       endpoint_(loop_, start(config_), {.mbit_s = config_.injected.link_mbit, .rtt_ms = config_.injected.rtt_ms}) {
   for (const std::string& name : config_.revoked) endpoint_.revoke(name);
-  if (config_.role == Role::gateway) fleet_ = std::make_unique<Fleet>(endpoint_);
+  if (config_.role == Role::gateway) {
+    fleet_ = std::make_unique<Fleet>(endpoint_);
+    detours_ = std::make_unique<Detours>(endpoint_, *fleet_, config_.advertise);
+  } else {
+    gateway_lines_ = std::make_unique<GatewayLines>(endpoint_, config_.holder.gateways);
+    add_health_check([this] { return gateway_lines_->problem(); });
+  }
   add_own_metrics();
   if (!config_.status_listen.empty()) {
     serve_status(loop_, config_.status_listen, [this](const StatusRequest& request) { return answer(request); });
@@ -78,6 +88,22 @@ Fleet& Node::fleet() {
   return *fleet_;
 }
 
+Detours& Node::detours() {
+  DLVR_CHECK(detours_ != nullptr);
+  return *detours_;
+}
+
+const GatewayLines& Node::gateway_lines() const {
+  DLVR_CHECK(gateway_lines_ != nullptr);
+  return *gateway_lines_;
+}
+
+Async<> Node::summon(std::string gateway, wire::Summon request) {
+  if (detours_) co_return detours_->summon(request);
+  const ConnectionPtr connection = gateway_lines_->connection(gateway);
+  co_await connection->call<wire::Summon>(request, Lane::control, kSummonTimeout);
+}
+
 void Node::add_health_check(std::function<std::string()> problem) { health_checks_.push_back(std::move(problem)); }
 
 void Node::add_own_metrics() {
@@ -86,6 +112,8 @@ void Node::add_own_metrics() {
                  [] { return 1.0 * std::clock() / CLOCKS_PER_SEC; });
   metrics_.gauge("dlvr_node_connections", "Open connections to other nodes and to ingest clients.",
                  [this] { return endpoint_.connection_count(); });
+  metrics_.gauge("dlvr_relayed_bytes", "Passed on to and from holders that take no calls, since the start.",
+                 [this] { return relay_.relayed_bytes(); });
   if (fleet_) add_fleet_metrics(metrics_, *fleet_);
 }
 
@@ -123,8 +151,10 @@ StatusAnswer Node::inject_fault(const StatusRequest& request) {
 
 void Node::run() {
   const bool is_holder = config_.role == Role::holder;
-  endpoint_.listen(config_.listen, is_holder ? Roles{Role::gateway, Role::holder, Role::anonymous} : Role::holder);
-  spdlog::info("{} in group {} listens on {}", to_string(config_.role), config_.group, config_.listen);
+  const Roles callers = is_holder ? Roles{Role::gateway, Role::holder, Role::anonymous} : Role::holder;
+  if (!config_.listen.empty()) endpoint_.listen(config_.listen, callers);
+  spdlog::info("{} in group {} listens on {}", to_string(config_.role), config_.group,
+               config_.listen.empty() ? "no port" : config_.listen);
   asio::signal_set signals(loop_, SIGTERM, SIGINT);
   signals.async_wait([this](auto /*error*/, int /*signal*/) { loop_.stop(); });
   try {

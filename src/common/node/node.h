@@ -6,8 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "common/net/detours.h"
 #include "common/net/endpoint.h"
 #include "common/net/fleet.h"
+#include "common/net/gateway_lines.h"
+#include "common/net/relay.h"
 #include "common/node/config.h"
 #include "common/node/metrics.h"
 #include "common/node/status_port.h"
@@ -34,8 +37,11 @@ class Node {
   Link& link() { return endpoint_.link(); }
   Metrics& metrics() { return metrics_; }
 
-  // Only a gateway has one. Whoever reads the catalog fills it.
+  // Only a gateway has these. Whoever reads the catalog fills the fleet.
   Fleet& fleet();
+  Detours& detours();
+  // Only a holder has them.
+  const GatewayLines& gateway_lines() const;
 
   // The factor of `dlvr fault slow`, on top of config().injected.slowdown. Safe on any thread.
   const std::atomic<double>& fault_slowdown() const { return fault_slowdown_; }
@@ -47,12 +53,13 @@ class Node {
   // Adds what to do at SIGTERM or SIGINT, once the loop has stopped for good.
   void on_stop(std::function<void()> last_step) { last_steps_.push_back(std::move(last_step)); }
 
-  // Listens on `listen`, and runs the loop on this thread. SIGTERM and SIGINT end the process on
+  // Listens on `listen`, if it has one, and runs the loop on this thread. SIGTERM and SIGINT end the process on
   // the spot, without destructors: a node must survive a crash anyway, so that is its only way to stop.
   [[noreturn]] void run();
 
  private:
   void add_own_metrics();
+  Async<> summon(std::string gateway, wire::Summon request);
   StatusAnswer answer(const StatusRequest& request);
   StatusAnswer inject_fault(const StatusRequest& request);
 
@@ -61,6 +68,9 @@ class Node {
   Endpoint endpoint_;
   Metrics metrics_;
   std::unique_ptr<Fleet> fleet_;
+  std::unique_ptr<Detours> detours_;
+  std::unique_ptr<GatewayLines> gateway_lines_;
+  Relay relay_{endpoint_, std::bind_front(&Node::summon, this)};
   std::atomic<double> fault_slowdown_ = 1;
   std::vector<std::function<std::string()>> health_checks_;
   std::vector<std::function<void()>> last_steps_;

@@ -23,6 +23,20 @@ bool is_ending(const Directory& directory, const std::string& id) {
                              [&](const auto& entry) { return std::ranges::count(entry.second.ends(), id) > 0; });
 }
 
+wire::Gateways gateways_of(const Directory& directory) {
+  std::set<std::pair<std::string, std::string>> places;
+  for (const auto& [id, session] : directory.sessions) {
+    if (!session.address().empty()) places.emplace(session.gateway(), session.address());
+  }
+  wire::Gateways gateways;
+  for (const auto& [name, address] : places) {
+    wire::Place& place = *gateways.add_gateways();
+    place.set_name(name);
+    place.set_address(address);
+  }
+  return gateways;
+}
+
 template <class Test>
 void end_sessions(const Directory& directory, Txn& txn, Test is_doubtful) {
   record::Revocation revocation;
@@ -66,6 +80,7 @@ void Session::follow_directory() {
   if (directory.edition != doubt_edition_) in_doubt_.clear();
   if (has_begun_ && !directory.gateway_urls.contains(context_.node.config().name)) is_retired_ = true;
   for (const auto& [key, revocation] : directory.revocations) heed(revocation);
+  context_.node.fleet().set_gateways(gateways_of(directory));
   if (directory.sessions.contains(id_)) {
     has_begun_ = is_on_record_ = true;
   } else if (is_on_record_) {
@@ -173,6 +188,7 @@ void Session::plan(const Directory& directory, Txn& txn) {
   if (is_on_record_ && in_doubt_.empty() && witnesses == before) return;
   record::Session session;
   session.set_gateway(context_.node.config().name);
+  session.set_address(context_.node.config().advertise);
   session.set_catalog(catalog_id_);
   session.mutable_witnesses()->Add(witnesses.begin(), witnesses.end());
   session.mutable_marks()->Add(place_.marks().begin(), place_.marks().end());

@@ -46,7 +46,7 @@ wire::IngestPlan place(const std::vector<BlockId>& blocks, const std::set<BlockI
   return plan;
 }
 
-void describe_holders(const Roster& roster, wire::IngestPlan& plan) {
+void describe_holders(const Roster& roster, Detours& detours, wire::IngestPlan& plan) {
   std::vector<bool> named(UINT16_MAX + 1);
   for (const wire::BlockPlacement& placement : plan.blocks()) {
     for (const uint32_t home : placement.replicas()) named[home] = true;
@@ -58,6 +58,7 @@ void describe_holders(const Roster& roster, wire::IngestPlan& plan) {
     holder.set_name(member.link->name);
     holder.set_group(member.link->group);
     holder.set_address(member.link->address);
+    if (auto detour = detours.to(id)) *holder.mutable_detour() = std::move(*detour);
   }
 }
 
@@ -92,7 +93,7 @@ Async<wire::IngestPlan> place_blocks(Context& context, Layouts& layouts, const U
   std::erase_if(usable, [&](const Candidate& holder) { return avoid.contains(holder.id); });
   const auto work = [&] { return place(blocks, lacking, block_table, *layout, usable); };
   wire::IngestPlan plan = co_await run_on(context.workers, work);
-  describe_holders(context.roster, plan);
+  describe_holders(context.roster, context.node.detours(), plan);
   co_return plan;
 }
 

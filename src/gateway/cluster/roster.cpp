@@ -6,7 +6,7 @@
 #include "common/net/address.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/evidence.pb.h"
-#include "common/protocol/naming.pb.h"
+#include "common/protocol/net.pb.h"
 #include "gateway/placement/region_tiers.h"
 
 namespace dlvr {
@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAnswerTimeout = 10s;
-constexpr Duration kDialPatience = 3s;
+constexpr Duration kDialPatience = 3s, kDirectoryPatience = 5s;
 constexpr Duration kReturnPatience = 2s;  // A holder that is back may not have been dialled again yet.
 constexpr Duration kRoomPollInterval = 20s;
 constexpr Duration kRoomRecheckInterval = 500ms;
@@ -26,20 +26,16 @@ int64_t now_unix_ms() { return std::chrono::system_clock::now().time_since_epoch
 
 bool is_measured(double speed) { return std::isfinite(speed) && speed > 0; }
 
-// Two holders with one name would take each other's place in turn. One that has moved may still answer at its old
-// address, but advertises the new one.
-Async<> require_no_namesake(Roster& roster, record::Holder on_record, std::string name, std::string address) {
-  const wire::AskAddress ask;
-  std::string advertised = address;
+// Two holders with one name would take each other's place in turn.
+Async<> require_no_namesake(Roster& roster, HolderId holder, uint64_t run) {
+  const wire::Ping ping;
   try {
-    const auto reply = co_await roster.call<wire::AdvertisedAddress>(on_record.id(), ask, Lane::control, kDialPatience);
-    advertised = reply.message.address();
+    const auto reply = co_await roster.call<wire::Ping>(holder, ping, Lane::control, kDialPatience);
+    if (reply.message.run() == run) co_return;
   } catch (const Fault&) {
     co_return;
   }
-  if (advertised == address) co_return;
-  throw Fault(FaultKind::conflict, "name_in_use",
-              "another holder runs as " + name + " at " + advertised + ": stop it, or give this one keys of its own");
+  throw name_in_use(*roster.find(holder)->link);
 }
 
 }  // namespace
@@ -58,7 +54,12 @@ bool Roster::Member::is_part_time() const { return attendance.is_part_time(now_u
 Duration Roster::Member::grace(const GracePeriods& periods) const { return attendance.grace(now_unix_ms(), periods); }
 
 Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
-  catalog.on_edition([this] { follow_directory(); });
+  // Until the members are known, no call of theirs is of any use.
+  node.endpoint().hold_callers(kDirectoryPatience);
+  catalog.on_edition([this, is_first = true]() mutable {
+    if (std::exchange(is_first, false)) node_.endpoint().hold_callers({});
+    follow_directory();
+  });
   const auto wake = [this](const FleetMember& member) {
     changed_.notify_all();
     for (auto [at, end] = callers_.equal_range(member.id); at != end; ++at) at->second->notify_all();
@@ -105,6 +106,7 @@ wire::Source Roster::source(HolderId id) const {
   wire::Source source;
   source.set_name(members_.at(id).link->name);
   source.set_address(members_.at(id).link->address);
+  if (auto detour = node_.detours().to(id)) *source.mutable_detour() = std::move(*detour);
   return source;
 }
 
@@ -242,7 +244,8 @@ Async<> Roster::send_holders_to_new_catalog() {
 
 Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   const Identity peer = request.from->peer();
-  const std::string& address = request.message.address();
+  std::string address = request.message.address();
+  if (address.empty()) address = HostPort{request.from->peer_host(), 0}.to_string();
   require_wire(address.size() <= kMaxAddressLength, "address");
   HostPort::parse(address);
   const auto is_recorded = [&] {
@@ -257,7 +260,7 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   co_await catalog_.try_catch_up();
   if (catalog_.was_replaced()) throw Etcd::restored();
   if (!is_recorded() && catalog_.directory().holders.contains(peer.name)) {
-    co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name), peer.name, address);
+    co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name).id(), request.message.run());
   }
   while (!is_recorded()) {
     if (members_.size() + joining_.size() >= UINT16_MAX) {

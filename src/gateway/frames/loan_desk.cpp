@@ -24,10 +24,16 @@ wire::LoanTerms terms_for(const Subject& subject, const Task& task) {
 LoanDesk::LoanDesk(Node& node, LoanDirectory& directory) : fleet_(node.fleet()), directory_(directory) {
   node.router().on<wire::Lending>(Role::holder,
                                   [this](const Incoming<wire::Lending>& in) { take(*in.from, in.message); });
+  fleet_.on_liveness([this](const FleetMember& member) { enrol(member); });
   fleet_.on_disconnect([this](const FleetMember& member) {
     keys_.erase(member.id);
     directory_.forget(member.id);
   });
+}
+
+// A detour takes longer than a frame can wait.
+void LoanDesk::enrol(const FleetMember& member) {
+  if (member.is_dialable && keys_.contains(member.id)) directory_.add_lender(member.id);
 }
 
 void LoanDesk::take(const Connection& from, const wire::Lending& message) {
@@ -36,7 +42,7 @@ void LoanDesk::take(const Connection& from, const wire::Lending& message) {
   require_wire(message.bricks_size() == message.bytes_size() && message.key().size() <= kMostKeyBytes, "list of loans");
   if (!message.key().empty()) {
     keys_[member->id] = message.key();
-    directory_.add_lender(member->id);
+    enrol(*member);
   }
   for (int n = 0; n < message.bricks_size(); ++n) directory_.note(member->id, message.bricks(n), message.bytes(n));
 }

@@ -18,6 +18,7 @@ class LoanDesk {
   std::optional<Order> with_tickets(HolderId borrower, const Order& order) const;
 
  private:
+  void enrol(const FleetMember& member);
   void take(const Connection& from, const wire::Lending& message);
 
   Fleet& fleet_;

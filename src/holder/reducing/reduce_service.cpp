@@ -4,6 +4,7 @@
 
 #include "common/base/machine.h"
 #include "common/net/parallel.h"
+#include "common/net/source.h"
 
 namespace dlvr {
 namespace {
@@ -93,7 +94,7 @@ Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const Local
                                                      size_t source, std::shared_ptr<Asked> asked) {
   if (batch->is_stopped()) throw LocalBatch::stopped();
   const wire::Source& from = errand.sources->at(static_cast<int>(source));
-  const ConnectionPtr peer = co_await node_.endpoint().dial_shared(from.address(), Role::holder, from.name());
+  const ConnectionPtr peer = co_await dial_source(node_.endpoint(), from);
   asked->at(source) = {peer, peer->calls_made() + 1};
   const wire::ReadBlocks request = batch->request_for(errand);
   const Duration patience = kLongestSilence + slow_time(errand.keys.size() * batch->block_bytes());

@@ -6,6 +6,7 @@
 
 #include "common/base/fault.h"
 #include "common/net/parallel.h"
+#include "common/net/source.h"
 #include "common/protocol/convert.h"
 #include "common/tiles/coded_level.h"
 #include "holder/store/assembly.h"
@@ -202,7 +203,7 @@ Async<std::vector<BlockKey>> Copier::gather_batch(const Gathering& gathering, st
 template <class Reply>
 Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes) {
   try {
-    const ConnectionPtr connection = co_await endpoint_.dial_shared(source.address(), Role::holder, source.name());
+    const ConnectionPtr connection = co_await dial_source(endpoint_, source);
     co_return co_await connection->transfer<Reply>(request, patience_for(bytes));
   } catch (const Fault& fault) {
     spdlog::info("could not copy from {}: {}", source.name(), fault.what());

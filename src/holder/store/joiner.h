@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <set>
 
 #include "common/node/node.h"
 #include "common/protocol/storage.pb.h"
@@ -9,8 +8,7 @@
 namespace dlvr {
 
 // Tells some gateway where this holder is. It does so at each start, and again whenever the catalog may have forgotten
-// it: when a gateway says so, or when none has been heard for a while. At the start it also greets every gateway,
-// which would otherwise blame it until its next dial.
+// it: when a gateway says so, or when none has been heard for a while.
 class Joiner {
  public:
   // `speed` gives wire::Load's usual_speed, or 0 until that is measured. Joining waits for it.
@@ -18,13 +16,10 @@ class Joiner {
 
  private:
   Async<> run();
-  bool hears_a_gateway() const;
   Async<bool> try_join(std::string gateway);
 
   Node& node_;
   std::function<float()> speed_;
-  std::set<ConnectionPtr> gateways_;
-  Time forgotten_at_;  // If no gateway is heard then.
   bool must_join_ = false;
   std::string refusal_;  // One that lasts until the operator acts.
 };

@@ -91,15 +91,17 @@ void add_issue(CLI::App& keys) {
   command.add_option("--role", options->role)->check(CLI::IsMember({"holder", "gateway", "catalog"}))->required();
   command.add_option("--name", options->identity.name, "Unique in the cluster")->required();
   command.add_option("--group", options->identity.group, "Its failure group, such as its site")->required();
-  command.add_option("--host", options->host, "The name or IP address at which other nodes reach it")->required();
+  command.add_option("--host", options->host,
+                     "The name or IP address at which other nodes reach it. A holder without one opens no port");
   command.add_option("--set", options->settings, "Sets a config key")->type_name("KEY=VALUE");
   command.add_option("-o,--out", options->out, "The folder to make")->required();
   add_release_flag(command, options->is_made_by_0_3_0);
   command.callback([options] {
     options->identity.role = parse_role(options->role);
+    if (options->host.empty() && options->identity.role != Role::holder) throw CLI::RequiredError("--host");
     const bool has_new_authority = issue_node(options->site, *options, options->out, options->is_made_by_0_3_0);
     fmt::print("Copy {} to {}, and run there: dlvr {} --config FOLDER/node.toml\n", options->out.string(),
-               options->host, options->role);
+               options->host.empty() ? "its machine" : options->host, options->role);
     if (has_new_authority) report_new_authority();
   });
 }

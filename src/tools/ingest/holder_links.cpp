@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "common/net/concurrency.h"
-#include "common/net/endpoint.h"
+#include "common/net/source.h"
 
 namespace dlvr {
 namespace {
@@ -55,7 +55,7 @@ Async<> put_on(Endpoint& endpoint, Introductions& introductions, wire::IngestHol
                Attachment voxels, HolderLinks::Answered answered) {
   std::optional<Fault> failure;
   try {
-    const auto connection = co_await endpoint.dial_shared(holder.address(), Role::holder, holder.name(), kDialTimeout);
+    const auto connection = co_await dial_source(endpoint, holder, kDialTimeout);
     const auto under_way = std::make_shared<bool>();
     const Duration patience = kStallTimeout + from_seconds(static_cast<double>(voxels.size()) / kSlowestStoreBytesPerS);
     spawn(endpoint.loop(), watch_for_stall(connection, under_way, patience));

@@ -68,8 +68,10 @@ std::string interface_for(const std::string& host) {
 }
 
 void configure_holder(NodeConfig& node, const NodeConfig& shared, const std::string& host) {
-  node.listen = address(interface_for(host), kHolderPort);
-  node.advertise = address(host, kHolderPort);
+  if (!host.empty()) {
+    node.listen = address(interface_for(host), kHolderPort);
+    node.advertise = address(host, kHolderPort);
+  }
   node.status_listen = address("127.0.0.1", kHolderStatusPort);
   node.holder = shared.holder;
 }
@@ -138,7 +140,7 @@ NodeConfig node_config(const NodeConfig& shared, const MachineOptions& options) 
                   .revoked = shared.revoked,
                   .policy = shared.policy,
                   .injected = shared.injected};
-  require_host(options.host);
+  if (role != Role::holder || !options.host.empty()) require_host(options.host);
   require_name("name", node.name);
   require_name("group", node.group);
   node.data_dir = (shared.data_dir.empty() ? "/var/lib/dlvr" : shared.data_dir) / to_string(role);
