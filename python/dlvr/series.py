@@ -208,8 +208,8 @@ def _shared_facts(volumes: Sequence[Volume], stated: Json) -> Json:
     for number, volume in enumerate(volumes):
         if facts(volume) != facts(volumes[0]):
             raise BadVolume(
-                f"array {number} has {facts(volume)}, but the first has {facts(volumes[0])}. Load it as a dataset of "
-                "its own, or state what holds for all, as with --origin and --spacing."
+                f"array {number} ({volume.name}) has {facts(volume)}, but the first has {facts(volumes[0])}. Load it "
+                "as a dataset of its own, or state what holds for all, as with --origin and --spacing."
             )
     _require_one_quantity(volumes, stated)
     return facts(volumes[0]) | {"conversion": _conversion(volumes)}

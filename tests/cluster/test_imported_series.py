@@ -301,3 +301,6 @@ def test_a_series_of_bov_headers_goes_by_its_times(routes):
     for result in routes.commands("a.bov", "b.bov"):
         result.check(RAMP + 1, RAMP + 2, times=[1, 2], spacing=[1, 1, 2])
     routes.native("a.bov", "b.bov", "c.bov").check_refused("both state the time 1", "--times")
+    Path("c.bov").write_bytes(header.replace("3 4 5", "5 4 3").replace("TIME: 1", "TIME: 3").encode())
+    for result in routes.commands("a.bov", "c.bov"):
+        result.check_refused("c.bov", "[5, 4, 3]")

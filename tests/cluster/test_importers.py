@@ -518,3 +518,49 @@ def test_a_zarr_chunk_that_is_empty_in_one_timestep_only_shows_nothing(routes):
     run = np.stack([np.where((RAMP > 210) & (RAMP < 310), RAMP, 0), np.where((RAMP > 10) & (RAMP < 310), RAMP, 0)])
     zarr_without_empty_chunks(run, (2, 2, 4, 3))
     routes.python("--first-axis-is-time", "store").check(*run)
+
+
+@pytest.mark.parametrize(
+    "layout", [{}, {"compression": 1, "shuffle": True, "fletcher32": True}], ids=["plain", "packed"]
+)
+def test_hdf5_arrays_of_any_type_and_with_an_axis_of_one(routes, layout):
+    arrays = {"float": RAMP.astype(">f4"), "short": RAMP.astype(">i2"), "wide": RAMP.astype(np.longdouble)}
+    arrays["padded"] = RAMP[:, None].astype("f8")
+    with h5py.File("a.h5", "w") as file:
+        for name, values in (arrays | {"run": np.stack([-RAMP, RAMP])}).items():
+            file.create_dataset(name, data=values, **layout)
+    for name in arrays:
+        for result in routes.commands("--array", name, "a.h5"):
+            result.check(RAMP)
+    for result in routes.commands("--array", "run", "a.h5"):
+        result.check_refused("--first-axis-is-time")
+
+
+def test_an_unclear_choice_of_array_lists_them(routes):
+    hdf5("a.h5", {"line": np.zeros(7), "vars/rho": RAMP, "vars/vx": np.full((2, 2, 2), 7.0)})
+    for choice in [], ["--array", "vars/nothing/here"]:
+        for result in routes.commands(*choice, "a.h5"):
+            result.check_refused("--array", "vars/rho  (5, 4, 3)", "vars/vx  (2, 2, 2)")
+    for result in routes.commands("--array", "line", "a.h5"):
+        result.check_refused("(7")
+    for name in "/vars/rho", "rho":
+        routes.native("--array", name, "a.h5").check(RAMP)
+
+
+def test_all_marks_of_a_packed_hdf5_array_count_together(routes):
+    with h5py.File(hdf5("a.h5", {"t": np.int16([[[10, -99, -1, 5000, 0]]])}), "a") as file:
+        file["t"].attrs.update(scale_factor=0.5, add_offset=100.0, _FillValue=-99.0, missing_value=-1.0)
+        file["t"].attrs["valid_max"] = np.int16(4000)
+    for result in routes.commands("a.h5"):
+        result.check([[[105, np.nan, np.nan, np.nan, 100]]])
+
+
+def test_unwritten_values_are_no_data_only_under_netcdfs_default_fill_or_the_users(routes):
+    with h5py.File("a.h5", "w") as file:
+        for name, fill in ("netcdf", netCDF4.default_fillvals["f4"]), ("plain", 2):
+            file.create_dataset(name, RAMP.shape, "f4", chunks=(2, 4, 3), fillvalue=fill)[:4] = RAMP[:4] + 3
+    for options, rest in (["netcdf"], np.nan), (["plain", "--sparse"], 2), (["plain", "--fill", 2], np.nan):
+        for result in routes.commands("--array", *options, "a.h5"):
+            result.check(np.where(RAMP < 400, RAMP + 3, rest))
+    for result in routes.commands("--array", "plain", "a.h5"):
+        result.check_refused("never written")
