@@ -15,6 +15,7 @@ from node_protocol import field
 
 HOMES, SUMMARIES = "dlvr/1/live/homes/", "dlvr/1/stored/summaries/"
 RECOVERING, LOST = "dlvr/1/live/directory/recovering", "dlvr/1/live/directory/lost"
+LOST_TOKENS = "dlvr/1/live/directory/lost-token/"
 
 
 def records(member: Node, prefix: str) -> dict[str, bytes]:

@@ -3,19 +3,23 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import http.client
 import shutil
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import StartCluster, dlvr, wait_for
+from catalog_records import LOST, LOST_TOKENS, records
+from harness import Cluster, Node, StartCluster, dlvr, wait_for
 from recording import User
 from test_certificates import openssl
 from test_deploy import Site, site
-from test_sessions import settle, status_for, token_known_everywhere
-from uploads import Noise
+from test_recovery import write_off
+from test_sessions import settle, status_for, token_known_everywhere, wait_until_noted_as_lost, wait_until_started
+from uploads import Noise, status_of
 
 __all__ = ["site"]
 
@@ -189,3 +193,105 @@ def test_a_gateway_that_runs_on_with_old_keys_hears_of_the_replacement(start_clu
         (cluster.dir / "keys/admin-token").write_text(token)
         cluster.up()
         assert status_for(token, cluster.gateways[0]) == status, "a replaced token cannot be put back"
+
+
+def install_token(cluster: Cluster, token: str) -> None:
+    cluster.down()
+    (cluster.dir / "keys/admin-token").write_text(token)
+    cluster.up()
+
+
+def replace_and_put_back(cluster: Cluster, unaware: int = 0) -> str:
+    """Leaves all nodes down, with keys for the old token, and gives that. The first holders miss it all."""
+    old = cluster.token
+    Noise(cluster, side=1).put_all()
+    cluster.back_up(cluster.dir / "old.db")
+    for holder in cluster.holders[:unaware]:
+        holder.snapshot()
+    install_token(cluster, NEW)
+    wait_until_noted_as_lost(cluster.holders, hashlib.sha256(old.encode()).hexdigest())
+    install_token(cluster, old)
+    cluster.down()
+    for holder in cluster.holders[:unaware]:
+        holder.roll_back()
+    return old
+
+
+def start_without_the_catalog(cluster: Cluster, loss: str, holders: list[Node]) -> None:
+    for node in cluster.catalog + (cluster.gateways if "gateway" in loss else []):
+        node.wipe()
+    if "restored" in loss:
+        cluster.restore(cluster.dir / "old.db")
+    for node in cluster.catalog + cluster.gateways + holders:
+        node.restart()
+    wait_until_started(cluster, cluster.gateways[0])
+
+
+LOSSES = "restored", "restored, with an emptied gateway", "lost", "lost, with an emptied gateway"
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_replaced_token_that_is_put_back_stays_out_though_the_catalog_has_forgotten_it(
+    start_cluster: StartCluster, loss: str
+) -> None:
+    """Two holders of five have missed the replacement, and start first."""
+    cluster = start_cluster("--set", "repair_grace_s=600", holders=5)
+    old, witness = replace_and_put_back(cluster, unaware=2), cluster.holders[2]
+    start_without_the_catalog(cluster, loss, cluster.holders[:2])
+    wait_for(
+        lambda: len(status_of(cluster)["holders"]) == 5 and LOST in records(cluster.catalog[0], LOST),
+        "the loss to show",
+    )
+    cluster.wait_until_serving()
+    calls = [
+        ("POST", "/v1/tokens", {"name": "thief", "rights": "admin"}),
+        ("PUT", "/v1/datasets/new", {"shape": [16, 16, 16], "block": 16, "timesteps": 1}),
+        ("DELETE", "/v1/datasets/noise"),
+        ("PUT", f"/v1/holders/{witness.id}/revoked"),
+        ("GET", "/v1/datasets"),
+    ]
+    with ThreadPoolExecutor(len(calls)) as pool:
+        answers = list(pool.map(lambda call: cluster.call(*call), calls))
+    assert {(answer.status, answer.json()["reason"]) for answer in answers} == {(503, "too_few_holders")}
+
+    witness.restart()
+    assert wait_for(lambda: {status_for(old, cluster.gateways[0])} - {None, 503}, "a verdict") == {401}
+    assert cluster.call("GET", "/v1/status").status == 401
+    wait_for(lambda: records(cluster.catalog[0], LOST_TOKENS), "the catalog to know it again")
+    witness.kill()
+    cluster.gateways[0].restart()
+    assert wait_for(lambda: status_for(old, cluster.gateways[0]), "an answer") == 401
+
+    install_token(cluster, "a-third-secret")
+    cluster.run("recover")
+    Noise(cluster, side=1).assert_reads_back()
+
+
+def test_what_a_replaced_token_did_before_any_holder_had_joined_is_void(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    old = replace_and_put_back(cluster)
+    start_without_the_catalog(cluster, "lost, with an emptied gateway", [])
+    made = cluster.call("POST", "/v1/tokens", {"name": "thief", "rights": "admin"}).json().get("token", "")
+    for holder in cluster.holders:
+        holder.restart()
+    wait_for(
+        lambda: status_for(old, cluster.gateways[0]) == status_for(made, cluster.gateways[0]) == 401, "both to end"
+    )
+
+
+def test_a_new_token_recovers_a_lost_catalog_from_the_last_holder(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(holders=3)
+    old, noise = cluster.token, Noise(cluster, side=1).put_all()
+    wait_for(lambda: all((holder.dir / "holders").exists() for holder in cluster.holders), "the lists of holders")
+    for holder in cluster.holders:
+        holder.snapshot()
+    install_token(cluster, NEW)
+    cluster.down()
+    for holder in cluster.holders:  # As if they had stayed down while the keys were made.
+        holder.roll_back()
+    start_without_the_catalog(cluster, "lost", cluster.holders[:1])
+    cluster.wait_until_serving()
+    assert "no answer from: h1, h2" in cluster.run("recover", check=False).stdout
+    write_off(cluster, cluster.holders[1:])
+    noise.assert_reads_back()
+    assert status_for(old, cluster.gateways[0]) == 401

@@ -17,9 +17,9 @@ struct Outdated : Fault {
   Revision revision;  // The catalog's, now.
 };
 
-// What a token is shown for. After a restore, loading waits until the holders have said which of them are revoked. A
-// frame's unknown token waits for no silent catalog.
-enum class CallKind { loading, frame, other };
+// What a token is shown for. After a restore, calls wait until the holders have said what was revoked, but for the
+// admin's rescue of the cluster. A frame's unknown token waits for no silent catalog.
+enum class CallKind { frame, read, change, rescue };
 
 // How a caller narrows a call that changes what a name stands for.
 struct Terms {

@@ -107,9 +107,8 @@ Async<std::set<std::string>> RevocationCopies::ask(HolderId holder, ConnectionPt
   question.set_digest(digest_);
   const size_t asked = in_order_.size();
   const auto reply = co_await connection->call<wire::LostTokens>(question, Lane::control, kCallTimeout);
-  const Directory& directory = context_.catalog.directory();
   for (const std::string& hash : reply.message.hashes()) {
-    if (!directory.users.contains(hash)) continue;
+    if (!is_in_force(hash)) continue;
     if (reported_tokens_.insert(hash).second) context_.catalog.changed().notify_all();
   }
   for (const auto& [name, revocation] : reply.message.revoked_holders()) {
@@ -153,9 +152,14 @@ Async<> RevocationCopies::keep_told(HolderId holder, ConnectionPtr connection) {
   }
 }
 
+// No holder is told the hash of such a token, so none can make up its loss.
+bool RevocationCopies::is_in_force(const std::string& hash) const {
+  const Directory& directory = context_.catalog.directory();
+  return hash == session_.admin_hash() ? !directory.lost_tokens.contains(hash) : directory.users.contains(hash);
+}
+
 bool RevocationCopies::has_catalog_forgotten_token() const {
-  return std::ranges::any_of(
-      reported_tokens_, [this](const std::string& hash) { return context_.catalog.directory().users.contains(hash); });
+  return std::ranges::any_of(reported_tokens_, [this](const std::string& hash) { return is_in_force(hash); });
 }
 
 // A replica that only lags has caught up by the time that the plan sees it.
@@ -166,6 +170,8 @@ Async<> RevocationCopies::keep_correcting_catalog() {
     if (has_catalog_forgotten_token()) {
       spdlog::warn("the catalog has forgotten that a token was revoked, so it has gone back in time");
       plan_loss(txn);
+      if (const std::string& admin = session_.admin_hash(); is_lost(admin) && is_in_force(admin))
+        put_revocation("admin/" + admin, remove_token(admin, txn), txn);
     }
     for (const std::string& name : reported_holders_) {
       if (revoke_holder_again(directory, name, txn)) return;

@@ -13,12 +13,12 @@ namespace dlvr {
 
 // Gives every holder a copy of the catalog's revoked tokens and holders. Revocations are final, so copies merge by
 // union. One that a holder has and the catalog lacks shows that the catalog has gone back: a holder is then revoked
-// again, and for a token, all users' tokens are void.
+// again, and for a token, all users' tokens are void. The admin token is also revoked again.
 class RevocationCopies {
  public:
   RevocationCopies(Context& context, const Session& session);
 
-  // Whether a holder has said so, of a token that the catalog had.
+  // Whether a holder has said so, of a token that was in force.
   bool is_lost(const std::string& hash) const { return reported_tokens_.contains(hash); }
 
   // While the catalog may have gone back, waits a little for the answers of half of the holders, or of three if all
@@ -41,6 +41,7 @@ class RevocationCopies {
   void learn_of_holder(const std::string& signed_revocation);
   Async<> keep_told(HolderId holder, ConnectionPtr connection);
   Async<std::set<std::string>> ask(HolderId holder, ConnectionPtr connection);
+  bool is_in_force(const std::string& hash) const;
   bool has_catalog_forgotten_token() const;
   Async<> keep_correcting_catalog();
 

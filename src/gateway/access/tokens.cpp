@@ -65,8 +65,9 @@ Async<Permit> Tokens::authenticate(std::string token, CallKind kind) {
     // It needs no lease, so that the admin can see what is wrong. But it waits for news that can be had.
     if (!lease_.is_valid()) co_await catalog_.try_catch_up(kAdminPatience);
     const Permit permit = Permit::of_admin(hash, &catalog_);
-    if (!permit.is_revoked() && kind == CallKind::loading) co_await copies_.require_heard("too_few_holders");
-    if (!permit.is_revoked()) co_return permit;
+    const bool needs_holders = kind == CallKind::change || (kind != CallKind::rescue && catalog_.directory().is_lost);
+    if (!permit.is_revoked() && needs_holders) co_await copies_.require_heard("too_few_holders");
+    if (!permit.is_revoked() && !copies_.is_lost(hash)) co_return permit;
     throw Fault(FaultKind::unauthenticated, "bad_token", "this admin token has been replaced, and cannot be put back");
   }
   co_await lease_.require();

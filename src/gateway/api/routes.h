@@ -10,7 +10,8 @@ enum class Body { none, request, other, block };
 struct Route {
   CallKind kind() const {
     if (path == "/v1/frames") return CallKind::frame;
-    return rights == Rights::write ? CallKind::loading : CallKind::other;
+    if (path == "/v1/status" || path == "/v1/gateways" || path.starts_with("/v1/recovery")) return CallKind::rescue;
+    return rights == Rights::read ? CallKind::read : CallKind::change;
   }
 
   std::string_view method, path;
