@@ -16,13 +16,13 @@ are down, put the images back, and start only the others: that is bit for bit a 
 |---|---|
 | a gateway remembers nothing newer | It may come from the same image, or be wiped. This was 0.3.0's rule. |
 | every holder is listed | On 600 loaned machines, never. |
-| the unlisted holders lie in under three groups | Sound, since any one receipt shows a loss. But with 5% of 600 away it never holds either. |
 | most holders are listed | Opens at once in the case above, if there are seven holders or more. |
 | holders hold a watermark of the catalog's revision | To be sound it must reach most holders before each upload is acknowledged, which the contract of three holders forbids. Sent lazily, it does not help in the case above. |
-| **under three groups, or a majority and the grace period** | Chosen. The first part takes 50 to 90 ms on six holders. The second gives up a holder when repair does. |
+| most holders are listed, and the rest have been away for the grace period | Chosen at first (`bd5faf8`), so that a large pool needs no operator. It only delays the case above: on nine holders a saved block got a 404 and then other bytes, under a status that said all was well. |
+| **the unlisted holders lie in under three groups, or the operator gives them up** | Chosen. Any one receipt shows a loss. It takes 50 to 90 ms on six holders. With 5% of 600 away, it takes the operator. |
 
-What is left open is in the [manual](../docs/recovery.md#limits). Holders that were gone before the cold start do not count against the majority, or a pool
-whose machines come and go would one day never open.
+So a power cut of the catalog can keep older datasets from taking uploads until someone acts. Frames, reads, repair and new datasets go on. The two cases look the same, so
+any rule that ends the state by itself has the loss in it. A majority still frees names, since a name that is used twice loses nothing. Holders that were gone before do not count against it.
 
 After a known loss, two of a block's holders may have been wiped as well, so nothing less than every holder will do. Listings add up in the catalog, since all holders are never up at once.
 
@@ -35,8 +35,30 @@ After a known loss, two of a block's holders may have been wiped as well, so not
 - **A place with no copy is vacant** (`kNoHolder`). Repeating a holder in the record would not do, since equal ids mean "not saved". Frames do get the first holder repeated, so the scheduler needs no new case.
 - **No block comes back while three groups are awaited,** as in 0.3.0. On a large pool that is always, so its operator has to write the absent ones off. We first believed receipts
   meanwhile. After an accepted loss a block can have two contents with receipts, and a test then read the older one. Its holders had been away when it was given up, so nothing marks it.
-- **The mark of a cold start follows the quorum.** It is a write, and etcd serves gateways as soon as it takes one. To close that gap, members would have to run
-  a first election on other ports, or each gateway's start would have to begin the state, which stops uploads whenever three groups have a holder away.
+- **A replaced admin token is one more revoked token.** Holders kept its hash all along, and a gateway ignored it. 0.3.0 also asked them before one admin token revoked another.
+  We do not: if an old one is put back on a catalog that has forgotten it, both end, and the operator writes a third.
+
+## The moment before the mark
+
+A cold start's mark is a write, and etcd serves gateways as soon as it takes one. With the marking process stopped, a wiped gateway saved other bytes in a forgotten
+block's place in every run of `test_cold_starts.py`.
+
+| cure | verdict |
+|---|---|
+| A first election on other ports | Stopping the first leader once cost 1.8 to 9.5 s (catalog-members.md). Not built. |
+| Each gateway's start, or each election, begins the state | It would take the operator whenever three groups have a holder away. Not built. |
+| Members vouch for each Raft term | It needs a second process beside every etcd for good, and uploads stop if those die. A write that is already on its way gets through. Not built. |
+| The member advertises a mark in etcd's list of members | Likewise for a write on its way. Not built. |
+| **The member shows a longer certificate chain until it has marked, and gateways hang up on that** | Chosen. It is the one thing that a running etcd lets us change, and it costs no round trip. Calls that clear a full catalog pass, or the mark could never be written. |
+
+That left three gaps.
+
+- Members that lagged, and ran all along, show no such chain. So once in each term a gateway hears a majority before it records a block. Its reads do not wait for that.
+- Members that join the new quorum would make up that majority. So a member joins only once it has heard a majority too.
+- An upload was checked only when it began, and could be recorded minutes into the state. Now the transaction that records it reads and compares the state. We had looked only at the 0.1 s.
+
+A majority that has run all along can lack a write only as in [catalog-members.md](catalog-members.md#whole-images): its one member with that write was cut off during the election, and is
+overwritten on its return. That member would have to return between the quorum and the mark.
 
 ## A wrong guess
 

@@ -147,6 +147,31 @@ def test_nothing_is_saved_in_a_dataset_that_a_recovery_would_delete(
     assert (read_back(cluster, "run", 0) == values).all()
 
 
+@pytest.mark.parametrize("holders_are", ["up", "late"])
+def test_a_load_into_a_dataset_whose_deletion_was_forgotten_is_refused_or_kept(
+    start_cluster: StartCluster, tmp_path: Path, holders_are: str
+) -> None:
+    cluster, values = start_cluster(holders=3), noise(16, 16, 16)
+    np.save(tmp_path / "values.npy", values)
+    load = "ingest", "--dataset", "run", "--block", 16, "--wait", 0, tmp_path / "values.npy"
+    assert cluster.call("PUT", "/v1/datasets/run", {"shape": [16] * 3, "block": 16, "timesteps": 1}).status < 300
+    deleted = cluster.call("GET", "/v1/datasets/run").json()["id"]
+    cluster.back_up(cluster.dir / "old.db")
+    cluster.run("dataset delete", "run")
+    wait_for(lambda: all(b"run" not in note.read_bytes() for note in cluster.dir.glob("data/*/*.dataset")), "the notes")
+    restore(cluster, cluster.holders if holders_are == "up" else [])
+    with ThreadPoolExecutor(1) as pool:
+        loading = pool.submit(cluster.run, *load, check=False)
+        only_these_run(cluster, cluster.holders)
+    cluster.run("recover")
+    if loading.result().returncode != 0:
+        assert not list(cluster.dir.glob("data/*/*.receipts")), "nothing was saved"
+        cluster.run(*load)
+    assert cluster.call("GET", "/v1/datasets/run").json()["id"] != deleted
+    cluster.run("recover")
+    assert (read_back(cluster, "run", 0) == values).all()
+
+
 def test_what_holders_saved_without_knowing_of_the_deletion_is_kept(start_cluster: StartCluster) -> None:
     cluster = start_cluster("--set", "repair_grace_s=600")
     volume = Noise(cluster, side=2)

@@ -5,17 +5,23 @@ from __future__ import annotations
 import time
 from pathlib import Path
 
-from harness import DLVR, StartCluster
+from harness import DLVR, Node, StartCluster, http_call, wait_for
+from test_sessions import status_for
 from uploads import Noise, meanwhile
 
 HANG_SYNCS = DLVR.parents[1] / "tests/libhang_syncs.so"
 
 
-def test_a_put_passes_over_a_holder_that_only_reads(start_cluster: StartCluster, tmp_path: Path) -> None:
+def restart_with_a_disk_that_can_hang(node: Node, hang: Path) -> None:
+    """Its syncs wait while that file exists."""
     assert HANG_SYNCS.exists(), "run scripts/build all"
-    cluster, hang = start_cluster(holders=4, groups=4), tmp_path / "hang"
     preload = {"LD_PRELOAD": str(HANG_SYNCS), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    cluster.holders[0].restart(preload | {"DLVR_HANG_FILE": str(hang)})
+    node.restart(preload | {"DLVR_HANG_FILE": str(hang)})
+
+
+def test_a_put_passes_over_a_holder_that_only_reads(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, hang = start_cluster(holders=4, groups=4), tmp_path / "hang"
+    restart_with_a_disk_that_can_hang(cluster.holders[0], hang)
     cluster.wait_until_serving()
     old, new = Noise(cluster, name="old").put_all(), Noise(cluster, side=2, name="new")
     hang.touch()
@@ -25,3 +31,24 @@ def test_a_put_passes_over_a_holder_that_only_reads(start_cluster: StartCluster,
         assert time.monotonic() - began < 20  # The holder gives its disk up after 30 s.
     hang.unlink()
     new.assert_reads_back()
+
+
+def test_a_gateway_starts_beside_it_after_a_power_cut(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, hang = start_cluster(), tmp_path / "hang"
+    hung, gateway = cluster.holders[0], cluster.gateways[0]
+    restart_with_a_disk_that_can_hang(hung, hang)
+    cluster.wait_until_serving()
+    token = cluster.run("token create", "ada").stdout.strip()
+    hang.touch()
+    noise = Noise(cluster, side=1)  # Its note holds up the holder's other notes.
+    gateway.wipe()
+    for member in cluster.catalog:
+        member.kill()
+    for node in *cluster.catalog, gateway:
+        node.restart()
+    wait_for(lambda: status_for(token, gateway) == 200, "the gateway")
+    cluster.run("token revoke", "ada")
+    assert status_for(token, gateway) == 401
+    assert http_call(hung.status_url, "GET", "/healthz").status == 200  # It gives its disk up after 30 s.
+    hang.unlink()
+    noise.put_all().assert_reads_back()

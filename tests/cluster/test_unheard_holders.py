@@ -135,7 +135,7 @@ def test_a_catalog_that_has_lost_nothing_waits_for_no_holder(start_cluster: Star
 
 
 @pytest.mark.parametrize(("holders", "left"), [(7, "with the power"), (6, "long before")])
-def test_a_power_cut_ends_by_itself_though_holders_of_three_groups_stay_away(
+def test_after_a_power_cut_holders_of_three_groups_are_given_up_only_on_the_operators_word(
     start_cluster: StartCluster, holders: int, left: str
 ) -> None:
     cluster = start_cluster("--set", "repair_grace_s=1", holders=holders)
@@ -148,8 +148,11 @@ def test_a_power_cut_ends_by_itself_though_holders_of_three_groups_stay_away(
     for node in cluster.catalog + cluster.gateways:
         node.restart()
     only_these_run(cluster, cluster.holders[3:])
-    wait_for(lambda: is_saved(volume.put(0)), "an upload")
-    await_recovery(cluster)
+    wait_for(lambda: whole.frame().status == 200, "a frame")
+    Noise(cluster, side=1, name="newer").put_all()
+    assert volume.put(0) == 503
+    write_off(cluster, cluster.holders[:3], "--accept-loss")
+    assert is_saved(volume.put(0)) and not status_of(cluster)["recovering"]
 
 
 def leave_copies_without_receipts(cluster: Cluster, volume: Noise) -> None:

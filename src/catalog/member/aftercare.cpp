@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "catalog/member/cold_start.h"
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/member_records.h"
@@ -28,17 +29,9 @@ void mark_as_restored(const NodeConfig& config, const std::string& address, uint
   commit_through_member(config, address, std::move(txn));
 }
 
-// Disks that were put back as whole images look intact, so only the holders can tell whether these are the newest.
-void mark_as_cold_started(const NodeConfig& config, const std::string& address) {
-  Txn txn{.puts = {{keys::kEdition}}};
-  plan_check(txn);
-  commit_through_member(config, address, std::move(txn));
-  std::filesystem::remove(cold_start_mark(config));
-}
-
 }  // namespace
 
-void care_for_started_member(const NodeConfig& config) {
+void care_for_started_member(const NodeConfig& config, const std::filesystem::path& cold_keys) {
   const pid_t etcd = getppid();
   const uint64_t own_cluster = cluster_in(etcd_dir(config));
   std::vector<std::string> addresses = config.catalog.endpoints;
@@ -55,7 +48,7 @@ void care_for_started_member(const NodeConfig& config) {
         return;
       }
       if (is_from_snapshot(etcd_dir(config))) mark_as_restored(config, address, *cluster);
-      if (std::filesystem::exists(cold_start_mark(config))) mark_as_cold_started(config, address);
+      if (has_unmarked_cold_start(config)) mark_cold_start(config, address, cold_keys);
       if (!promote_if_learner(config, address)) continue;
       return update_seats(config, address);
     } catch (const Fault& fault) {

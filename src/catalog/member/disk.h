@@ -14,8 +14,6 @@ inline std::filesystem::path etcd_dir(const NodeConfig& config) { return config.
 // What a learner fills.
 inline std::filesystem::path learner_dir(const NodeConfig& config) { return config.data_dir / "learner"; }
 
-// Exists from a start without a quorum, until the catalog has been marked as recovering.
-inline std::filesystem::path cold_start_mark(const NodeConfig& config) { return etcd_dir(config) / "unsure"; }
 // Where a restored disk has its snapshot.
 inline std::filesystem::path snapshot_in(const std::filesystem::path& folder) { return folder / "snapshot.db"; }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "catalog/records/etcd_json.h"
 #include "catalog/records/member_client.h"
 #include "common/base/fault.h"
 #include "common/net/address.h"
@@ -28,10 +29,11 @@ CommandLine tls_flags(const CredentialFiles& files, const std::string& prefix) {
 // Without a body, it is a GET.
 Async<std::string> ask(const NodeConfig& config, std::string address, std::string path,
                        std::shared_ptr<const std::string> body, std::string* cluster = nullptr,
-                       const MemberClient::Headers* headers = nullptr) {
+                       const MemberClient::Headers* headers = nullptr,
+                       MemberClient::IfCold if_cold = MemberClient::IfCold::call) {
   const auto loop = co_await asio::this_coro::executor;
   Link link(static_cast<asio::io_context&>(loop.context()), {});
-  MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link,
+  MemberClient member(address, CredentialFiles::of_catalog(config.keys_dir), link, if_cold,
                       headers != nullptr ? *headers : MemberClient::Headers());
   std::string answer = co_await member.post(path, body, Clock::now() + kMemberPatience);
   if (cluster != nullptr) *cluster = member.cluster_header();
@@ -74,7 +76,8 @@ CommandLine identity_flags(const NodeConfig& config, const std::filesystem::path
 }
 
 CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& folder,
-                         const std::vector<EtcdMember>& members, const std::string& founding_token) {
+                         const std::vector<EtcdMember>& members, const std::string& founding_token,
+                         const std::filesystem::path& cold_keys) {
   CommandLine command = {
       "etcd",
       founding_token.empty() ? "--initial-cluster-state=existing" : "--initial-cluster-token=" + founding_token,
@@ -93,7 +96,9 @@ CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& 
   };
   const auto files = CredentialFiles::of_catalog(config.keys_dir);
   append(command, identity_flags(config, folder, members));
-  append(command, tls_flags(files, "--"));
+  CredentialFiles served = files;
+  if (!cold_keys.empty()) served.certificate = served.key = cold_keys;
+  append(command, tls_flags(served, "--"));
   append(command, tls_flags(files, "--peer-"));
   return command;
 }
@@ -122,6 +127,17 @@ Async<std::optional<uint64_t>> cluster_with_quorum(const NodeConfig& config, std
 Async<bool> has_quorum(const NodeConfig& config, std::string client_address) {
   const std::optional<uint64_t> cluster = co_await cluster_with_quorum(config, std::move(client_address));
   co_return cluster.has_value();
+}
+
+Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::string client_address) {
+  const auto body = std::make_shared<const std::string>("{}");
+  try {
+    const std::string answer = co_await ask(config, client_address, "/v3/cluster/member/list", body, nullptr, nullptr,
+                                            MemberClient::IfCold::refuse);
+    co_return etcd_json::voters_answer(answer);
+  } catch (const Fault&) {
+    co_return std::nullopt;
+  }
 }
 
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address) {

@@ -33,9 +33,10 @@ std::string own_peer_listen(const NodeConfig& config);
 CommandLine identity_flags(const NodeConfig& config, const std::filesystem::path& folder,
                            const std::vector<EtcdMember>& members);
 
-// With a token, an empty folder founds a catalog.
+// With a token, an empty folder founds a catalog. `cold_keys` is from make_cold_keys().
 CommandLine etcd_command(const NodeConfig& config, const std::filesystem::path& folder,
-                         const std::vector<EtcdMember>& members, const std::string& founding_token = "");
+                         const std::vector<EtcdMember>& members, const std::string& founding_token = "",
+                         const std::filesystem::path& cold_keys = {});
 
 // Calls one member's JSON gateway. Throws an unavailable Fault.
 Async<nlohmann::json> call_member(const NodeConfig& config, std::string client_address, std::string path,
@@ -46,6 +47,9 @@ uint64_t cluster_of_answer(const nlohmann::json& answer);
 // The id of the member's catalog, if it answers a read that needs a quorum.
 Async<std::optional<uint64_t>> cluster_with_quorum(const NodeConfig& config, std::string client_address);
 Async<bool> has_quorum(const NodeConfig& config, std::string client_address);
+
+// How many members vote. Nothing if gateways would not call this one, as before it has marked a cold start.
+Async<std::optional<size_t>> voters_if_open(const NodeConfig& config, std::string client_address);
 
 // Whether etcd has read its files, after which it answers on its peer port.
 Async<bool> has_opened(const NodeConfig& config, std::string peer_address);

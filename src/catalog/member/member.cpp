@@ -7,12 +7,12 @@
 #include <thread>
 
 #include "catalog/member/backup.h"
+#include "catalog/member/cold_start.h"
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
 #include "catalog/member/rejoin.h"
 #include "catalog/member/survey.h"
 #include "common/base/fault.h"
-#include "common/base/text_file.h"
 #include "common/net/resolve.h"
 #include "common/node/process.h"
 
@@ -51,11 +51,13 @@ void wait_for_own_ports(const NodeConfig& config) {
 // Tries etcd as a child. It stops by itself if its files are damaged, if they contradict the leader's log, or if the
 // others have removed it. Beside a quorum the try lasts until it has caught up, however long that takes. Otherwise it
 // only opens its files, since it would be elected and then stopped.
-bool etcd_runs_on_disk(const NodeConfig& config, const std::optional<ServingMember>& quorum) {
+bool etcd_runs_on_disk(const NodeConfig& config, const std::optional<ServingMember>& quorum,
+                       const std::filesystem::path& cold_keys) {
   const EtcdMember own = own_member(config);
+  const CommandLine command = etcd_command(config, etcd_dir(config), configured_members(config), "", cold_keys);
   for (int attempt = 0; attempt < kTriesOfADisk; ++attempt) {
     wait_for_own_ports(config);
-    for (Child etcd(etcd_command(config, etcd_dir(config), configured_members(config))); etcd.is_running();) {
+    for (Child etcd(command); etcd.is_running();) {
       if (wait_for(quorum ? has_quorum(config, own.client_address) : has_opened(config, own.peer_address))) {
         return true;
       }
@@ -84,6 +86,7 @@ bool is_seated_here(const NodeConfig& config, const ServingMember& quorum) {
 struct Start {
   std::string founding_token;
   bool needs_aftercare = false;
+  std::filesystem::path cold_keys;
 };
 
 Start make_disk_fit_to_vote(const NodeConfig& config) {
@@ -100,13 +103,10 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
       spdlog::warn("the others have another catalog than this member's disk, as after a restore");
     } else if (disk.kind == MemberDisk::intact) {
       if (quorum && !is_seated_here(config, *quorum)) continue;
-      if (is_cold) {
-        write_private_text(cold_start_mark(config), "");
-        sync_folder(etcd_dir(config));
-      }
-      if (etcd_runs_on_disk(config, quorum)) {
-        return {.needs_aftercare = !quorum || std::filesystem::exists(cold_start_mark(config))};
-      }
+      if (is_cold) note_cold_start(config);
+      const std::filesystem::path cold_keys = has_unmarked_cold_start(config) ? make_cold_keys(config) : "";
+      if (etcd_runs_on_disk(config, quorum, cold_keys))
+        return {.needs_aftercare = !quorum || !cold_keys.empty(), .cold_keys = cold_keys};
       spdlog::error("etcd does not run on this member's disk");
       disk = {MemberDisk::damaged};
       continue;
@@ -125,15 +125,17 @@ Start make_disk_fit_to_vote(const NodeConfig& config) {
 
 }  // namespace
 
-void run_catalog_member(const NodeConfig& config, const CommandLine& aftercare) {
+void run_catalog_member(const NodeConfig& config, CommandLine aftercare) {
   become_node(config);
   setenv("GOMAXPROCS", "4", 0);  // More threads only add wake-ups at the catalog's rate of writes.
   const Start start = make_disk_fit_to_vote(config);
   note_certificate(config);
   std::optional<Child> carer;  // It lasts through the exec, and no longer than etcd.
+  aftercare.push_back(start.cold_keys);
   if (start.needs_aftercare) carer.emplace(aftercare);
   spdlog::info("starting etcd");
-  replace_process(etcd_command(config, etcd_dir(config), configured_members(config), start.founding_token));
+  replace_process(
+      etcd_command(config, etcd_dir(config), configured_members(config), start.founding_token, start.cold_keys));
 }
 
 void trust_catalog_disk(const NodeConfig& config) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/member/disk.h"
 #include "catalog/member/etcd.h"
@@ -169,6 +170,14 @@ class Survey {
     }
   }
 
+  // Joining sooner would give gateways a majority to hear while a cold start is unmarked: see cold_start.h.
+  Async<> note_serving(EtcdMember member, uint64_t cluster) {
+    const std::optional<size_t> voters = co_await voters_if_open(config_, member.client_address);
+    if (!voters) co_return;
+    serving_.insert(member.name);
+    if (serving_.size() >= majority_of(*voters)) quorum_ = {member.client_address, cluster};
+  }
+
   // Each member is asked at its own pace, so that a slow one, or a slow name, holds up no other.
   Async<> keep_asking(EtcdMember member, size_t index) {
     for (;; co_await sleep_for(kPause)) {
@@ -181,7 +190,7 @@ class Survey {
           is_unopened_[index] = !is_open;
         }
         const std::optional<uint64_t> cluster = co_await cluster_with_quorum(config_, member.client_address);
-        if (cluster) quorum_ = {member.client_address, *cluster};
+        if (cluster) co_await note_serving(member, *cluster);
       } else {
         const std::optional<MemberDisk> disk = co_await ask_disk(member);
         others_[index].disk = disk;
@@ -226,6 +235,7 @@ class Survey {
   std::vector<bool> has_judged_;  // It has been asked whether this member is removed.
   bool is_removed_ = false;
   Duration waited_{};
+  std::set<std::string> serving_;
   std::optional<ServingMember> quorum_;
 };
 

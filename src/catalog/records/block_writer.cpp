@@ -4,6 +4,7 @@
 #include <random>
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 
 namespace dlvr {
 namespace {
@@ -83,20 +84,24 @@ Async<> BlockWriter::write_some(const DatasetEntry& dataset, TimestepKey timeste
 
 Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey timestep, const Pages& pages) {
   const std::string dataset_key = keys::kDatasets + dataset.description.name;
-  std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kBeacon}};
+  std::vector<KeyRange> wanted = {{dataset_key}, {keys::kFence}, {keys::kRecovering}, {keys::kBeacon}};
   for (const auto& [number, items] : pages) {
     const bool saves = std::ranges::any_of(items, [](const Item& item) { return item.change().summary.has_value(); });
     wanted.push_back({keys::of(keys::kReplicas, keys::Page{timestep, number})});
     if (saves) wanted.push_back({keys::of(keys::kSummaries, keys::Page{timestep, number})});
   }
-  const Snapshot snapshot = co_await catalog_.etcd().read(wanted);
+  const Snapshot snapshot = co_await catalog_.etcd().read_vouched(wanted);
   std::map<std::string, KeyValue> found;
   for (size_t i = 0; i < wanted.size(); ++i) found[wanted[i].key] = only(snapshot.ranges.at(i));
   if (!dataset.is_continued_by(found[dataset_key])) throw no_such_dataset(dataset.description.name);
   record::Fence fence;
   parse_record(found[keys::kFence].value, fence);
+  Directory state;
+  state.apply(found[keys::kRecovering]);
 
-  Txn txn{.unchanged = {{dataset_key, found[dataset_key].revision}, {keys::kFence, found[keys::kFence].revision}}};
+  Txn txn;
+  for (const std::string& key : {dataset_key, keys::kFence, keys::kRecovering})
+    txn.unchanged.emplace_back(key, found[key].revision);
   for (const auto& [number, items] : pages) {
     const std::string replicas_key = keys::of(keys::kReplicas, keys::Page{timestep, number});
     const std::string summaries_key = keys::of(keys::kSummaries, keys::Page{timestep, number});
@@ -104,7 +109,8 @@ Async<bool> BlockWriter::try_write(const DatasetEntry& dataset, TimestepKey time
     const ReplicasPage before = ReplicasPage::decode(found[replicas_key].value, size);
     ReplicasPage page = before;
     std::string& summaries = found[summaries_key].value;
-    for (const Item& item : items) item.request->outcomes[item.index] = apply(item.change(), fence, page, summaries);
+    for (const Item& item : items)
+      item.request->outcomes[item.index] = apply(item.change(), fence, is_closed(state, dataset), page, summaries);
     if (page.replicas == before.replicas) continue;
     txn.unchanged.emplace_back(replicas_key, found[replicas_key].revision);
     txn.puts.push_back({replicas_key, page.encode()});

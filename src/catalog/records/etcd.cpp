@@ -88,7 +88,8 @@ Etcd::Etcd(const std::vector<std::string>& addresses, const CredentialFiles& fil
            asio::thread_pool& workers)
     : addresses_(addresses), order_(addresses.size()), workers_(workers) {
   if (addresses.empty()) throw Fault(FaultKind::bad_input, "bad_config", "catalog.endpoints: must not be empty");
-  for (const std::string& address : addresses) members_.push_back(std::make_unique<MemberClient>(address, files, link));
+  for (const std::string& address : addresses)
+    members_.push_back(std::make_unique<MemberClient>(address, files, link, MemberClient::IfCold::refuse));
   std::iota(order_.begin(), order_.end(), 0);
   std::ranges::shuffle(order_, std::random_device());
 }
@@ -202,6 +203,21 @@ Async<Snapshot> Etcd::read(std::vector<KeyRange> ranges) {
       for (KeyValue& entry : range) remove_checksum(entry.value);
     }
     co_return std::move(first.snapshot);
+  }
+}
+
+Async<Snapshot> Etcd::read_vouched(std::vector<KeyRange> ranges) {
+  const std::vector<KeyRange> beacon = {{keys::kBeacon}};
+  while (true) {
+    const int64_t vouched = vouched_term_;
+    Snapshot snapshot = co_await read(ranges);
+    if (snapshot.term == vouched) co_return snapshot;
+    const size_t voters = co_await call("/v3/cluster/member/list", "{}", etcd_json::voters_answer);
+    for (std::set<size_t> heard; heard.size() <= std::min(voters, members_.size()) / 2;) {
+      const Opinion opinion = co_await ask_opinion(etcd_json::read_request(beacon), heard);
+      heard.insert(opinion.member);
+    }
+    vouched_term_ = snapshot.term;
   }
 }
 

@@ -32,6 +32,10 @@ class Etcd {
   // The revision of keys::kBeacon, likewise, but from one member. 0 if there is none.
   Async<Revision> beacon_revision();
 
+  // The same as read(), but most members have been heard since the last election. So it shows the mark of a cold start,
+  // even if it comes from members that have run all along: see member/cold_start.h.
+  Async<Snapshot> read_vouched(std::vector<KeyRange> ranges);
+
   // Reads from this member, and has others check its answer. Gives the records with their checksums.
   Async<std::vector<KeyValue>> check_member(std::string address, KeyRange range);
   // Takes it out of the cluster, through another member. Its process ends, and it joins afresh at its next start.
@@ -101,6 +105,7 @@ class Etcd {
   Revision newest_ = 0;  // That a read or a watch has shown.
   Time read_at_;         // When the latest read that worked began.
   Time heard_;
+  int64_t vouched_term_ = 0;
   Duration quickest_answer_ = Duration::max();
   bool restored_ = false;
   size_t watched_ = 0;

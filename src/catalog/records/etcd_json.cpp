@@ -97,7 +97,8 @@ Snapshot read_answer(const std::string& text) {
   return parse(text, [](const json& answer) {
     Snapshot snapshot{.revision = number_at(answer.at("header"), "revision"),
                       .cluster = cluster_of(answer),
-                      .member = member_of(answer)};
+                      .member = member_of(answer),
+                      .term = number_at(answer.at("header"), "raft_term")};
     for (const json& response : answer.at("responses")) {
       auto& range = snapshot.ranges.emplace_back();
       for (const json& entry : list_at(response.at("response_range"), "kvs")) range.push_back(key_value(entry));

@@ -40,6 +40,7 @@ struct Snapshot {
   std::vector<std::vector<KeyValue>> ranges;
   ClusterId cluster = 0;
   MemberId member = 0;  // That answered.
+  int64_t term = 0;     // Raft's. Each election raises it.
 };
 
 // Happens whole if the keys in `unchanged` still have those revisions, and otherwise not at all.

@@ -58,6 +58,8 @@ struct MemberClient::State {
       throw fault(kOtherAuthority);
     }
     certificate_expiry = openssl::expiry_of(*SSL_get0_peer_certificate(channel->tls.native_handle()));
+    if (if_cold == IfCold::refuse && sk_X509_num(SSL_get_peer_cert_chain(channel->tls.native_handle())) > 1)
+      throw fault("has started cold, and has yet to have the catalog compared with the holders");
     co_return channel;
   }
 
@@ -77,6 +79,7 @@ struct MemberClient::State {
 
   HostPort address;
   Link& link;
+  IfCold if_cold;
   Headers headers;
   asio::ssl::context context{asio::ssl::context::tls_client};
   std::vector<std::shared_ptr<Channel>> idle;
@@ -86,8 +89,9 @@ struct MemberClient::State {
   std::string cluster_header;
 };
 
-MemberClient::MemberClient(const std::string& address, const CredentialFiles& files, Link& link, Headers headers)
-    : state_(new State{HostPort::parse(address), link, std::move(headers)}) {
+MemberClient::MemberClient(const std::string& address, const CredentialFiles& files, Link& link, IfCold if_cold,
+                           Headers headers)
+    : state_(new State{HostPort::parse(address), link, if_cold, std::move(headers)}) {
   asio::ssl::context& context = state_->context;
   context.load_verify_file(files.authority);
   context.use_certificate_chain_file(files.certificate);

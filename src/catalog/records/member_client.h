@@ -19,8 +19,11 @@ class MemberClient {
       "has keys of another authority: install the latest `dlvr keys renew` on every catalog member and gateway";
 
   using Headers = std::map<std::string, std::string>;
+  // What to do with a member that has started cold, and has yet to mark the catalog: see member/cold_start.h.
+  enum class IfCold { call, refuse };
   // Every request bears `headers`.
-  MemberClient(const std::string& address, const CredentialFiles& files, Link& link, Headers headers = {});
+  MemberClient(const std::string& address, const CredentialFiles& files, Link& link, IfCold if_cold = IfCold::call,
+               Headers headers = {});
   ~MemberClient();
 
   // Is told how much of a long answer has come. It gives the call's new deadline, or throws a Fault to give it up.

@@ -44,7 +44,8 @@ std::string ReplicasPage::encode() const {
   return record.SerializeAsString();
 }
 
-ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, ReplicasPage& page, std::string& summaries) {
+ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool is_closed, ReplicasPage& page,
+                    std::string& summaries) {
   const size_t slot = change.block % kPageBlocks;
   Replicas& replicas = page.replicas[slot];
   if (is_saved(replicas)) {
@@ -52,6 +53,7 @@ ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, Repli
     if (change.summary || replicas == change.replicas) return ChangeOutcome::done;
   }
   if (replicas != change.from) return ChangeOutcome::conflict;
+  if (is_closed && change.is_upload && change.summary) return ChangeOutcome::closed;
   if (is_fenced(change, fence)) return ChangeOutcome::fenced;
   replicas = change.replicas;
   page.fingerprints[slot] = change.fingerprint;

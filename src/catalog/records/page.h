@@ -44,16 +44,19 @@ struct BlockChange {
   uint64_t fence_round = 0;        // From before the new replicas confirmed their copies.
   std::optional<Summary> summary;  // To save it.
   Replicas from{};                 // To move it: its replicas until now.
+  bool is_upload = false;          // It then saves nothing in a dataset that is closed: see recovering.h.
 };
 
 enum class ChangeOutcome {
   done,      // Or it had been done before.
   conflict,  // It is saved with other content, or it has moved meanwhile.
   fenced,    // The new replicas must confirm their copies again.
+  closed,    // The catalog may have forgotten that it is saved.
 };
 
 // `summaries` is the page of the same number, and is not touched by a move.
-ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, ReplicasPage& page, std::string& summaries);
+ChangeOutcome apply(const BlockChange& change, const record::Fence& fence, bool is_closed, ReplicasPage& page,
+                    std::string& summaries);
 
 // Throws damaged_record() unless it parses.
 void parse_record(const std::string& bytes, google::protobuf::Message& record);

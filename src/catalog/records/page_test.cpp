@@ -7,7 +7,7 @@ namespace {
 
 class PageTest : public testing::Test {
  protected:
-  ChangeOutcome change(const BlockChange& change) { return apply(change, fence, page, summaries); }
+  ChangeOutcome change(const BlockChange& change) { return apply(change, fence, false, page, summaries); }
 
   void raise_fence(HolderId holder, uint64_t round) {
     fence.mutable_raised_in()->Resize(10, 0);

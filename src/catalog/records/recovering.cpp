@@ -51,6 +51,10 @@ bool is_closed(const Directory& directory, const DatasetEntry& dataset) {
   return directory.recovering && dataset.created <= directory.recovering->since();
 }
 
+Fault closed_meanwhile() {
+  return {FaultKind::unavailable, "recovering", "the catalog has begun to recover meanwhile: repeat the call"};
+}
+
 bool is_listed(const Directory& directory, HolderId holder) {
   return directory.recovering && std::ranges::count(directory.recovering->listed(), holder) > 0;
 }

@@ -20,6 +20,8 @@ void plan_closing(const Directory& directory, Txn& txn);
 
 // Whether the catalog may lack some of its saved blocks or timesteps.
 bool is_closed(const Directory& directory, const DatasetEntry& dataset);
+// For a call that found its dataset open when it began.
+Fault closed_meanwhile();
 
 bool is_listed(const Directory& directory, HolderId holder);
 inline bool is_written_off(const Directory& directory, HolderId holder) {

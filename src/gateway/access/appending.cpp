@@ -1,6 +1,7 @@
 #include "gateway/access/appending.h"
 
 #include "catalog/records/keys.h"
+#include "catalog/records/recovering.h"
 #include "gateway/access/datasets.h"
 
 namespace dlvr {
@@ -28,6 +29,7 @@ Async<std::pair<DatasetPtr, uint32_t>> append_timesteps(Context& context, std::s
     if (grown.description.timesteps == before && grown.description.conversion == dataset->description.conversion)
       return;
     permit.require();
+    if (is_closed(directory, *dataset)) throw closed_meanwhile();
     grown.appended += grown.description.timesteps - before;
     require_room_for(grown, directory);
     txn.puts.push_back({keys::kDatasets + name, grown.encode()});

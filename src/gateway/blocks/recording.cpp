@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "catalog/records/recovering.h"
 #include "common/net/parallel.h"
 #include "common/protocol/copy.h"
 #include "gateway/blocks/outcomes.h"
@@ -9,7 +10,7 @@
 namespace dlvr {
 namespace {
 
-constexpr Duration kFencedTimeout = std::chrono::seconds(30);
+constexpr Duration kFencedTimeout = std::chrono::seconds(30), kClosedPatience = std::chrono::seconds(10);
 
 using Indices = std::vector<size_t>;
 // Fills in the results with these indices, and gives those to try again.
@@ -61,6 +62,14 @@ void refuse_draining(const Roster& roster, const std::vector<BlockChange>& chang
   }
 }
 
+// For an upload that had begun before the catalog began to recover.
+Async<> await_opening(Catalog& catalog, const DatasetEntry& dataset) {
+  for (const Time deadline = Clock::now() + kClosedPatience; is_closed(catalog.directory(), dataset);) {
+    if (Clock::now() >= deadline) throw closed_meanwhile();
+    co_await catalog.changed().wait(deadline);
+  }
+}
+
 // `upload` is null for repair.
 Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset, uint32_t timestep,
                                             const UploadTarget* upload, std::vector<BlockChange> changes,
@@ -76,10 +85,11 @@ Async<std::vector<Recorded>> record_changes(Context& context, DatasetPtr dataset
     std::vector<BlockChange> confirmed;
     for (const size_t index : open) confirmed.emplace_back(changes[index]).fence_round = round;
     const std::vector<ChangeOutcome> outcomes = co_await context.writer.write(dataset, timestep, std::move(confirmed));
+    if (std::ranges::count(outcomes, ChangeOutcome::closed) > 0) co_await await_opening(context.catalog, *dataset);
     Indices fenced;
     for (size_t i = 0; i < open.size(); ++i) {
       results[open[i]].conflict = outcomes[i] == ChangeOutcome::conflict;
-      if (outcomes[i] == ChangeOutcome::fenced) fenced.push_back(open[i]);
+      if (outcomes[i] == ChangeOutcome::fenced || outcomes[i] == ChangeOutcome::closed) fenced.push_back(open[i]);
     }
     co_return fenced;
   };
@@ -113,6 +123,7 @@ Async<std::vector<Recorded>> record_upload(Context& context, UploadTarget target
     std::vector<BlockChange> tried;
     for (const size_t index : open) {
       BlockChange& change = tried.emplace_back(changes[index]);
+      change.is_upload = true;
       if (!is_saved_alike(before, change)) continue;
       change.from = before.replicas()[change.block];
       change.summary.reset();

@@ -115,12 +115,10 @@ RecoveryVerdict verdict_on(const Context& context, const record::Recovering& sta
   for (const uint32_t id : state.listed()) by_id[id].listing = HolderStanding::listed;
   for (const auto& [id, write_off] : directory.write_offs.holders())
     by_id[id].write_off = write_off.loss_accepted() ? HolderStanding::loss_accepted : HolderStanding::written_off;
-  const int64_t grace_ms = context.repair_grace() / std::chrono::milliseconds(1), now_ms = unix_ms(Clock::now());
+  const int64_t grace_ms = context.repair_grace() / std::chrono::milliseconds(1);
   for (const record::Repair::Absence& absence : directory.repair.absences()) {
-    const int64_t gone_ms = absence.since_unix_ms() + grace_ms;
-    if (gone_ms >= now_ms) continue;
-    by_id[absence.holder()].presence =
-        gone_ms < state.began_unix_ms() ? HolderStanding::long_gone : HolderStanding::gone;
+    if (absence.since_unix_ms() + grace_ms < state.began_unix_ms())
+      by_id[absence.holder()].presence = HolderStanding::long_gone;
   }
   std::vector<HolderStanding> holders;
   for (const auto& [id, member] : context.roster.members()) {

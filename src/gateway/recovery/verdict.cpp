@@ -20,12 +20,10 @@ bool is_silent(const HolderStanding& holder) { return !has_answered(holder); }
 bool is_needed(const HolderStanding& holder) { return holder.listing != listed && holder.write_off == kept; }
 bool is_given_up(const HolderStanding& holder) { return holder.listing != listed && holder.write_off != kept; }
 
-bool may_return_soon(const HolderStanding& holder) {
-  return is_silent(holder) && holder.presence < gone && holder.write_off != loss_accepted;
-}
+bool may_hide_a_loss(const HolderStanding& holder) { return is_silent(holder) && holder.write_off != loss_accepted; }
 
 bool counts_against_majority(const HolderStanding& holder) {
-  return is_silent(holder) && holder.presence != long_gone && holder.write_off != loss_accepted;
+  return may_hide_a_loss(holder) && holder.presence != long_gone;
 }
 
 bool could_have_all_copies(std::span<const HolderStanding> holders, bool (*is_one)(const HolderStanding&)) {
@@ -47,12 +45,12 @@ RecoveryVerdict judge_recovery(std::span<const HolderStanding> holders, bool is_
     if (holder.presence != up && is_needed(holder)) verdict.awaited.push_back(holder.name);
     if (risks_blocks && is_given_up(holder) && holder.write_off == written_off)
       verdict.need_accepting.push_back(holder.name);
-    has_doubt |= holder.listing == doubted && is_needed(holder) && may_return_soon(holder);
+    has_doubt |= holder.listing == doubted && is_needed(holder);
   }
   const auto answered = std::ranges::count_if(holders, has_answered);
   const bool has_majority = answered > std::ranges::count_if(holders, counts_against_majority);
   const bool would_show_any_block = answered > 0 && !could_have_all_copies(holders, is_silent);
-  const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_return_soon));
+  const bool shows_no_loss = would_show_any_block || (has_majority && !could_have_all_copies(holders, may_hide_a_loss));
   const bool has_all = !holders.empty() && std::ranges::none_of(holders, is_needed) && verdict.need_accepting.empty();
   verdict.is_over = has_all || (!is_lost && !has_doubt && shows_no_loss);
   verdict.knows_names = would_show_any_block || has_majority;  // Every holder that is up is told of a new dataset.

@@ -2,8 +2,7 @@
 //
 // A saved block leaves its receipt on three holders in three groups. After a known loss two of them may have been wiped
 // too, so every holder must be listed or written off. After a cold start with no sign of a loss, any one receipt would
-// be such a sign. So it is enough that the unlisted holders cannot have all three. Nor are those waited for that repair
-// counts as gone, once most holders have shown no sign.
+// be such a sign. So it is enough that the unlisted holders cannot have all three. No wait gives a holder up.
 #pragma once
 
 #include <span>
@@ -23,8 +22,7 @@ struct HolderStanding {
   enum Presence {
     up,
     absent,
-    gone,       // For repair's grace period.
-    long_gone,  // Even when the state began.
+    long_gone,  // For repair's grace period, even when the state began.
   };
   enum WriteOff { kept, written_off, loss_accepted };
 

@@ -81,26 +81,27 @@ TEST_F(Verdicts, AColdStartEndsOnceTheUnlistedCannotHaveAllCopies) {
   EXPECT_TRUE(after_cold_start().is_over);
   holders[0].listing = doubted;
   EXPECT_FALSE(after_cold_start().is_over);
-  holders[0].presence = gone;
+  holders[0].presence = long_gone;
+  EXPECT_FALSE(after_cold_start().is_over);
+  holders[0].write_off = written_off;
   EXPECT_TRUE(after_cold_start().is_over);
 }
 
-TEST_F(Verdicts, AColdStartWaitsForAMinorityOnlyAsLongAsRepairDoes) {
-  start(600, 30);
+TEST_F(Verdicts, AColdStartWaitsForThreeGroupsHoweverLongTheyAreAway) {
+  start(600, 3, long_gone);
   EXPECT_FALSE(after_cold_start().is_over);
   EXPECT_TRUE(after_cold_start().knows_names);
-  start(600, 30, gone);
+  for (const int id : {0, 1, 2}) holders[id].write_off = written_off;
+  EXPECT_FALSE(after_cold_start().is_over);
+  for (const int id : {0, 1, 2}) holders[id].write_off = loss_accepted;
   EXPECT_TRUE(after_cold_start().is_over);
 }
 
-TEST_F(Verdicts, AColdStartWaitsForHalfOfTheHoldersUnlessTheyHadGoneBefore) {
-  start(6, 3, gone);
-  EXPECT_FALSE(after_cold_start().is_over);
+TEST_F(Verdicts, NamesWaitForHalfOfTheHoldersUnlessTheyHadGoneBefore) {
+  start(6, 3);
   EXPECT_FALSE(after_cold_start().knows_names);
-  for (const int id : {0, 1, 2}) holders[id].write_off = written_off;
-  EXPECT_FALSE(after_cold_start().is_over);
   start(60, 54, long_gone);
-  EXPECT_TRUE(after_cold_start().is_over);
+  EXPECT_TRUE(after_cold_start().knows_names);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ namespace dlvr {
 namespace {
 
 struct Options {
-  std::filesystem::path config, snapshot;
-  bool trust_disk = false, aftercare = false;
+  std::filesystem::path config, snapshot, cold_keys;
+  bool trust_disk = false;
 };
 
 void add_commands(CLI::App& program) {
@@ -22,12 +22,12 @@ void add_commands(CLI::App& program) {
   catalog.add_flag("--trust-disk", options->trust_disk,
                    "Mark a copied data folder as all that the member had when it last ran, and exit");
   catalog.add_flag("--new")->group("");  // It has no effect: empty members found a catalog by themselves.
-  catalog.add_flag("--aftercare", options->aftercare)->group("");
-  catalog.callback([options] {
+  catalog.add_option("--aftercare", options->cold_keys)->group("");
+  catalog.callback([options, &catalog] {
     const NodeConfig config = NodeConfig::load(options->config, Role::catalog);
-    if (options->aftercare) return care_for_started_member(config);
+    if (catalog.count("--aftercare") > 0) return care_for_started_member(config, options->cold_keys);
     if (options->trust_disk) return trust_catalog_disk(config);
-    run_catalog_member(config, {"/proc/self/exe", "catalog", "--aftercare", "--config", options->config});
+    run_catalog_member(config, {"/proc/self/exe", "catalog", "--config", options->config, "--aftercare"});
   });
 
   CLI::App& backup = *program.add_subcommand("backup", "Save a snapshot of the catalog");
