@@ -15,7 +15,6 @@ from selenium.webdriver.common.by import By
 from browser import Browser
 from dlvr.frame import _CAUSES, Frame
 from harness import Cluster, Json, StartCluster, manifest_of, wait_for
-from uploads import status_of
 
 HTML = '<img src=x id=injected onerror="document.title=1">'
 

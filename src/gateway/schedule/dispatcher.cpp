@@ -20,7 +20,7 @@ Excuse excuse_of_running(const Attempt& attempt) { return attempt.is_hopeless ? 
 
 }  // namespace
 
-Dispatcher::Dispatcher(FrameContext& frame, double effort_bias)
+Dispatcher::Dispatcher(PassContext& frame, double effort_bias)
     : frame_(frame),
       ranked_view_(*frame.ranked_view),
       times_(frame.times),

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "gateway/schedule/frame_context.h"
+#include "gateway/schedule/pass_context.h"
 
 namespace dlvr {
 
@@ -77,7 +77,7 @@ class Dispatcher {
     double effort_seen = 0, effort_foreseen = 0, bytes_seen = 0;  // Of all the stripes that have come.
   };
 
-  Dispatcher(FrameContext& frame, double effort_bias);
+  Dispatcher(PassContext& frame, double effort_bias);
 
   Assigner& assigner() { return assigner_; }
   const Drawing& drawing(DrawingId id) const { return drawings_[id]; }
@@ -119,7 +119,7 @@ class Dispatcher {
   void end(Attempt& attempt);
   void cancel(size_t attempt);
 
-  FrameContext& frame_;
+  PassContext& frame_;
   const RankedView& ranked_view_;
   const FrameTimes& times_;
   FleetModel& fleet_;

@@ -21,7 +21,7 @@ constexpr TaskId kMostPasses = 100;
 
 }  // namespace
 
-FrameWork::FrameWork(FrameContext context, const SchedulePolicy& policy, Terms terms)
+FrameWork::FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms)
     : frame_(std::move(context)),
       policy_(policy),
       terms_(terms),

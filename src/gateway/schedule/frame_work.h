@@ -16,7 +16,7 @@ class FrameWork {
     ViewBias bias;            // As a view much like it has shown.
   };
 
-  FrameWork(FrameContext context, const SchedulePolicy& policy, Terms terms);
+  FrameWork(PassContext context, const SchedulePolicy& policy, Terms terms);
 
   const Terms& terms() const { return terms_; }
   const ViewBias& bias() const { return planner_.bias(); }
@@ -76,7 +76,7 @@ class FrameWork {
   Picture hand_over(Picture picture, bool is_sketch);
   LimitedBy limited_by(const Manifest& manifest, RayGrid grid) const;
 
-  FrameContext frame_;
+  PassContext frame_;
   const SchedulePolicy& policy_;
   const Terms terms_;
   Planner planner_;

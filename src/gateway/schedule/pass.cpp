@@ -31,7 +31,7 @@ bool needs_event(const std::vector<Level>& levels, const std::vector<Rank>& rank
 
 }  // namespace
 
-Pass::Pass(FrameContext& frame, PassPlan plan, Terms terms, Time now)
+Pass::Pass(PassContext& frame, PassPlan plan, Terms terms, Time now)
     : frame_(frame),
       times_(frame.times),
       plan_(std::move(plan)),

@@ -24,7 +24,7 @@ class Pass {
   };
 
   // Orders its work.
-  Pass(FrameContext& frame, PassPlan plan, Terms terms, Time now);
+  Pass(PassContext& frame, PassPlan plan, Terms terms, Time now);
   // Cancels what is still out.
   ~Pass();
   Pass(const Pass&) = delete;
@@ -72,7 +72,7 @@ class Pass {
   std::vector<Drawer> willing(DrawingId id, StripeMask stripes, Priority priority) const;
   void order_twin(DrawingId id, StripeMask stripes, Priority priority, Time now);
 
-  FrameContext& frame_;
+  PassContext& frame_;
   const FrameTimes& times_;
   PassPlan plan_;
   const Terms terms_;

@@ -115,7 +115,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
   // In a drag, what is waiting may be its own stream's.
   if (streams_.at(frame->stream).pace.is_at_rest()) fleet_.prices.note_arrival(fleet_.backlog(Priority::normal, now));
   auto work = std::make_unique<FrameWork>(
-      FrameContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
+      PassContext{std::move(ranked_view), frame->timestep, frame->times, fleet_, totals_, seed_ + (id << 16)}, policy_,
       terms_of(*frame));
   PassPlan sketch = work->plan_sketch(now);
 

@@ -37,7 +37,7 @@ struct Outgoing {
   std::map<HolderId, std::vector<TaskId>> cancels;
 };
 
-struct FrameContext {
+struct PassContext {
   std::shared_ptr<const RankedView> ranked_view;
   ReadyTimestep timestep;
   const FrameTimes& times;
