@@ -7,6 +7,7 @@ import { addGestures } from "./gestures.js";
 import { HolderWatch } from "./holders.js";
 import { harmedByFailures } from "./levels.js";
 import { AddressBar, fragmentFor, linkedRequest } from "./link.js";
+import { Measure } from "./measure.js";
 import { Model } from "./model.js";
 import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
@@ -90,6 +91,7 @@ export class Viewer {
     addPanel(model);
     addGestures(stage.element, model, () => stage.frame?.manifest);
     new Editor(model);
+    new Measure(model, gateways);
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());

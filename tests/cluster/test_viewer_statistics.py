@@ -1,0 +1,52 @@
+"""The viewer's exact statistics and histogram."""
+
+import numpy as np
+import pytest
+from selenium.webdriver import ActionChains
+
+import dlvr
+from harness import wait_for
+from test_viewer_slices import GRID, RAMP, opened
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(holders=3)
+    dlvr.Client.local(cluster.dir).upload("density", RAMP, RAMP + 1, units="g/cm³", **GRID)
+    return cluster
+
+
+def measured(page):
+    page["measure"].click()
+    wait_for(lambda: page["measure-note"].text.startswith("Exact"), "the numbers")
+    return dict(zip(*[iter(page["measured"].text.splitlines())] * 2, strict=True))
+
+
+def test_it_measures_what_is_on_show_and_forgets_what_is_not(browser, cluster):
+    page = opened(browser, cluster, 'dataset=density&transfer={"scale":"linear","range":[0,12800]}')
+    rows = measured(page)
+    assert rows["Voxels"] == "19,199" and rows["Mean"] == f"{np.nanmean(RAMP, dtype=float):.7g} g/cm³"
+    assert rows["Highest"] == "19199 g/cm³ at 19.5, 147, 9.75 km"
+    assert "33% of them lie beyond" in page["measure-note"].text
+    ActionChains(page.driver, duration=0).move_to_element(page["measured-bars"]).perform()
+    low, _, high, count, _ = page["measured-bars"].get_attribute("title").replace(":", "").split()
+    assert int(count) == ((RAMP >= float(low)) & (RAMP < float(high))).sum() > 0
+
+    page.set("time", 1)
+    assert page["measured"].text == "" and not page["measured-bars"].is_displayed()
+    page.set("clip-z-to", 5)
+    rows = measured(page)
+    assert (rows["Voxels"], rows["Mean"]) == ("4,800", "2400.5 g/cm³") and "clip box" in page["measure-note"].text
+
+
+def test_it_shows_progress_can_be_cancelled_and_says_why_it_failed(browser, cluster):
+    page = opened(browser, cluster)
+    for holder in cluster.holders:
+        holder.kill()
+    page["measure"].click()
+    assert (page["measure"].text, page["measure-note"].text) == ("Cancel", "Measuring: 0%")
+    page["measure"].click()
+    assert (page["measure"].text, page["measure-note"].text) == ("Measure", "Of every voxel in this timestep.")
+    page["measure"].click()
+    wait_for(lambda: "no live copy" in page["measure-note"].text, "the refusal")
+    assert (page["measure"].text, page["measured"].text) == ("Measure", "")
