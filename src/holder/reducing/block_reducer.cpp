@@ -69,9 +69,10 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
     : plan_(plan),
       scratch_(std::make_unique_for_overwrite<Scratch>()),
       cells_per_bin_(plan.bins <= kMostBinsWithCells ? kCellsPerBin : 1),
-      counts_(plan.bins * cells_per_bin_),
+      counts_((plan.bins + 1) * cells_per_bin_),
       weights_(plan.weight ? counts_.size() : 0),
-      moments_(plan.with_moments ? counts_.size() : 0) {
+      moments_(plan.with_moments ? counts_.size() : 0),
+      used_cells_(counts_.size()) {
   if (!plan.found) return;
   lowest_.value = plan.found->low;
   highest_.value = -plan.found->high;
@@ -172,7 +173,7 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
 
 void BlockReducer::add(size_t bin, const BinSums& sums) {
   const size_t cell = bin * cells_per_bin_;
-  if (counts_[cell] == 0) used_cells_.push_back(cell);
+  if (counts_[cell] == 0) used_cells_[used_count_++] = cell;
   counts_[cell] += sums.count;
   if (plan_.weight) weights_[cell] += sums.weights;
   if (!plan_.with_moments) return;
@@ -183,25 +184,34 @@ void BlockReducer::add(size_t bin, const BinSums& sums) {
 
 template <bool kWeighted, bool kMoments>
 void BlockReducer::scatter(const TileSummands& tile) {
-  const int32_t* const bins = scratch_->bins.data();
-  const size_t cells_per_bin = cells_per_bin_, count = tile.count;
+  // A load may have to wait until the places of all earlier stores are known, so a few cells are looked up first.
+  constexpr int kAtOnce = 8;
+  int32_t* const cells = scratch_->bins.data();
+  find_cells(tile, static_cast<int>(cells_per_bin_), static_cast<int32_t>(plan_.bins), cells);
   uint32_t* const counts = counts_.data();
   double* const weights = weights_.data();
   Moments* const all_moments = moments_.data();
-  for (size_t n = 0; n < count; ++n) {
-    const float value = tile.values[n];
-    if (!std::isfinite(value)) continue;
-    const size_t cell = bins[n] * cells_per_bin + (n & (cells_per_bin - 1));
-    if (counts[cell]++ == 0) [[unlikely]]
-      used_cells_.push_back(cell);
-    const double weight = kWeighted ? tile.weights[n] : 1;
-    if constexpr (kWeighted) weights[cell] += weight;
-    if constexpr (kMoments) {
-      Moments& moments = all_moments[cell];
-      moments = {moments.values + weight * value, moments.squares + weight * value * value,
-                 std::min(moments.low, value), std::max(moments.high, value)};
+  uint32_t* used = used_cells_.data() + used_count_;
+  for (int start = 0; start < tile.count; start += kAtOnce) {
+    std::array<size_t, kAtOnce> some{};
+#pragma GCC unroll 8
+    for (int n = 0; n < kAtOnce; ++n) some[n] = static_cast<uint32_t>(cells[start + n]);
+#pragma GCC unroll 8
+    for (int n = 0; n < kAtOnce; ++n) {
+      const size_t cell = some[n];
+      if (++counts[cell] == 1) [[unlikely]]
+        *used++ = cell;
+      const float value = tile.values[start + n];
+      const double weight = kWeighted ? tile.weights[start + n] : 1;
+      if constexpr (kWeighted) weights[cell] += weight;
+      if constexpr (kMoments) {
+        Moments& moments = all_moments[cell];
+        moments = {moments.values + weight * value, moments.squares + weight * value * value,
+                   std::min(moments.low, value), std::max(moments.high, value)};
+      }
     }
   }
+  used_count_ = used - used_cells_.data();
 }
 
 void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
@@ -216,7 +226,7 @@ void BlockReducer::note_extremes(const IndexBox& tile, const BinSums& sums) {
 }
 
 void BlockReducer::move_into(Totals& totals) {
-  for (const uint32_t used : used_cells_) {
+  for (const uint32_t used : std::span(used_cells_).first(std::exchange(used_count_, 0))) {
     if (counts_[used] == 0) continue;
     const size_t bin = used / cells_per_bin_;
     BinSums sums;
@@ -230,9 +240,8 @@ void BlockReducer::move_into(Totals& totals) {
       sums.low = std::min(sums.low, moments.low);
       sums.high = std::max(sums.high, moments.high);
     }
-    totals.add(bin, sums);
+    if (bin < plan_.bins) totals.add(bin, sums);
   }
-  used_cells_.clear();
   totals.lowest.lower_to(lowest_);
   totals.highest.lower_to(highest_);
 }

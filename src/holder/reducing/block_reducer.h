@@ -61,10 +61,11 @@ class BlockReducer {
   const std::unique_ptr<Scratch> scratch_;
   // Neighbours mostly share a bin. They take turns among its cells, so that one addition need not wait for the last.
   const size_t cells_per_bin_;
-  std::vector<uint32_t> counts_;  // These three run by cell.
+  std::vector<uint32_t> counts_;  // These three run by cell. A bin after the last takes the voxels that are left out.
   std::vector<double> weights_;
   std::vector<Moments> moments_;
   std::vector<uint32_t> used_cells_;
+  size_t used_count_ = 0;
   Extreme lowest_, highest_;
 };
 

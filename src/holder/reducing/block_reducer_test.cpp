@@ -182,6 +182,44 @@ TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
   }
 }
 
+TEST(ValueBins, FindsTheSlotsOfTheFloatsNextToEachEdge) {
+  std::mt19937 random(7);
+  std::uniform_real_distribution<double> between(-1, 1);
+  const auto values = std::make_unique<TileArray<float>>();
+  const auto slots = std::make_unique<TileArray<int32_t>>();
+  int calculated = 0;
+  for (int round = 0; round < 600; ++round) {
+    const int bins = 50 + static_cast<int>(random() % 2000);
+    const double start = 80 * between(random), length = std::exp(5 * between(random));
+    wire::BinAxis axis;
+    for (int n = 0; n <= bins; ++n) {
+      const double even = start + length * n / bins;
+      axis.add_edges(std::array{even, std::exp(even), even * even * even}[round % 3]);
+    }
+    const ValueBins binned(axis);
+    calculated += binned.spacing ? 1 : 0;
+    constexpr int kCount = 8192;
+    // A vector's lanes are alike, or one in doubt would have the others searched for too.
+    for (int n = 0; n < kCount; n += kSumLanes) {
+      const float edge = float_at_least(axis.edges(static_cast<int>(random() % (bins + 1))));
+      const uint32_t steps = random() % (1U << random() % 32);
+      const auto value = std::bit_cast<float>(std::bit_cast<uint32_t>(edge) + (random() % 2 == 0 ? steps : -steps));
+      std::fill_n(values->data() + n, kSumLanes, std::isfinite(value) ? value : 0);
+    }
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      find_slots(binned, {0, bins + 1}, values->data(), kCount, slots->data());
+      hwy::SetSupportedTargetsForTest(0);
+      for (int n = 0; n < kCount; n += kSumLanes) {
+        const double value = (*values)[n];
+        const auto below = std::ranges::upper_bound(axis.edges(), value) - axis.edges().begin();
+        ASSERT_EQ((*slots)[n], value == axis.edges(bins) ? bins : below) << round << " " << value;
+      }
+    }
+  }
+  EXPECT_GT(calculated, 200);
+}
+
 TEST(BlockReducer, ChoosesOnlyTilesThatCanCount) {
   wire::Reduction reduction;
   *reduction.mutable_geometry() = to_wire(kGeometry);

@@ -7,6 +7,8 @@
 #define HWY_TARGET_INCLUDE "holder/reducing/tile_kernels.cpp"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
+// After the above.
+#include <hwy/contrib/math/math-inl.h>
 
 HWY_BEFORE_NAMESPACE();
 namespace dlvr::HWY_NAMESPACE {
@@ -34,9 +36,35 @@ void leave_out(const TileRange& range, const float* field, int count, float* val
   }
 }
 
+HWY_INLINE Ints search_slots(const ValueBins& axis, Floats value) {
+  const hn::RebindToUnsigned<decltype(kInts)> words;
+  const Ints lowest = hn::Set(kInts, axis.lowest), highest = hn::Set(kInts, axis.highest);
+  const Ints bits = hn::BitCast(kInts, value), sign = hn::ShiftRight<31>(bits);
+  const Ints rank = hn::Min(hn::Max(((bits & hn::Set(kInts, INT32_MAX)) ^ sign) - sign, lowest), highest);
+  const auto entry = hn::ShiftRightSame(hn::BitCast(words, rank) - hn::BitCast(words, lowest), axis.shift);
+  Ints slot = hn::GatherIndex(kInts, axis.table.data(), hn::BitCast(kInts, entry));
+  for (int step = axis.first_step; step > 0; step /= 2) {
+    const Floats threshold = hn::GatherIndex(kFloats, axis.thresholds.data() + step - 1, slot);
+    slot = hn::IfThenElse(hn::RebindMask(kInts, value >= threshold), slot + hn::Set(kInts, step), slot);
+  }
+  return slot;
+}
+
+// Gives false if one of them is in doubt.
+HWY_INLINE bool calculate_slots(const ValueBins::Spacing& spacing, int bins, Floats value, Ints& slot) {
+  const Floats least = hn::Set(kFloats, spacing.is_log ? FLT_MIN : -FLT_MAX), half = hn::Set(kFloats, 0.5F);
+  Floats place = hn::Min(hn::IfThenElse(value >= least, value, least), hn::Set(kFloats, FLT_MAX));
+  if (spacing.is_log) place = hn::Log(kFloats, place);
+  place = (place - hn::Set(kFloats, spacing.start)) * hn::Set(kFloats, spacing.scale);
+  place = hn::Min(hn::Max(place, hn::Neg(half)), hn::Set(kFloats, static_cast<float>(bins)) + half);
+  const Floats bin = hn::Floor(place);
+  slot = hn::ConvertTo(kInts, bin) + hn::Set(kInts, 1);
+  return hn::AllTrue(kFloats, hn::Abs(place - bin - half) < half - hn::Set(kFloats, spacing.doubt));
+}
+
 void find_value_slots(const ValueBins& axis, SlotRange within, const float* field, int count, int32_t* slots) {
   const float* const thresholds = axis.thresholds.data();
-  if (within.last - within.first <= kFewThresholds) {
+  if (within.last - within.first <= kFewThresholds / (axis.spacing ? 3 : 1)) {
     for (int n = 0; n < count; n += kLanes) {
       const Floats value = hn::Load(kFloats, field + n);
       Ints slot = hn::Set(kInts, within.first);
@@ -48,18 +76,10 @@ void find_value_slots(const ValueBins& axis, SlotRange within, const float* fiel
     }
     return;
   }
-  const hn::RebindToUnsigned<decltype(kInts)> words;
-  const Ints lowest = hn::Set(kInts, axis.lowest), highest = hn::Set(kInts, axis.highest);
   for (int n = 0; n < count; n += kLanes) {
     const Floats value = hn::Load(kFloats, field + n);
-    const Ints bits = hn::BitCast(kInts, value), sign = hn::ShiftRight<31>(bits);
-    const Ints rank = hn::Min(hn::Max(((bits & hn::Set(kInts, INT32_MAX)) ^ sign) - sign, lowest), highest);
-    const auto entry = hn::ShiftRightSame(hn::BitCast(words, rank) - hn::BitCast(words, lowest), axis.shift);
-    Ints slot = hn::GatherIndex(kInts, axis.table.data(), hn::BitCast(kInts, entry));
-    for (int step = axis.first_step; step > 0; step /= 2) {
-      const auto reaches = hn::RebindMask(kInts, value >= hn::GatherIndex(kFloats, thresholds + step - 1, slot));
-      slot = hn::IfThenElse(reaches, slot + hn::Set(kInts, step), slot);
-    }
+    Ints slot = hn::Zero(kInts);
+    if (!axis.spacing || !calculate_slots(*axis.spacing, axis.bins, value, slot)) slot = search_slots(axis, value);
     hn::Store(slot, kInts, slots + n);
   }
 }
@@ -100,6 +120,16 @@ void refine(const int32_t* slots, int bins, int count, int32_t* voxel_bins, floa
     const auto stays = hn::RebindMask(kFloats, bin == inside);
     hn::Store(hn::Load(kInts, voxel_bins + n) * all + inside, kInts, voxel_bins + n);
     hn::Store(hn::IfThenElse(stays, hn::Load(kFloats, values + n), hn::NaN(kFloats)), kFloats, values + n);
+  }
+}
+
+void spread_over_cells(const TileSummands& tile, int cells_per_bin, int32_t spare_bin, int32_t* voxel_bins) {
+  const Ints cells = hn::Set(kInts, cells_per_bin), last = hn::Set(kInts, cells_per_bin - 1),
+             lanes = hn::Iota(kInts, 0);
+  for (int n = 0; n < tile.count; n += kLanes) {
+    const auto counts = hn::RebindMask(kInts, hn::Abs(hn::Load(kFloats, tile.values + n)) <= hn::Set(kFloats, FLT_MAX));
+    const Ints bin = hn::IfThenElse(counts, hn::Load(kInts, voxel_bins + n), hn::Set(kInts, spare_bin));
+    hn::Store(bin * cells + ((lanes + hn::Set(kInts, n)) & last), kInts, voxel_bins + n);
   }
 }
 
@@ -190,6 +220,7 @@ HWY_EXPORT(leave_out);
 HWY_EXPORT(find_value_slots);
 HWY_EXPORT(find_place_slots);
 HWY_EXPORT(refine);
+HWY_EXPORT(spread_over_cells);
 HWY_EXPORT(sum);
 
 constexpr int kTableBits = 14;
@@ -200,11 +231,31 @@ int32_t rank_of(float value) {
   return bits < 0 ? -(bits & INT32_MAX) : bits;
 }
 
+std::optional<ValueBins::Spacing> spacing_of(std::span<const float> thresholds, bool is_log) {
+  constexpr double kMostDoubt = 0.02, kLogError = 8 * FLT_EPSILON, kRoundingError = 4 * FLT_EPSILON;
+  if (is_log && thresholds.front() < 2 * FLT_MIN) return std::nullopt;
+  const auto place = [is_log](double value) { return is_log ? std::log(value) : value; };
+  const double first = place(thresholds.front()), last = place(thresholds.back());
+  const auto bins = static_cast<double>(thresholds.size() - 1);
+  if (!(last - first > 1e-30 && last - first < 1e30)) return std::nullopt;
+  ValueBins::Spacing spacing{is_log, static_cast<float>(first), static_cast<float>(bins / (last - first))};
+  double doubt = 0, number = 0;
+  for (const float threshold : thresholds)
+    doubt = std::max(doubt, std::abs((place(threshold) - spacing.start) * spacing.scale - number++));
+  doubt += kRoundingError * (bins + 1);
+  if (is_log) doubt += kLogError * std::max({-first, last, 1.0}) * spacing.scale;
+  if (doubt > kMostDoubt) return std::nullopt;
+  spacing.doubt = static_cast<float>(doubt);
+  return spacing;
+}
+
 }  // namespace
 
 ValueBins::ValueBins(const wire::BinAxis& axis) : field(axis.field()), bins(axis.edges_size() - 1) {
   for (const double edge : axis.edges()) thresholds.push_back(float_at_least(edge));
   thresholds.back() = float_at_least(std::nextafter(axis.edges(bins), HUGE_VAL));
+  spacing = spacing_of(thresholds, false);
+  if (!spacing) spacing = spacing_of(thresholds, true);
   lowest = rank_of(thresholds.front());
   highest = rank_of(thresholds.back());
   const auto span = static_cast<uint64_t>(int64_t{highest} - lowest);
@@ -237,6 +288,10 @@ void find_slots(const PlaceBins& axis, SlotRange within, const IndexBox& tile, i
 
 void refine_bins(const int32_t* slots, int bins, int count, int32_t* voxel_bins, float* values) {
   HWY_DYNAMIC_DISPATCH(refine)(slots, bins, count, voxel_bins, values);
+}
+
+void find_cells(const TileSummands& tile, int cells_per_bin, int32_t spare_bin, int32_t* voxel_bins) {
+  HWY_DYNAMIC_DISPATCH(spread_over_cells)(tile, cells_per_bin, spare_bin, voxel_bins);
 }
 
 BinSums sum_tile(const TileSummands& tile, const int32_t* voxel_bins, int32_t bin) {

@@ -4,6 +4,8 @@
 // value no data.
 #pragma once
 
+#include <optional>
+
 #include "common/reduction/totals.h"
 #include "common/tiles/tile_code.h"
 
@@ -16,7 +18,8 @@ constexpr int kSumLanes = 16;
 template <class T>
 struct alignas(64) TileArray : std::array<T, kMaxTileSide * kMaxTileSide * kMaxTileSide + 2 * kSumLanes> {};
 
-// Finds a value's slot among many thresholds. A table by its leading bits gives the first that it can be.
+// Finds a value's slot among many thresholds. If they are evenly spaced, it is calculated. Otherwise, or if it is too
+// near a threshold for that, a table by its leading bits gives the first that it can be.
 class ValueBins {
  public:
   explicit ValueBins(const wire::BinAxis& axis);
@@ -28,6 +31,13 @@ class ValueBins {
   std::vector<float> thresholds;  // Then enough infinite ones for any search.
   int32_t lowest = 0, highest = 0, shift = 0, first_step = 0;
   std::vector<int32_t> table;
+
+  // (value or its logarithm - start) * scale is within `doubt` of n at threshold n.
+  struct Spacing {
+    bool is_log = false;
+    float start = 0, scale = 0, doubt = 0;
+  };
+  std::optional<Spacing> spacing;
 };
 
 void leave_out_beyond(const TileRange& range, const float* field, int count, float* values);
@@ -44,6 +54,9 @@ struct TileSummands {
   int count;
   bool with_moments;
 };
+// Makes each voxel's bin one of that bin's cells, by turns. Those that are left out get the spare bin's.
+void find_cells(const TileSummands& tile, int cells_per_bin, int32_t spare_bin, int32_t* voxel_bins);
+
 // Of the voxels in one bin, or of all if there are no `voxel_bins`.
 BinSums sum_tile(const TileSummands& tile, const int32_t* voxel_bins, int32_t bin);
 
