@@ -22,7 +22,7 @@ import yt
 import dlvr
 from harness import Cluster, temporary_cluster
 
-ROUNDS, FRAMES = 5, 40
+ROUNDS, FRAMES = 3, 30
 DENSITY, HEAT, RADIUS = ("stream", "density"), ("stream", "heat"), ("index", "radius")
 
 Call = Callable[[], Any]
@@ -64,6 +64,10 @@ def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
         "histogram": (
             lambda: client.histogram(web, 256, ranges[1], scale="log").count,
             lambda: their_histogram([HEAT], 256, ("index", "ones")),
+        ),
+        "projection": (
+            lambda: client.project(nova).values.sum(),
+            lambda: loaded.proj(DENSITY, "z", data_source=loaded.all_data())[DENSITY].d.sum(),
         ),
         "phase plot": (
             lambda: client.phase(nova, web, 64, ranges, scale="log", weight=nova).weight,
@@ -130,4 +134,4 @@ def main(sides: list[int]) -> None:
 
 
 if __name__ == "__main__":
-    main([int(side) for side in sys.argv[1:]] or [64, 256, 512])
+    main([int(side) for side in sys.argv[1:]] or [64, 128, 256, 512])

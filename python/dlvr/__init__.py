@@ -15,6 +15,7 @@ from .errors import (
 from .figures import figure
 from .frame import Frame
 from .movies import orbit, save_movie, time_sweep
+from .projections import Projection
 from .provenance import load_manifests
 from .readers import open_volume
 from .readers.yt_grid import from_yt
@@ -36,6 +37,7 @@ __all__ = [
     "NotFullDetail",
     "OtherDataWarning",
     "Profile",
+    "Projection",
     "Refused",
     "Slice",
     "Statistics",

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import json
 import threading
@@ -9,6 +10,7 @@ import warnings
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from tqdm.auto import tqdm
 
 from .errors import MissingBlocksWarning, Refused, Unreachable
@@ -46,6 +48,7 @@ class _Call:
         self._lock = threading.Lock()
         self._timesteps: list[int] = []
         self._results: dict[int, Json] = {}
+        self._pictures: dict[int, Any] = {}  # By thread: two gateways may lack different blocks.
         self._done_before = self._done = 0.0
 
     def body(self) -> bytes:
@@ -66,7 +69,15 @@ class _Call:
                 self._done = max(self._done, self._done_before + (1 - self._done_before) * line["done"])
                 if self._progress:
                     self._progress(self._done)
+            elif line["status"] == "part":
+                picture = self._pictures.setdefault(threading.get_ident(), np.empty(line["shape"]))
+                place = tuple(
+                    slice(first, first + size) for first, size in zip(line["first"], line["size"], strict=True)
+                )
+                picture[place] = np.frombuffer(base64.b64decode(line["values"]), "<f8").reshape(line["size"])
             elif line["status"] == "ok":
+                if "shape" in line:
+                    line["values"] = self._pictures.pop(threading.get_ident())
                 self._timesteps = self._timesteps or line.get("timesteps", [line["timestep"]])
                 self._results.setdefault(line["timestep"], line)
             else:
@@ -91,5 +102,9 @@ def call_reduction(gateways: Gateways, request: Json, progress: bool | ShareDone
             call.take(last)
         answers = call.results()
     if missing := sum(len(answer["missing_blocks"]) for answer in answers):
-        warnings.warn(f"{missing} blocks are missing from this result", MissingBlocksWarning, stacklevel=4)
+        warnings.warn(
+            f"{missing} blocks are missing from this result",
+            MissingBlocksWarning,
+            stacklevel=4 if request["kind"] == "projection" else 5,
+        )
     return answers

@@ -10,6 +10,7 @@ import numpy as np
 
 from .frame import Json
 from .gateways import Gateways, dataset_path
+from .projections import Projection
 from .quantities import in_units, units_of
 from .reduced import Histogram, Profile, Reduced, Statistics, from_answers
 from .reduction_call import ShareDone, call_reduction
@@ -136,9 +137,23 @@ class Reductions:
             return self._reduce(Profile, mean_of, axes, **options)
         return self._reduce(Histogram, first, axes, **options)
 
-    def _reduce(
+    def project(self, name: str, axis: str = "z", kind: str = "integral", **options: Any) -> Projection:
+        """The "integral", "mean", "max" or "min" of each column of voxels along x, y or z. See Reductions."""
+        if not isinstance(axis, str) or axis not in ("x", "y", "z"):
+            raise ValueError(f"axis must be x, y or z, not {axis!r}")
+        dataset = self._gateways.call("GET", dataset_path(name))
+        request, answers = self._ask({"kind": "projection", "axis": axis, "of": kind}, name, [], **options)
+        if answers[0]["dataset_id"] != dataset["id"]:
+            dataset = self._gateways.call("GET", f"{dataset_path(name)}?dataset_id={answers[0]['dataset_id']}")
+        return Projection.from_answers(dataset, request, answers)
+
+    def _reduce(self, kind: type[_Result], name: str, axes: list[Json], /, **options: Any) -> _Result:
+        request, answers = self._ask({"kind": kind.__name__.lower()}, name, axes, **options)
+        return from_answers(kind, answers, request["timesteps"] is not None)
+
+    def _ask(
         self,
-        kind: type[_Result],
+        what: Json,
         name: str,
         axes: list[Json],
         /,
@@ -153,13 +168,12 @@ class Reductions:
         timesteps: Iterable[int] | str | None = None,
         allow_missing: bool = False,
         progress: bool | ShareDone = True,
-    ) -> _Result:
+    ) -> tuple[Json, list[Json]]:
         units = _Units(self._gateways, name)
         for axis in axes:
             for key in {"centre", "edges", "range"}.intersection(axis):
                 axis[key] = units.convert(axis[key], key, axis["dataset"])
-        request = {
-            "kind": kind.__name__.lower(),
+        request = what | {
             "dataset": name,
             "bins": axes or None,
             "box": {"min": units.bound(low, "low"), "max": units.bound(high, "high")},
@@ -176,4 +190,4 @@ class Reductions:
         if sphere is not None:
             centre, radius = sphere
             request["sphere"] = {"centre": units.convert(centre, "sphere"), "radius": units.convert(radius, "sphere")}
-        return from_answers(kind, call_reduction(self._gateways, request, progress), timesteps is not None)
+        return request, call_reduction(self._gateways, request, progress)

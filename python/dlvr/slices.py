@@ -20,7 +20,7 @@ from .voxels import LEVELS, Triple, Voxels, as_lengths, bounds_of, read_voxels, 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
 
-_AXES = ("x", "y", "z")
+AXES = ("x", "y", "z")
 _USUAL_MOST_VOXELS = 2048**2
 _LOG_FROM_RATIO = 100
 _SIGNED_FROM_SHARE = 0.1  # Values count as signed once the weaker sign reaches this share of the stronger.
@@ -37,19 +37,19 @@ class Slice:
     @property
     def values(self) -> npt.NDArray[np.float32]:
         """Of shape (ny, nx) across z, (nz, nx) across y, and (nz, ny) across x."""
-        return self.voxels.values.squeeze(2 - _AXES.index(self.axis))
+        return self.voxels.values.squeeze(2 - AXES.index(self.axis))
 
     @property
     def centres(self) -> list[npt.NDArray[np.float64]]:
         """The coordinates of the columns, and of the rows."""
-        return [self.voxels.centres[axis] for axis in self._in_plane]
+        return [self.voxels.centres[axis] for axis in _in_plane(self.axis)]
 
     @property
     def extent(self) -> tuple[float, ...]:
         """Left, right, bottom and top, for Matplotlib's imshow with origin="lower"."""
         low = self.voxels.origin
         high = low + self.voxels.spacing * self.voxels.values.shape[::-1]
-        return tuple(float(corner[axis]) for axis in self._in_plane for corner in (low, high))
+        return tuple(float(corner[axis]) for axis in _in_plane(self.axis) for corner in (low, high))
 
     @property
     def manifest(self) -> Json:
@@ -76,42 +76,13 @@ class Slice:
 
         `colormap` is any of Matplotlib's. `scale` is linear, log or symlog. What is left out suits the slice's values.
         """
-        from .ticks import number_symlog_axis
-
-        dataset, level = self.voxels.dataset, self.voxels.level
-        range, linear_width = in_units((range, linear_width), dataset.get("units", ""), "range or linear_width")
-        is_finite = np.isfinite(self.values)
-        limits = _usual_range(self.values[is_finite], scale) if range is None else range
-        scale = scale or _usual_scale(*limits)
-        norm = _norm_for(scale, limits, linear_width)
-        colours = matplotlib_colormap(colormap or ("coolwarm" if norm.vmin == -norm.vmax else "inferno"))
-        # On a log scale, Matplotlib would show zero as no data.
-        shown = np.where(is_finite & (self.values <= 0), norm.vmin, self.values) if scale == "log" else self.values
-        ax = ax or labels.new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
-        # At its usual stage, Matplotlib rescales the values before the norm, which loses all but eight decades.
-        style = {"cmap": colours, "norm": norm, "interpolation": "none", "interpolation_stage": "rgba"}
-        image = ax.imshow(shown.astype(np.float64), origin="lower", extent=self.extent, **style)
-        provenance.attach(image, self.manifest)
-
-        # A coarse level's last voxels may reach past the volume.
-        (across, up), (left, right, bottom, top), end = self._in_plane, self.extent, bounds_of(dataset)[1]
-        ax.set(xlim=(left, min(right, end[across])), ylim=(bottom, min(top, end[up])))
-        units = dataset.get("length_units")
-        ax.set_xlabel(labels.with_units(_AXES[across], units), parse_math=False)
-        ax.set_ylabel(labels.with_units(_AXES[up], units), parse_math=False)
-        means = f", means of {1 << level}³ voxels" if level else ""
-        digits = labels.digits_for(self.at, dataset["spacing"][_AXES.index(self.axis)])
-        ax.set_title(f"{self.axis} = {labels.quantity(self.at, units, digits)}{means}", parse_math=False)
-        if time:
-            labels.stamp_time(ax, dataset, self.voxels.timestep)
-        if scale_bar:
-            labels.add_scale_bar(ax, dataset, min(right, end[across]) - left)
-        if colour_bar:
-            bar = ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax
-            labels.label_colour_bar(bar, dataset)
-            if scale == "symlog":
-                number_symlog_axis(bar.yaxis)
-        return ax.figure.figure
+        dataset = self.voxels.dataset
+        digits = labels.digits_for(self.at, dataset["spacing"][AXES.index(self.axis)])
+        title = f"{self.axis} = {labels.quantity(self.at, dataset.get('length_units'), digits)}"
+        when = self.voxels.timestep, self.voxels.level
+        panel = Panel(self.values, dataset, *when, self.axis, self.extent, title, self.manifest)
+        colours: Json = {"colormap": colormap, "scale": scale, "range": range, "linear_width": linear_width}
+        return draw_panel(panel, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar, **colours)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> npt.NDArray[Any]:
         return self.voxels.__array__(dtype, copy).reshape(self.values.shape)
@@ -119,9 +90,72 @@ class Slice:
     def _repr_png_(self) -> bytes:
         return bytes(self.figure()._repr_png_())
 
-    @property
-    def _in_plane(self) -> list[int]:
-        return [number for number, name in enumerate(_AXES) if name != self.axis]
+
+@dataclass(frozen=True)
+class Panel:
+    """Values across an axis, and what to write beside them."""
+
+    values: npt.NDArray[Any]
+    dataset: Json
+    timestep: int
+    level: int
+    axis: str
+    extent: tuple[float, ...]
+    title: str
+    manifest: Json
+
+
+def draw_panel(
+    panel: Panel,
+    *,
+    ax: Any = None,
+    colormap: Any = None,
+    scale: Any = None,
+    range: Any = None,
+    linear_width: Any = None,
+    colour_bar: bool = True,
+    time: bool = True,
+    scale_bar: bool = False,
+) -> Figure:
+    from .ticks import number_symlog_axis
+
+    dataset, level = panel.dataset, panel.level
+    range, linear_width = in_units((range, linear_width), dataset.get("units", ""), "range or linear_width")
+    is_finite = np.isfinite(panel.values)
+    limits = _usual_range(panel.values[is_finite], scale) if range is None else range
+    scale = scale or _usual_scale(*limits)
+    norm = _norm_for(scale, limits, linear_width)
+    colours = matplotlib_colormap(colormap or ("coolwarm" if norm.vmin == -norm.vmax else "inferno"))
+    # On a log scale, Matplotlib would show zero as no data.
+    shown = np.where(is_finite & (panel.values <= 0), norm.vmin, panel.values) if scale == "log" else panel.values
+    ax = ax or labels.new_figure(figsize=(6.4, 5.12), dpi=150, layout="constrained").add_subplot()
+    # At its usual stage, Matplotlib rescales the values before the norm, which loses all but eight decades.
+    style = {"cmap": colours, "norm": norm, "interpolation": "none", "interpolation_stage": "rgba"}
+    image = ax.imshow(shown.astype(np.float64), origin="lower", extent=panel.extent, **style)
+    provenance.attach(image, panel.manifest)
+
+    # A coarse level's last voxels may reach past the volume.
+    (across, up), (left, right, bottom, top), end = _in_plane(panel.axis), panel.extent, bounds_of(dataset)[1]
+    ax.set(xlim=(left, min(right, end[across])), ylim=(bottom, min(top, end[up])))
+    units = dataset.get("length_units")
+    ax.set_xlabel(labels.with_units(AXES[across], units), parse_math=False)
+    ax.set_ylabel(labels.with_units(AXES[up], units), parse_math=False)
+    means = f", means of {1 << level}³ voxels" if level else ""
+    ax.set_title(panel.title + means, parse_math=False)
+    if time:
+        labels.stamp_time(ax, dataset, panel.timestep)
+    if scale_bar:
+        labels.add_scale_bar(ax, dataset, min(right, end[across]) - left)
+    if colour_bar:
+        bar = ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax
+        labels.label_colour_bar(bar, dataset)
+        if scale == "symlog":
+            number_symlog_axis(bar.yaxis)
+    return ax.figure.figure
+
+
+def _in_plane(axis: str) -> list[int]:
+    return [number for number, name in enumerate(AXES) if name != axis]
 
 
 def _usual_scale(low: float, high: float) -> str:
@@ -160,9 +194,9 @@ def read_slice(
 ) -> Slice:
     """`plane` is an axis and a coordinate along it. `window` is a box in space, whose extent along that is ignored."""
     axis, at = plane[0], as_lengths(dataset, plane[1], "at")
-    if axis not in _AXES:
+    if axis not in AXES:
         raise ValueError(f"axis must be x, y or z, not {axis!r}")
-    across, bounds = _AXES.index(axis), bounds_of(dataset)
+    across, bounds = AXES.index(axis), bounds_of(dataset)
     at = float(np.mean(bounds, axis=0)[across] if at is None else at)
     low, high = (
         [at if n == across else x for n, x in enumerate(whole if given is None else given)]

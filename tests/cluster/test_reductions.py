@@ -1,5 +1,6 @@
-"""Statistics, profiles and histograms, held against NumPy and yt."""
+"""Statistics, profiles, histograms and projections, held against NumPy and yt."""
 
+import base64
 import io
 import json
 import socket
@@ -46,6 +47,7 @@ def cluster(start_module_cluster):
         for name, values in FIELDS.items():
             client.upload(name, *values, progress=False, block=16, origin=ORIGIN, spacing=SPACING, **labels)
         client.upload("elsewhere", FIELDS["speed"][0], progress=False, block=16, timesteps=2)
+    cluster.call("PUT", "/v1/datasets/vast", {"shape": [17_000, 17_000, 1], "block": 256, "timesteps": 1})
     return cluster
 
 
@@ -135,6 +137,51 @@ def test_histograms_and_phase_plots_are_numpys(client, selection):
     np.testing.assert_allclose(found.weight, np.histogram2d(heat, speed, found.edges, weights=weights)[0], rtol=1e-12)
 
 
+@pytest.mark.parametrize("selection", SELECTIONS)
+@pytest.mark.parametrize("axis", range(3))
+def test_projections_are_numpys(client, axis, selection):
+    places, weights, values = counted("density", **selection)
+    spacing, across = SPACING * 2 ** selection.get("level", 0), [n for n in (2, 1, 0) if n != axis]
+    found = client.project("density", "xyz"[axis], **selection)
+    corner = np.array(found.extent[::2][::-1])
+    pixels = tuple(((places[:, across] - corner) / spacing[across]).astype(int).T)
+
+    def by_column(operation, numbers, start):
+        operation.at(picture := np.full(found.values.shape, start), pixels, numbers)
+        return picture
+
+    sums, total_weights = by_column(np.add, weights * values, 0.0), by_column(np.add, weights, 0.0)
+    np.testing.assert_allclose(found.values, sums * spacing[axis], rtol=1e-12)
+    np.testing.assert_allclose(found.centres[0][pixels[1]], places[:, across[1]], atol=1e-12)
+    means = np.divide(sums, total_weights, out=np.full_like(sums, np.nan), where=total_weights > 0)
+    np.testing.assert_allclose(client.project("density", "xyz"[axis], "mean", **selection), means, rtol=1e-12)
+    for kind, operation in {} if "weight" in selection else {"max": np.fmax, "min": np.fmin}.items():
+        found = client.project("density", "xyz"[axis], kind, **selection)
+        np.testing.assert_array_equal(found.values, by_column(operation, values, np.nan))
+
+
+def test_a_large_projection_comes_in_parts(cluster, client, tmp_path):
+    wide = np.random.default_rng(1).integers(0, 99, (2, 3, 1030, 1100)).astype(np.float32)
+    client.upload("wide", *wide, progress=False, block=64, spacing=(1, 1, 0.5))
+    series = client.project("wide", timesteps="all", low=(7, 0, 0))
+    np.testing.assert_array_equal(series.values, wide[..., 7:].sum(axis=1) / 2)
+    assert series[1].timestep == 1 and series[1].extent == (7, 1100, 0, 1030)
+    cluster.run("project", "--dataset", "wide", "--kind", "max", "--timesteps", "all", "-o", tmp_path / "max.npy")
+    np.testing.assert_array_equal(np.load(tmp_path / "max.npy"), wide.max(axis=1))
+
+
+def test_a_projections_figure_has_axes_a_colour_bar_and_its_request(cluster, client, tmp_path):
+    found = client.project("density", "y", timestep=1)
+    figure = found.figure(scale="log")
+    ax = figure.axes[0]
+    assert (ax.get_xlabel(), ax.get_ylabel(), ax.get_title()) == ("x (cm)", "z (cm)", "along y")
+    assert ax.child_axes[0].get_ylabel() == "integral of density (g/cm**3 \N{MULTIPLICATION SIGN} cm)"
+    figure.savefig(tmp_path / "column.png")
+    (manifest,) = dlvr.load_manifests(tmp_path / "column.png")
+    part, _ = map(json.loads, cluster.call("POST", "/v1/reductions", manifest["reduction"]).body.splitlines())
+    assert base64.b64decode(part["values"]) == found.values.tobytes()
+
+
 def test_they_are_yts(client):
     data = {name: values[0].T.astype(float) for name, values in FIELDS.items()}
     has_data = np.isfinite(data["density"]) & np.isfinite(data["heat"])
@@ -149,6 +196,13 @@ def test_they_are_yts(client):
     assert [found.min, found.max] == ball.quantities.extrema(density).d.tolist()
     np.testing.assert_allclose(found.max_at, [float(x) for x in ball.quantities.max_location(density)[1:]])
     np.testing.assert_allclose(found.integral, (ball[density] * ball["index", "cell_volume"]).sum().d, rtol=1e-10)
+
+    theirs = loaded.proj(density, "z", data_source=ball)
+    pixels = [((theirs[key].d - ORIGIN[n]) / SPACING[n]).astype(int) for n, key in ((1, "py"), (0, "px"))]
+    found = client.project("density", **options).values
+    np.testing.assert_allclose(
+        [*found[tuple(pixels)], found.sum()], [*theirs[density].d, theirs[density].d.sum()], 1e-10
+    )
 
     edges = np.linspace(0, 2.9, 9)
     found = client.profile("density", centre, edges, weight="heat", **options)
@@ -246,6 +300,9 @@ def test_http_gives_a_line_for_each_timestep(cluster):
         ({"timesteps": [0, 3]}, 404, "no 3"),
         ({"dataset": "elsewhere", "timesteps": [0, 1]}, 409, "only 0 of"),
         ({"timestep": 0, "timesteps": "all"}, 400, "cannot go with"),
+        ({"axis": "z"}, 400, "for a projection"),
+        ({"kind": "projection", "of": "max", "weight": "heat"}, 400, "weight"),
+        ({"kind": "projection", "dataset": "vast"}, 413, "coarser level"),
         ({"level": 4}, 400, "level"),
         ({"box": {"min": [9, 0, 0]}}, 400, "no voxel"),
         ({"sphere": {"centre": [0, 0, 0], "radius": -1}}, 400, "radius"),

@@ -32,6 +32,7 @@ def answers(client):
         client.statistics("first").answer,
         client.profile("first", weight="second", timestep=1).answer,
         client.phase("first", "second", 300, scale="log", weight="second").answer,
+        client.project("first", "x").values.tobytes(),
     ]
 
 

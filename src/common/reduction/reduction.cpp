@@ -42,6 +42,8 @@ void validate(const wire::Reduction& reduction) {
     require_wire(range.low() >= -FLT_MAX && range.high() <= FLT_MAX, "range");
   for (const wire::BinAxis& axis : reduction.axes()) validate(axis, fields);
   require_wire(reduction.axes_size() <= kMaxBinAxes && bin_count(reduction) <= kMaxBins, "list of axes");
+  const wire::Columns& columns = reduction.columns();
+  require_wire(wire::Columns::Of_IsValid(columns.of()) && columns.along() >= 0 && columns.along() < 3, "projection");
   if (!reduction.has_sphere()) return;
   validate(reduction.sphere(), fields);
   require_wire(reduction.sphere().by() == wire::BinAxis::RADIUS && reduction.sphere().edges_size() == 2, "sphere");

@@ -10,6 +10,7 @@ namespace dlvr {
 
 // docs/reductions.md states these.
 constexpr int kMaxReducedFields = 5, kMaxBinAxes = 2, kMaxAxisBins = 8192, kMaxBins = 512 * 512;
+constexpr int64_t kMaxColumns = int64_t{16'384} * 16'384;
 
 // Throws the Fault for a malformed message.
 void validate(const wire::Reduction& reduction);

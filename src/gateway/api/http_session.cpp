@@ -3,6 +3,8 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_prefix.hpp>
+#include <boost/beast/core/buffers_suffix.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/read_size.hpp>
 #include <boost/beast/http.hpp>
@@ -245,13 +247,30 @@ class Exchange {
       response.set("X-Accel-Buffering", "no");
       text << response.base();
     }
-    text << (takes_chunks() ? fmt::format("{:x}\r\n{}\r\n", line.size(), line) : line);
-    for (std::string_view rest = text.view(); !rest.empty();) {
+    if (takes_chunks()) text << fmt::format("{:x}\r\n", line.size());
+    const std::string before = text.str(), after = takes_chunks() ? "\r\n" : "";
+    std::optional<BlockTraffic::Transfer> transfer;
+    if (line.size() > kLargeLineBytes)
+      transfer = co_await api_.blocks.begin(sharer_of(permit_, caller_.get()), line.size(), Time::max());
+    const std::array<asio::const_buffer, 3> all{asio::buffer(before), asio::buffer(line), asio::buffer(after)};
+    for (boost::beast::buffers_suffix rest(all); asio::buffer_size(rest) > 0;) {
       caller_->close_after(kStallTimeout);
-      const auto some = asio::buffer(rest, kReadBytes);
-      rest.remove_prefix(co_await asio::async_write(caller_->stream(), some, asio::use_awaitable));
+      const auto some = boost::beast::buffers_prefix(kReadBytes, rest);
+      const size_t bytes = co_await asio::async_write(caller_->stream(), some, asio::use_awaitable);
+      caller_->close_after(Duration::max());
+      rest.consume(bytes);
+      if (transfer) co_await pace(*transfer, bytes);
     }
-    caller_->close_after(Duration::max());
+  }
+
+  // No refusal can follow half a line.
+  Async<> pace(BlockTraffic::Transfer& transfer, size_t bytes) {
+    try {
+      permit_.require();
+      co_await transfer.sent(bytes);
+    } catch (const Fault&) {
+      throw boost::system::system_error(asio::error::connection_aborted);
+    }
   }
 
   Async<bool> end_lines(Answer last) {
@@ -260,7 +279,7 @@ class Exchange {
       refusal["http_status"] = last.status;
       last.body = dump(refusal) + '\n';
     }
-    co_await send_line(std::move(last.body));
+    if (!last.body.empty()) co_await send_line(std::move(last.body));
     co_await send_line("");
     co_return takes_chunks() && parser_.keep_alive();
   }

@@ -23,6 +23,8 @@ constexpr size_t kMaxBlockBytesHeld = size_t{1} << 30;
 constexpr size_t kMaxBlockBytesBeingCut = size_t{8} << 30;
 // Reductions that run at once. Further ones wait.
 constexpr size_t kMaxReductions = 32, kMaxUserReductions = 4;
+// A longer line of an answer is paced and counted as a block is.
+constexpr size_t kLargeLineBytes = 256 << 10;
 constexpr Duration kLongestWaitForRoom = std::chrono::seconds(45);
 // A block that moves more slowly than this, for so long, loses its room if another user waits.
 constexpr double kSlowestBlockBytesPerS = 64e3;

@@ -43,7 +43,8 @@ Async<Answer> post_reduction(Call& call) {
   hooks.send = [&](std::string line) -> Async<> {
     co_await api.keeper.require_lease();
     co_await api.keeper.confirm(call.permit);
-    const Quotas::Charge charge = api.quotas.count_call(call.permit.token_hash(), line.size(), Clock::now());
+    const size_t bytes = line.size() > kLargeLineBytes ? 0 : line.size();
+    const Quotas::Charge charge = api.quotas.count_call(call.permit.token_hash(), bytes, Clock::now());
     co_await call.send_line(std::move(line));
     if (charge.read_on_at > Clock::now()) co_await sleep_for(charge.read_on_at - Clock::now());
   };
@@ -53,6 +54,7 @@ Async<Answer> post_reduction(Call& call) {
   while (!(turn = co_await api.blocks.turn_to_reduce(call.sharer(), Clock::now() + kProgressPeriod)))
     co_await hooks.tick(0);
   std::string last = co_await api.keeper.reduce(request, hooks);
+  if (last.size() > kLargeLineBytes) co_await hooks.send(std::exchange(last, {}));
   co_await api.keeper.confirm(call.permit);
   co_return Answer{200, std::move(last)};
 }

@@ -10,6 +10,7 @@
 #include "gateway/blocks/bulk_threads.h"
 #include "gateway/blocks/upload_target.h"
 #include "gateway/reduce/fan_out.h"
+#include "gateway/reduce/projection.h"
 #include "gateway/reduce/result.h"
 
 namespace dlvr {
@@ -21,7 +22,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 10s, kPatienceIfAllowed = 1s;
 
 // Of bins or blocks. Up to this, a trip to another thread would cost the loop as much as the work.
-constexpr size_t kMostOnLoop = 256;
+constexpr size_t kMostOnLoop = 256, kPackedBytesPerBin = 32;
 
 template <class Work>
 Async<std::invoke_result_t<Work>> off_loop_if_large(size_t size, Work work) {
@@ -41,6 +42,14 @@ bool needs_extremes(const ReductionRequest::Bins& bins) {
   return bins.axis.by() == wire::BinAxis::VALUE && bins.axis.edges().empty() && !bins.range;
 }
 
+// Later batches can then skip more.
+void note_extremes(const Totals& totals, wire::Reduction& reduction) {
+  if (!reduction.has_found()) return;
+  reduction.mutable_found()->set_low(std::min(reduction.found().low(), totals.lowest.value));
+  reduction.mutable_found()->set_high(std::max(reduction.found().high(), 0 - totals.highest.value));
+}
+void note_extremes(const ColumnTotals&, wire::Reduction&) {}
+
 class Reducer {
  public:
   Reducer(Context& context, const ReductionRequest& request, const ReductionHooks& hooks)
@@ -53,6 +62,7 @@ class Reducer {
     for (const DatasetPtr& dataset : datasets_) descriptions.push_back(&dataset->description);
     const wire::Reduction selection = placed(request_, descriptions);
     passes_ = timesteps_.size() * (1 + std::ranges::count_if(request_.bins, needs_extremes));
+    if (selection.has_columns()) passes_ *= part_count(selection);
     wire::Reduction reduction = selection;
     for (const ReductionRequest::Bins& bins : request_.bins) {
       std::optional<std::array<double, 2>> values;
@@ -63,20 +73,27 @@ class Reducer {
     for (const uint32_t timestep : timesteps_) {
       const bool is_first = line.empty();
       if (!is_first) co_await hooks_.send(std::move(line));
-      const Pass found = co_await pass(reduction, datasets_, timestep);
-      const auto write = [&] { return line_for(reduction, found, timestep, is_first); };
-      line = co_await off_loop_if_large(found.totals.size() + found.missing.size() + (is_first ? timesteps_.size() : 0),
-                                        write);
+      std::vector<BlockId> missing;
+      Totals totals;
+      if (reduction.has_columns()) {
+        co_await send_parts(reduction, timestep, missing);
+      } else {
+        totals = co_await pass<Totals>(reduction, datasets_, timestep, missing);
+      }
+      const auto write = [&] {
+        Json json = reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals);
+        std::ranges::sort(missing);
+        json["missing_blocks"] = missing;
+        if (request_.is_series && is_first) json["timesteps"] = timesteps_;
+        totals = {};
+        return line_for(std::move(json), timestep);
+      };
+      line = co_await off_loop_if_large(totals.size() + missing.size() + (is_first ? timesteps_.size() : 0), write);
     }
     co_return line;
   }
 
  private:
-  struct Pass {
-    Totals totals;
-    std::vector<BlockId> missing;
-  };
-
   // A series fails before it begins, if it would fail later.
   Async<> find_data() {
     timesteps_ = request_.timesteps;
@@ -114,53 +131,67 @@ class Reducer {
     reduction.clear_weight();
     reduction.mutable_found()->set_low(HUGE_VALF);
     reduction.mutable_found()->set_high(-HUGE_VALF);
-    for (const uint32_t timestep : timesteps_) co_await pass(reduction, datasets, timestep);
+    for (const uint32_t timestep : timesteps_) {
+      std::vector<BlockId> missing;
+      co_await pass<Totals>(reduction, datasets, timestep, missing);
+    }
     co_return std::array<double, 2>{reduction.found().low(), reduction.found().high()};
   }
 
-  Async<Pass> pass(wire::Reduction& reduction, const std::vector<DatasetPtr>& datasets, uint32_t timestep) {
-    const auto begin = [&] { return Pass{Totals(reduction), blocks_to_reduce(reduction)}; };
-    Pass pass = co_await off_loop_if_large(bin_count(reduction) + geometry().block_count(), begin);
-    Totals& totals = pass.totals;
-    FanOut job{datasets, timestep, reduction, std::move(pass.missing),
-               request_.allows_missing ? kPatienceIfAllowed : kPatience};
+  Async<> send_parts(const wire::Reduction& whole, uint32_t timestep, std::vector<BlockId>& missing) {
+    for (size_t number = 0; number < part_count(whole); ++number) {
+      wire::Reduction part = part_of(whole, number);
+      ColumnTotals totals = co_await pass<ColumnTotals>(part, datasets_, timestep, missing);
+      const auto write = [&] { return part_line(whole, part, std::exchange(totals, {}), timestep); };
+      std::string line = co_await off_loop_if_large(totals.size(), write);
+      co_await hooks_.send(std::move(line));
+    }
+  }
+
+  // Reads each block once. Adds to `missing` those that it may go without.
+  template <class Sums>
+  Async<Sums> pass(wire::Reduction& reduction, const std::vector<DatasetPtr>& datasets, uint32_t timestep,
+                   std::vector<BlockId>& missing) {
+    FanOut job{datasets, timestep, reduction, {}, request_.allows_missing ? kPatienceIfAllowed : kPatience};
+    const auto begin = [&] {
+      job.blocks = blocks_to_reduce(reduction);
+      return Sums(reduction);
+    };
+    const size_t size = reduction.has_columns() ? SIZE_MAX : bin_count(reduction) + geometry().block_count();
+    Sums totals = co_await off_loop_if_large(size, begin);
     job.room = hooks_.room;
     job.take = [&](Attachment packed) -> Async<> {
       const auto add = [&] { totals.add_packed(packed.bytes()); };
-      co_await off_loop_if_large(totals.size(), add);
-      if (!reduction.has_found()) co_return;
-      reduction.mutable_found()->set_low(std::min(reduction.found().low(), totals.lowest.value));
-      reduction.mutable_found()->set_high(std::max(reduction.found().high(), 0 - totals.highest.value));
+      co_await off_loop_if_large(packed.size() / kPackedBytesPerBin, add);
+      note_extremes(totals, reduction);
     };
     job.tick = [&](size_t done) {
       const double share = static_cast<double>(done) / std::max(static_cast<double>(job.blocks.size()), 1.0);
       return hooks_.tick((passes_done_ + share) / static_cast<double>(passes_));
     };
     co_await job.tick(0);
-    pass.missing = co_await fan_out(context_, job);
-    if (!pass.missing.empty() && !request_.allows_missing) throw no_live_copy(timestep, pass.missing);
+    const std::vector<BlockId> left = co_await fan_out(context_, job);
+    if (!left.empty() && !request_.allows_missing) throw no_live_copy(timestep, left);
+    missing.insert(missing.end(), left.begin(), left.end());
     // What has been deleted meanwhile is not shown.
     for (const DatasetPtr& dataset : datasets)
       co_await find_same_dataset(context_, dataset->description.name, dataset->id, timestep);
     ++passes_done_;
-    co_return pass;
+    co_return totals;
   }
 
   const Geometry& geometry() const { return datasets_[0]->description.geometry; }
 
-  std::string line_for(const wire::Reduction& reduction, const Pass& pass, uint32_t timestep, bool is_first) const {
+  std::string line_for(Json json, uint32_t timestep) const {
     const Dataset& dataset = datasets_[0]->description;
-    Json json = to_json(request_, reduction, pass.totals);
     json.update({{"status", "ok"},
                  {"dataset", dataset.name},
                  {"dataset_id", id_text(datasets_[0]->id)},
                  {"timestep", timestep},
                  {"time", timestep < dataset.times.size() ? Json(dataset.times[timestep]) : Json()},
-                 {"missing_blocks", pass.missing},
                  {"length_units", dataset.length_units},
                  {"time_units", dataset.time_units}});
     for (const DatasetPtr& field : datasets_) json["units"][field->description.name] = field->description.units;
-    if (request_.is_series && is_first) json["timesteps"] = timesteps_;
     return dump(json) + '\n';
   }
 

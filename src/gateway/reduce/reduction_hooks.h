@@ -16,7 +16,7 @@ using RoomForResult = std::function<Async<std::shared_ptr<const void>>(size_t by
 struct ReductionHooks {
   // Gets the share of the work that is done, several times a second. It throws to end the work.
   std::function<Async<>(double)> tick;
-  // Gets the result of each timestep but the last, as a line of JSON.
+  // Gets each line of the answer but the last.
   std::function<Async<>(std::string)> send;
   RoomForResult room;
 };

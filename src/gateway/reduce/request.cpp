@@ -8,6 +8,7 @@
 #include "common/base/fault.h"
 #include "common/protocol/convert.h"
 #include "common/protocol/dataset_json.h"
+#include "common/reduction/columns.h"
 
 namespace dlvr {
 namespace {
@@ -79,8 +80,8 @@ std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction&
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
   request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps", "level", "weight", "bins", "box",
-                      "sphere", "where", "allow_missing", "progress"});
-  kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram"}));
+                      "sphere", "where", "allow_missing", "progress", "axis", "of"});
+  kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
   if (const auto id = request.find("dataset_id")) dataset_id = dataset_id_from_json(*id);
@@ -100,7 +101,8 @@ ReductionRequest::ReductionRequest(const Json& json) {
   wants_progress = flag(request, "progress");
 
   const auto stated = request.find("bins");
-  if (kind == Kind::statistics) {
+  read_columns(request);
+  if (kind == Kind::statistics || kind == Kind::projection) {
     if (stated) stated->refuse("are for a profile or a histogram");
     return;
   }
@@ -122,6 +124,18 @@ uint32_t ReductionRequest::field_named(const JsonField& name) {
   range.set_low(-FLT_MAX);
   range.set_high(FLT_MAX);
   return datasets.size() - 1;
+}
+
+void ReductionRequest::read_columns(const JsonField& request) {
+  const auto axis = request.find("axis"), of = request.find("of");
+  if (kind != Kind::projection) {
+    if (axis || of) (axis ? axis : of)->refuse("is for a projection");
+    return;
+  }
+  wire::Columns& columns = *reduction.mutable_columns();
+  columns.set_along(axis ? static_cast<int>(axis->one_of({"x", "y", "z"})) : 2);
+  if (of) columns.set_of(static_cast<wire::Columns::Of>(of->one_of({"integral", "mean", "max", "min"})));
+  if (takes_extremes(columns) && reduction.has_weight()) request["weight"].refuse("is for an integral or a mean");
 }
 
 void ReductionRequest::read_where(const JsonField& where) {
@@ -189,6 +203,12 @@ wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset*
                                   "xyz"[axis], voxel_centre(geometry, level, axis, 0),
                                   voxel_centre(geometry, level, axis, all.high[axis] - 1),
                                   geometry.spacing[axis] * (1 << level)));
+  }
+  if (const int64_t columns = face_of(box_of(reduction).voxels, reduction.columns().along()).count();
+      reduction.has_columns() && columns > kMaxColumns) {
+    throw Fault(
+        FaultKind::too_large, "too_large",
+        fmt::format("a projection may have {} columns, not {}: give a box, or a coarser level", kMaxColumns, columns));
   }
   return reduction;
 }

@@ -8,7 +8,7 @@
 namespace dlvr {
 
 struct ReductionRequest {
-  enum class Kind { statistics, profile, histogram };
+  enum class Kind { statistics, profile, histogram, projection };
 
   // Its edges are empty until they are resolved.
   struct Bins {
@@ -33,6 +33,7 @@ struct ReductionRequest {
 
  private:
   uint32_t field_named(const JsonField& name);
+  void read_columns(const JsonField& request);
   void read_where(const JsonField& where);
   Bins read_bins(const JsonField& entry);
 };

@@ -48,6 +48,7 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
       with_moments(reduction.kind() != wire::Reduction::COUNTS),
       with_places(reduction.kind() == wire::Reduction::MOMENTS && reduction.axes().empty()) {
   for (const wire::ValueRange& range : reduction.ranges()) ranges.push_back({range.low(), range.high()});
+  if (reduction.has_columns()) columns = reduction.columns();
   if (reduction.has_weight()) weight = reduction.weight();
   if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
   for (const wire::BinAxis& axis : reduction.axes()) {
@@ -73,6 +74,7 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
       weights_(plan.weight ? counts_.size() : 0),
       moments_(plan.with_moments ? counts_.size() : 0),
       used_cells_(counts_.size()) {
+  if (plan.columns) patch_.emplace(*plan.columns);
   if (!plan.found) return;
   lowest_.value = plan.found->low;
   highest_.value = -plan.found->high;
@@ -113,6 +115,7 @@ void BlockReducer::reduce(BlockId block, std::span<const TileSet> fields, const 
                           const std::function<void()>& pace) {
   const TileGrid& grid = fields[0].index().grid();
   const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
+  if (patch_) patch_->begin(block, own);
   for (size_t tile = 0, decoded = 0; tile < grid.size(); ++tile) {
     const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
     const std::optional<Slots> slots = chosen[tile] ? slots_of(part, fields, tile) : std::nullopt;
@@ -158,6 +161,7 @@ void BlockReducer::reduce_tile(const IndexBox& tile, const IndexBox& part, const
   }
 
   const TileSummands summands{values, plan_.weight ? fields[*plan_.weight].data() : nullptr, count, plan_.with_moments};
+  if (patch_) return patch_->add(tile, part, values, summands.weights);
   if (rows * length > kFewBins) {
     if (plan_.weight) return plan_.with_moments ? scatter<true, true>(summands) : scatter<true, false>(summands);
     return plan_.with_moments ? scatter<false, true>(summands) : scatter<false, false>(summands);

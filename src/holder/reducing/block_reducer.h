@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "common/tiles/tile_set.h"
+#include "holder/reducing/column_patch.h"
 #include "holder/reducing/tile_kernels.h"
 
 namespace dlvr {
@@ -25,6 +26,7 @@ struct ReductionPlan {
   size_t bins;
   bool with_moments, with_places;
   std::optional<TileRange> found;  // If only the extremes matter.
+  std::optional<wire::Columns> columns;
 };
 
 // For one thread.
@@ -39,8 +41,9 @@ class BlockReducer {
   // The fields hold the chosen tiles whole. `pace` is called about every millisecond. After an exception, drop this.
   void reduce(BlockId block, std::span<const TileSet> fields, const std::vector<bool>& chosen,
               const std::function<void()>& pace);
-  // Call it after each block.
+  // Call one of these after each block: the second for a projection.
   void move_into(Totals& totals);
+  void append_to(std::string& packed) const { patch_->append_to(packed); }
 
  private:
   struct Scratch;
@@ -67,6 +70,7 @@ class BlockReducer {
   std::vector<uint32_t> used_cells_;
   size_t used_count_ = 0;
   Extreme lowest_, highest_;
+  std::optional<ColumnPatch> patch_;
 };
 
 }  // namespace dlvr

@@ -182,6 +182,67 @@ TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
   }
 }
 
+std::vector<double> projected(const wire::Reduction& reduction, std::span<const BlockId> blocks) {
+  const ReductionPlan plan(reduction);
+  BlockReducer reducer(plan);
+  ColumnTotals totals(reduction);
+  for (const BlockId block : blocks) {
+    const std::vector<TileSet>& fields = tiles_of(block, reduction.ranges_size());
+    reducer.reduce(block, fields, reducer.choose(block, fields), [] {});
+    std::string packed;
+    reducer.append_to(packed);
+    totals.add_packed(std::as_bytes(std::span(packed)));
+  }
+  return totals.values();
+}
+
+void expect_plain_projection(const wire::Reduction& reduction, std::span<const double> found) {
+  const int along = reduction.columns().along();
+  const IndexBox box = box_of(reduction).voxels, face = face_of(box, along);
+  for (int64_t n = 0; n < face.count(); ++n) {
+    double sum = 0, weights = 0, size = 0, low = NAN, high = NAN;
+    Index3 voxel = face.at(n);
+    for (voxel[along] = box.low[along]; voxel[along] < box.high[along]; ++voxel[along]) {
+      if (!plain_bin(reduction, voxel)) continue;
+      const double value = value_at(0, voxel),
+                   weight = reduction.has_weight() ? value_at(static_cast<int>(reduction.weight()), voxel) : 1;
+      sum += weight * value;
+      size += std::abs(weight * value);
+      weights += weight;
+      low = std::fmin(low, value);
+      high = std::fmax(high, value);
+    }
+    const double plain = std::array{sum * kGeometry.spacing[along], weights != 0 ? sum / weights : NAN, high,
+                                    low}[reduction.columns().of()];
+    ASSERT_EQ(std::isnan(found[n]), std::isnan(plain));
+    if (!std::isnan(plain)) {
+      ASSERT_NEAR(found[n], plain, 1e-12 * (size + std::abs(plain)));
+    }
+  }
+}
+
+TEST(BlockReducer, ProjectsAsAPlainLoopDoesToTheSameBitsOnEveryProcessor) {
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    wire::Reduction reduction = Dice(seed).reduction();
+    reduction.clear_axes();
+    reduction.clear_kind();
+    reduction.mutable_columns()->set_along(seed % 3);
+    reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
+    if (takes_extremes(reduction.columns())) reduction.clear_weight();
+    std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+    const std::vector<double> values = projected(reduction, blocks);
+    ASSERT_NO_FATAL_FAILURE(expect_plain_projection(reduction, values));
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      std::ranges::reverse(blocks);
+      const std::vector<double> again = projected(reduction, blocks);
+      hwy::SetSupportedTargetsForTest(0);
+      ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(again)), std::as_bytes(std::span(values))));
+    }
+  }
+}
+
 TEST(ValueBins, FindsTheSlotsOfTheFloatsNextToEachEdge) {
   std::mt19937 random(7);
   std::uniform_real_distribution<double> between(-1, 1);

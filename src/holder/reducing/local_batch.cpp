@@ -11,6 +11,7 @@ namespace {
 // A piece is worth a trip to a thread, and is a millisecond or two of work unless one block is more.
 constexpr size_t kPieceBytes = 4 << 20, kMostBlocksPerPiece = 64;
 constexpr size_t kMostBinsOnLoop = 4096;
+constexpr size_t kFullResultBytes = 4 << 20;
 
 size_t level_bytes(const ReductionPlan& plan) {
   const size_t edge = (plan.geometry.block >> plan.box.level) + 2 * kBorder;
@@ -148,8 +149,13 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
   reducer.reduce(block, fields, chosen, go_on);
 
   const std::scoped_lock lock(mutex_);
-  if (!totals_) totals_.emplace(order_.reduction());
-  reducer.move_into(*totals_);
+  if (plan_.columns) {
+    reducer.append_to(columns_);
+    is_full_ = columns_.size() >= kFullResultBytes;
+  } else {
+    if (!totals_) totals_.emplace(order_.reduction());
+    reducer.move_into(*totals_);
+  }
   reply_.add_done(block);
 }
 
@@ -160,7 +166,7 @@ void LocalBatch::pace() const {
 
 Parcel<wire::Reduced> LocalBatch::finish() {
   const std::scoped_lock lock(mutex_);
-  Parcel<wire::Reduced> reply{std::move(reply_), totals_ ? Attachment::of(totals_->packed()) : Attachment()};
+  Parcel<wire::Reduced> reply{std::move(reply_), Attachment::of(totals_ ? totals_->packed() : std::move(columns_))};
   idle_reducers_.clear();
   totals_.reset();
   return reply;

@@ -40,6 +40,8 @@ class LocalBatch {
   Parcel<wire::Reduced> finish();
 
   static Fault stopped() { return {FaultKind::unavailable, "stopped", "the gateway no longer wants this"}; }
+  // Whether its result is so large that it should begin no more pieces.
+  bool is_full() const { return is_full_; }
   void stop() { is_stopped_ = true; }
   bool is_stopped() const { return is_stopped_; }
 
@@ -57,11 +59,12 @@ class LocalBatch {
   const size_t block_bytes_, blocks_per_piece_;
   std::vector<std::vector<BlockKey>> keys_;  // By field.
   std::map<std::pair<size_t, BlockId>, const wire::SourcedBlocks*> sources_;
-  std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> is_stopped_ = false, is_full_ = false;
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<std::unique_ptr<BlockReducer>> idle_reducers_;
   std::optional<Totals> totals_;
+  std::string columns_;
   wire::Reduced reply_;
 };
 

@@ -73,7 +73,9 @@ Async<Parcel<wire::Reduced>> ReduceService::reduce(Incoming<wire::ReduceBlocks> 
 }
 
 Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t piece, Time deadline) {
-  const auto is_wanted = [&] { return !batch->is_stopped() && (piece == 0 || Clock::now() < deadline); };
+  const auto is_wanted = [&] {
+    return !batch->is_stopped() && (piece == 0 || (Clock::now() < deadline && !batch->is_full()));
+  };
   if (!is_wanted()) co_return;
   LocalBatch::Fetched fetched;
   std::shared_ptr<void> room;

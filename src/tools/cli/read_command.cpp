@@ -52,15 +52,6 @@ LevelBox chosen_box(const NumberOptions& options, const Geometry& geometry) {
   return LevelBox::meeting(geometry, static_cast<Level>(options.level), box, "the box");
 }
 
-// Version 1.0. Its length is a multiple of 64.
-std::string npy_header(const std::vector<int32_t>& shape) {
-  constexpr size_t kHeaderBytes = 128, kPreambleBytes = 10;
-  const std::string fields = fmt::format("{{'descr': '<f4', 'fortran_order': False, 'shape': ({}{})}}",
-                                         fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
-  return std::string(kNpyMagic) + '\1' + '\0' + static_cast<char>(kHeaderBytes - kPreambleBytes) + '\0' +
-         fmt::format("{:<{}}\n", fields, kHeaderBytes - kPreambleBytes - 1);
-}
-
 void save_box(const NumberOptions& options) {
   const Access access = options.cluster.access();
   Client client(access);
@@ -76,7 +67,7 @@ void save_box(const NumberOptions& options) {
   for (int axis = 2; axis >= 0; --axis) {
     if (!options.planes[axis]) shape.push_back(box.voxels.size(axis));
   }
-  std::string file = npy_header(shape);
+  std::string file = npy_header("<f4", shape);
   const size_t start = file.size();
   file.resize(start + box.bytes());
   read_box(access, from, box, {reinterpret_cast<float*>(file.data() + start), box.bytes() / sizeof(float)});

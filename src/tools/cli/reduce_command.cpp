@@ -1,14 +1,17 @@
 // The commands that have the holders reduce a timestep to a few numbers.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 
 #include <ranges>
 
 #include "common/base/fault.h"
 #include "tools/cli/command.h"
 #include "tools/cli/upload_options.h"
+#include "tools/client/files.h"
 #include "tools/client/reduction_call.h"
 #include "tools/ingest/progress_line.h"
+#include "tools/source/npy.h"
 
 namespace dlvr {
 namespace {
@@ -94,10 +97,10 @@ struct ReduceOptions {
     command.add_option("--where", where, "Only where a dataset's values lie in a range. One end may be left empty")
         ->type_name("[DATASET:]MIN:MAX");
     command.add_flag("--allow-missing", allows_missing, "Leave out blocks that have no live copy, and list them");
-    command.add_flag("--json", json, "Print a line of JSON for each timestep, and no table");
+    command.add_flag("--json", json, "Report in JSON, a line for each timestep");
   }
 
-  Json request(const char* kind) const {
+  Json request(std::string_view kind) const {
     Json asked = {{"kind", kind},
                   {"dataset", dataset},
                   {"timestep", or_null(timestep)},
@@ -108,7 +111,7 @@ struct ReduceOptions {
     if (timesteps) asked["timesteps"] = timesteps_in(*timesteps);
     if (!sphere.empty()) asked["sphere"] = {{"centre", {sphere[0], sphere[1], sphere[2]}}, {"radius", sphere[3]}};
     for (const std::string& range : where) asked["where"].push_back(range_in(range));
-    if (kind != std::string_view("statistics")) asked["bins"].push_back(bins[0].json());
+    if (kind == "profile" || kind == "histogram") asked["bins"].push_back(bins[0].json());
     if (bins[1].dataset) asked["bins"].push_back(bins[1].json());
     return asked;
   }
@@ -160,19 +163,70 @@ void print_rows(const Json& result, std::vector<size_t> bin, bool& has_heading) 
   fmt::print("{}\n", fmt::join(std::views::values(row) | std::views::transform(text), "\t"));
 }
 
-void run(const ReduceOptions& options, const char* kind) {
-  const Json request = options.request(kind);
+void call(const ReduceOptions& options, const Json& request, const std::function<void(const Json&)>& take) {
   Client client(options.cluster.access());
   ProgressLine progress;
-  bool has_heading = false;
-  const auto take = [&](const Json& result) {
+  const auto warn_and_take = [&](const Json& line) {
     progress.erase();
-    if (const size_t missing = result.at("missing_blocks").size())
-      progress.say(fmt::format("warning: timestep {} lacks {} blocks", dump(result.at("timestep")), missing));
-    options.json ? fmt::print("{}\n", dump(result)) : print_rows(result, {}, has_heading);
+    if (const size_t missing = line.value("missing_blocks", Json()).size())
+      progress.say(fmt::format("warning: timestep {} lacks {} blocks", dump(line.at("timestep")), missing));
+    take(line);
     std::fflush(stdout);
   };
-  call_reduction(client, request, take, [&](double done) { progress.show_if_due(fmt::format("{:.0f}%", 100 * done)); });
+  call_reduction(client, request, warn_and_take,
+                 [&](double done) { progress.show_if_due(fmt::format("{:.0f}%", 100 * done)); });
+}
+
+void run(const ReduceOptions& options, const char* kind) {
+  bool has_heading = false;
+  call(options, options.request(kind), [&](const Json& result) {
+    options.json ? fmt::print("{}\n", dump(result)) : print_rows(result, {}, has_heading);
+  });
+}
+
+// Into the picture that begins at `start`.
+void paste(const Json& part, size_t start, std::string& pictures) {
+  using Pair = std::array<uint32_t, 2>;
+  const Pair shape = part.at("shape"), first = part.at("first"), size = part.at("size");
+  const auto& text = part.at("values").get_ref<const std::string&>();
+  std::vector<unsigned char> bytes(text.size());
+  const int decoded =
+      EVP_DecodeBlock(bytes.data(), reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
+  const size_t row_bytes = sizeof(double) * size[1];
+  pictures.resize(start + sizeof(double) * shape[0] * shape[1]);
+  if (std::cmp_less(decoded, row_bytes * size[0])) throw std::runtime_error("the gateway's answer is malformed");
+  for (size_t row = 0; row < size[0]; ++row) {
+    pictures.replace(start + sizeof(double) * ((first[0] + row) * shape[1] + first[1]), row_bytes,
+                     reinterpret_cast<const char*>(bytes.data()) + row * row_bytes, row_bytes);
+  }
+}
+
+struct ProjectOptions : ReduceOptions {
+  std::string axis = "z", of = "integral";
+  std::filesystem::path output = "projection.npy";
+};
+
+void save_projection(const ProjectOptions& options) {
+  Json request = options.request("projection");
+  request.update({{"axis", options.axis}, {"of", options.of}});
+  std::string pictures;
+  std::vector<Json> results;
+  size_t start = 0;
+  call(options, request, [&](const Json& line) {
+    if (line.at("status") == "part") return paste(line, start, pictures);
+    start = pictures.size();
+    results.push_back(line);
+  });
+  std::vector<int32_t> shape = results[0].at("shape");
+  if (options.timesteps) shape.insert(shape.begin(), static_cast<int32_t>(results.size()));
+  write_output(options.output, pictures.insert(0, npy_header("<f8", shape)));
+  FILE* const report = is_standard_output(options.output) ? stderr : stdout;
+  if (options.json)
+    return fmt::print(
+        report, "{}\n",
+        fmt::join(results | std::views::transform([](const Json& result) { return dump(result); }), "\n"));
+  fmt::print(report, "{}: an array of shape ({}), from {} to {}\n", options.output.string(), fmt::join(shape, ", "),
+             dump(results[0].at("min")), dump(results[0].at("max")));
 }
 
 CLI::App& add_command(CLI::App& program, const std::shared_ptr<ReduceOptions>& options, const char* kind,
@@ -212,6 +266,17 @@ const Command kHistogram(Topic::data, [](CLI::App& program) {
   command.footer(R"(Examples:
   dlvr histogram --dir demo --dataset nova --bins 100 --scale log
   dlvr histogram --dir demo --dataset density --with temperature --scale log --with-scale log --weight density)");
+});
+
+const Command kProject(Topic::data, [](CLI::App& program) {
+  const auto options = std::make_shared<ProjectOptions>();
+  CLI::App& command = *program.add_subcommand("project", "Save the integral, mean or extreme along an axis as .npy");
+  options->add_to(command);
+  command.add_option("--axis", options->axis, "x, y or z (z)");
+  command.add_option("--kind", options->of, "integral, mean, max or min (integral)");
+  command.add_option("-o,--output", options->output, "Where to save it (projection.npy); - for the standard output");
+  command.footer("Example:\n  dlvr project --dir demo --dataset nova --axis y -o column_density.npy");
+  command.callback([options] { save_projection(*options); });
 });
 
 }  // namespace

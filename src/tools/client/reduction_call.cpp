@@ -13,6 +13,7 @@ void call_reduction(Client& client, Json request, const std::function<void(const
   const auto on_line = [&](std::string_view text) {
     const Json line = parse_json(text, "the gateway's answer");
     if (line.at("status") == "running") return progress(line.at("done"));
+    if (line.at("status") == "part") return is_whole ? void() : take(line);
     if (line.at("status") != "ok") {
       refusal = {line.at("http_status"), std::string(text)};
       return;

@@ -5,7 +5,8 @@
 namespace dlvr {
 
 // Gives each timestep's result to `take` once, in order, and the share that is done to `progress`. If a gateway fails,
-// another goes on from the first timestep that has no result. Throws a refusal as its Fault.
+// another goes on from the first timestep that has no result. A projection's parts come before its result, and may come
+// twice. Throws a refusal as its Fault.
 void call_reduction(Client& client, Json request, const std::function<void(const Json&)>& take,
                     const std::function<void(double)>& progress);
 

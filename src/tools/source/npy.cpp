@@ -1,6 +1,7 @@
 #include "tools/source/npy.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cstring>
@@ -75,6 +76,14 @@ std::unique_ptr<StoredArray> open_npy(const std::filesystem::path& path) {
                            .fastest = fortran ? FastestAxis::z : FastestAxis::x,
                            .encoding = {.type = parse_descr(path, after_key(path, header, "descr"))}};
   return open_raw(path, layout, file.tellg());
+}
+
+std::string npy_header(std::string_view type, const std::vector<int32_t>& shape) {
+  constexpr size_t kHeaderBytes = 128, kPreambleBytes = 10;
+  const std::string fields = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}{})}}", type,
+                                         fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
+  return std::string(kNpyMagic) + '\1' + '\0' + static_cast<char>(kHeaderBytes - kPreambleBytes) + '\0' +
+         fmt::format("{:<{}}\n", fields, kHeaderBytes - kPreambleBytes - 1);
 }
 
 }  // namespace dlvr

@@ -1,0 +1,89 @@
+"""A dataset's integral, mean or extreme along an axis."""
+
+from __future__ import annotations
+
+import hashlib
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+import numpy.typing as npt
+
+from .frame import Json
+from .slices import AXES, Panel, draw_panel
+
+if TYPE_CHECKING:
+    from matplotlib.figure import Figure
+
+
+@dataclass(frozen=True, eq=False)
+class Projection:
+    """It shows inline in a notebook, and NumPy takes it as an array.
+
+    `values` has the shape (ny, nx) along z, (nz, nx) along y, and (nz, ny) along x. In a series, it and `timestep`
+    and `missing_blocks` have a first axis for time, and indexing gives one timestep's.
+    """
+
+    values: npt.NDArray[np.float64] = field(repr=False)
+    dataset: Json = field(repr=False)  # Its description.
+    axis: str
+    kind: str
+    units: str  # Of the values. Empty if a part of them is not known.
+    level: int
+    timestep: Any
+    missing_blocks: list[Any] = field(repr=False)  # Empty, unless allow_missing=True.
+    extent: tuple[float, ...] = field(repr=False)  # Left, right, bottom and top, for imshow with origin="lower".
+    request: Json = field(repr=False)
+
+    @classmethod
+    def from_answers(cls, dataset: Json, request: Json, answers: list[Json]) -> Projection:
+        first, across = answers[0], [n for n, name in enumerate(AXES) if name != request["axis"]]
+        extent = tuple(first[corner][n] for n in across for corner in ("min", "max"))
+        values, timesteps, missing = (
+            [each[key] for each in answers] for key in ("values", "timestep", "missing_blocks")
+        )
+        units = [first["units"][dataset["name"]]]
+        if request["of"] == "integral":
+            units += [*([first["units"][request["weight"]]] if request["weight"] else []), first["length_units"]]
+        product = " \N{MULTIPLICATION SIGN} ".join(units) if all(units) else ""
+        what = dataset, request["axis"], request["of"], product, first["level"]
+        if request["timesteps"] is None:
+            return cls(values[0], *what, timesteps[0], missing[0], extent, request)
+        return cls(np.stack(values), *what, np.array(timesteps), missing, extent, request)
+
+    def __getitem__(self, index: int) -> Projection:
+        if self.values.ndim == 2:
+            raise TypeError("only a series can be indexed: this projection's numbers are in .values")
+        what = self.dataset, self.axis, self.kind, self.units, self.level
+        when = int(self.timestep[index]), self.missing_blocks[index]
+        return Projection(self.values[index], *what, *when, self.extent, self.request)
+
+    @property
+    def centres(self) -> list[npt.NDArray[np.float64]]:
+        """The coordinates of the columns, and of the rows."""
+        sides = zip(self.extent[::2], self.extent[1::2], self.values.shape[::-1], strict=False)
+        return [start + (end - start) / count * (np.arange(count) + 0.5) for start, end, count in sides]
+
+    @property
+    def manifest(self) -> Json:
+        """`reduction` is a request for it, and `sha256` is of its values."""
+        asked = self.request | {"timestep": self.timestep, "timesteps": None}
+        return {"reduction": asked, "sha256": hashlib.sha256(self.values.data).hexdigest()}
+
+    def figure(self, **options: Any) -> Figure:
+        """Draws it with its coordinates and a colour bar. It takes the options of Slice.figure."""
+        if self.values.ndim != 2:
+            raise ValueError("a figure is of one timestep: index the series first")
+        name = self.dataset.get("field") or self.dataset["name"]
+        weighted = f", weighted by {self.request['weight']}" if self.request["weight"] else ""
+        missing = f", {len(self.missing_blocks)} BLOCKS MISSING" if self.missing_blocks else ""
+        labelled = self.dataset | {"field": f"{self.kind} of {name}", "units": self.units}
+        title = f"along {self.axis}{weighted}{missing}"
+        panel = Panel(self.values, labelled, self.timestep, self.level, self.axis, self.extent, title, self.manifest)
+        return draw_panel(panel, **options)
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> npt.NDArray[Any]:
+        return np.array(self.values, dtype) if copy else np.asarray(self.values, dtype)
+
+    def _repr_png_(self) -> bytes | None:
+        return bytes(self.figure()._repr_png_()) if self.values.ndim == 2 else None

@@ -1,0 +1,121 @@
+#include "holder/reducing/column_patch.h"
+
+#include <cfloat>
+
+#include "holder/reducing/tile_kernels.h"
+
+#ifndef DLVR_COLUMN_PATCH_SHARED
+#define DLVR_COLUMN_PATCH_SHARED
+namespace dlvr {
+
+// Rows of voxels along x, and the columns that they go to.
+struct ColumnPatch::Rows {
+  const IndexBox &tile, &part, &face;
+  int along;
+  const float *values, *weights;
+  double *totals, *total_weights;
+  double sign;  // A minimum is the maximum of the negated values.
+};
+
+}  // namespace dlvr
+#endif
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "holder/reducing/column_patch.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace dlvr::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A lane is a column.
+template <wire::Columns::Of kOf, class Doubles, class Lanes, class Mask>
+HWY_INLINE void add_voxels(Doubles doubles, Lanes value, Lanes weight, Mask is_wanted, Lanes& total, Lanes& weights) {
+  const Mask counts = hn::And(is_wanted, hn::Abs(value) <= hn::Set(doubles, FLT_MAX));
+  if constexpr (kOf == wire::Columns::MAX) {
+    total = hn::Max(total, hn::IfThenElse(counts, value * weight, total));
+  } else {
+    total += hn::IfThenElseZero(counts, value * weight);
+    if constexpr (kOf == wire::Columns::MEAN) weights += hn::IfThenElseZero(counts, weight);
+  }
+}
+
+// Neighbouring columns lie along x, or along y in a projection along x.
+template <wire::Columns::Of kOf, bool kAlongX>
+void add_columns(const ColumnPatch::Rows& rows) {
+  const hn::CappedTag<double, kSumLanes> doubles;
+  const hn::Rebind<float, decltype(doubles)> floats;
+  const hn::Rebind<int32_t, decltype(doubles)> ints;
+  const int lanes = static_cast<int>(hn::Lanes(doubles)), along = rows.along, beside = kAlongX ? 1 : 0;
+  const int above = 3 - along - beside;
+  const int64_t step = std::array{1, rows.tile.size(0), rows.tile.size(0) * rows.tile.size(1)}[along];
+  const auto sign = hn::Set(doubles, rows.sign);
+  Index3 at = rows.part.low;
+  for (; at[above] < rows.part.high[above]; ++at[above]) {
+    for (at[beside] = rows.part.low[beside]; at[beside] < rows.part.high[beside]; at[beside] += lanes) {
+      const int left = rows.part.high[beside] - at[beside];
+      const auto is_wanted = hn::FirstN(doubles, left);
+      const auto places = hn::Min(hn::Iota(ints, 0), hn::Set(ints, left - 1)) * hn::Set(ints, rows.tile.size(0));
+      const auto load = [&](const float* from) HWY_ATTR {
+        return hn::PromoteTo(doubles, kAlongX ? hn::GatherIndex(floats, from, places) : hn::LoadU(floats, from));
+      };
+      Index3 column = at;
+      column[along] = 0;
+      const int64_t first = rows.face.offset(column);
+      auto total = hn::LoadU(doubles, rows.totals + first);
+      auto weights = kOf == wire::Columns::MEAN ? hn::LoadU(doubles, rows.total_weights + first) : sign;
+      for (int64_t n = rows.tile.offset(at), end = n + step * rows.part.size(along); n < end; n += step)
+        add_voxels<kOf>(doubles, load(rows.values + n), rows.weights ? load(rows.weights + n) : sign, is_wanted, total,
+                        weights);
+      hn::StoreU(total, doubles, rows.totals + first);
+      if constexpr (kOf == wire::Columns::MEAN) hn::StoreU(weights, doubles, rows.total_weights + first);
+    }
+  }
+}
+
+template <bool kAlongX>
+constexpr std::array kAdders{&add_columns<wire::Columns::INTEGRAL, kAlongX>, &add_columns<wire::Columns::MEAN, kAlongX>,
+                             &add_columns<wire::Columns::MAX, kAlongX>, &add_columns<wire::Columns::MAX, kAlongX>};
+
+void add_rows(const ColumnPatch::Rows& rows, wire::Columns::Of of) {
+  (rows.along == 0 ? kAdders<true> : kAdders<false>)[of](rows);
+}
+
+}  // namespace
+}  // namespace dlvr::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace dlvr {
+namespace {
+
+HWY_EXPORT(add_rows);
+
+}  // namespace
+
+void ColumnPatch::begin(BlockId block, const IndexBox& voxels) {
+  block_ = block;
+  face_ = face_of(voxels, columns_.along());
+  totals_.assign(face_.count() + kSumLanes, takes_extremes(columns_) ? -HUGE_VAL : 0);
+  weights_.assign(columns_.of() == wire::Columns::MEAN ? totals_.size() : 0, 0);
+}
+
+void ColumnPatch::add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights) {
+  const double sign = columns_.of() == wire::Columns::MIN ? -1 : 1;
+  const Rows rows{tile, part, face_, columns_.along(), values, weights, totals_.data(), weights_.data(), sign};
+  HWY_DYNAMIC_DISPATCH(add_rows)(rows, columns_.of());
+}
+
+void ColumnPatch::append_to(std::string& packed) const {
+  packed.append(reinterpret_cast<const char*>(&block_), sizeof block_);
+  for (const std::vector<double>* numbers : {&totals_, &weights_}) {
+    if (!numbers->empty())
+      packed.append(reinterpret_cast<const char*>(numbers->data()), sizeof(double) * face_.count());
+  }
+}
+
+}  // namespace dlvr
+#endif
