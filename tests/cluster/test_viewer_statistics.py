@@ -30,7 +30,7 @@ def test_it_measures_what_is_on_show_and_forgets_what_is_not(browser, cluster):
     assert "33% of them lie beyond" in page["measure-note"].text
     ActionChains(page.driver, duration=0).move_to_element(page["measured-bars"]).perform()
     low, _, high, count, _ = page["measured-bars"].get_attribute("title").replace(":", "").split()
-    assert int(count) == ((RAMP >= float(low)) & (RAMP < float(high))).sum() > 0
+    assert int(count) == np.ceil(float(high)) - np.ceil(float(low)) > 0
 
     page.set("time", 1)
     assert page["measured"].text == "" and not page["measured-bars"].is_displayed()
