@@ -182,6 +182,105 @@ TEST(BlockReducer, AgreesWithAPlainLoopAndHasTheSameBitsOnEveryProcessor) {
   }
 }
 
+std::vector<double> projected(const wire::Reduction& reduction, std::span<const BlockId> blocks) {
+  const ReductionPlan plan(reduction);
+  BlockReducer reducer(plan);
+  ColumnTotals totals(reduction);
+  for (const BlockId block : blocks) {
+    const std::vector<TileSet>& fields = tiles_of(block, reduction.ranges_size());
+    reducer.reduce(block, fields, reducer.choose(block, fields), [] {});
+    std::string packed;
+    reducer.append_to(packed);
+    totals.add_packed(std::as_bytes(std::span(packed)));
+  }
+  return totals.values();
+}
+
+void expect_plain_projection(const wire::Reduction& reduction, std::span<const double> found) {
+  const int along = reduction.columns().along();
+  const IndexBox box = box_of(reduction).voxels, face = face_of(box, along);
+  for (int64_t n = 0; n < face.count(); ++n) {
+    double sum = 0, weights = 0, size = 0, low = NAN, high = NAN;
+    Index3 voxel = face.at(n);
+    for (voxel[along] = box.low[along]; voxel[along] < box.high[along]; ++voxel[along]) {
+      if (!plain_bin(reduction, voxel)) continue;
+      const double value = value_at(0, voxel),
+                   weight = reduction.has_weight() ? value_at(static_cast<int>(reduction.weight()), voxel) : 1;
+      sum += weight * value;
+      size += std::abs(weight * value);
+      weights += weight;
+      low = std::fmin(low, value);
+      high = std::fmax(high, value);
+    }
+    const double plain = std::array{sum * kGeometry.spacing[along], weights != 0 ? sum / weights : NAN, high,
+                                    low}[reduction.columns().of()];
+    ASSERT_EQ(std::isnan(found[n]), std::isnan(plain));
+    if (!std::isnan(plain)) {
+      ASSERT_NEAR(found[n], plain, 1e-12 * (size + std::abs(plain)));
+    }
+  }
+}
+
+TEST(BlockReducer, ProjectsAsAPlainLoopDoesToTheSameBitsOnEveryProcessor) {
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    wire::Reduction reduction = Dice(seed).reduction();
+    reduction.clear_axes();
+    reduction.clear_kind();
+    reduction.mutable_columns()->set_along(seed % 3);
+    reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
+    if (takes_extremes(reduction.columns())) reduction.clear_weight();
+    std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+    const std::vector<double> values = projected(reduction, blocks);
+    ASSERT_NO_FATAL_FAILURE(expect_plain_projection(reduction, values));
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      std::ranges::reverse(blocks);
+      const std::vector<double> again = projected(reduction, blocks);
+      hwy::SetSupportedTargetsForTest(0);
+      ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(again)), std::as_bytes(std::span(values))));
+    }
+  }
+}
+
+TEST(ValueBins, FindsTheSlotsOfTheFloatsNextToEachEdge) {
+  std::mt19937 random(7);
+  std::uniform_real_distribution<double> between(-1, 1);
+  const auto values = std::make_unique<TileArray<float>>();
+  const auto slots = std::make_unique<TileArray<int32_t>>();
+  int calculated = 0;
+  for (int round = 0; round < 600; ++round) {
+    const int bins = 50 + static_cast<int>(random() % 2000);
+    const double start = 80 * between(random), length = std::exp(5 * between(random));
+    wire::BinAxis axis;
+    for (int n = 0; n <= bins; ++n) {
+      const double even = start + length * n / bins;
+      axis.add_edges(std::array{even, std::exp(even), even * even * even}[round % 3]);
+    }
+    const ValueBins binned(axis);
+    calculated += binned.spacing ? 1 : 0;
+    constexpr int kCount = 8192;
+    // A vector's lanes are alike, or one in doubt would have the others searched for too.
+    for (int n = 0; n < kCount; n += kSumLanes) {
+      const float edge = float_at_least(axis.edges(static_cast<int>(random() % (bins + 1))));
+      const uint32_t steps = random() % (1U << random() % 32);
+      const auto value = std::bit_cast<float>(std::bit_cast<uint32_t>(edge) + (random() % 2 == 0 ? steps : -steps));
+      std::fill_n(values->data() + n, kSumLanes, std::isfinite(value) ? value : 0);
+    }
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      find_slots(binned, {0, bins + 1}, values->data(), kCount, slots->data());
+      hwy::SetSupportedTargetsForTest(0);
+      for (int n = 0; n < kCount; n += kSumLanes) {
+        const double value = (*values)[n];
+        const auto below = std::ranges::upper_bound(axis.edges(), value) - axis.edges().begin();
+        ASSERT_EQ((*slots)[n], value == axis.edges(bins) ? bins : below) << round << " " << value;
+      }
+    }
+  }
+  EXPECT_GT(calculated, 200);
+}
+
 TEST(BlockReducer, ChoosesOnlyTilesThatCanCount) {
   wire::Reduction reduction;
   *reduction.mutable_geometry() = to_wire(kGeometry);
