@@ -238,7 +238,7 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     only.share.stripes = stripes;
     only.share.part = 1;
   } else {
-    // About so many would draw it within a grain or two. A floor's region has a hundred candidates.
+    // About so many would draw it within a grain or two. A sketch's region has a hundred candidates.
     const size_t count = std::min<size_t>(offers.size(), 4 + 4 * std::min(only.whole_s / grain_s, 1e3));
     std::ranges::nth_element(shortlist, shortlist.begin() + static_cast<ptrdiff_t>(count - 1), {},
                              [&](const Offer* offer) { return cost_with(*offer, 2.0 / static_cast<double>(count)); });

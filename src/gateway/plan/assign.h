@@ -44,7 +44,7 @@ struct Share {
   std::vector<HolderId> lenders;  // If it borrows.
   double lent_bytes = 0;
 
-  // Whether its holder could not do it in this time even with nothing else to do. A floor on trial gets as much doubt.
+  // Whether its holder could not do it in this time even with nothing else to do.
   bool is_hopeless(Duration time_left, const Tuning& tuning) const {
     return time_left < kLeastTime || seconds > tuning.hope * tuning.hope * to_seconds(time_left);
   }

@@ -25,11 +25,11 @@ class LinkModel {
   void note_bytes(size_t bytes, Time now);
   // `delay` is how much longer the answer took to come than that holder's quickest.
   void note_answer(HolderId holder, size_t bytes, Duration delay, Time now);
-  // The same delay, of a message that waited on its way only as a floor's answer would.
+  // The same delay, of a message that waited on its way only as a sketch's answer would.
   void note_queue(HolderId holder, Duration delay, Time now);
   // Whether it has lately been taking in nearly all that it can.
   bool is_full(Time now) const;
-  // How long a floor's answers wait behind what is already on the way, while it is full.
+  // How long a sketch's answers wait behind what is already on the way, while it is full.
   double queue_s(Time now) const;
   // Whether many holders have lately sent more than it carries.
   bool is_congested(Time now) const;

@@ -65,7 +65,7 @@ Tariff Prices::tariff(const Seconds& backlog, double time_s, const Tuning& tunin
     const double lone = resource < kGatewayLink ? tuning.lone : 0;  // Other gateways may want the holders.
     const double surge = is_contended() ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
-    // Holders draw later frames' floors first, but a gateway knows no priorities and has to leave room for them.
+    // Holders draw later frames' sketches first, but a gateway knows no priorities and has to leave room for them.
     tariff.room[resource] =
         tuning.fullest * time_s - (resource < kGatewayLink ? 1 : tuning.backlog_margin) * backlog[resource];
   }
