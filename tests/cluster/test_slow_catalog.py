@@ -242,7 +242,7 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         assert time.monotonic() - began < 0.2
 
 
-@pytest.mark.xfail(raises=OSError, reason="each step of a change has a time limit, but the whole has none")
+@pytest.mark.xfail(strict=True, raises=OSError, reason="each step of a change has a time limit, but the whole has none")
 def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("token create", "ada")
@@ -252,7 +252,7 @@ def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(st
         contextlib.closing(http.client.HTTPConnection(address, timeout=20)) as connection,
     ):
         for proxy in proxies:
-            proxy.delay_s = 3
+            proxy.delay_s = 5  # Longer than a change's lease, so it takes about 47 s. With 3 s it mostly takes 9.
         connection.request("DELETE", "/v1/tokens/ada", headers={"Authorization": f"Bearer {cluster.token}"})
         assert connection.getresponse().status in (200, 503)
 
