@@ -195,6 +195,18 @@ TEST_F(NarrowGateway, SketchesThatAreLateTogetherAllLeaveInTime) {
   EXPECT_LE(delivery.sent_by(), kStart + 2200ms);
 }
 
+TEST_F(NarrowGateway, ASmallSketchAndALargePictureThatAreLateTogetherBothLeaveInTime) {
+  gateway_bytes_per_s = 3.0 * kBytes;
+  const FrameId small = ask(open(kWide), 2s, 64), large = ask(open(kWide), 2010ms);
+  now = kStart + 1890ms;
+  make(small, unshown, 4000);
+  make(large, final, 0.9 * kBytes);
+  EXPECT_EQ(wait_for_png().frame, small);
+  EXPECT_LE(delivery.sent_by(), kStart + 2200ms);
+  EXPECT_EQ(wait_for_png().frame, large);
+  EXPECT_LE(delivery.sent_by(), kStart + 2210ms);
+}
+
 TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
   const FrameId frame = ask(open(kWide));
   const Time before = delivery.drawing_deadline(frame);
