@@ -1,5 +1,6 @@
 # `cmake --install build` installs the program and its systemd unit. `scripts/build package` makes a .deb of them.
-install(FILES deploy/dlvr@.service DESTINATION lib/systemd/system)
+install(FILES deploy/dlvr@.service deploy/lent.slice DESTINATION lib/systemd/system)
+install(FILES deploy/holder-yields.conf DESTINATION lib/systemd/system/dlvr@holder.service.d)
 install(FILES deploy/modules.conf DESTINATION lib/modules-load.d RENAME dlvr.conf)
 install(FILES deploy/holder.toml DESTINATION share/doc/dlvr/examples)
 

@@ -50,6 +50,8 @@ void write_private_text(const std::filesystem::path& file, std::string_view text
   std::filesystem::rename(draft, file);
 }
 
+void sync_file(const std::filesystem::path& file) { flush(file, fsync); }
+
 void sync_folder(const std::filesystem::path& folder) {
   std::vector<std::filesystem::path> paths(std::filesystem::recursive_directory_iterator(folder), {});
   // Starting every write first lets thousands of files share one commit of the journal.

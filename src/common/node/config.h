@@ -30,6 +30,7 @@ struct NodeConfig {
   struct Holder {
     std::vector<std::string> gateways;  // Their `advertise` addresses, to join through.
     int64_t cache_mb = 1024;
+    int64_t drawing_mb = 0;  // For the decoded bricks of the tasks that are under way. 0: no limit.
     int64_t disk_mb = 0;     // 0: as much as the disk has room for.
     bool part_time = false;  // It is often off, as at night.
     double link_mbit = 0;    // The most traffic, each way. 0: no limit.
@@ -102,6 +103,7 @@ void for_each_key(Config& config, Visit visit) {
   visit("revoked", config.revoked);
   visit("holder.gateways", config.holder.gateways);
   visit("holder.cache_mb", config.holder.cache_mb);
+  visit("holder.drawing_mb", config.holder.drawing_mb);
   visit("holder.disk_mb", config.holder.disk_mb);
   visit("holder.part_time", config.holder.part_time);
   visit("holder.link_mbit", config.holder.link_mbit);

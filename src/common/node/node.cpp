@@ -33,6 +33,11 @@ Credentials start(const NodeConfig& config) {
   return credentials;
 }
 
+LinkSettings link_of(const NodeConfig& config) {
+  const double own = config.role == Role::holder ? config.holder.link_mbit : 0, injected = config.injected.link_mbit;
+  return {own > 0 && injected > 0 ? std::min(own, injected) : own + injected, config.injected.rtt_ms};
+}
+
 double resident_bytes() {
   double total_pages = 0;
   double resident_pages = 0;
@@ -64,9 +69,7 @@ void add_fleet_metrics(Metrics& metrics, const Fleet& fleet) {
 
 }  // namespace
 
-Node::Node(NodeConfig config)
-    : config_(std::move(config)),
-      endpoint_(loop_, start(config_), {.mbit_s = config_.injected.link_mbit, .rtt_ms = config_.injected.rtt_ms}) {
+Node::Node(NodeConfig config) : config_(std::move(config)), endpoint_(loop_, start(config_), link_of(config_)) {
   for (const std::string& name : config_.revoked) endpoint_.revoke(name);
   if (config_.role == Role::gateway) {
     fleet_ = std::make_unique<Fleet>(endpoint_);

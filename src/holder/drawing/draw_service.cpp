@@ -59,6 +59,8 @@ DrawService::DrawService(Node& node, Store& store)
       draw_threads_(usable_cores(), node.config().holder.yields, brick_cache_, bricks_, throttle_,
                     [this] { send_answers_soon(); }),
       uplink_(node.endpoint(), draw_threads_) {
+  if (const int64_t most_mb = node.config().holder.drawing_mb; most_mb > 0)
+    draw_threads_.with_queue([=](DrawQueue& queue) { queue.limit_drawing_bytes(most_mb << 20); });
   add_routes(node.router());
   add_metrics(node.metrics());
   node.endpoint().on_accept([this](const ConnectionPtr& connection) {

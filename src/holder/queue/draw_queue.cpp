@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <unordered_set>
 
 namespace dlvr {
@@ -198,6 +199,10 @@ bool DrawQueue::decline_late_once(Time now) {
       entry = now < entry->deadline ? std::next(entry) : drop(entry);
       continue;
     }
+    if (entry->decoded_bytes > most_drawing_bytes_) {
+      entry = decline(entry);
+      continue;
+    }
     if (is_parked(*entry)) {
       entry = now < entry->deadline || !entry->waiting ? std::next(entry) : decline(entry);
       continue;
@@ -244,6 +249,11 @@ void DrawQueue::cancel_all(Requester requester) {
 DrawQueue::Entries::iterator DrawQueue::drop(Entries::iterator entry) {
   entry->job->cancelled = true;
   totals_.cancelled += entry->unsent.effort;
+  return erase(entry);
+}
+
+DrawQueue::Entries::iterator DrawQueue::erase(Entries::iterator entry) {
+  drawing_bytes_ -= entry->drawing_bytes;
   return entries_.erase(entry);
 }
 
@@ -291,6 +301,7 @@ Turn DrawQueue::start_turn() {
     const StripeMask stripes = lowest_bits(entry.waiting, std::clamp<double>(bits + 0.5, 1, kStripePeriod));
     room_bytes -= bytes_per_bit * std::popcount(stripes);
     room -= per_bit * std::popcount(stripes) + std::max(set_up_effort(entry), kEffortPerTask);
+    if (entry.drawing_bytes == 0) drawing_bytes_ += entry.drawing_bytes = std::floor(entry.decoded_bytes);
     entry.waiting ^= stripes;
     entry.running |= stripes;
     turn.slices.push_back({entry.job, stripes});
@@ -383,7 +394,7 @@ void DrawQueue::record(Entries::iterator entry, Slice& slice) {
   unsent.packed = unsent.packed.empty() ? std::move(slice.packed) : std::move(unsent.packed) + slice.packed;
   if (!entry->waiting && !entry->running) {
     answer(*entry, ResultKind::drawn);
-    entries_.erase(entry);
+    erase(entry);
   } else if (unsent.packed.size() >= kProgressBytes || is_surprise) {
     answer(*entry, ResultKind::progress);
   }

@@ -2,6 +2,7 @@
 // It says what to read and what to draw next, but does no I/O and is not thread-safe.
 #pragma once
 
+#include <limits>
 #include <list>
 #include <map>
 #include <memory>
@@ -67,6 +68,9 @@ class DrawQueue {
       : threads_(threads), fetcher_(brick_cache, std::move(look_up)) {}
   void set_threads(int threads) { threads_ = threads; }
   int threads() const { return threads_; }
+  // A task waits until its bricks fit beside those of the tasks that are under way, and is handed back if they never
+  // can.
+  void limit_drawing_bytes(double most) { most_drawing_bytes_ = most; }
   void set_starvation(Starvation starvation) { starvation_ = starvation; }
 
   // Work waits while much is unsent to its requester. If some does, call this again soon.
@@ -124,6 +128,7 @@ class DrawQueue {
     StripeMask waiting = 0, running = 0;
     std::vector<Fetch*> unloaded;
     double decoded_bytes = 0, bytes_read = 0;  // Of the other fetches.
+    double drawing_bytes = 0;                  // What it has taken for its decoded bricks, once it has begun.
     double effort_done = 0, bytes_done = 0;
     TaskResult unsent;
 
@@ -148,14 +153,21 @@ class DrawQueue {
   bool is_parked(const Entry& entry) const {
     return uplink_.stalled.contains(entry.job->requester) && !has_room(entry);
   }
-  bool can_draw(const Entry& entry) const { return entry.waiting && entry.is_loaded() && has_room(entry); }
+  bool has_memory(const Entry& entry) const {
+    return entry.drawing_bytes > 0 || drawing_bytes_ + entry.decoded_bytes <= most_drawing_bytes_;
+  }
+  bool can_draw(const Entry& entry) const {
+    return entry.waiting && entry.is_loaded() && has_room(entry) && has_memory(entry);
+  }
   double seconds_left(const Entry& entry) const;
   void record(Entries::iterator entry, Slice& slice);
   void answer(Entry& entry, ResultKind kind);
+  Entries::iterator erase(Entries::iterator entry);
   Entries::iterator drop(Entries::iterator entry);
 
   int threads_;
   Starvation starvation_;
+  double drawing_bytes_ = 0, most_drawing_bytes_ = std::numeric_limits<double>::infinity();
   Entries entries_;  // By priority, then deadline, then arrival.
   Time reviewed_;    // The latest time that it was told.
   std::vector<QueueAnswer> answers_;

@@ -17,7 +17,7 @@ constexpr StripeMask kAllStripes = ~StripeMask{0};
 class DrawQueueTest : public testing::Test {
  protected:
   explicit DrawQueueTest(int threads = 1)
-      : queue(threads, brick_cache, [](const Job&, Fetch&) { return FetchState{0}; }) {
+      : queue(threads, brick_cache, [this](const Job&, Fetch&) { return FetchState{0, decoded_bytes}; }) {
     queue.probed(kSpeed, 1);
   }
 
@@ -76,6 +76,7 @@ class DrawQueueTest : public testing::Test {
   bool reviews = true;
   double speed = kSpeed;
   size_t stripe_bytes = 1;
+  double decoded_bytes = 0;
   std::vector<TaskResult> results;
 };
 
@@ -102,6 +103,22 @@ TEST_F(DrawQueueTest, AWaitForACoreIsToldAndHandsBackEvenWhatIsUnderWay) {
   EXPECT_EQ(queue.load().speed, 10);
   work_until_idle();
   EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(3));
+}
+
+TEST_F(DrawQueueTest, TasksTakeTurnsInLimitedMemoryAndOneThatCanNeverFitGoesBack) {
+  queue.limit_drawing_bytes(1000);
+  decoded_bytes = 600;
+  add(1, 1ms, 2s);
+  add(2, 1ms, 2s);
+  decoded_bytes = 1001;
+  add(3, 1ms, 2s);
+  EXPECT_THAT(ended(ResultKind::declined), ElementsAre(3));
+  Turn first = queue.start_turn();
+  EXPECT_EQ(first.slices.size(), 1);
+  EXPECT_FALSE(queue.has_work());
+  finish(std::move(first));
+  work_until_idle();
+  EXPECT_THAT(ended(ResultKind::drawn), ElementsAre(1, 2));
 }
 
 TEST_F(DrawQueueTest, UrgentWorkOvertakesALongTaskThatHasBegun) {

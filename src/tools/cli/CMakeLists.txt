@@ -4,6 +4,7 @@ dlvr_folder(cli
     client
     frames
     drawing
+    owner
     reducing
     formats
     ingest

@@ -1,9 +1,8 @@
 #include <malloc.h>
-#include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "common/base/priority.h"
 #include "holder/drawing/draw_service.h"
+#include "holder/owner/tenancy.h"
 #include "holder/reducing/reduce_service.h"
 #include "holder/store/cut_service.h"
 #include "holder/store/joiner.h"
@@ -20,21 +19,15 @@ void keep_freed_memory() {
   mallopt(M_TRIM_THRESHOLD, 6 << 20);
 }
 
-// As the same process, so that it needs no supervisor.
-[[noreturn]] void start_again(const std::filesystem::path& config_file) {
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  execlp(program_invocation_name, program_invocation_name, "holder", "--config", config_file.c_str(), nullptr);
-  spdlog::critical("could not start again: {}", std::generic_category().message(errno));
-  std::_Exit(1);
-}
-
 [[noreturn]] void run_holder(const std::filesystem::path& config_file) {
   keep_freed_memory();
-  Node node(NodeConfig::load(config_file, Role::holder));
+  const Tenancy tenancy(config_file);
+  Node node(tenancy.config());
+  tenancy.follow_changes();
   Store store({node.config().data_dir, static_cast<uint64_t>(node.config().holder.disk_mb) << 20,
                std::filesystem::path(config_file).replace_extension(".mounts")});
   DrawService drawing(node, store);
-  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { start_again(config_file); });
+  const StorageService storage(node, store, [&] { drawing.give_way(); }, [&] { tenancy.start_again(); });
   const CutService cutting(node, store, [&] { drawing.give_way(); });
   ReduceService reducing(node, store, [&] { drawing.give_way(); }, [&] { return drawing.cores(); });
   Joiner joiner(node, [&] { return drawing.load().usual_speed; });

@@ -1,0 +1,1 @@
+dlvr_folder(owner USES node)
