@@ -17,9 +17,10 @@ namespace dlvr {
 using Protobuf = google::protobuf::Message;
 
 // Messages keep their order within a lane. An earlier lane overtakes a later one, even in the middle of a message.
-// The results of urgent tasks have their own, and all else of frames shares the next.
-enum class Lane : uint8_t { control, urgent, frame, bulk };
-constexpr int kLanes = 4;
+// The results of urgent tasks have their own, and all else of frames shares the next. Copies between holders,
+// which nobody waits for, go in the background: see scavenger.h. For calls' patience that counts as bulk.
+enum class Lane : uint8_t { control, urgent, frame, bulk, background };
+constexpr int kLanes = 5;
 
 // Chosen by the sender, to take messages back by. 0 is no tag.
 using SendTag = uint64_t;
@@ -63,6 +64,14 @@ class Connection {
   Async<Parcel<Reply>> transfer(const Protobuf& request, Duration patience, Attachment attachment = {}) {
     Parcel<Reply> reply;
     reply.attachment = co_await exchange(request, reply.message, Lane::bulk, patience, true, std::move(attachment));
+    co_return reply;
+  }
+
+  // The same in the background.
+  template <class Reply>
+  Async<Parcel<Reply>> scavenge(const Protobuf& request, Duration patience) {
+    Parcel<Reply> reply;
+    reply.attachment = co_await exchange(request, reply.message, Lane::background, patience, true, Attachment());
     co_return reply;
   }
 

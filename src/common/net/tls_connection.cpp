@@ -56,6 +56,10 @@ uint64_t frame_bytes_fed(const Deframer& deframer) {
   return deframer.bytes_fed(Lane::urgent) + deframer.bytes_fed(Lane::frame);
 }
 
+uint64_t bulk_bytes_fed(const Deframer& deframer) {
+  return deframer.bytes_fed(Lane::bulk) + deframer.bytes_fed(Lane::background);
+}
+
 Packet to_packet(const Fault& fault, uint32_t call) {
   wire::CallFault message;
   message.set_kind(static_cast<int>(fault.kind));
@@ -117,6 +121,7 @@ void TlsConnection::close() {
   if (!std::exchange(open_, false)) return;
   on_io_thread([this] { stream_->lowest_layer().close(); });
   framer_ = {};
+  scavenger_.reset();
   reserved_.clear();
   for (const auto& [id, call] : waiting_calls_) call->wake.cancel();
   for (auto& observer : std::exchange(close_observers_, {})) on_close(std::move(observer));
@@ -181,14 +186,16 @@ void TlsConnection::transmit(Lane lane, Packet packet) {
     if (framer_.unsent_bytes(lane) > (peer_.role == Role::anonymous ? Guest::kMostUnsentBytes : kMaxUnsentBytes)) {
       return abandon(Fault(FaultKind::over_limit, "not_reading", "it does not read what is sent to it"));
     }
+    if (pause_ && lane < Lane::background) pause_->cancel();
     if (std::exchange(writing_, true)) return;
     asio::post(shared_.loop, [self = shared_from_this()] { self->write_next(); });
   });
 }
 
 void TlsConnection::write_next() {
-  if (shared_.uplink && open_) meter_uplink(unsent_frame_bytes() > 0);
-  const size_t unsent = unsent_bytes(Lane::control) + unsent_frame_bytes() + unsent_bytes(Lane::bulk);
+  pause_.reset();
+  if (shared_.uplink && open_) watch_socket();
+  const size_t unsent = unsent_bytes(Lane::control) + unsent_frame_bytes() + unsent_bulk_bytes();
   writing_ = unsent > 0;
   if (!writing_) return;
   std::vector<std::byte> bytes(std::min(unsent + kMostChunkHeaderBytes, records_per_write_ * kRecordBytes));
@@ -203,11 +210,15 @@ void TlsConnection::write_next() {
 
 size_t TlsConnection::fill_record(std::span<std::byte> record) {
   const bool has_frames = unsent_frame_bytes() > 0;
-  const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bytes(Lane::bulk) > 0;
-  if (only_bulk && !shared_.bulk_gate.lets_pass(Clock::now())) return 0;
-  const size_t unsent_bulk = unsent_bytes(Lane::bulk), bytes = framer_.fill(record);
-  if (unsent_bytes(Lane::bulk) < unsent_bulk) bulk_sent_ = Clock::now();
-  if (has_frames) shared_.bulk_gate.note_frame_record(unsent_frame_bytes() > 0, Clock::now());
+  const size_t unsent_bulk = unsent_bulk_bytes(), unsent_background = unsent_bytes(Lane::background);
+  const bool only_bulk = !has_frames && unsent_bytes(Lane::control) == 0 && unsent_bulk > 0;
+  const Time now = Clock::now();
+  if (only_bulk && unsent_background == unsent_bulk && scavenger_ && !scavenger_->lets_pass(now)) return 0;
+  if (only_bulk && !shared_.bulk_gate.lets_pass(now)) return 0;
+  const size_t bytes = framer_.fill(record);
+  if (unsent_bulk_bytes() < unsent_bulk) bulk_sent_ = now;
+  if (scavenger_) scavenger_->note_sent(unsent_background - unsent_bytes(Lane::background), now);
+  if (has_frames) shared_.bulk_gate.note_frame_record(unsent_frame_bytes() > 0, now);
   return bytes;
 }
 
@@ -228,17 +239,27 @@ void TlsConnection::write(std::vector<std::byte> bytes) {
   });
 }
 
-void TlsConnection::meter_uplink(bool has_frames) {
-  if (!has_frames && !spell_.began && unsent_bytes(Lane::bulk) == 0) return void(unmetered_bytes_ = 0);
+void TlsConnection::watch_socket() {
+  const bool scavenges = unsent_bytes(Lane::background) >= Scavenger::kFewestBytes;
+  if (!scavenges) scavenger_.reset();
+  if (unsent_frame_bytes() == 0 && !spell_.began && unsent_bulk_bytes() == 0) return void(unmetered_bytes_ = 0);
   const SendState state = SendState::of(stream_->lowest_layer().native_handle());
+  meter_uplink(state);
+  if (scavenges && !scavenger_) scavenger_.emplace(shared_.scavengers, state, Clock::now());
+  if (scavenges) scavenger_->observe(state, Clock::now());
+}
+
+void TlsConnection::meter_uplink(const SendState& state) {
   const int64_t sent_bytes = std::exchange(unmetered_bytes_, state.unsent_bytes) - state.unsent_bytes;
   const bool held_by_peer = std::exchange(held_by_peer_us_, state.held_by_peer_us) != state.held_by_peer_us;
-  shared_.uplink->note(spell_, sent_bytes, has_frames, held_by_peer, Clock::now());
+  shared_.uplink->note(spell_, sent_bytes, unsent_frame_bytes() > 0, held_by_peer, Clock::now());
 }
 
 void TlsConnection::write_later() {
-  const auto timer = std::make_shared<asio::steady_timer>(shared_.loop, BulkGate::kLookAgain);
-  timer->async_wait([timer, self = shared_from_this()](error_code) { self->write_next(); });
+  const Time now = Clock::now();
+  const bool holds_back = unsent_bytes(Lane::bulk) == 0 && scavenger_ && !scavenger_->lets_pass(now);
+  pause_.emplace(shared_.loop, holds_back ? scavenger_->next_look(now) : now + BulkGate::kLookAgain);
+  pause_->async_wait([self = shared_from_this()](error_code) { self->write_next(); });
 }
 
 void TlsConnection::start_reading() {
@@ -255,11 +276,11 @@ void TlsConnection::read_next() {
                              if (error) return on_loop([this] { after_link([this] { close(); }); }, true);
                              last_heard_ = Clock::now();
                              try {
-                               const uint64_t bulk_bytes = deframer_.bytes_fed(Lane::bulk);
+                               const uint64_t bulk_bytes = bulk_bytes_fed(deframer_);
                                const uint64_t frame_bytes = frame_bytes_fed(deframer_);
                                deframer_.feed(std::span(read_buffer_).first(bytes));
                                shared_.frame_bytes_heard += frame_bytes_fed(deframer_) - frame_bytes;
-                               if (deframer_.bytes_fed(Lane::bulk) > bulk_bytes) note_bulk();
+                               if (bulk_bytes_fed(deframer_) > bulk_bytes) note_bulk();
                              } catch (const Fault& fault) {
                                return on_loop([this, fault] { abandon(fault); }, true);
                              }

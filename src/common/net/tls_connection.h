@@ -10,6 +10,7 @@
 #include "common/net/framing.h"
 #include "common/net/guest.h"
 #include "common/net/io_threads.h"
+#include "common/net/scavenger.h"
 #include "common/net/tls.h"
 #include "common/net/uplink_meter.h"
 
@@ -26,6 +27,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
     // until its turn, so many loaders at once are slowed and not turned away.
     Allowance anonymous_bytes{size_t{1} << 30};
     BulkGate bulk_gate;
+    Scavenger::Crew scavengers;
     std::optional<UplinkMeter> uplink;  // Only a holder has one.
     std::atomic<uint64_t> frame_bytes_heard = 0;
   };
@@ -81,9 +83,11 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   void transmit(Lane lane, Packet packet);
   void write_next();
+  void watch_socket();
   size_t fill_record(std::span<std::byte> record);
+  size_t unsent_bulk_bytes() const { return unsent_bytes(Lane::bulk) + unsent_bytes(Lane::background); }
   void write_later();
-  void meter_uplink(bool has_frames);
+  void meter_uplink(const SendState& state);
   void reserve(const PacketHeader& header);
   void dispatch(Lane lane, Packet packet);
   static Async<> answer(std::shared_ptr<TlsConnection> self, Lane lane, Packet call);
@@ -105,6 +109,8 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
   UplinkMeter::Spell spell_;
   int64_t unmetered_bytes_ = 0;  // Written, but not yet known to have left.
   uint64_t held_by_peer_us_ = 0;
+  std::optional<Scavenger> scavenger_;
+  std::optional<asio::steady_timer> pause_;  // While only bulk is unsent, and has to wait.
   Framer framer_;
   uint32_t last_call_ = 0;
   std::unordered_map<uint32_t, std::shared_ptr<WaitingCall>> waiting_calls_;

@@ -204,7 +204,7 @@ template <class Reply>
 Async<std::optional<Parcel<Reply>>> Copier::ask(const wire::Source& source, const Protobuf& request, uint64_t bytes) {
   try {
     const ConnectionPtr connection = co_await dial_source(endpoint_, source);
-    co_return co_await connection->transfer<Reply>(request, patience_for(bytes));
+    co_return co_await connection->scavenge<Reply>(request, patience_for(bytes));
   } catch (const Fault& fault) {
     spdlog::info("could not copy from {}: {}", source.name(), fault.what());
     co_return std::nullopt;
