@@ -334,6 +334,7 @@ paths:
                 properties:
                   done: {type: boolean}
                   copies_left: {type: integer}
+                  seconds_left: {type: number, description: "Until the cluster has made all copies, or 0 if none wait."}
                   remark: {type: string, description: "What holds the drain up, or what could not be checked."}
   /v1/holders/{name}/revoked:
     parameters: [{$ref: "#/components/parameters/name"}]
@@ -651,7 +652,9 @@ components:
             blocks_short: {type: integer}
             blocks_unreadable: {type: integer}
             copies_to_make: {type: integer}
-            seconds_left: {type: number}
+            copies_to_move: {type: integer, description: "To holders that are far below their share, once there are none to make."}
+            copies_made: {type: integer, description: "Or moved, since there were last none of either."}
+            seconds_left: {type: number, description: "For the copies to make, or else for those to move."}
             blocks_short_for_now: {type: integer, description: Those of blocks_short that only wait for part-time holders.}
             blocks_without_steady_copy: {type: integer, description: Blocks that only part-time holders have.}
             copies_stuck: {type: integer, description: Copies that no holder can take.}

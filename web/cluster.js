@@ -32,14 +32,17 @@ function cards(status, silent, unchecked) {
   /** @type {(figure: string, label: string, bad?: boolean) => HTMLElement} */
   const card = (figure, label, bad) => make("div", bad ? "bad" : "", make("strong", "", figure), label);
   const [down, slow] = TROUBLE_FIRST.map((state) => holders.filter((holder) => holder.state === state).length);
-  const repairing = repair.copies_to_make > 0 ? `; ${formatSeconds(repair.seconds_left)} of repair left` : "";
+  const copies = repair.copies_made + repair.copies_to_make + repair.copies_to_move;
+  const progress = `${Math.floor((100 * repair.copies_made) / copies)}% done, ${formatSeconds(repair.seconds_left)} left`;
+  const repairing = repair.copies_to_make > 0 ? `; repair is ${progress}` : "";
+  const filling = repair.copies_to_move > 0 ? `; filling new ones is ${progress}` : "";
   const missed = holders.some(({ state, part_time }) => state === "down" && !part_time);
   const short = repair.blocks_short > repair.blocks_short_for_now;
   const members = Object.values(catalog_members);
   const seats = Math.max(members.length, status.catalog_seats || 0);
   const voting = members.filter((state) => state === "up").length;
   return [
-    card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow`, missed),
+    card(`${holders.length - down} of ${holders.length}`, `holders are up; ${slow} slow${filling}`, missed),
     card(countOrLeast(blocks, blocks_counted), `blocks, in ${datasets} ${datasets === 1 ? "dataset" : "datasets"}`),
     card(countOrLeast(repair.blocks_short, repair.current), `short of copies${repairing}`, short),
     card(countOrLeast(repair.blocks_unreadable, repair.current), "with no live copy", repair.blocks_unreadable > 0),

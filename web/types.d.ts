@@ -171,6 +171,8 @@ interface ClusterStatus {
     blocks_short_for_now: number;
     blocks_unreadable: number;
     copies_to_make: number;
+    copies_to_move: number;
+    copies_made: number;
     copies_stuck: number;
     copies_unrecorded: number;
     current: boolean;

@@ -50,7 +50,9 @@ struct RepairStatus {
   uint64_t blocks_short = 0;       // With fewer than three live copies, whether or not the grace period is over.
   uint64_t blocks_unreadable = 0;  // With none.
   uint64_t copies_to_make = 0;
-  double seconds_left = 0;
+  uint64_t copies_to_move = 0;  // To holders that are far below their share. They wait while there are copies to make.
+  uint64_t copies_made = 0;     // Or moved, since there were last none of either.
+  double seconds_left = 0;      // For the copies to make, or else for those to move.
   uint64_t copies_unrecorded = 0;  // On holders, of blocks that the catalog lacks. `dlvr recover` records them.
   uint64_t copies_stuck = 0;       // To be made, but no holder can take them.
   // Of blocks_short, those that have a live copy, and lack only those of part-time holders that are expected back.
@@ -60,15 +62,16 @@ struct RepairStatus {
   bool operator==(const RepairStatus&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairStatus, director, blocks_short, blocks_unreadable, copies_to_make,
-                                                seconds_left, copies_unrecorded, copies_stuck, blocks_short_for_now,
-                                                blocks_without_steady_copy, current)
+                                                copies_to_move, copies_made, seconds_left, copies_unrecorded,
+                                                copies_stuck, blocks_short_for_now, blocks_without_steady_copy, current)
 
 struct DrainProgress {
   bool done = false;         // The holder is revoked, and can be destroyed.
   uint64_t copies_left = 0;  // To move, or to check.
   std::string remark;        // For a person: what holds the drain up, or what could not be checked.
+  double seconds_left = 0;   // Until all copies of the cluster are made, this holder's among them. 0 if none wait.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DrainProgress, done, copies_left, remark)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainProgress, done, copies_left, remark, seconds_left)
 
 struct CatalogRoomStatus {
   uint64_t used_bytes = 0, limit_bytes = 0;

@@ -70,6 +70,8 @@ RepairStatus with_directors_report(const Catalog& catalog, const Shortage& own) 
           .blocks_short = std::max(repair.blocks_short(), own.blocks_short),
           .blocks_unreadable = std::max(repair.blocks_unreadable(), own.blocks_unreadable),
           .copies_to_make = repair.copies_to_make(),
+          .copies_to_move = repair.copies_to_move(),
+          .copies_made = repair.copies_made(),
           .seconds_left = repair.seconds_left(),
           .copies_unrecorded = repair.copies_unrecorded(),
           .copies_stuck = repair.copies_stuck(),
@@ -158,7 +160,7 @@ void add_status_metrics(Context& context) {
                 of_repair(&RepairStatus::copies_stuck));
   metrics.gauge("dlvr_copies_unrecorded", "Copies on holders whose blocks the catalog lacks.",
                 of_repair(&RepairStatus::copies_unrecorded));
-  metrics.gauge("dlvr_repair_seconds_left", "How long repair will take, at its present rate.",
+  metrics.gauge("dlvr_repair_seconds_left", "How long repair, drains or filling will take, at its present rate.",
                 of_repair(&RepairStatus::seconds_left));
 }
 

@@ -10,8 +10,8 @@
 namespace dlvr {
 namespace {
 
-// Of each urgency, among those that can be met. The next plan begins at another timestep.
-constexpr size_t kMaxNeeds = 4096;
+// How many are listed of each urgency, among those that can be met. The next plan begins at another timestep.
+constexpr size_t kFewestNeeds = 4096, kNeedsForEachHolder = 24;
 
 constexpr size_t kImprovement = kCopies + 1;
 
@@ -92,7 +92,8 @@ class NeedFinder {
   void add(size_t urgency, const CopyNeed& need, BlockId block) {
     if (busy_cubes_.contains({need.block_table->key(), need.cube})) return;
     auto& needs = found_.by_urgency[urgency];
-    if (needs.size() < kMaxNeeds || needs.contains(need)) needs[need].push_back(block);
+    const size_t most = std::max(kFewestNeeds, kNeedsForEachHolder * view_.holders.size());
+    if (needs.size() < most || needs.contains(need)) needs[need].push_back(block);
   }
 
   void add(const Reinstatement& one) {

@@ -8,11 +8,11 @@
 namespace dlvr {
 
 struct RepairPlan : NeedCounts {
-  std::vector<CopyJob> jobs;  // To start now.
+  std::vector<CopyJob> jobs;  // For a CopyQueue.
 };
 
 // Replaces copies that are lost, on a holder that is gone, or on a draining one: blocks with the fewest copies first,
-// and only so many at once that every holder's link stays short of a queue.
+// and only so many as keep the holders' links busy until the next plan.
 RepairPlan plan_repair(const RepairView& view);
 
 }  // namespace dlvr

@@ -14,6 +14,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 using testing::UnorderedElementsAre;
 
 constexpr TimestepKey kKey{7, 0};
@@ -205,11 +206,11 @@ TEST_F(RepairPlanTest, TriesAnotherTargetAfterAFailureIfThereIsOne) {
 TEST_F(RepairPlanTest, FillingGoesOnOnceTheHolderHasSettledAgain) {
   start_spread(25, 24);
   std::set<HolderId> filling;
-  while (copies_on(24) < 0.6 * 4096 * 3 / 25) finish(plan_rebalance(view, filling));
+  while (copies_on(24) < 0.6 * 4096 * 3 / 25) finish(plan_rebalance(view, filling).jobs);
   view.holders[24].settled = false;
-  EXPECT_THAT(plan_rebalance(view, filling), IsEmpty());
+  EXPECT_THAT(plan_rebalance(view, filling).jobs, IsEmpty());
   view.holders[24].settled = true;
-  EXPECT_EQ(plan_rebalance(view, filling).size(), 1);
+  EXPECT_THAT(plan_rebalance(view, filling).jobs, Not(IsEmpty()));
 }
 
 TEST_F(RepairPlanTest, SkipsTargetsThatAreFullDrainingOrAbsent) {
@@ -241,18 +242,18 @@ TEST_F(RepairPlanTest, GetsThroughAWholeGroup) {
   EXPECT_EQ(plan_repair(view).blocks_short, 0);
 }
 
-TEST_F(RepairPlanTest, RebalancingFillsANewHolderGraduallyAndThenRests) {
+TEST_F(RepairPlanTest, RebalancingFillsANewHolderAndThenRests) {
   start_spread(25, 24);
   std::set<HolderId> filling;
   view.holders[24].settled = false;
-  EXPECT_THAT(plan_rebalance(view, filling), IsEmpty());
+  EXPECT_THAT(plan_rebalance(view, filling).jobs, IsEmpty());
   view.holders[24].settled = true;
-  EXPECT_EQ(plan_rebalance(view, filling).size(), 1);
-  for (int turn = 0; turn < 100; ++turn) finish(plan_rebalance(view, filling));
+  EXPECT_THAT(plan_rebalance(view, filling).jobs, Not(IsEmpty()));
+  for (int turn = 0; turn < 100; ++turn) finish(plan_rebalance(view, filling).jobs);
   EXPECT_NEAR(copies_on(24), 0.9 * 4096 * 3 / 25, 8);
 
   view.holders[3].speed = 1.7;
-  EXPECT_THAT(plan_rebalance(view, filling), IsEmpty());
+  EXPECT_THAT(plan_rebalance(view, filling).jobs, IsEmpty());
 }
 
 TEST_F(RepairPlanTest, TheCensusComparesADiskWithTheRecord) {

@@ -1,6 +1,7 @@
 // What the director knows of holders and their copies when it plans.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -36,13 +37,16 @@ struct Findings {
 
 // Copies some blocks of one cube to `target`, which then takes one place among their replicas.
 struct CopyJob {
+  // If not, the target has the blocks already, and only reads them back.
+  bool moves_bytes() const { return std::ranges::find(sources, target) == sources.end(); }
+
   TimestepKey of;
   CubeId cube = 0;
   std::vector<BlockId> blocks;
   Replicas replicas{};
   int place = 0;
   HolderId target = 0;            // May be replicas[place] itself.
-  std::vector<HolderId> sources;  // The least busy first.
+  std::vector<HolderId> sources;  // The first is asked first.
   uint64_t bytes = 0;
   bool adopts_draining = false;  // The target is draining, but has the blocks' only live copies.
 };

@@ -9,7 +9,6 @@
 #include "common/protocol/copy.h"
 #include "gateway/blocks/recording.h"
 #include "gateway/cluster/status.h"
-#include "gateway/placement/rebalance.h"
 #include "gateway/repair/election.h"
 #include "gateway/repair/holder_views.h"
 
@@ -26,7 +25,6 @@ constexpr Duration kPauseAfterFailure = 2s;
 constexpr Duration kFirstRest = 2 * kPauseAfterFailure, kLongestRestAfterFailure = 30s, kFailureMemory = 10min;
 constexpr Duration kLongestSilence = 3s;
 constexpr Duration kPublishInterval = 500ms;
-constexpr double kGuessedBytesPerSecond = 10e6;  // For each job, until one has ended.
 
 // Not by their liveness, which a gateway that hears nobody holds against nobody.
 uint32_t holders_reached(const Roster& roster) {
@@ -76,16 +74,18 @@ void Director::take_over() {
   if (std::exchange(office_, directory.director_revision) == directory.director_revision) return;
   filling_ = {directory.repair.filling().begin(), directory.repair.filling().end()};
   absences_.take_over(directory.repair);
+  progress_ = CopyProgress(directory.repair.copies_made());
 }
 
 RepairView Director::view() const {
-  RepairView view{.block_tables = context_.catalog.replica().all_block_tables(),
-                  .holders = view_holders(context_, absences_),
-                  .findings = auditor_.findings(),
-                  .running = {running_.begin(), running_.end()},
-                  .seed = random_id()};
+  RepairView view = view_cluster(context_, absences_, auditor_.findings());
+  view.running = {queue_.running().begin(), queue_.running().end()};
+  view.seed = random_id();
   const Time now = Clock::now();
-  for (size_t id = 0; id < view.holders.size(); ++id) view.holders[id].shunned = failed_targets_.is_resting(id, now);
+  for (size_t id = 0; id < view.holders.size(); ++id) {
+    view.holders[id].shunned = failed_targets_.is_resting(id, now);
+    view.holders[id].settled &= auditor_.has_checked(id);  // Or it may be sent what it has.
+  }
   return view;
 }
 
@@ -111,36 +111,37 @@ Async<> Director::take_turn() {
   absences_.update(context_.roster);
   std::map<CubeKey, FailedCube> failed = co_await failed_cubes();
   RepairView now = view();
+  queue_.note_view_taken();
   now.failed = std::move(failed);
   const uint32_t unchecked = auditor_.holders_unchecked();
   const Revision recovered = context_.catalog.directory().recovered_revision;
-  const auto make_plan = [&] {
-    RepairPlan plan = plan_repair(now);
-    if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(now, filling_);
-    return plan;
-  };
-  RepairPlan plan = co_await run_on(context_.workers, make_plan);
+  const auto make_plan = [&] { return plan_copies(now, filling_); };
+  CopyPlan plan = co_await run_on(context_.workers, make_plan);
   destroy_on(context_.workers, std::move(now));
+  destroy_on(context_.workers, queue_.replace(std::move(plan.backlog)));
   TimeSlice slice;
-  for (CopyJob& job : plan.jobs) {
-    spawn(context_.node.loop(), run_job(running_.insert(running_.end(), std::move(job))));
+  for (size_t number = 0; number < queue_.backlog_size(); ++number) {
+    if (const auto job = queue_.try_begin(number)) spawn(context_.node.loop(), run_job(*job));
     co_await slice.yield_if_spent();
   }
+  progress_.note_left(plan.bytes_left, queue_.running().size(), Clock::now());
   record::Repair repair = report(plan);
   repair.set_holders_unchecked(unchecked);
   repair.set_recovered_revision(recovered);
   spawn(context_.node.loop(), publish(std::move(repair)));
 }
 
-Async<> Director::run_job(std::list<CopyJob>::iterator job) {
+Async<> Director::run_job(CopyQueue::Running job) {
   std::vector<BlockId> copied;
   try {
-    copied = co_await copy(*job);
+    copied = co_await copy(job);
   } catch (const Fault& fault) {
     spdlog::info("copying to {}: {}", context_.roster.find(job->target)->link->name, fault.what());
   }
   auditor_.note_copied(*job, copied);
-  copied_bytes_.add(static_cast<double>(job->bytes) * copied.size() / job->blocks.size());
+  const uint64_t bytes = job->bytes * copied.size() / job->blocks.size();
+  progress_.note_copied(copied.size(), bytes);
+  if (job->moves_bytes()) copied_bytes_.add(static_cast<double>(bytes));
   if (const CubeKey cube(job->of, job->cube); copied.size() == job->blocks.size()) {
     failed_targets_.forget(job->target);
     failed_cubes_.forget(cube);
@@ -151,33 +152,25 @@ Async<> Director::run_job(std::list<CopyJob>::iterator job) {
     for (const HolderId source : job->sources) auditor_.check_soon(source);
     co_await sleep_for(kPauseAfterFailure);
   }
-  running_.erase(job);
+  queue_.end(job);
   note_news();
 }
 
 // Gives the blocks that the target now has, on record.
-Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
-  const DatasetPtr dataset = context_.catalog.directory().find(job.of.dataset);
-  if (!dataset) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted");
-  wire::FetchBlocks fetch;
-  *fetch.mutable_geometry() = to_wire(dataset->description.geometry);
-  fetch.set_grant(context_.grant(job.of, wire::StorageGrant::READ));
-  wire::SourcedBlocks& wanted = *fetch.add_wanted();
-  for (const HolderId source : job.sources) *wanted.add_sources() = context_.roster.source(source);
-  std::vector<BlockChange> changes;
-  for (const BlockId block : job.blocks) {
-    const BlockKey key = context_.catalog.replica().find(job.of)->key_of(block);
-    add_key(*wanted.mutable_blocks(), key);
-    changes.push_back({.block = block, .fingerprint = key.fingerprint, .replicas = job.replicas, .from = job.replicas});
-    changes.back().replicas[job.place] = job.target;
-  }
+Async<std::vector<BlockId>> Director::copy(CopyQueue::Running job) {
+  const DatasetPtr dataset = context_.catalog.directory().find(job->of.dataset);
   const uint64_t round = context_.catalog.directory().fence.round();
-  const wire::Lacking lacking = co_await order_fetch(job, std::move(fetch));
-  std::erase_if(changes, [&](auto& change) { return std::ranges::count(lacking.blocks(), change.block) > 0; });
-
-  const HolderId adopted = job.adopts_draining ? job.target : kNoHolder;
+  std::vector<BlockChange> changes;
+  try {
+    changes = co_await fetch(*job, dataset);
+  } catch (const Fault&) {
+    release(job, true);
+    throw;
+  }
+  release(job, false);
+  const HolderId adopted = job->adopts_draining ? job->target : kNoHolder;
   const std::vector<Recorded> results =
-      co_await confirm_and_record(context_, dataset, job.of.timestep, changes, round, adopted);
+      co_await confirm_and_record(context_, dataset, job->of.timestep, changes, round, adopted);
   std::vector<BlockId> copied;
   for (size_t i = 0; i < changes.size(); ++i) {
     if (results[i].done()) copied.push_back(changes[i].block);
@@ -185,28 +178,42 @@ Async<std::vector<BlockId>> Director::copy(const CopyJob& job) {
   co_return copied;
 }
 
-// The target may have to wait out each source in turn.
-Async<wire::Lacking> Director::order_fetch(const CopyJob& job, wire::FetchBlocks fetch) {
+// Gives the changes for the blocks that the target now has.
+Async<std::vector<BlockChange>> Director::fetch(const CopyJob& job, const DatasetPtr& dataset) {
+  const BlockTable* block_table = dataset ? context_.catalog.replica().find(job.of) : nullptr;
+  if (!block_table) throw Fault(FaultKind::not_found, "no_such_dataset", "the dataset has been deleted");
+  wire::FetchBlocks order;
+  *order.mutable_geometry() = to_wire(dataset->description.geometry);
+  order.set_grant(context_.grant(job.of, wire::StorageGrant::READ));
+  wire::SourcedBlocks& wanted = *order.add_wanted();
+  for (const HolderId source : job.sources) *wanted.add_sources() = context_.roster.source(source);
+  std::vector<BlockChange> changes;
+  for (const BlockId block : job.blocks) {
+    const BlockKey key = block_table->key_of(block);
+    add_key(*wanted.mutable_blocks(), key);
+    changes.push_back({.block = block, .fingerprint = key.fingerprint, .replicas = job.replicas, .from = job.replicas});
+    changes.back().replicas[job.place] = job.target;
+  }
+  // The target may have to wait out each source in turn.
   const Duration timeout = transfer_time(job.bytes) * std::ssize(job.sources);
   try {
-    auto reply = co_await context_.roster.call<wire::Lacking>(job.target, std::move(fetch), Lane::bulk, timeout);
-    co_return std::move(reply.message);
+    const auto reply = co_await context_.roster.call<wire::Lacking>(job.target, std::move(order), Lane::bulk, timeout);
+    std::erase_if(changes, [&](auto& change) { return std::ranges::count(reply.message.blocks(), change.block) > 0; });
   } catch (const Fault& fault) {
     if (fault.reason == "disk_full") context_.roster.note_room(job.target, 0);
     failed_targets_.note_failure(job.target, Clock::now());
     throw;
   }
+  co_return changes;
 }
 
-record::Repair Director::report(const RepairPlan& plan) {
-  const Time now = Clock::now();
-  if (plan.copies_to_make == 0) {
-    busy_since_ = now;
-    copied_bytes_before_ = copied_bytes_.value();
-  }
-  const double copied = copied_bytes_.value() - copied_bytes_before_;
-  const double bytes_per_second = copied > 0 ? copied / to_seconds(now - busy_since_)
-                                             : kGuessedBytesPerSecond * std::max<size_t>(running_.size(), 1);
+// While nothing can be recorded, nothing more is copied.
+void Director::release(CopyQueue::Running job, bool has_failed) {
+  if (!context_.directs()) destroy_on(context_.workers, queue_.replace({}));
+  for (const CopyQueue::Running next : queue_.release(job, has_failed)) spawn(context_.node.loop(), run_job(next));
+}
+
+record::Repair Director::report(const CopyPlan& plan) const {
   record::Repair repair;
   repair.set_blocks_short(plan.blocks_short);
   repair.set_blocks_unreadable(plan.blocks_unreadable);
@@ -217,7 +224,9 @@ record::Repair Director::report(const RepairPlan& plan) {
   repair.mutable_filling()->Add(filling_.begin(), filling_.end());
   absences_.add_to(repair);
   repair.set_copies_unrecorded(auditor_.copies_unrecorded());
-  repair.set_seconds_left(std::ceil(static_cast<double>(plan.bytes_to_copy) / bytes_per_second));
+  repair.set_copies_to_move(plan.copies_to_move);
+  repair.set_copies_made(progress_.copies_made());
+  repair.set_seconds_left(progress_.seconds_left());
   return repair;
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
-#include <list>
 #include <set>
 
+#include "catalog/records/page.h"
+#include "gateway/placement/copy_plan.h"
+#include "gateway/placement/copy_progress.h"
 #include "gateway/repair/absences.h"
 #include "gateway/repair/auditor.h"
 #include "gateway/repair/setbacks.h"
@@ -23,28 +25,27 @@ class Director {
   void take_over();
   RepairView view() const;
   Async<std::map<CubeKey, FailedCube>> failed_cubes();
-  Async<> run_job(std::list<CopyJob>::iterator job);
-  Async<std::vector<BlockId>> copy(const CopyJob& job);
-  Async<wire::Lacking> order_fetch(const CopyJob& job, wire::FetchBlocks fetch);
+  Async<> run_job(CopyQueue::Running job);
+  Async<std::vector<BlockId>> copy(CopyQueue::Running job);
+  Async<std::vector<BlockChange>> fetch(const CopyJob& job, const DatasetPtr& dataset);
+  void release(CopyQueue::Running job, bool has_failed);
   Async<> publish(record::Repair repair);
-  record::Repair report(const RepairPlan& plan);
+  record::Repair report(const CopyPlan& plan) const;
 
   Context& context_;
   Auditor auditor_;
   Counter& copied_bytes_;
-  std::list<CopyJob> running_;
+  CopyQueue queue_;
+  CopyProgress progress_;
   std::set<HolderId> filling_;
   Absences absences_;
-  Revision office_ = 0;  // The director_revision for which those two were taken over.
+  Revision office_ = 0;  // The director_revision for which those three were taken over.
   Setbacks<HolderId> failed_targets_;
   Setbacks<CubeKey> failed_cubes_;
   std::map<CubeKey, HolderId> last_targets_;  // Of failed_cubes_.
   bool has_news_ = false;                     // Since the last plan began.
   Signal news_;
   Time next_publication_;
-  // When the present stretch of repair began, and copied_bytes_ then.
-  Time busy_since_ = Clock::now();
-  double copied_bytes_before_ = 0;
 };
 
 }  // namespace dlvr

@@ -313,7 +313,12 @@ Async<DrainProgress> check_copies(Context& context, const Roster::Member& member
     co_await raise_fence(context.catalog, holders);
     on_record = co_await copies_on_record(context, member.id());
   }
-  if (on_record > 0) co_return DrainProgress{.copies_left = on_record, .remark = obstacle(context)};
+  if (on_record > 0) {
+    const record::Repair& repair = context.catalog.directory().repair;
+    co_return DrainProgress{.copies_left = on_record,
+                            .remark = obstacle(context),
+                            .seconds_left = repair.copies_to_make() > 0 ? repair.seconds_left() : 0};
+  }
   if (member.has_failed()) co_return co_await check_absent(context, member);
   const DrainProgress progress = co_await check_disk(context, member);
   if (progress.done) co_await drop_spares(context, member.id());

@@ -15,8 +15,6 @@ constexpr Duration kTick = 200ms;
 constexpr Duration kReviewPeriod = 2s;
 constexpr int kMostDoublings = 5;  // Of that period, for a tier that cannot be completed.
 
-constexpr int kMostMoves = 4;  // In the whole cluster.
-
 // Frames under way may still ask for a copy that has become surplus, and would take its absence for a failure.
 constexpr Duration kSurplusNotice = 15s;
 
@@ -137,7 +135,7 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
-  const int moves = is_calm ? kMostMoves - static_cast<int>(orders_.queue().regions()) : 0;
+  const int moves = is_calm ? static_cast<int>(hosts.size()) - static_cast<int>(orders_.queue().regions()) : 0;
   size_t missing = 0;
   std::vector<std::pair<BlockId, HolderId>> surplus;
   const auto place = [&] {
@@ -152,6 +150,14 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   };
   co_await run_on(context_.workers, place);
 
+  // The links go to lost blocks first, while a tier that was whole still has half of its copies.
+  const bool can_wait = missing > 0 && reviews_[key].was_whole && 2 * missing < tier.copies * tier.corners.size();
+  if (can_wait && context_.catalog.directory().repair.blocks_short() > 0 && (!is_calm || !reviews_[key].is_put_off)) {
+    reviews_[key].is_put_off = true;
+    reviews_[key].due = Clock::now() + kReviewPeriod;
+    co_return;
+  }
+
   TimeSlice slice;
   for (size_t n = 0; n < placements.size(); ++n) {
     RegionPlacement& placement = placements[n];
@@ -165,6 +171,8 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
 
   Review& state = reviews_[key];
   state.due = Clock::now() + kReviewPeriod * (1 << std::min(state.tries, kMostDoublings));
+  state.was_whole = missing == 0;
+  state.is_put_off = false;
   state.tries = missing > 0 ? state.tries + 1 : 0;
   if (missing > 0) {
     spdlog::info("making {} copies of level-{} regions of timestep {}", missing, int{key.finest}, key.of.timestep);

@@ -27,7 +27,9 @@ class RegionDirector {
  private:
   struct Review {
     Time due;
-    int tries = 0;  // Reviews in a row that found copies missing.
+    int tries = 0;            // Reviews in a row that found copies missing.
+    bool was_whole = false;   // At the last review that was not put off.
+    bool is_put_off = false;  // Always once, since the repair of blocks may be only about to begin.
   };
 
   Async<> run();

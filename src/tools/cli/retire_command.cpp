@@ -7,6 +7,7 @@
 #include "common/protocol/admin.h"
 #include "common/protocol/dataset.h"
 #include "tools/cli/command.h"
+#include "tools/cli/progress_text.h"
 #include "tools/client/change.h"
 
 namespace dlvr {
@@ -40,11 +41,15 @@ void drain(const DrainOptions& options) {
   Client client(options.access.access());
   call_for_change(client, options.cancel ? "DELETE" : "PUT", "/v1/holders/" + options.holder + "/drain");
   if (options.cancel || options.no_wait) return;
+  uint64_t most_left = 0;
   for (std::string shown;; std::this_thread::sleep_for(kTurn)) {
     const DrainProgress progress = progress_of(client, options.holder);
     std::string news = progress.remark;
-    if (progress.copies_left > 0)
-      news = fmt::format("{} copies left to move{}{}", progress.copies_left, news.empty() ? "" : "; ", news);
+    most_left = std::max(most_left, progress.copies_left);
+    if (const uint64_t left = progress.copies_left; left > 0) {
+      news = fmt::format("{} copies left to move, {}{}{}", left,
+                         progress_text(most_left - left, left, progress.seconds_left), news.empty() ? "" : "; ", news);
+    }
     if (std::exchange(shown, news) != news && !news.empty()) fmt::print(stderr, "{}: {}\n", options.holder, news);
     if (progress.done) break;
   }

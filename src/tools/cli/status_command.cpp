@@ -9,6 +9,7 @@
 #include "common/net/credentials.h"
 #include "common/protocol/admin.h"
 #include "tools/cli/command.h"
+#include "tools/cli/progress_text.h"
 #include "tools/client/client.h"
 
 namespace dlvr {
@@ -122,8 +123,10 @@ std::string figure(uint64_t count, bool is_exact) {
 std::string work_of(const ClusterStatus& status) {
   const RepairStatus& repair = status.repair;
   if (!status.catalog_up) return "waiting for the catalog";
-  if (repair.copies_to_make > 0)
-    return fmt::format("{} copies to make, about {:.0f} s left", repair.copies_to_make, repair.seconds_left);
+  if (const uint64_t left = repair.copies_to_make + repair.copies_to_move; left > 0) {
+    return fmt::format("{} copies to {}, {}", left, repair.copies_to_make > 0 ? "make" : "move to new holders",
+                       progress_text(repair.copies_made, left, repair.seconds_left));
+  }
   if (repair.blocks_short > repair.blocks_short_for_now || repair.copies_stuck > 0)
     return "waiting for holders to come back or to join";
   if (repair.blocks_short > 0) return "nothing to do, since the part-time holders are expected back";

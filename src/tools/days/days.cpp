@@ -161,7 +161,7 @@ class Days {
     for (int plans = 0; plans < kMostPlansInStep; ++plans) {
       view_.seed = scramble(scenario_.seed + now_.count() + plans);
       RepairPlan plan = plan_repair(view_);
-      if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(view_, filling_);
+      if (plan.copies_to_make == 0) plan.jobs = plan_rebalance(view_, filling_).jobs;
       const uint64_t reinstated = today_.reinstated;
       for (const CopyJob& job : plan.jobs) carry_out(job);
       if (changed_pages_.empty()) return;

@@ -1,0 +1,71 @@
+// When each planned copy begins, and from which source. No I/O, and no clock.
+//
+// A plan looks at every block, so plans may be seconds apart. This keeps the links busy in between: each step takes
+// time only for the jobs of one holder.
+#pragma once
+
+#include <list>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "gateway/placement/repair_view.h"
+
+namespace dlvr {
+
+// A plan's jobs, the most urgent first. Making and freeing one takes time for each job.
+class CopyBacklog {
+ public:
+  CopyBacklog() = default;
+  CopyBacklog(std::vector<CopyJob> jobs, size_t holders);
+
+  size_t size() const { return jobs_.size(); }
+
+ private:
+  friend class CopyQueue;
+
+  std::vector<std::optional<CopyJob>> jobs_;      // Empty once it has begun, or has been called off.
+  std::vector<std::vector<uint32_t>> involving_;  // By holder: the jobs that it is the target or a source of.
+};
+
+class CopyQueue {
+ public:
+  // Its first source is the one to ask.
+  using Running = std::list<CopyJob>::const_iterator;
+
+  const std::list<CopyJob>& running() const { return running_; }
+
+  // Call it when the view for a plan is taken. That plan's jobs for cubes that begin from now on are left out.
+  void note_view_taken() { begun_since_view_.clear(); }
+  // Gives the old one.
+  CopyBacklog replace(CopyBacklog backlog);
+  size_t backlog_size() const { return backlog_.size(); }
+  // Begins the backlog's job with this number, if its links have room. Try each after replace().
+  std::optional<Running> try_begin(size_t number);
+
+  // The job has done with its links. Gives the jobs that begin in its stead. None that waits for a target that has
+  // failed will begin.
+  std::vector<Running> release(Running job, bool has_target_failed);
+  // After release(), once the record shows the outcome.
+  void end(Running job) { running_.erase(job); }
+
+ private:
+  struct Traffic {
+    // Whether it has `scale` times what keeps a link busy.
+    bool is_full(int scale) const;
+    int jobs = 0;
+    uint64_t bytes = 0;
+  };
+  struct Links {
+    Traffic in, out;
+  };
+
+  void count(const CopyJob& job, int sign);
+
+  CopyBacklog backlog_;
+  std::list<CopyJob> running_;
+  std::set<CubeKey> begun_since_view_;
+  std::vector<Links> links_;  // By holder.
+};
+
+}  // namespace dlvr
