@@ -9,11 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Bytes that are acknowledged this much later than the path allows have met a queue. Each doubling of it cuts the rate.
+// Bytes that are acknowledged this much later than the path allows have met a queue. That cuts the rate, and so does
+// each doubling of their delay.
 constexpr Duration kLongestDelay = 10ms;
-constexpr double kCut = 0.7;
-// A probe that is in time adds the geometric mean of this and the rate. So slow nodes gain on fast ones.
-constexpr double kStepBytesPerS = 4e3;
+constexpr double kFirstCut = 0.9, kFurtherCut = 0.8;
+// A probe that is in time adds the geometric mean of this and the rate, so slow nodes gain on fast ones. Each one in a
+// row adds more, until they double the rate.
+constexpr double kStepBytesPerS = 4e3, kBoostGrowth = 1.05, kMostBoost = 1000;
 // However full others keep the path, so that copies end.
 constexpr double kLeastBytesPerS = 100e3;
 constexpr double kFirstBytesPerS = 250e3;
@@ -25,12 +27,11 @@ constexpr Duration kShortestWait = 2ms, kMostCredit = 2 * kShortestWait;
 
 Scavenger::Scavenger(Crew& crew, const SendState& socket, Time now)
     : crew_(crew),
-      bytes_per_s_(now < crew.last_changed + kMemory ? std::max(crew.last_bytes_per_s / 2, kLeastBytesPerS)
-                                                     : kFirstBytesPerS),
+      rate_(now < crew.last_changed + kMemory ? crew.last_rate : Rate{kFirstBytesPerS, kMostBoost}),
       paid_until_(std::max(crew.next_start, now)),
       sent_bytes_(socket.sent_bytes) {
   ++crew.size;
-  crew.next_start = paid_until_ + from_seconds(kRecordBytes / bytes_per_s_);
+  crew.next_start = paid_until_ + from_seconds(kRecordBytes / rate_.bytes_per_s);
 }
 
 void Scavenger::observe(const SendState& socket, Time now) {
@@ -38,9 +39,9 @@ void Scavenger::observe(const SendState& socket, Time now) {
     if (!probe_->is_late) speed_up(now);
     probe_.reset();
   } else if (probe_ && now >= probe_->due()) {
-    has_met_queue_ = probe_->is_late = true;
+    const double cut = std::exchange(probe_->is_late, true) ? kFurtherCut : kFirstCut;
     probe_->allowed_delay *= 2;
-    set_rate(kCut * bytes_per_s_, now);
+    set_rate({std::max(cut * rate_.bytes_per_s, kLeastBytesPerS), 1}, now);
   }
   const int64_t offset = std::exchange(sent_bytes_, socket.sent_bytes);
   if (probe_ || sent_bytes_ <= offset) return;
@@ -51,11 +52,12 @@ void Scavenger::observe(const SendState& socket, Time now) {
 
 void Scavenger::speed_up(Time now) {
   if (!has_held_back_) return;
-  set_rate(bytes_per_s_ + (has_met_queue_ ? std::sqrt(kStepBytesPerS * bytes_per_s_) : bytes_per_s_), now);
+  const double step = std::min(rate_.boost * std::sqrt(kStepBytesPerS * rate_.bytes_per_s), rate_.bytes_per_s);
+  set_rate({rate_.bytes_per_s + step, std::min(rate_.boost * kBoostGrowth, kMostBoost)}, now);
 }
 
-void Scavenger::set_rate(double bytes_per_s, Time now) {
-  crew_.last_bytes_per_s = bytes_per_s_ = std::max(bytes_per_s, kLeastBytesPerS);
+void Scavenger::set_rate(Rate rate, Time now) {
+  crew_.last_rate = rate_ = rate;
   crew_.last_changed = now;
   has_held_back_ = false;
 }
@@ -66,7 +68,7 @@ bool Scavenger::lets_pass(Time now) {
 }
 
 void Scavenger::note_sent(size_t bytes, Time now) {
-  const Duration cost = from_seconds(static_cast<double>(bytes) * crew_.size / bytes_per_s_);
+  const Duration cost = from_seconds(static_cast<double>(bytes) * crew_.size / rate_.bytes_per_s);
   paid_until_ = std::max(paid_until_, now - kMostCredit) + cost;
 }
 

@@ -17,11 +17,16 @@ class Scavenger {
   // Less than this is not worth pacing.
   static constexpr size_t kFewestBytes = 4 << 10;
 
+  struct Rate {
+    double bytes_per_s = 0;  // For the whole crew. Each takes an equal part.
+    double boost = 1;        // Of its growth.
+  };
+
   // What a node's scavengers share. More of them at once send no more than one would.
   struct Crew {
     int size = 0;
-    double last_bytes_per_s = 0;  // That any has arrived at,
-    Time last_changed;            // and when.
+    Rate last_rate;     // That any has arrived at,
+    Time last_changed;  // and when.
     Time next_start;
   };
 
@@ -48,11 +53,10 @@ class Scavenger {
   };
 
   void speed_up(Time now);
-  void set_rate(double bytes_per_s, Time now);
+  void set_rate(Rate rate, Time now);
 
   Crew& crew_;
-  double bytes_per_s_;  // For the whole crew. This one takes an equal part.
-  bool has_met_queue_ = false;
+  Rate rate_;
   bool has_held_back_ = false;  // Since the rate last changed.
   Time paid_until_;
   int64_t sent_bytes_;
