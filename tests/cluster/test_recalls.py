@@ -122,8 +122,7 @@ def test_requests_that_await_a_gateway_meet_what_it_has_missed(
 def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
     start_cluster: StartCluster, drains_end: bool
 ) -> None:
-    # Without the sleeper, a drain ends only if most of its witnesses stay.
-    cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2, holders=7 if drains_end else 6)
+    cluster = start_cluster("--set", "region_copies=0,0,0", gateways=2)
     sleeper, its_member = cluster.gateways[1], cluster.catalog[0]
     sleeper.keep_first("endpoints")
     sleeper.restart()
@@ -135,7 +134,7 @@ def test_a_gateway_that_wakes_draws_from_where_the_blocks_are_now(
     time.sleep(LEASE_S)
     for holder in leavers:
         move_copies_off(cluster, holder)
-    if drains_end:  # Together, since the sleeper's session ends 10 s after the first began.
+    if drains_end:  # They are half of the sleeper's witnesses, so its session must be ended first.
         in_parallel(lambda n: cluster.run("drain", leavers[n].id), range(len(leavers)))
     for holder in leavers:
         holder.kill()

@@ -11,6 +11,7 @@
 #include "common/protocol/copy.h"
 #include "common/protocol/evidence.pb.h"
 #include "gateway/access/retiring.h"
+#include "gateway/access/roll_call.h"
 #include "gateway/cluster/status.h"
 #include "gateway/repair/audit.h"
 #include "gateway/repair/homes.h"
@@ -305,6 +306,23 @@ Async<> drop_spares(Context& context, HolderId leaver) {
   co_await sweep(context, audits);
 }
 
+// A gateway that has fallen silent can be left out only while most of its witnesses can be told, and one that is
+// revoked cannot. Gives the name of a gateway for which the leavers are needed, until the roll call has ended its
+// session.
+std::optional<std::string> gateway_that_needs_leavers(const Context& context) {
+  Witnesses up, staying;
+  for (const auto& [id, member] : context.roster.members()) {
+    if (member.has_failed() || member.revoked) continue;
+    up.insert(id);
+    if (!member.draining) staying.insert(id);
+  }
+  for (const auto& [id, session] : context.catalog.directory().sessions) {
+    const Witnesses witnesses = witnesses_of(session);
+    if (is_majority_of(witnesses, up) && !is_majority_of(witnesses, staying)) return session.gateway();
+  }
+  return std::nullopt;
+}
+
 Async<DrainProgress> check_copies(Context& context, const Roster::Member& member) {
   uint64_t on_record = co_await copies_on_record(context, member.id());
   if (on_record == 0) {
@@ -321,7 +339,10 @@ Async<DrainProgress> check_copies(Context& context, const Roster::Member& member
   }
   if (member.has_failed()) co_return co_await check_absent(context, member);
   const DrainProgress progress = co_await check_disk(context, member);
-  if (progress.done) co_await drop_spares(context, member.id());
+  if (!progress.done) co_return progress;
+  co_await drop_spares(context, member.id());
+  if (const std::optional<std::string> gateway = gateway_that_needs_leavers(context))
+    co_return DrainProgress{.remark = fmt::format("waiting for {} to hear of it, or to be left out", *gateway)};
   co_return progress;
 }
 
