@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Json, StartCluster, dlvr, wait_for
+from uploads import move_copies_off
 
 TRAFFIC = ("--dataset", "nova", "--users", 8, "--rate", 2, "--seconds", 8, "--size", 128, "--drags", 0.2, "--json")
 
@@ -133,3 +134,25 @@ def test_bench_users_leave_a_failed_gateway(start_cluster: StartCluster, fault: 
     assert result["violations"] == []
     assert result["settled"] >= 12, "each of the gateway's four users loses one settled request at most"
     assert result["refused_share"] == 0
+
+
+def test_bench_does_not_hold_a_later_repair_against_true_events(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "region_copies=0,0,0", "--set", "repair_grace_s=600")
+    homes, others = cluster.holders[:3], cluster.holders[3:]
+    for holder in others:
+        holder.kill()
+    load(cluster)
+    for holder in others:
+        holder.restart()
+    for holder in homes:
+        holder.kill()
+    traffic = "--dataset", "nova", "--synth", "nova", "--seconds", 15, "--size", 128, "--holders-may-fail", "--json"
+    with ThreadPoolExecutor() as pool:
+        bench = pool.submit(cluster.run, "bench", *traffic, check=False)
+        wait_for(lambda: cluster.gateways[0].metrics()["dlvr_client_streams"] > 1, "frames without their holders")
+        for holder in homes:
+            holder.restart()
+        cluster.wait_until_serving()
+        for holder in homes:
+            move_copies_off(cluster, holder)
+    assert "order.event" not in kinds_in(result_of(bench.result()))

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <future>
 #include <random>
 
@@ -65,6 +66,13 @@ std::vector<StreamLog> replay_flood(const Access& access, std::span<const Planne
   return logs;
 }
 
+std::map<std::string, uint64_t> copies_by_holder(const Access& access) {
+  const Json status = Client(access).call_json("GET", "/v1/status");
+  std::map<std::string, uint64_t> copies;
+  for (const Json& holder : status.at("holders")) copies[holder.at("name")] = holder.at("copies");
+  return copies;
+}
+
 }  // namespace
 
 Json run_benchmark(const Benchmark& benchmark, const Access& access, const DatasetState& dataset, Violations& found) {
@@ -81,6 +89,7 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
     troublemaker.emplace(benchmark.cluster_dir, benchmark.troubles, benchmark.traffic.seconds, benchmark.traffic.seed);
   }
 
+  const std::map<std::string, uint64_t> copies_before = copies_by_holder(access);
   Spool spool;
   const Time start = Clock::now() + kHeadStart;
   auto troubling = std::async(std::launch::async, [&] {
@@ -92,6 +101,14 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
 
   JudgeOptions judging = benchmark.judging;
   judging.holders = known_holders(access, dataset.description.name);
+  // A block's holders are looked up as it is judged. Once repair has moved any copy, they prove nothing.
+  std::atomic<bool> have_moved = false;
+  judging.holders.live_holders_of = [&, look_up = judging.holders.live_holders_of](uint32_t timestep, BlockId block) {
+    std::set<std::string> holders = look_up(timestep, block);
+    if (!have_moved && !holders.empty() && copies_by_holder(access) != copies_before) have_moved = true;
+    if (have_moved) holders.clear();
+    return holders;
+  };
   // A gateway that is cut off finds that all holders have failed.
   if (!benchmark.cluster_dir.empty() && !benchmark.holders_may_fail && judging.stopped_gateways.empty()) {
     judging.holders.may_have_failed = [&](const std::string& holder, double from_ms, double to_ms) {

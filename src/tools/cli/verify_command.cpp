@@ -53,7 +53,8 @@ void verify(const VerifyOptions& options, bool has_cluster) {
   if (has_cluster) {
     access = options.access.access();
     dataset = describe_dataset(*access, request.dataset).description;
-    context.holders = known_holders(*access, request.dataset);
+    // Not where blocks lie, since repair may have moved every copy since the frame was drawn.
+    context.holders.groups = known_holders(*access, request.dataset).groups;
   } else {
     dataset.geometry = stated_geometry(options, request.timestep);
   }
