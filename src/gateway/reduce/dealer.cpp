@@ -91,7 +91,8 @@ std::vector<BlockId> Dealer::deal(HolderId holder, Duration time, Time now) {
   if (hand.is_busy || !standing_of(holder).is_live) return {};
   const double fitting = std::ceil(to_seconds(time) / seconds_per_block(hand));
   const auto most = static_cast<size_t>(std::min<double>(fitting, kMostBlocksPerBatch));
-  std::vector<BlockId> batch = take_waiting(holder, most);
+  std::vector<BlockId> batch = take_waiting(holder, most, false);
+  if (batch.empty()) batch = take_waiting(holder, most, true);
   if (batch.empty()) batch = take_overdue(holder, most, time, now);
   if (batch.empty()) return batch;
   std::ranges::sort(batch);
@@ -109,7 +110,7 @@ std::vector<BlockId> Dealer::deal(HolderId holder, Duration time, Time now) {
 
 // Half of its share of what waits, so that batches shrink towards the end. First those that the others would get to
 // last.
-std::vector<BlockId> Dealer::take_waiting(HolderId holder, size_t most) {
+std::vector<BlockId> Dealer::take_waiting(HolderId holder, size_t most, bool may_be_far) {
   Hand& hand = hands_[holder];
   if (hand.waiting == 0) return {};
   const Standing own = standing_of(holder);
@@ -129,7 +130,7 @@ std::vector<BlockId> Dealer::take_waiting(HolderId holder, size_t most) {
       speeds += other.speed;
       soonest = std::min(soonest, static_cast<double>(hands_[holders[place]].waiting) / other.speed);
     }
-    if (!is_nearest) continue;
+    if (!is_nearest && !may_be_far) continue;
     share += static_cast<double>(lot->waiting.size() - lot->taken) * own.speed / speeds;
     whole_share += static_cast<double>(lot->size) * own.speed / speeds;
     choices.emplace_back(soonest, lot);

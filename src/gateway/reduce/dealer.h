@@ -87,7 +87,8 @@ class Dealer {
   void release(Hand& hand);
   Standing standing_of(HolderId holder) const;
   double seconds_per_block(const Hand& hand) const;
-  std::vector<BlockId> take_waiting(HolderId holder, size_t most);
+  // A block is far if another holder would have to fetch fewer of its fields.
+  std::vector<BlockId> take_waiting(HolderId holder, size_t most, bool may_be_far);
   std::vector<BlockId> take_overdue(HolderId holder, size_t most, Duration time, Time now);
 
   std::function<Standing(HolderId)> standing_;

@@ -154,12 +154,19 @@ TEST(Dealer, CountsEachBlockOnceOrNamesItWhateverFails) {
   }
 }
 
-TEST(Dealer, PrefersAHolderThatHasEveryField) {
-  ModelFleet fleet(3, 300, 1, 3);
-  for (BlockId block = 0; block < 300; ++block) fleet.homes[block].fetches = {1, block < 150, block >= 150};
-  fleet.run();
-  EXPECT_EQ(std::ranges::count(fleet.counted, 1), 300);
-  for (const auto& [block, holder] : fleet.counted_on) EXPECT_EQ(holder, block < 150 ? 2 : 1);
+TEST(Dealer, PrefersAHolderThatHasEveryFieldButDoesNotWaitForIt) {
+  for (const bool crawls : {false, true}) {
+    ModelFleet fleet(3, 300, 1, 3);
+    for (BlockId block = 0; block < 300; ++block) {
+      fleet.homes[block].fetches = {1, 1, 1};
+      fleet.homes[block].fetches[block % 3] = 0;
+    }
+    if (crawls) fleet.holders[0].seconds_per_block = 30;
+    EXPECT_LT(fleet.run(), 1.25 * fleet.least_seconds() + (crawls ? 2 : 0));
+    EXPECT_EQ(std::ranges::count(fleet.counted, 1), 300);
+    const auto is_near = [](const auto& entry) { return entry.first % 3 == entry.second; };
+    EXPECT_GT(std::ranges::count_if(fleet.counted_on, is_near), crawls ? 195 : 290);
+  }
 }
 
 TEST(Dealer, TakesNoAnswerThatNamesOtherBlocks) {
