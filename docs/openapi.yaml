@@ -224,6 +224,20 @@ paths:
                   voxel: {$ref: "#/components/schemas/Triple"}
                   centre: {$ref: "#/components/schemas/Triple"}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/reductions:
+    post:
+      summary: Have the holders work out statistics, a profile, a histogram or a projection
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Reduction"}
+            example: {kind: statistics, dataset: nova}
+      responses:
+        "200":
+          description: A line of JSON for each timestep, and any lines of progress. A late refusal is the last line.
+          content: {application/json: {}, application/x-ndjson: {}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/datasets/{name}/timesteps/{timestep}/blocks/{block}:
     parameters: &block
       - $ref: "#/components/parameters/name"
@@ -441,6 +455,47 @@ components:
           maxItems: 16
           items: {type: integer, minimum: 0}
         seq: {type: integer, description: Required on a stream.}
+    Reduction:
+      type: object
+      required: [kind, dataset]
+      additionalProperties: false
+      properties:
+        kind: {enum: [statistics, profile, histogram, projection]}
+        axis: {enum: [x, "y", z], default: z}
+        of: {enum: [integral, mean, max, min], default: integral}
+        dataset: {type: string}
+        dataset_id: {type: string}
+        timestep: {type: integer, minimum: 0}
+        timesteps: {oneOf: [{const: all}, {type: array, minItems: 1, items: {type: integer, minimum: 0}}]}
+        level: {type: integer, minimum: 0, maximum: 3, default: 0}
+        weight: {type: string, description: A dataset on the same grid.}
+        box:
+          type: object
+          properties: {min: {$ref: "#/components/schemas/Triple"}, max: {$ref: "#/components/schemas/Triple"}}
+        sphere:
+          type: object
+          required: [centre, radius]
+          properties: {centre: {$ref: "#/components/schemas/Triple"}, radius: {type: number, exclusiveMinimum: 0}}
+        where:
+          type: array
+          items: {type: object, properties: {dataset: {type: string}, min: {type: number}, max: {type: number}}}
+        bins:
+          type: array
+          minItems: 1
+          maxItems: 2
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              by: {enum: [radius, x, "y", z, value]}
+              dataset: {type: string}
+              centre: {$ref: "#/components/schemas/Triple"}
+              edges: {type: array, minItems: 2, maxItems: 8193, items: {type: number}}
+              count: {type: integer, minimum: 1, maximum: 8192, default: 64}
+              range: {$ref: "#/components/schemas/Pair"}
+              scale: {enum: [linear, log]}
+        allow_missing: {type: boolean, default: false}
+        progress: {type: boolean, default: false}
     Orbit:
       type: object
       minProperties: 1

@@ -24,6 +24,7 @@ from harness import DLVR, Cluster, Json, Node, temporary_cluster, wait_for
 WINDOW_S = 15  # Of the gateway's gauges.
 SUMMARISED, SUMMARIES_MB = 16, 100
 GRACE_S = 60
+PHASE_AXIS = {"count": 256, "range": [0, 1]}
 
 Action = Callable[[], object]
 
@@ -88,6 +89,9 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
         call("POST", "/v1/tokens", {"name": "guest", "rights": "read"})
         call("DELETE", "/v1/tokens/guest")
 
+    def reduce(kind: str, **request: object) -> Action:
+        return lambda: call("POST", "/v1/reductions", {"kind": kind, "dataset": "field1", **request})
+
     def drain() -> None:
         call("PUT", "/v1/holders/stand-in1/drain")
         call("POST", "/v1/holders/stand-in1/drain/check")
@@ -112,6 +116,9 @@ def events(cluster: Cluster, tell: Callable[[str], None], holders: int) -> dict[
         "it checks every disk": await_audits,
         "nothing happens": lambda: None,
         "status, datasets, a token made and revoked": administer,
+        "it reduces a timestep to statistics": reduce("statistics"),
+        "it reduces one to a phase plot of 256²": reduce("histogram", weight="field1", bins=[PHASE_AXIS] * 2),
+        "it reduces one to a projection at level 3": reduce("projection", level=3),
         "a third of the holders leave": lambda: change("leave 0 3", holders * 2 // 3),
         "they return": lambda: change("return 0 3", holders),
         "the catalog stalls": pause_catalog,

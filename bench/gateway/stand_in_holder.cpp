@@ -5,6 +5,8 @@
 #include "common/protocol/convert.h"
 #include "common/protocol/copy.h"
 #include "common/protocol/lost_tokens.pb.h"
+#include "common/reduction/columns.h"
+#include "common/reduction/totals.h"
 
 namespace dlvr {
 namespace {
@@ -12,6 +14,22 @@ namespace {
 constexpr uint64_t kRoomBytes = uint64_t{4} << 40;
 constexpr double kSpeed = 1e7, kLinkBytesPerSecond = 12.5e6;
 constexpr Duration kCopyTime = std::chrono::seconds(5);  // 64 MB over that link.
+
+// Each block has one voxel in each of a tenth of the bins, or in each column.
+std::string made_up_totals(const wire::Reduction& reduction, const wire::Reduced& answer) {
+  std::string columns;
+  Totals totals(reduction);
+  for (const uint64_t block : answer.done()) {
+    for (size_t bin = block % std::min<size_t>(totals.size(), 10); bin < totals.size(); bin += 10)
+      totals.add(bin, {1, 0.1, 0.1, 0.1, 1, 1});
+    if (!reduction.has_columns()) continue;
+    const IndexBox voxels = box_of(reduction).part_in(from_wire(reduction.geometry()), block).voxels;
+    const std::vector<double> sums(face_of(voxels, reduction.columns().along()).count(), 1);
+    columns.append(reinterpret_cast<const char*>(&block), sizeof block);
+    columns.append(reinterpret_cast<const char*>(sums.data()), sizeof(double) * sums.size());
+  }
+  return reduction.has_columns() ? columns : totals.packed();
+}
 
 }  // namespace
 
@@ -36,6 +54,7 @@ StandInHolder::StandInHolder(asio::io_context& loop, const Credentials& credenti
   });
   serve_blocks();
   serve_notes();
+  serve_reductions();
   const auto add = [this](const auto& request) { return add_region(request.region()); };
   serve<wire::BuildRegion>(add, kCopyTime);
   serve<wire::CopyRegion>(add, kCopyTime);
@@ -61,6 +80,36 @@ void StandInHolder::serve_blocks() {
     return wire::Lacking();
   };
   serve<wire::FetchBlocks>(fetch, kCopyTime);
+}
+
+// Holders take from 0.1 to 1 s for a block of level 0, and one in 20 ten times as long.
+void StandInHolder::serve_reductions() {
+  static uint64_t made = 0;
+  const uint64_t dice = scramble(++made);
+  const double block_s = 0.1 * std::pow(10, static_cast<double>(dice % 997) / 997) * (made % 20 == 0 ? 10 : 1);
+  const auto reduce = [this, block_s](Incoming<wire::ReduceBlocks> in) -> Async<Parcel<wire::Reduced>> {
+    Parcel<wire::Reduced> reply;
+    Duration took{};
+    for (const BlockId block : in.message.fields(0).blocks().blocks()) {
+      if (took >= std::chrono::milliseconds(in.message.time_ms())) break;
+      took += from_seconds(std::ldexp(block_s, -3 * in.message.reduction().level()));
+      reply.message.add_done(block);
+    }
+    co_await sleep_for(took);
+    reply.attachment = Attachment::of(made_up_totals(in.message.reduction(), reply.message));
+    if (reply.attachment.size() <= kMostSentTotalsBytes) co_return reply;
+    reply.message.set_kept_bytes(reply.attachment.size());
+    kept_[in.message.id()] = std::exchange(reply.attachment, {});
+    co_return reply;
+  };
+  const auto collect = [this](Incoming<wire::CollectTotals> in) -> Async<Parcel<wire::Reduced>> {
+    co_return Parcel<wire::Reduced>{{}, std::exchange(kept_[in.message.id()], {})};
+  };
+  Router& router = endpoint_.router();
+  router.serve<wire::ReduceBlocks, wire::Reduced>(Role::gateway, reduce, Lane::bulk);
+  router.serve<wire::CollectTotals, wire::Reduced>(Role::gateway, collect, Lane::bulk);
+  router.on<wire::StopReducing>(Role::gateway,
+                                [this](const Incoming<wire::StopReducing>& in) { kept_.erase(in.message.id()); });
 }
 
 void StandInHolder::serve_notes() {

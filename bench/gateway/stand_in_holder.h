@@ -28,6 +28,7 @@ class StandInHolder {
   template <class Request, class Answer>
   void serve(Answer answer, Duration work = {});
   void serve_blocks();
+  void serve_reductions();
   void serve_notes();
   static Async<> beat(ConnectionPtr gateway);
   wire::Inventory inventory(const wire::TakeInventory& request);
@@ -38,6 +39,7 @@ class StandInHolder {
   GatewayLines lines_;
   ConnectionPtr gateway_;
   wire::NotedDatasets noted_;
+  std::map<uint64_t, Attachment> kept_;
 };
 
 }  // namespace dlvr

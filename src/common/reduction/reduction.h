@@ -12,6 +12,9 @@ namespace dlvr {
 constexpr int kMaxReducedFields = 5, kMaxBinAxes = 2, kMaxAxisBins = 8192, kMaxBins = 512 * 512;
 constexpr int64_t kMaxColumns = int64_t{16'384} * 16'384;
 
+// Larger totals wait on their holder until the gateway has room for them.
+constexpr size_t kMostSentTotalsBytes = 32 << 10;
+
 // Throws the Fault for a malformed message.
 void validate(const wire::Reduction& reduction);
 

@@ -60,8 +60,10 @@ std::vector<LocalBatch::Errand> LocalBatch::errands(size_t piece) const {
     for (const BlockKey& key : keys_of(field, piece)) {
       const auto set = sources_.find({field, key.block});
       if (set == sources_.end() || store_.has(key)) continue;
-      auto errand = std::ranges::find(errands, &set->second->sources(), &Errand::sources);
-      if (errand == errands.end()) errand = errands.insert(errand, {field, {}, &set->second->sources()});
+      const auto& listed = set->second->sources();
+      const std::vector<const wire::Source*> sources(listed.pointer_begin(), listed.pointer_end());
+      auto errand = std::ranges::find(errands, sources, &Errand::sources);
+      if (errand == errands.end() || sources.empty()) errand = errands.insert(errands.end(), {field, {}, sources});
       errand->keys.push_back(key);
     }
   }

@@ -17,7 +17,7 @@ class LocalBatch {
   struct Errand {
     size_t field = 0;
     std::vector<BlockKey> keys;
-    const google::protobuf::RepeatedPtrField<wire::Source>* sources = nullptr;
+    std::vector<const wire::Source*> sources;
   };
   // By field and block. The tiles lie in the attachment.
   using Fetched = std::map<std::pair<size_t, BlockId>, std::pair<TileSet, Attachment>>;

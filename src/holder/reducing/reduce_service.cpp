@@ -13,15 +13,13 @@ using namespace std::chrono_literals;
 
 constexpr unsigned kMostThreads = 16;
 
-// Larger totals wait until the gateway has room for them.
-constexpr size_t kMostSentTotalsBytes = 32 << 10;
 constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 
 // Of other holders' blocks, unless a single piece has more.
 constexpr size_t kMostFetchingBytes = 256 << 20;
 
 // A peer puts frames first, and reads all that it is asked for before it sends any.
-constexpr Duration kPatience = 100ms, kLongestSilence = 30s;
+constexpr Duration kPatience = 100ms, kLongestSilence = 30s, kAskedLastFor = 10s;
 Duration slow_time(size_t bytes) { return from_seconds(static_cast<double>(bytes) / 20e6); }
 
 }  // namespace
@@ -95,7 +93,8 @@ Async<> ReduceService::reduce_piece(std::shared_ptr<LocalBatch> batch, size_t pi
 Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                                                      size_t source, std::shared_ptr<Asked> asked) {
   if (batch->is_stopped()) throw LocalBatch::stopped();
-  const wire::Source& from = errand.sources->at(static_cast<int>(source));
+  if (source > 0) passed_over_[errand.sources[source - 1]->name()] = Clock::now();
+  const wire::Source& from = *errand.sources[source];
   const ConnectionPtr peer = co_await dial_source(node_.endpoint(), from);
   asked->at(source) = {peer, peer->calls_made() + 1};
   const wire::ReadBlocks request = batch->request_for(errand);
@@ -105,17 +104,21 @@ Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const Local
   co_return co_await run_on(*threads_, check);
 }
 
-// The next peer is asked too once the last has failed, or is slow to begin.
+// The next peer is asked too once the last has failed, or is slow to begin. That one is then asked last for a while.
 Async<> ReduceService::fetch(std::shared_ptr<const LocalBatch> batch, LocalBatch::Errand errand,
                              LocalBatch::Fetched& fetched) {
   try {
     while (!errand.keys.empty()) {
+      std::ranges::stable_partition(errand.sources, [this](const wire::Source* source) {
+        const auto when = passed_over_.find(source->name());
+        return when == passed_over_.end() || Clock::now() > when->second + kAskedLastFor;
+      });
       const auto asked = std::make_shared<Asked>();
       const auto moved = [asked](size_t source) {
         const auto& [peer, calls] = asked->at(source);
         return peer ? peer->bulk_reply_heard(calls) : Time();
       };
-      const Hedging hedging{std::min<size_t>(errand.sources->size(), kCopies),
+      const Hedging hedging{std::min<size_t>(errand.sources.size(), kCopies),
                             kPatience + slow_time(errand.keys.size() * batch->block_bytes()), Time::max(), moved};
       const std::function ask = [=, this](size_t source) { return fetch_from(batch, errand, source, asked); };
       fetched.merge(co_await first_success(hedging, ask));

@@ -45,6 +45,7 @@ class ReduceService {
   ScanBuffers buffers_;
   size_t fetching_bytes_ = 0, fetches_queued_ = 0, fetches_begun_ = 0;
   Signal room_changed_;
+  std::map<std::string, Time> passed_over_;   // Peers, by name.
   std::optional<asio::thread_pool> threads_;  // Most holders never need them.
 };
 
