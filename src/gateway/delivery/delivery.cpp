@@ -153,7 +153,12 @@ Time Delivery::last_hope(const Frame& frame, size_t bytes) const {
 Time Delivery::drawing_deadline(FrameId id) const {
   const Frame& frame = frames_.at(id);
   const Duration needed = reserve_.margin() + compose_time(frame);
-  if (!frame.kept) return last_hope(frame, frame.bytes) - needed;
+  if (!frame.kept) {
+    // Later frames take no more than admission allowed them, for a measure of the link that may not last.
+    const Duration alone = std::max(outlet_.time_for(frame.bytes), link_of(frame).least_time_to_send(frame.bytes));
+    const Time least = frame.ticket.due - alone - from_seconds(kShareForLaterFrames * to_seconds(frame.time_allowed()));
+    return std::max(last_hope(frame, frame.bytes), least) - needed;
+  }
   const Duration for_stall = std::min(kStallAllowance, frame.time_allowed() / 4);
   return latest_start(frame, frame.bytes) - std::max(needed, for_stall + compose_time(frame) / 2);
 }

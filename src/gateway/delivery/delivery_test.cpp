@@ -207,6 +207,30 @@ TEST_F(NarrowGateway, ASmallSketchAndALargePictureThatAreLateTogetherBothLeaveIn
   EXPECT_LE(delivery.sent_by(), kStart + 2210ms);
 }
 
+TEST_F(NarrowGateway, NoPreviewSharesTheLinkWithAFinalPictureThatHasLostItsMargin) {
+  const FrameId tight = ask(open(kWide)), other = ask(open(kWide), 9s);
+  const Time due = delivery.due(tight);
+  now = due - 105ms;
+  make(tight, final, kBytes);
+  make(other, preview, kBytes);
+  EXPECT_EQ(wait_for_png().frame, tight);
+  const Time crossed = delivery.sent_by();
+  EXPECT_EQ(wait_for_png().frame, other);
+  const Duration shared = std::max(crossed - now, Duration());
+  EXPECT_LE(to_seconds(crossed + shared - due), 0);
+}
+
+TEST_F(DeliveryTest, ALinkThatSeemsToCollapseDoesNotEndACrowdsSketchesAtTheirStart) {
+  std::vector<FrameId> frames(16);
+  for (FrameId& frame : frames) frame = ask(open(kWide));
+  gateway_bytes_per_s *= to_seconds(delivery.time_on_outlet(frames[0])) / 0.125;
+  delivery.tick(now += 200ms);
+  for (const FrameId frame : frames) {
+    EXPECT_FALSE(now >= delivery.drawing_deadline(frame) && make(frame, unshown, 1000, true));
+  }
+  EXPECT_GT(delivery.drawing_deadline(frames[0]), kStart + 1s);
+}
+
 TEST_F(DeliveryTest, AGatewayLinkThatNarrowsOutwardsEndsDrawingSooner) {
   const FrameId frame = ask(open(kWide));
   const Time before = delivery.drawing_deadline(frame);

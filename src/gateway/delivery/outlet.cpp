@@ -33,7 +33,9 @@ Time Outlet::note_sent(const Ticket& ticket, size_t bytes, Time now) {
     return beside_until_ = now + alone;
   }
   if (now < beside_until_) beside_until_ += alone;
-  return sent_by_ = std::max(sent_by_, now) + time_for(bytes);
+  sent_by_ = std::max(sent_by_, now) + time_for(bytes);
+  is_tight_ = sent_by_ + 2 * kOverlap > ticket.due;
+  return sent_by_;
 }
 
 Time Outlet::latest_start(const Ticket& ticket, const Slot& slot) const {
@@ -57,7 +59,7 @@ Time Outlet::earliest_start(const Ticket& ticket, Time now) const {
 }
 
 bool Outlet::may_leave(const Ticket& ticket, const Slot& png, bool is_last, Duration margin, Time now) const {
-  if (sent_by_ > now + kOverlap) return false;
+  if (sent_by_ > now + (is_tight_ && !is_last ? Duration() : kOverlap)) return false;
   if (is_last && now + kOverlap + margin >= latest_start(ticket, png)) return true;
   if (now < beside_until_ && leaves_beside(ticket, png.bytes, now)) return false;
   const Time sent_by = std::max(sent_by_, now) + time_for(png.bytes);

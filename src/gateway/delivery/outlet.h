@@ -55,6 +55,7 @@ class Outlet {
   std::map<Ticket, Slot> slots_;
   Time sent_by_, beside_until_;
   bool is_halved_ = false;
+  bool is_tight_ = false;  // The last PNG to leave has no time to share the link with a preview.
 };
 
 }  // namespace dlvr

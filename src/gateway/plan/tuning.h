@@ -8,7 +8,7 @@ struct Tuning {
   // Prices.
   double favour = 1.5;    // A frame pays less by its error to this power.
   double base = 4.3;      // The logarithm of the holders' prices as soon as frames meet.
-  double surge = 50;      // A backlog raises it by this times the square of its share of a frame's time.
+  double surge = 20;      // A backlog raises it by this times the square of its share of a frame's time.
   double steepness = 10;  // A pass that takes all of its time raises the logarithm of its own price by this.
   double gain = 1;        // How fast the logarithm follows a lasting backlog, in a second.
   double free = 0.15;     // On an idle fleet, a frame's first finer pass gets so many seconds for nothing,
