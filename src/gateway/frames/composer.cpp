@@ -38,9 +38,8 @@ void Composer::compose(FrameId frame, Picture picture, std::function<void(Png)> 
     if (*dropped) return;
     const Png png{made->png.bytes(), [made](bool final) { return made->png.assemble(json_start(final)); },
                   made->ray_error};
-    spdlog::debug("a picture: {}; {:.1f} added and {:.1f} between rays; {} bytes in {:.0f} ms; x {}", picture.summary,
-                  picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start),
-                  picture.manifest.request.view.camera.position[0]);
+    spdlog::debug("a picture: {}; {:.1f} added and {:.1f} between rays; {} bytes in {:.0f} ms", picture.summary,
+                  picture.added_error, png.ray_error, png.bytes, 1000 * to_seconds(Clock::now() - start));
     asio::post(loop_, [done, png] { done(png); });
   });
 }

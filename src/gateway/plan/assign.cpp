@@ -12,6 +12,11 @@
 namespace dlvr {
 namespace {
 
+// Urgent work counts this share of the queue that it would pass.
+constexpr double kCourtesy = 0.3;
+// Gateways see the same reports, so each misjudges speeds by up to this, differently.
+constexpr double kJitter = 0.15;
+
 StripeMask stripes_between(int first, int end) {
   return end - first >= kStripePeriod ? ~StripeMask{0} : std::rotl((StripeMask{1} << (end - first)) - 1, first);
 }
@@ -197,9 +202,8 @@ Assigner::Bricks Assigner::bricks_of(const PieceEstimate& estimate, Level region
 
 Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const std::vector<Drawer>& candidates,
                         Priority priority, Time now) const {
-  const Tuning& tuning = fleet_.tuning;
   const bool is_urgent = priority == Priority::urgent;
-  const double grain_s = is_urgent || !fleet_.prices.is_contended() ? tuning.floor_grain : tuning.fine_grain;
+  const double grain_s = is_urgent || !fleet_.prices.is_contended() ? kUrgentGrainSeconds : kGrainSeconds;
   std::vector<Offer> offers;
   offers.reserve(candidates.size());
   double wholes_per_s = 0;
@@ -210,16 +214,15 @@ Sharing Assigner::share(const PieceEstimate& estimate, StripeMask stripes, const
     if (!bricks) bricks = bricks_of(estimate, candidate.region);
     // Urgent work passes the queue, but should not push out work that only this holder can do.
     const double passed_s = is_urgent ? holder.processor.wait_s(Priority::normal, now) : 0;
-    Offer& offer =
-        offers.emplace_back(Offer{.share = {candidate},
-                                  .wait_s = holder.processor.wait_s(priority, now),
-                                  .set_up_s = kEffortPerTask / holder.speed,
-                                  .whole_s = effort(estimate) / holder.speed,
-                                  .link_wait_s = holder.link.wait_s(priority, now),
-                                  .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
-                                  .reluctance_s = to_seconds(holder.round_trip) / 2 + tuning.courtesy * passed_s +
-                                                  (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3),
-                                  .bias = 1 + tuning.jitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
+    Offer& offer = offers.emplace_back(Offer{.share = {candidate},
+                                             .wait_s = holder.processor.wait_s(priority, now),
+                                             .set_up_s = kEffortPerTask / holder.speed,
+                                             .whole_s = effort(estimate) / holder.speed,
+                                             .link_wait_s = holder.link.wait_s(priority, now),
+                                             .whole_link_s = bytes(estimate) * holder.link_s_per_byte,
+                                             .reluctance_s = to_seconds(holder.round_trip) / 2 + kCourtesy * passed_s +
+                                                             (is_well(candidate.holder) ? 0 : kMaxLimitMs / 1e3),
+                                             .bias = 1 + kJitter * (scramble(seed_ + candidate.holder) % 1024) / 1024});
     offer.add_reading(bricks->needs, holder, priority, now);
     wholes_per_s += 1 / std::max(offer.whole_s, offer.whole_link_s);
   }

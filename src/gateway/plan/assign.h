@@ -8,6 +8,9 @@
 
 namespace dlvr {
 
+// Another holder joins a piece only if it saves so many seconds. The second is for urgent work, and an idle fleet.
+constexpr double kGrainSeconds = 0.15, kUrgentGrainSeconds = 0.03;
+
 // One partial image: a piece with a level for each block, and what it is expected to cost.
 struct PieceEstimate {
   Piece piece;
@@ -103,7 +106,6 @@ class Assigner {
 
   const RankedView& ranked_view() const { return ranked_view_; }
   double capacity() const { return capacity_; }  // The fleet's, when the frame began.
-  const Tuning& tuning() const { return fleet_.tuning; }
   // About how long the whole view at the coarsest level would fill the gateway's link. It counts for more the dearer
   // that is.
   double coarsest_link_seconds(RayGrid grid) const {

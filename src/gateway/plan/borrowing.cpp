@@ -147,8 +147,8 @@ void Team::find_lenders_and_candidates() {
     if (is_usable(holder) && held_by(holder) > 0.9) lenders_.push_back({holder});
   }
   std::erase_if(candidates_, [&](HolderId holder) {
-    return !is_usable(holder) || (of_.fleet.tuning.borrow_now == 0 && held_by(holder) < 0.9) ||
-           std::ranges::count(replicas_of(entries.front()), holder) || std::ranges::count(of_.shunned, holder) ||
+    return !is_usable(holder) || std::ranges::count(replicas_of(entries.front()), holder) ||
+           std::ranges::count(of_.shunned, holder) ||
            std::ranges::any_of(workers_, [&](const Worker& worker) { return worker.share.by.holder == holder; });
   });
 }
@@ -345,7 +345,7 @@ Sharing Assigner::with_borrowers(const PieceEstimate& estimate, Sharing at_home,
   }
   if (team.borrowers() == 0) return at_home;
   Sharing sharing = team.sharing();
-  return sharing.finish + from_seconds(tuning.fine_grain) < at_home.finish ? sharing : at_home;
+  return sharing.finish + from_seconds(kGrainSeconds) < at_home.finish ? sharing : at_home;
 }
 
 void book_lender(const Share& share, Priority priority, std::span<HolderModel> holders, Time now) {

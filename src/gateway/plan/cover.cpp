@@ -6,6 +6,11 @@
 namespace dlvr {
 namespace {
 
+// The longest that a piece may be: in seconds, and for work that is not urgent as a share of its time.
+constexpr double kUrgentPieceSeconds = 0.06, kPieceShare = 0.2;
+// Splitting doubles the bytes, so pieces may be longer by this times the link's time for the view at level 3.
+constexpr double kLinkWeight = 3;
+
 // A piece is split if its holders would need too long for it, since smaller pieces have more holders. That counts their
 // disks: the parts of a region lie on other disks too, where they can be read side by side. A piece that is late only
 // because they are busy is not split, unless a part might then be in time.
@@ -41,11 +46,10 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
   std::priority_queue waiting(is_later, std::vector<PieceEstimate>());
   if (const Piece& whole = assigner.ranked_view().whole(); whole.size() > 0)
     waiting.push(assigner.estimate(whole, cuts));
-  const Tuning& tuning = assigner.tuning();
   const double longest_s =
-      std::max(tuning.floor_piece,
-               terms.priority == Priority::urgent ? 0 : tuning.fine_piece * to_seconds(terms.target - terms.now)) +
-      tuning.link_weight * assigner.coarsest_link_seconds(cuts.grid);
+      std::max(kUrgentPieceSeconds,
+               terms.priority == Priority::urgent ? 0 : kPieceShare * to_seconds(terms.target - terms.now)) +
+      kLinkWeight * assigner.coarsest_link_seconds(cuts.grid);
   // On a swamped fleet every piece is late. Splitting them all would stop the gateway for seconds, and gain nothing.
   int late_splits_left = 32;
   PassPlan plan{.cuts = cuts, .priority = terms.priority, .finish = terms.now};

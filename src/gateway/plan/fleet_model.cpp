@@ -119,9 +119,9 @@ Tariff FleetModel::tariff(Priority priority, double time_s, bool is_extra, Time 
 void FleetModel::sample(const Overdue& overdue, Time now) {
   const Duration elapsed = std::min<Duration>(now - std::exchange(sampled_, now), std::chrono::milliseconds(200));
   link.recover(elapsed);
-  // A few tasks may be late for reasons of their own.
-  constexpr double kFewTasks = 50, kFadeSeconds = 0.5;
-  hidden_wait_s_ = std::max(tuning.hidden * overdue.seconds / (overdue.tasks + kFewTasks),
+  // A few tasks may be late for reasons of their own. A pass waits for its last, which is later than the mean.
+  constexpr double kFewTasks = 50, kLastOverMean = 3, kFadeSeconds = 0.5;
+  hidden_wait_s_ = std::max(kLastOverMean * overdue.seconds / (overdue.tasks + kFewTasks),
                             hidden_wait_s_ * std::exp(-to_seconds(elapsed) / kFadeSeconds));
   double urgent = 0;
   for (const HolderModel& holder : holders_) {

@@ -10,7 +10,10 @@ namespace {
 constexpr int kMostTrials = 10, kTrialsOfGrids = 3;
 
 // A piece that needs less than this share of its time is all but sure to come.
-constexpr double kSafeShare = 0.3, kRiskOfHalfTheRays = 0.25;
+constexpr double kSafeShare = 0.5, kRiskOfHalfTheRays = 0.25;
+
+// Times the root of a frame's blocks: so many may be tried though they seem late.
+constexpr double kLateBlocks = 2;
 
 // Scales the unit costs so that they would have predicted what the cover came to.
 void calibrate(UnitCosts& costs, const Seconds& predicted, const Seconds& found) {
@@ -81,7 +84,7 @@ double Planner::risk_of(const PassPlan& plan, const PassTerms& terms) const {
     for (const RankedView::Entry& entry : ranked_view_.entries(estimate.piece)) {
       if (plan.cuts.level(entry.rank) > estimate.finest) continue;
       const auto errors = ranked_view_.estimate(entry.rank, plan.cuts.grid).error;
-      risk += std::min(fleet_.tuning.risk * std::pow(used, 3), 1.0) *
+      risk += std::min(fleet_.tuning.risk * std::pow(used, 8), 1.0) *
               (errors[estimate.finest + 1] - errors[estimate.finest]);
     }
   }
@@ -110,7 +113,7 @@ std::optional<Rank> Planner::first_too_late(const PassPlan& plan, const PassTerm
     }
   }
   std::ranges::sort(risky);
-  const double allowed = fleet_.tuning.late_blocks * std::sqrt(ranked_view_.ranking().size());
+  const double allowed = kLateBlocks * std::sqrt(ranked_view_.ranking().size());
   for (size_t n = 0; n < risky.size(); ++n) {
     if (risky[n].second || n >= allowed) return risky[n].first;
   }

@@ -8,6 +8,10 @@ namespace {
 
 constexpr double kIdleSeconds = 0.003, kMemorySeconds = 2;
 
+// On an idle fleet, a pass gets so many seconds for nothing, and pays this logarithm for more.
+constexpr double kFreeSeconds = 0.15, kLoneLogPrice = 3;
+// No pass fills a resource for more than this share of its time.
+constexpr double kFullest = 0.85;
 // Bounds on the controller, so that it recovers from an overload within seconds.
 constexpr double kMostExcess = 4, kHighestLogPrice = 25;
 
@@ -47,7 +51,7 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
   ordered_s_ *= kept, declined_s_ *= kept;
   contended_s_ -= to_seconds(elapsed);
   for (int resource = 0; resource < kResources; ++resource) {
-    const double target = resource < kGatewayLink ? tuning.holders_target : tuning.gateway_target;
+    const double target = tuning.target * (resource < kGatewayLink ? 1 : 2.0 / 3);
     // Each gateway has a few frames of its own, whose backlog swings too widely for the price to wait.
     const double gain = tuning.gain * (resource < kGatewayLink ? 1 : 1.5);
     const double excess = is_contended() ? std::min(backlog[resource] / target - 1, kMostExcess) : -kMostExcess;
@@ -59,15 +63,14 @@ void Prices::follow(const Seconds& backlog, Duration elapsed, const Tuning& tuni
 Tariff Prices::tariff(const Seconds& backlog, double time_s, const Tuning& tuning) const {
   Tariff tariff{.favour = tuning.favour};
   if (is_contended()) tariff.steepness = tuning.steepness / time_s;
-  if (!is_contended()) tariff.free_s = tuning.free;
+  if (!is_contended()) tariff.free_s = kFreeSeconds;
   for (int resource = 0; resource < kResources; ++resource) {
     const double wait_s = std::min(backlog[resource], time_s);
-    const double lone = resource < kGatewayLink ? tuning.lone : 0;  // Other gateways may want the holders.
+    const double lone = resource < kGatewayLink ? kLoneLogPrice : 0;  // Other gateways may want the holders.
     const double surge = is_contended() ? tuning.base + tuning.surge * std::pow(wait_s / time_s, 2) : lone;
     tariff.price[resource] = std::expm1(log_prices_[resource] + surge);
     // Holders draw later frames' sketches first, but a gateway knows no priorities and has to leave room for them.
-    tariff.room[resource] =
-        tuning.fullest * time_s - (resource < kGatewayLink ? 1 : tuning.backlog_margin) * backlog[resource];
+    tariff.room[resource] = kFullest * time_s - (resource < kGatewayLink ? 1 : 2) * backlog[resource];
   }
   return tariff;
 }

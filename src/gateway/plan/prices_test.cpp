@@ -21,7 +21,7 @@ TEST(Prices, BringAnyLoadsBacklogToItsTarget) {
       prices.follow(backlog, 50ms, kTuning);
       backlog[kHolders] = backlog_if_free * std::exp(-prices.log_price(kHolders) / 3);
     }
-    EXPECT_NEAR(backlog[kHolders], kTuning.holders_target, 0.01);
+    EXPECT_NEAR(backlog[kHolders], kTuning.target, 0.01);
     EXPECT_EQ(prices.log_price(kGatewayLink), 0);
   }
 }

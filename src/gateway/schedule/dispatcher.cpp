@@ -13,6 +13,8 @@ constexpr double kMostBias = 8;
 constexpr TaskId kTasksPerPass = 1 << 22;
 // A second try ends a pass sooner only when little else of it is out.
 constexpr double kTailShare = 0.2;
+// Of a frame's time. Work that is not urgent may be overdue for so much longer.
+constexpr double kSlackShare = 0.15;
 
 int milliseconds_between(Time from, Time to) { return (to - from) / std::chrono::milliseconds(1); }
 
@@ -145,7 +147,7 @@ std::vector<DrawingId> Dispatcher::doubt_overdue(Time now) {
   const Duration queue = from_seconds(fleet_.link.queue_s(now));
   const double patience = (1 + tuning.patience) * (tally_.effort_out <= kTailShare * tally_.effort ? 1 : 2);
   const auto slack =
-      tuning.overdue * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
+      kSlackShare * (times_.finish - times_.arrived) + from_seconds(fleet_.link.backlog_s(Priority::normal, now));
   const auto is_overdue = [&](const Attempt& attempt) {
     const HolderModel& holder = fleet_.holders()[attempt.holder];
     const bool is_urgent = attempt.priority == Priority::urgent;

@@ -21,18 +21,17 @@ class DragPace {
 
   bool is_at_rest() const { return !is_drag_; }
 
-  void note_sketch(const Seconds& demand, const Seconds& backlog, const Tuning& tuning, Time now) {
-    step_s_ = std::max(std::ranges::max(demand), std::ranges::max(backlog)) / tuning.drag_share;
+  void note_sketch(const Seconds& demand, const Seconds& backlog, Time now) {
+    step_s_ = std::max(std::ranges::max(demand), std::ranges::max(backlog)) / kMostShare;
     last_start_ = now;
   }
 
   // Whether it is too soon for another picture while the last is still out.
-  bool is_too_soon(Time now, const Tuning& tuning) const {
-    return to_seconds(now - last_start_) < std::max(tuning.drag_step, step_s_);
-  }
+  bool is_too_soon(Time now) const { return to_seconds(now - last_start_) < std::max(kLeastStepSeconds, step_s_); }
 
  private:
   static constexpr Duration kLongestDragGap = std::chrono::milliseconds(285);
+  static constexpr double kLeastStepSeconds = 0.08, kMostShare = 0.3;  // The second, of any resource.
 
   Time last_request_, last_start_;
   double step_s_ = 0;

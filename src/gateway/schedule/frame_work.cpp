@@ -78,7 +78,7 @@ void FrameWork::begin_sketch(PassPlan sketch, Time now) {
   const bool has_twins = sketch.priority == Priority::urgent && fleet.urgent_share() < fleet.tuning.twins &&
                          std::ranges::max(sketch.demand) < fleet.tuning.twins / 10;
   sketch_.emplace(frame_, std::move(sketch),
-                  Pass::Terms{policy_.hedging, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
+                  Pass::Terms{policy_.hedges, planner_.error_of(sketch_cuts_), 1, true, has_twins}, now);
   sketch_->tick(now);
 }
 
@@ -114,11 +114,6 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
     tariff.room[kHolders] = std::min(tariff.room[kHolders], most_s_);
     std::optional<PassPlan> plan =
         planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now));
-    if (plan && fleet.tuning.rung > 0 && frame_.passes == 1 && !is_free) {
-      tariff.room[kHolders] = fleet.tuning.rung * plan->demand[kHolders];
-      if (auto rung = planner_.plan_better(error_now(), tariff, densest_, sparsest(), terms_for(priority, now)))
-        return rung;
-    }
     return plan && plan->cuts != now_shown.cuts ? plan : std::nullopt;
   };
   // A frame that is alone takes all the detail that fits, behind any that may come. An interactive one first buys what
@@ -141,7 +136,7 @@ std::optional<PassPlan> FrameWork::plan_pass(RayGrid densest, Time now) {
 }
 
 void FrameWork::begin_pass(PassPlan plan, Time now) {
-  const Pass::Terms terms{.hedging = policy_.hedging,
+  const Pass::Terms terms{.hedges = policy_.hedges,
                           .error = planner_.error_of(plan.cuts),
                           .effort_bias = plan.cuts.is_coarsest() ? 1 : bias().effort,
                           .full_detail = terms_.full_detail};
@@ -253,8 +248,7 @@ void FrameWork::note_png(bool is_kept, double ray_error, Time now) {
     sketch_.reset();
     return stop_refining();
   }
-  if (shown.cuts.grid > 0 && !shown.has_holes && frame_.fleet.tuning.measures > shown.is_sketch)
-    planner_.note_ray_error(shown.cuts, ray_error);
+  if (shown.cuts.grid > 0 && !shown.has_holes) planner_.note_ray_error(shown.cuts, ray_error);
   if (!shown.is_sketch && !shown.has_holes) sketch_.reset();
   if (refine_from_ != Time::max() && !(shown.is_sketch && finer_)) refine_at_ = std::max(now, refine_from_);
 }

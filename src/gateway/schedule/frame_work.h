@@ -4,6 +4,7 @@
 
 #include "gateway/plan/planner.h"
 #include "gateway/schedule/pass.h"
+#include "gateway/schedule/policy.h"
 
 namespace dlvr {
 

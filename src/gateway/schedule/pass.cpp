@@ -87,7 +87,7 @@ void Pass::tick(Time now) {
   // After a stall of its own, the gateway has yet to read what holders have sent.
   if (now - std::exchange(ticked_, now) > 4 * kDoubtStep && now > begun_)
     next_doubt_ = std::min(now + 2 * kDoubtStep, times_.last_chance());
-  if (now >= next_doubt_ && terms_.hedging != HedgeRule::none) {
+  if (now >= next_doubt_ && terms_.hedges) {
     next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
     for (const DrawingId id : dispatcher_.doubt_overdue(now)) note_change(id);
   }
@@ -208,23 +208,27 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
 
   const Drawing* best = best_of(slot);
   const bool is_last_resort = level == kCoarsest;
-  const double otherwise = best ? best->estimate.error : assigner.estimate(piece, {.grid = estimate.cuts.grid}).error;
+  const Cuts coarser = estimate.cuts.no_finer_than(std::min<Level>(level + 1, kCoarsest));
+  const double otherwise = best ? best->estimate.error : assigner.estimate(piece, coarser).error;
   const bool matters = otherwise - estimate.error > std::max(kUnseenError, kHedgeShare * terms_.error);
-  const bool has_budget = spent_s_ <= kHedgeShare * plan_.demand[kHolders] || terms_.hedging == HedgeRule::all;
+  const bool has_budget = spent_s_ <= kHedgeShare * plan_.demand[kHolders];
   const bool is_late = now >= times_.rescue();
   const auto is_silent = [&](size_t n) { return !assigner.is_well(dispatcher_.attempts()[n].holder); };
   if (is_hedge && !has_budget && !matters && !terms_.full_detail && !(is_last_resort && is_late) &&
       !std::ranges::any_of(planned.attempts, is_silent))
     return std::nullopt;
 
-  // Only near the end may a piece pass the queues, and only to save its pass or much of that pass's worth.
-  const bool passes_queues =
-      is_late && (is_last_resort || (matters && !is_planned && frame_.fleet.tuning.urgent_backups > 0));
-  const Priority priority =
-      passes_queues ? Priority::urgent : priority_when_due_in(times_.finish - now, plan_.priority);
-  const std::vector<Drawer> drawers = begun ? willing(*begun, wanted, priority) : all;
+  // A piece passes the queues only to save its pass or much of that pass's worth, and only if they would make it late.
+  Priority priority = priority_when_due_in(times_.finish - now, plan_.priority);
+  std::vector<Drawer> drawers;
   Sharing sharing;
-  if (!drawers.empty()) sharing = assigner.share(estimate, wanted, drawers, priority, now);
+  const auto share_out = [&] {
+    drawers = begun ? willing(*begun, wanted, priority) : all;
+    if (!drawers.empty()) sharing = assigner.share(estimate, wanted, drawers, priority, now);
+    return !drawers.empty() && sharing.finish <= times_.rescue();
+  };
+  const bool may_hurry = is_last_resort ? is_late : matters && plan_.priority == Priority::normal;
+  if (!share_out() && may_hurry && std::exchange(priority, Priority::urgent) != Priority::urgent) share_out();
   if (drawers.empty() || sharing.finish > (is_planned && unclaimed ? times_.finish : times_.safe(now))) {
     // What nobody is drawing is sent if it has any hope, where all else is a hole or a coarser level with no excuse.
     const bool is_owed = is_planned && (terms_.full_detail || planned.excuse() != Excuse::full);
@@ -253,7 +257,7 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
 
 void Pass::order_twin(DrawingId id, StripeMask stripes, Priority priority, Time now) {
   const std::vector<Drawer> others = willing(id, stripes, priority);
-  if (others.empty() || terms_.hedging == HedgeRule::none) return;
+  if (others.empty() || !terms_.hedges) return;
   const Sharing twin = dispatcher_.assigner().share(dispatcher_.drawing(id).estimate, stripes, others, priority, now);
   if (twin.finish > times_.finish) return;
   if (now > begun_) spent_s_ += twin.demand[kHolders];

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "gateway/schedule/picture.h"
-#include "gateway/schedule/policy.h"
 
 namespace dlvr {
 
@@ -15,7 +14,7 @@ constexpr double kUnseenError = 0.5;
 class Pass {
  public:
   struct Terms {
-    HedgeRule hedging = HedgeRule::priced;
+    bool hedges = true;
     double error = 0;  // As planned.
     double effort_bias = 1;
     bool is_sketch = false;    // Nothing stands behind it.

@@ -12,44 +12,23 @@ namespace dlvr {
 namespace {
 
 constexpr std::pair<std::string_view, double Tuning::*> kNumbers[]{
-    {"hidden", &Tuning::hidden},
-    {"risk", &Tuning::risk},
-    {"give-up", &Tuning::give_up},
-    {"twins", &Tuning::twins},
-    {"rung", &Tuning::rung},
-    {"measures", &Tuning::measures},
-    {"urgent-backups", &Tuning::urgent_backups},
     {"favour", &Tuning::favour},
     {"base", &Tuning::base},
     {"surge", &Tuning::surge},
     {"steepness", &Tuning::steepness},
+    {"target", &Tuning::target},
     {"gain", &Tuning::gain},
-    {"free", &Tuning::free},
-    {"lone", &Tuning::lone},
-    {"holders-target", &Tuning::holders_target},
-    {"gateway-target", &Tuning::gateway_target},
     {"declined", &Tuning::declined},
-    {"fullest", &Tuning::fullest},
     {"poor", &Tuning::poor},
     {"hope", &Tuning::hope},
-    {"late-blocks", &Tuning::late_blocks},
-    {"floor-piece", &Tuning::floor_piece},
-    {"fine-piece", &Tuning::fine_piece},
-    {"link-weight", &Tuning::link_weight},
-    {"floor-grain", &Tuning::floor_grain},
-    {"fine-grain", &Tuning::fine_grain},
-    {"courtesy", &Tuning::courtesy},
-    {"jitter", &Tuning::jitter},
+    {"risk", &Tuning::risk},
+    {"twins", &Tuning::twins},
     {"borrow", &Tuning::borrow},
     {"borrow-aim", &Tuning::borrow_aim},
     {"borrow-gain", &Tuning::borrow_gain},
-    {"borrow-now", &Tuning::borrow_now},
     {"rescue", &Tuning::rescue},
     {"patience", &Tuning::patience},
-    {"overdue", &Tuning::overdue},
-    {"backlog-margin", &Tuning::backlog_margin},
-    {"drag-step", &Tuning::drag_step},
-    {"drag-share", &Tuning::drag_share},
+    {"give-up", &Tuning::give_up},
 };
 
 bool apply(const std::string& word, SchedulePolicy& policy) {
@@ -59,15 +38,15 @@ bool apply(const std::string& word, SchedulePolicy& policy) {
   };
   if (double level = 0; is("level:", kCoarsest, level)) {
     policy.one_level = static_cast<Level>(level);
-    policy.hedging = HedgeRule::none;
+    policy.hedges = false;
     return true;
   }
   if (double grid = 0; is("grid:", kRayGrids - 1, grid)) {
     policy.one_grid = static_cast<RayGrid>(grid);
     return true;
   }
-  if (word == "no-hedging" || word == "resend-all") {
-    policy.hedging = word == "no-hedging" ? HedgeRule::none : HedgeRule::all;
+  if (word == "no-hedging") {
+    policy.hedges = false;
     return true;
   }
   const auto sets = [&](const auto& number) {
@@ -84,10 +63,9 @@ SchedulePolicy parse_policy(const std::string& text) {
   SchedulePolicy policy;
   for (const std::string& word : words) {
     if (!apply(word, policy)) {
-      throw Fault(
-          FaultKind::bad_input, "bad_config",
-          "policy.schedule: '" + word +
-              "' is not default, no-hedging, resend-all, level:N, grid:N, or NAME:N for a number of the scheduler");
+      throw Fault(FaultKind::bad_input, "bad_config",
+                  "policy.schedule: '" + word +
+                      "' is not default, no-hedging, level:N, grid:N, or NAME:N for a number of the scheduler");
     }
   }
   return policy;

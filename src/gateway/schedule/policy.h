@@ -9,14 +9,8 @@
 
 namespace dlvr {
 
-enum class HedgeRule {
-  priced,  // Work that is at risk, where a second try is worth its price.
-  none,    // A baseline.
-  all,     // A baseline: every task that is later than expected.
-};
-
 struct SchedulePolicy {
-  HedgeRule hedging = HedgeRule::priced;
+  bool hedges = true;               // A baseline, if not: work that is still out is never doubled.
   std::optional<Level> one_level;   // A baseline: every block at this level, waiting for all of them.
   std::optional<RayGrid> one_grid;  // A baseline: every frame that allows it has this grid, or its sparsest.
   Tuning tuning;

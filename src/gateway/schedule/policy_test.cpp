@@ -8,11 +8,11 @@ namespace dlvr {
 namespace {
 
 TEST(ParsePolicy, CombinesWords) {
-  EXPECT_EQ(parse_policy("default").hedging, HedgeRule::priced);
+  EXPECT_TRUE(parse_policy("default").hedges);
   EXPECT_EQ(parse_policy("level:2").one_level, 2);
   EXPECT_EQ(parse_policy("grid:3").one_grid, 3);
   const SchedulePolicy policy = parse_policy("no-hedging+steepness:40");
-  EXPECT_EQ(policy.hedging, HedgeRule::none);
+  EXPECT_FALSE(policy.hedges);
   EXPECT_EQ(policy.tuning.steepness, 40);
 }
 

@@ -87,7 +87,7 @@ void Scheduler::start_if_due(Frame& frame, Time now) {
   const auto ahead = std::ranges::count_if(stream.frames, stands_in);
   const bool can_wait = now < std::min(delivery_.last_refusal(frame.id) - 7 * kTick,
                                        frame.times.arrived + (frame.times.finish - frame.times.arrived) / 4);
-  if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now, fleet_.tuning))) return;
+  if (ahead > 0 && can_wait && (ahead > 2 || stream.pace.is_too_soon(now))) return;
   frame.has_started = true;
   host_.rank(frame.id, frame.request.view, frame.timestep);
 }
@@ -137,7 +137,7 @@ void Scheduler::ranked(FrameId id, std::shared_ptr<const RankedView> ranked_view
 
   Seconds demand = sketch.demand;
   demand[kGatewayLink] = std::max(demand[kGatewayLink], to_seconds(delivery_.time_on_outlet(id)));
-  streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), fleet_.tuning, now);
+  streams_.at(frame->stream).pace.note_sketch(demand, fleet_.backlog(Priority::urgent, now), now);
   update_times(*frame);
   // The sketch goes alone if someone will see it, or its size matters, or its orders fill the link.
   const Duration all = frame->times.finish - frame->times.arrived;
