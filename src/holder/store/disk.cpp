@@ -132,8 +132,11 @@ class PosixDisk final : public Disk {
 
   std::unique_ptr<File> open(const std::string& name, OpenMode mode) override {
     const int creation = mode == OpenMode::create ? O_CREAT | O_TRUNC : 0;
-    return std::make_unique<PosixFile>(calls_, folder_.descriptor(), name,
-                                       mode == OpenMode::read ? O_RDONLY : O_RDWR | creation);
+    auto file = std::make_unique<PosixFile>(calls_, folder_.descriptor(), name,
+                                            mode == OpenMode::read ? O_RDONLY : O_RDWR | creation);
+    // Readers ask for whole runs of tiles. The kernel's read-ahead would add those that they have chosen to skip.
+    ::posix_fadvise(file->descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    return file;
   }
 
   std::vector<std::string> list() override {
