@@ -38,6 +38,37 @@ That is with a weight of 0.015 for edges, where the code has 0.02. The worst mis
 | No term for the edges of a clip box | The fit removed that too, and it costs up to 0.4 dB of deviation. It stays, since a uniform cube would otherwise seem to need no rays. |
 | Measuring the loss from a coarser picture that has come back | Not built yet |
 
+### At 4096³
+
+That model [set the headline on 100 machines](hundred-holders.md). It was 6 dB too hopeful for thin shells at half to an eighth of the rays, and up to 14 dB for overviews at 64² rays.
+A finer volume resolves its shells, so level 1 loses little, but their outlines are as sharp as ever. And every term had levelled off by a pitch of 20 voxels, where a sketch has 60.
+
+The new fit has 264 views of the three volumes with every grid, 80 of `nova` at 4096³ with three grids each on 300 pixels, and the frames of 300 requests from those machines.
+A hopeful miss counts 1.6 times. Cells are the mean miss in dB, its deviation, and its 2nd percentile.
+
+| volume, block, image | before | now | fitted without 4096³ |
+|---|---|---|---|
+| nova 1024³, 32, 1024 | +1.2 ± 2.3, −3 | +0.7 ± 2.4, −4 | +0.6 ± 2.3, −4 |
+| nova 1024³, 256, 1024 | +1.8 ± 3.5, −4 | +1.7 ± 3.2, −2 | +1.5 ± 3.1, −2 |
+| nova 1024³, 128, 256 | +1.2 ± 2.6, −3 | +1.3 ± 2.5, −3 | +1.0 ± 2.5, −3 |
+| web 512³, 32, 512 | −0.4 ± 1.7, −4 | −0.3 ± 1.6, −3 | −0.5 ± 1.4, −3 |
+| web 1024³, 128, 256 | −0.4 ± 2.2, −5 | +0.3 ± 1.5, −3 | −0.1 ± 1.5, −3 |
+| jet 512³, 32, 512 | −0.2 ± 2.4, −7 | +0.4 ± 1.7, −3 | +0.2 ± 1.8, −4 |
+| jet 1024³, 128, 256 | −0.6 ± 2.9, −7 | +0.3 ± 2.5, −4 | 0.0 ± 2.5, −5 |
+| nova 4096³, 256, 1024 | −2.5 ± 4.2, −13 | +0.3 ± 2.0, −4 | −0.6 ± 2.0, −5 |
+| its recorded first frames | −3.4 ± 3.8, −11 | +0.5 ± 1.8, −3 | −0.8 ± 1.9, −5 |
+| its shells at grids 1 to 3, mean | −6.0 | −1.5 | −2.2 |
+
+The last column shows that the form carries to a volume four times as fine, so we expect it to hold at 8192³, which was not measured. Close views at 1024³ get no more rays than before:
+the sparsest grid within an error of 1, 4 and 16 is on average 3.5, 4.8 and 6.2, where it was 3.0, 4.5 and 6.1.
+
+| option | result |
+|---|---|
+| New numbers for the old terms | Cures the sketches, but not the shells, and close views get more rays. |
+| A term for large shapes, from the errors of level 3 and of a missing block | Cures the sketches (chosen). Either error alone is a little worse. |
+| Thinness from ratios of the levels' errors, in a dozen forms | Shells stay 5.6 to 6.5 dB off. At 4096³ those ratios are much like fog's. |
+| Thinness as the clear share of the cells that hold opacity | 0.76 to 0.92 for shells in all eight volumes, and at most 0.67 for the other set functions (chosen). Level 1's term then fitted to nothing, and went. |
+
 ## The choice of a grid
 
 Nine grids halve the rays each time, and the three cuts fill the gaps between them. The planner searches the cuts for each grid, until one's error at level 0 alone is worse than the best so far.

@@ -53,6 +53,25 @@ TEST(Score, PredictsWhatFewerRaysLose) {
   EXPECT_LT(std::sqrt(squared_misses / count), 3);
 }
 
+// Their outlines are sharp however smooth the field is, and a frame's worst pixels lie on them.
+TEST(Score, IsNotTooHopefulOfFewerRaysThroughThinLayers) {
+  const LoadedVolume volume(*synthetic_kinds().at("jet").make_source({256, 256, 256}, 0, 3), 64, 2);
+  const Ranker ranker(volume.geometry, volume.summaries);
+  const FewerRaysModel model(volume.geometry);
+  double misses = 0, count = 0;
+  for (auto [name, view] : make_views("jet", 256, 256)) {
+    if (!name.ends_with("shells")) continue;
+    const Ranking ranking = ranker.rank(view);
+    const Picture finest = draw_enlarged(volume, view, ranking, kAllFinest);
+    double error = 0;
+    for (const RankedBlock& block : ranking) error += model.estimate(block, 2).error[0];
+    view.fewer_rays = fewer_rays_of(view.pixels(), 2);
+    misses += psnr(error) - psnr(mean_squared_error(draw_enlarged(volume, view, ranking, kAllFinest), finest));
+    ++count;
+  }
+  EXPECT_LT(misses / count, 2);
+}
+
 // Admission rests on this: a frame whose transfer function is costly must be known to be.
 TEST(Score, EffortFollowsACostlyTransferFunction) {
   const LoadedVolume volume(Nova({128, 128, 128}), 32, 2);

@@ -10,20 +10,21 @@ namespace {
 // Of the table's pitches, in half octaves from one voxel.
 constexpr int kLeastPitch = -24;
 
-// Three kinds of detail are lost as the pitch nears their size, in voxels: what level 2 loses, what level 1 loses, and
-// thin layers, whose error hardly grows from one level to the next. Fitted to true errors: see journal/fewer-rays.md.
-constexpr Float4 kDetailSizes{11.2f, 3.4f, 2.2f, 1}, kDetailWeights{2.5f, 0.7f, 3.5f, 0};
+// Three kinds of detail are lost as the pitch nears their size, in voxels: the outlines of thin layers, what level 2
+// loses, and shapes larger than any level's voxels. Fitted to true errors: see journal/fewer-rays.md.
+constexpr Float4 kDetailSizes{2.4f, 8.6f, 39, 1}, kDetailWeights{0.85f, 1.15f, 2.2f, 0};
 constexpr float kEdgeWeight = 0.02f;
 
 // So that no rays are given up for a saving that is next to nothing.
-constexpr float kLeastWeight = 1e-4f;
+constexpr float kLeastWeight = 2.5e-4f;
 
 float error_of_rays(const RankedBlock& block, float pitch, float block_edge) {
-  const float thinness = block.error[1] / (block.error[2] + 1e-30f);
-  const Float4 details{block.error[2], block.error[1], block.error[1] * thinness * thinness};
-  const Float4 x = pitch / kDetailSizes, powers = x * x * Float4{x[0], x[1], 1, 1};
+  const float thin = block.thinness * block.thinness;
+  const Float4 details{block.error[2] * thin * thin, block.error[2],
+                       std::sqrt(block.error[kCoarsest]) * std::sqrt(block.missing_error)};
+  const Float4 x = pitch / kDetailSizes, powers = x * x * x;
   const float edge = block.is_on_edge ? kEdgeWeight * block.missing_error * std::min(pitch / block_edge, 1.0f) : 0;
-  return sum_of(kDetailWeights * details * (powers / (1 + powers) + kLeastWeight)) + edge;
+  return sum_of(kDetailWeights * details * (powers / (1 + powers))) + kLeastWeight * block.error[2] + edge;
 }
 
 // Rounded down, from its bits.

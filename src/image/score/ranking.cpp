@@ -112,6 +112,7 @@ RankedBlock assess(const Listed& listed, const Setting& setting, const Looks& lo
   block.pixels =
       bounded(footprint.rays * std::min(looks.clouds[listed.look].covered * std::max(setting.structure, 1.0f), 1.0f));
   block.pitch = std::min(bounded(footprint.pixel_size * layout.block_edge), 1e6f);
+  block.thinness = bounded(1 - (look.fullness.of_volume + 1e-20f) / (look.fullness.of_cells[0] + 1e-20f));
   block.first_stripe = footprint.rect.top / kStripeRows;
   block.end_stripe = footprint.rect.bottom / kStripeRows + 1;
 

@@ -23,6 +23,7 @@ struct RankedBlock {
   float seen = 1;                       // The share of its level-0 tiles that the view is expected to need.
   uint16_t first_stripe = 0, end_stripe = 0;  // Every stripe that it can touch lies in this range.
   float pitch = 1;                            // Between neighbouring pixels' rays there, in voxels.
+  float thinness = 0;                         // Of the ray caster's cells that hold opacity, the share that is clear.
   bool is_on_edge = false;                    // Of the volume or the clip box, which shows as a sharp line.
 };
 
