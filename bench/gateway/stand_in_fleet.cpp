@@ -31,6 +31,7 @@ struct Options {
 };
 
 using Holders = std::deque<StandInHolder>;
+using Loops = std::array<asio::io_context, 2>;  // One thread would be slower at handshakes than the gateway.
 using Puts = std::vector<Txn::Put>;
 
 Async<> put_all(Etcd& etcd, Puts puts) {
@@ -42,7 +43,7 @@ Async<> put_all(Etcd& etcd, Puts puts) {
   }
 }
 
-Puts start_holders(asio::io_context& loop, const Options& options, Holders& holders) {
+Puts start_holders(Loops& loops, const Options& options, Holders& holders) {
   const Authority authority{read_text(options.authority_certificate), read_text(options.authority_key)};
   const std::string gateway = NodeConfig::load(options.config).advertise;
   Puts puts;
@@ -51,7 +52,7 @@ Puts start_holders(asio::io_context& loop, const Options& options, Holders& hold
     record::Holder holder;
     holder.set_id(id);
     holder.set_group(identity.group);
-    StandInHolder& stand_in = holders.emplace_back(loop, authority.issue(identity), gateway);
+    StandInHolder& stand_in = holders.emplace_back(loops[id % loops.size()], authority.issue(identity), gateway);
     holder.set_address(id % 100 < options.percent_calling ? "127.0.0.1:0" : stand_in.listen());
     puts.push_back({keys::kHolders + identity.name, holder.SerializeAsString()});
   }
@@ -86,8 +87,8 @@ Puts deal_timestep(const TimestepKey& key, const std::vector<RegionTier>& tiers,
   return puts;
 }
 
-Async<> fill(asio::io_context& loop, const Options& options, Etcd& etcd, const RegionCopies& copies, Holders& holders) {
-  Puts directory = start_holders(loop, options, holders);
+Async<> fill(Loops& loops, const Options& options, Etcd& etcd, const RegionCopies& copies, Holders& holders) {
+  Puts directory = start_holders(loops, options, holders);
   const std::vector<RegionTier> tiers = region_tiers(kGeometry, copies);
   for (DatasetId id = 1; id <= options.fields; ++id) {
     const DatasetEntry entry{{fmt::format("field{}", id), kGeometry, options.timesteps}, id};
@@ -101,13 +102,14 @@ Async<> fill(asio::io_context& loop, const Options& options, Etcd& etcd, const R
   co_await put_all(etcd, std::move(directory));
 }
 
-[[noreturn]] void obey_input(asio::io_context& loop, Holders& holders) {
+[[noreturn]] void obey_input(Holders& holders) {
   std::string verb;
   for (size_t first = 0, step = 0; std::cin >> verb >> first >> step;) {
-    asio::post(loop, [=, &holders] {
-      for (size_t id = first; id < holders.size(); id += step)
-        verb == "wipe" ? holders[id].wipe() : holders[id].set_in_service(verb == "return");
-    });
+    for (size_t id = first; id < holders.size(); id += step) {
+      asio::post(holders[id].loop(), [verb, &holder = holders[id]] {
+        verb == "wipe" ? holder.wipe() : holder.set_in_service(verb == "return");
+      });
+    }
   }
   std::_Exit(0);
 }
@@ -134,14 +136,15 @@ int main(int argc, char** argv) {
   config.pid_file.clear();
   config.log_level = "error";
   become_node(config);
-  asio::io_context loop(1), catalog_loop(1);
+  Loops loops;
+  asio::io_context catalog_loop(1);
   asio::thread_pool workers(1);
   Link link(catalog_loop, {});
   Etcd etcd(config.catalog.endpoints, CredentialFiles::of_catalog(config.keys_dir), link, workers);
   Holders holders;
   const RegionCopies copies = parse_region_copies(config.policy.region_copies);
-  run_until_done(catalog_loop, fill(loop, options, etcd, copies, holders));
+  run_until_done(catalog_loop, fill(loops, options, etcd, copies, holders));
   std::cout << "filled\n" << std::flush;
-  const std::jthread holders_thread([&loop] { loop.run(); });
-  obey_input(loop, holders);
+  for (asio::io_context& loop : loops) std::thread([&loop] { loop.run(); }).detach();
+  obey_input(holders);
 }

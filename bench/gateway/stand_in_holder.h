@@ -16,6 +16,7 @@ class StandInHolder {
  public:
   StandInHolder(asio::io_context& loop, const Credentials& credentials, const std::string& gateway);
 
+  asio::io_context& loop() { return endpoint_.loop(); }
   std::string listen() { return endpoint_.listen("127.0.0.1:0", Role::gateway); }
   void set_in_service(bool in_service) { endpoint_.set_in_service(in_service); }
   // It comes back at once, with no blocks or regions.

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 using asio::ip::tcp;
 
 constexpr Duration kHandshakeTimeout = 20s;
+// Further callers wait, or they would push out the handshakes that are under way.
+constexpr size_t kMostUnanswered = 32;
 // A holder that its gateway cannot dial may still be near, behind the same firewall.
 constexpr Duration kHeadStart = 50ms;
 constexpr Duration kSharedIdle = 60s;
@@ -55,7 +57,8 @@ Async<Identity> introduce(std::shared_ptr<TlsStream> stream, std::string address
   co_return peer;
 }
 
-Async<std::optional<wire::Errand>> answer(std::shared_ptr<TlsStream> stream) {
+Async<std::optional<wire::Errand>> answer(std::shared_ptr<TlsStream> stream, std::atomic<size_t>& unanswered) {
+  --unanswered;
   co_await stream->async_handshake(TlsStream::server, asio::use_awaitable);
   co_return co_await hear_errand(*stream);
 }
@@ -185,8 +188,9 @@ struct Endpoint::State {
     });
     if (handshakes.size() >= limit) drop_handshake(handshakes.begin()->first);
     handshakes[number] = stream;
+    ++unanswered;
     try {
-      std::optional<wire::Errand> errand = co_await on_thread_of(*stream, answer(stream));
+      std::optional<wire::Errand> errand = co_await on_thread_of(*stream, answer(stream, unanswered));
       if (handshakes.erase(number) == 0) throw Fault(FaultKind::unavailable, "timeout", "its handshake took too long");
       co_return errand;
     } catch (const std::runtime_error&) {
@@ -301,6 +305,7 @@ struct Endpoint::State {
   size_t anonymous_connections = 0;
   std::set<const Connection*> exempt;
   std::map<uint64_t, std::shared_ptr<TlsStream>> handshakes;  // Oldest first.
+  std::atomic<size_t> unanswered = 0;                         // Of those, how many their threads have not got round to.
   uint64_t last_handshake = 0;
   Time callers_held_until;
   std::map<std::tuple<std::string, Role, std::string>, std::shared_ptr<Dial>> shared_dials;
@@ -342,8 +347,11 @@ std::string Endpoint::listen(const std::string& address, Roles allowed, Connecti
   const auto accept = [this, allowed, limits](tcp::socket socket) {
     return state_->accept(std::move(socket), allowed, limits);
   };
+  const auto is_busy = [this] {
+    return Clock::now() < state_->callers_held_until || state_->unanswered >= kMostUnanswered;
+  };
   state_->listens = true;
-  return listen_tcp(loop(), address, accept, [this] { return Clock::now() < state_->callers_held_until; });
+  return listen_tcp(loop(), address, accept, is_busy);
 }
 
 bool Endpoint::listens() const { return state_->listens; }

@@ -28,7 +28,7 @@ constexpr Duration kFailedAfter = 2s, kMostExcused = 8s;
 constexpr Duration kRedialAfter = 20s;
 constexpr Duration kDialTimeout = 5s, kPingTimeout = 5s;
 // While other first dials are still ending, one that has not may only be waiting for its turn on this gateway.
-constexpr Duration kDialsSettleAfter = 500ms;
+constexpr Duration kDialsSettleAfter = 500ms, kHandshakeTakes = 2ms;
 // Handshakes share the processor, so thousands at once would all run out of time. A dial gives up its place once it is
 // probably waiting for its peer: soon if TCP has had no answer, and much later if it has.
 constexpr size_t kMostBusyDials = 256;
@@ -52,6 +52,8 @@ struct Member : FleetMember {
   Time heard;             // The connection's last_heard(), at the last tick.
   Duration silence{};     // By the ListeningClock.
   Duration excused{};     // Of that, while the gateway's link was congested.
+
+  bool is_new() const { return !was_met && is_being_dialled(); }
 };
 using MemberPtr = std::shared_ptr<Member>;
 
@@ -190,8 +192,7 @@ struct Fleet::State {
       co_await connect_tcp(socket, member->address, kDialTimeout);
       busy_dials.erase(place);
       busy_dials.insert(place = {Clock::now() + kHandshakeIsBusy, member->id});
-      // Most of those who call meanwhile are about to be dialled, and would cost a second handshake.
-      if (!to_dial.empty() && member->is_being_dialled()) endpoint.hold_callers(kDialsSettleAfter);
+      if (member->is_new()) first_handshakes.insert(member->id);
       const ConnectionPtr connection = co_await endpoint.dial_over(std::move(socket), Role::holder, member->name);
       if (connection->peer().group != member->group) connection->close();
       require_group(*member, *connection);
@@ -201,6 +202,7 @@ struct Fleet::State {
       spdlog::debug("cannot dial {}: {}", member->name, error.what());
     }
     busy_dials.erase(place);
+    first_handshakes.erase(member->id);
     member->was_refused = !member->connection && Clock::now() < began + kDialTimeout;
     if (member->connection || began >= member->since) member->dial_ended.notify_all();
     if (--member->dials == 0 && !member->connection) dial_again(member);
@@ -212,7 +214,8 @@ struct Fleet::State {
   }
 
   void attach(const MemberPtr& member, const ConnectionPtr& connection) {
-    if (!std::exchange(member->was_met, true) && member->is_being_dialled()) dials_settled = {};
+    if (member->is_new()) dials_settled = {};
+    member->was_met = true;
     member->connection = connection;
     member->silence = {};
     regions->expect_everything(member->id);
@@ -257,6 +260,11 @@ struct Fleet::State {
     for (;;) {
       co_await sleep_for(ListeningClock::kTick);
       start_dials();
+      // Most of those who call meanwhile are about to be dialled, and would cost a second handshake.
+      if (!to_dial.empty() && !first_handshakes.empty()) {
+        endpoint.hold_callers(kDialsSettleAfter);
+        dials_settled = -kDialsSettleAfter;
+      }
       if (Clock::now() - endpoint.last_listened() > kThreadStalledAfter) continue;
       Time heard_anyone;
       for (const auto& [id, member] : members) {
@@ -276,8 +284,10 @@ struct Fleet::State {
 
   void judge_dial(Member& member) const {
     member.silence += ListeningClock::kTick;
+    const Duration settling =
+        kDialsSettleAfter + kHandshakeTakes * static_cast<int>(members.size() - by_connection.size());
     const Duration patience = member.was_refused ? kCallPatience : kFailedAfter;
-    if (member.silence >= patience && dials_settled >= kDialsSettleAfter) set_liveness(member, Liveness::failed);
+    if (member.silence >= patience && dials_settled >= settling) set_liveness(member, Liveness::failed);
   }
 
   void judge(Member& member, Duration listened, bool congested) const {
@@ -340,6 +350,7 @@ struct Fleet::State {
   std::unordered_map<std::string, Signal> awaited;  // Holders that have called before they were members.
   wire::Gateways gateways;
   std::deque<MemberPtr> to_dial;
+  std::set<HolderId> first_handshakes;
   std::set<std::pair<Time, HolderId>> busy_dials;  // Each until then.
   Duration dials_settled{};                        // For how long the gateway has run since a first dial succeeded.
   bool has_met_all = false;

@@ -28,12 +28,16 @@ WriteGrants::WriteGrants(Context& context) : context_(context) {
   });
 }
 
-wire::Writers WriteGrants::writers() const {
-  wire::Writers writers;
-  for (const std::string& hash : context_.catalog.directory().lost_tokens) writers.add_lost(writer_id(hash));
-  for (const auto& [name, holder] : context_.catalog.directory().holders) {
-    if (holder.revoked()) writers.add_revoked_holders(name);
+wire::Writers WriteGrants::writers() {
+  const Directory& directory = context_.catalog.directory();
+  if (std::exchange(revoked_edition_, directory.edition) != directory.edition) {
+    revoked_.Clear();
+    for (const auto& [name, holder] : directory.holders) {
+      if (holder.revoked()) revoked_.add_revoked_holders(name);
+    }
   }
+  wire::Writers writers = revoked_;
+  for (const std::string& hash : directory.lost_tokens) writers.add_lost(writer_id(hash));
   return writers;
 }
 

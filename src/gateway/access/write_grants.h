@@ -21,11 +21,13 @@ class WriteGrants {
   Async<> tell_holders();
 
  private:
-  wire::Writers writers() const;
+  wire::Writers writers();
   Async<> tell(HolderId holder);
 
   Context& context_;
   wire::Writers told_;
+  wire::Writers revoked_;  // Each holder that connects is told, and finding them takes a walk over all.
+  Revision revoked_edition_ = 0;
   // Signing takes a millisecond of the loop, so grants are used again for a while.
   std::map<std::pair<TimestepKey, std::string>, std::string> grants_;
   Time grants_expire_;

@@ -15,7 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAnswerTimeout = 10s;
-constexpr Duration kDialPatience = 3s, kDirectoryPatience = 5s;
+constexpr Duration kDialPatience = 3s, kDirectoryPatience = 5s, kFirstDialsBegin = 300ms;
 constexpr Duration kReturnPatience = 2s;  // A holder that is back may not have been dialled again yet.
 constexpr Duration kRoomPollInterval = 20s;
 constexpr Duration kRoomRecheckInterval = 500ms;
@@ -57,7 +57,7 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
   // Until the members are known, no call of theirs is of any use.
   node.endpoint().hold_callers(kDirectoryPatience);
   catalog.on_edition([this, is_first = true]() mutable {
-    if (std::exchange(is_first, false)) node_.endpoint().hold_callers({});
+    if (std::exchange(is_first, false)) node_.endpoint().hold_callers(kFirstDialsBegin);
     follow_directory();
   });
   const auto wake = [this](const FleetMember& member) {
