@@ -51,12 +51,6 @@ struct Lender {
   std::string name, address, ticket;
 };
 
-enum class Purpose : uint8_t {
-  draw,
-  fetch_seen,   // Only borrow the tiles that drawing it would take, for later frames. It gets no answer.
-  fetch_whole,  // The same, for every tile of its blocks.
-};
-
 // Some stripes of one partial image.
 struct Task {
   TaskId id = 0;
@@ -72,7 +66,6 @@ struct Task {
   bool thrifty = false;         // Whether to spend more time on packing, for fewer bytes.
   float bytes = 0;              // Of the result, as the gateway expects them.
   std::vector<Lender> lenders;  // If there are any, its blocks are borrowed from them, the first one first.
-  Purpose purpose = Purpose::draw;
 };
 
 // What a holder spends on a task besides drawing it: messages, look-ups and set-up.

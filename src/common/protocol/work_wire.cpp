@@ -95,7 +95,6 @@ void encode_task(const Task& task, wire::Task& message) {
     added.set_address(lender.address);
     added.set_ticket(lender.ticket);
   }
-  message.set_purpose(static_cast<uint32_t>(task.purpose));
 }
 
 IndexBox decode_blocks(const wire::Task& message, const Geometry& geometry) {
@@ -127,8 +126,7 @@ std::vector<Level> decode_levels(const wire::Task& message, int64_t count) {
 }
 
 std::vector<Lender> decode_lenders(const wire::Task& message) {
-  require_wire(message.lenders().empty() ? message.purpose() == 0 : message.region() == 0, "list of lenders");
-  require_wire(message.purpose() <= static_cast<uint32_t>(Purpose::fetch_whole), "purpose");
+  require_wire(message.lenders().empty() || message.region() == 0, "list of lenders");
   std::vector<Lender> lenders;
   for (const wire::Lender& lender : message.lenders())
     lenders.push_back({0, lender.name(), lender.address(), lender.ticket()});
@@ -153,8 +151,7 @@ Task decode_task(const wire::Task& message, const Subject& subject) {
           .effort = static_cast<float>(bounded(message.effort(), 1e14)),
           .thrifty = message.thrifty(),
           .bytes = static_cast<float>(bounded(message.bytes(), kMostBytes)),
-          .lenders = decode_lenders(message),
-          .purpose = static_cast<Purpose>(message.purpose())};
+          .lenders = decode_lenders(message)};
 }
 
 }  // namespace

@@ -103,7 +103,7 @@ bool BrickReader::is_worth_keeping(const Fetch& fetch) const {
 }
 
 TileSelection BrickReader::choose(const Job& job, const Fetch& fetch, const TileIndex& index) {
-  if (job.is_wish || job.task.purpose == Purpose::fetch_whole) return index.everything();
+  if (job.is_wish) return index.everything();
   const Task& task = job.task;
   return chooser_for(job.subject)
       ->choose(index, fetch.key.level, blocks_drawn(job, fetch.key),

@@ -185,7 +185,6 @@ Async<> DrawService::review_orders(Duration pause, Requester first) {
 }
 
 Async<> DrawService::borrow_for(std::shared_ptr<Job> job) {
-  if (job->task.purpose != Purpose::draw) co_return co_await borrower_.fetch_ahead(job);
   MakeBricks borrowed = co_await borrower_.borrow(job);
   draw_threads_.with_queue([&](DrawQueue& queue) { queue.finish_loan(job, std::move(borrowed)); });
   decline_late();

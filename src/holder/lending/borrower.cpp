@@ -10,8 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kStepBytes = 2 << 20, kStepAheadBytes = 512 << 10;
-constexpr int kMostFetchesAhead = 2;
+constexpr size_t kStepBytes = 2 << 20;
 
 // A lender gets half of the time that is left for each step, so that another can still be tried.
 constexpr Duration kLongestPatience = 3s;
@@ -28,16 +27,14 @@ std::vector<Need> Borrower::needs_of(const Job& job) const {
   std::vector<Need> needs;
   for_each_brick(*job.subject, task, [&](size_t, const BrickKey& key, bool) {
     const IndexBox block = IndexBox::of(geometry.block_at(key.corner));
-    const auto choose = [=, purpose = task.purpose](const TileIndex& index) {
-      return purpose == Purpose::fetch_whole ? index.everything() : chooser->choose(index, key.level, block, stripes);
-    };
+    const auto choose = [=](const TileIndex& index) { return chooser->choose(index, key.level, block, stripes); };
     needs.push_back({key, choose});
     if (std::optional<CheckedTiles> held = borrowed_.find(key)) needs.back().hold(std::move(*held));
   });
   return needs;
 }
 
-Async<> Borrower::fetch(const Job& job, std::vector<Need>& needs, size_t step_bytes) {
+Async<> Borrower::fetch(const Job& job, std::vector<Need>& needs) {
   const Time deadline = Clock::now() + job.task.time_left;
   const auto patience = [&] { return std::min((deadline - Clock::now()) / 2, kLongestPatience); };
   const auto goes_on = [&] { return !are_met(needs) && !job.cancelled && Clock::now() < deadline; };
@@ -47,7 +44,7 @@ Async<> Borrower::fetch(const Job& job, std::vector<Need>& needs, size_t step_by
       const ConnectionPtr connection =
           co_await endpoint_.dial_shared(lender.address, Role::holder, lender.name, patience());
       for (bool brought = true; brought && goes_on();) {
-        wire::Borrow request = ask_for(needs, step_bytes);
+        wire::Borrow request = ask_for(needs, kStepBytes);
         request.set_ticket(lender.ticket);
         const Parcel<wire::Loan> loan = co_await connection->call<wire::Loan>(request, Lane::bulk, patience());
         brought = take_loan(job.subject->geometry, loan, needs);
@@ -69,7 +66,7 @@ void Borrower::keep(std::span<const Need> needs) {
 Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
   std::vector<Need> needs = needs_of(*job);
   const Time began = Clock::now();
-  co_await fetch(*job, needs, kStepBytes);
+  co_await fetch(*job, needs);
   spdlog::debug("loan for frame {} task {} {} after {} ms", job->frame, job->task.id,
                 are_met(needs) ? "came" : "failed", (Clock::now() - began) / 1ms);
   if (!are_met(needs)) co_return nullptr;
@@ -83,14 +80,6 @@ Async<MakeBricks> Borrower::borrow(std::shared_ptr<const Job> job) {
     return bricks;
   };
   co_return make;
-}
-
-Async<> Borrower::fetch_ahead(std::shared_ptr<const Job> job) {
-  if (fetching_ahead_ == kMostFetchesAhead) co_return;
-  ++fetching_ahead_;
-  std::vector<Need> needs = needs_of(*job);
-  co_await fetch(*job, needs, kStepAheadBytes);
-  --fetching_ahead_;
 }
 
 }  // namespace dlvr

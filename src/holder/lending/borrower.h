@@ -17,19 +17,15 @@ class Borrower {
   // Those under the job's stripes, from one lender after another. Gives nothing if they did not come in its time.
   Async<MakeBricks> borrow(std::shared_ptr<const Job> job);
 
-  // For a task that is not to be drawn. It goes in small steps, and is dropped if others are under way.
-  Async<> fetch_ahead(std::shared_ptr<const Job> job);
-
  private:
   std::vector<Need> needs_of(const Job& job) const;
-  Async<> fetch(const Job& job, std::vector<Need>& needs, size_t step_bytes);
+  Async<> fetch(const Job& job, std::vector<Need>& needs);
   void keep(std::span<const Need> needs);
 
   Endpoint& endpoint_;
   BorrowedTiles& borrowed_;
   LendingService& lending_;
   const Decode decode_;
-  int fetching_ahead_ = 0;
 };
 
 }  // namespace dlvr

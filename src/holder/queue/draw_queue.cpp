@@ -134,15 +134,10 @@ void DrawQueue::insert(Requester requester, const Order& order, Task task, Time 
     fetcher_.provide_for(*entry.job);
   } else {
     borrowing_.push_back(entry.job);
-    if (entry.job->task.purpose != Purpose::draw) return;
   }
   for (Fetch& fetch : entry.job->fetches) {
     if (!fetch.state.is_loaded()) entry.unloaded.push_back(&fetch);
     if (fetch.state.is_loaded()) entry.decoded_bytes += fetch.state.decoded_bytes;
-  }
-  if (entry.job->task.purpose != Purpose::draw) {
-    if (entry.unloaded.empty()) return;
-    entry.waiting = 0;
   }
   // A backup that must first read a fine brick would keep other frames' floors from the disk.
   const auto is_fine = [](const Fetch* fetch) { return fetch->is_large() && fetch->key.level < kCoarsest; };
@@ -195,10 +190,6 @@ bool DrawQueue::decline_late_once(Time now) {
   Forecast with_all(*this), without_new(*this);
   std::optional<Entries::iterator> last_new;
   for (auto entry = entries_.begin(); entry != entries_.end();) {
-    if (entry->job->task.purpose != Purpose::draw) {
-      entry = now < entry->deadline ? std::next(entry) : drop(entry);
-      continue;
-    }
     if (entry->decoded_bytes > most_drawing_bytes_) {
       entry = decline(entry);
       continue;
@@ -367,10 +358,9 @@ void DrawQueue::finish_read(const ReadStep& step, Time now) {
       entry->decoded_bytes += step.fetch->state.decoded_bytes;
       entry->bytes_read += step.fetch->bytes_read;
     }
-    const bool draws = entry->job->task.purpose == Purpose::draw;
     const bool fails = step.failure && std::ranges::any_of(entry->unloaded, needs_it);
-    if (fails && draws) answer(*entry, *step.failure);
-    entry = fails || (!draws && entry->unloaded.empty()) ? drop(entry) : std::next(entry);
+    if (fails) answer(*entry, *step.failure);
+    entry = fails ? drop(entry) : std::next(entry);
   }
   if (0.7 * fetcher_.seconds_per_byte(speed()) > pace_before) decline_late(now);
 }
@@ -422,7 +412,7 @@ HolderLoad DrawQueue::load() const {
   load.unsent_bytes = uplink_.unsent_bytes;
   Forecast forecast(*this);
   for (const Entry& entry : entries_) {
-    if (entry.job->task.purpose != Purpose::draw || is_parked(entry)) continue;
+    if (is_parked(entry)) continue;
     const Forecast::Ends ends = forecast.with(entry);
     forecast.accept(entry, ends);
     // The urgent backlog is what a floor would wait for.

@@ -32,8 +32,7 @@ class ReadingTest : public testing::Test {
                     .fingerprints = {0},
                     .stripes = 1,
                     .end_stripe = 1,
-                    .effort = 1000,
-                    .purpose = purpose};
+                    .effort = 1000};
     queue.add(requester, {1, subject, {task}}, now);
   }
 
@@ -80,7 +79,6 @@ class ReadingTest : public testing::Test {
   BrickCache brick_cache{7 * kBrickBytes};
   DrawQueue queue{1, brick_cache};
   std::map<BrickKey, size_t> held;
-  Purpose purpose = Purpose::draw;
   Requester requester = 1;
   Time now{1h};
   double bytes_read = 0, brick_seconds = 0.5;
@@ -210,23 +208,6 @@ TEST_F(ReadingTest, ATaskWhoseCopyIsAbsentNamesTheBlocksThatItReads) {
   queue.finish_read(step, now);
   EXPECT_THAT(queue.take_answers().at(0).suspects,
               ElementsAre(testing::Field(&BlockKey::block, step.fetch->key.corner)));
-}
-
-TEST_F(ReadingTest, ReadingAheadTakesOnlyAnIdleDiskAndIsNeitherAnsweredNorCounted) {
-  warm_up();
-  purpose = Purpose::fetch_seen;
-  add(1, 1, 60s, Priority::background);
-  add(2, 2, 100ms, Priority::background);
-  EXPECT_EQ(queue.load().read_backlog_s.back(), 0);
-  purpose = Purpose::draw;
-  add(3, 3);
-  while (!queue.has_work()) read_step();
-  EXPECT_EQ(bytes_read, kBrickBytes);
-  queue.decline_late(now);
-  work_until_idle();
-  EXPECT_EQ(queue.take_answers().size(), 1);
-  EXPECT_TRUE(queue.is_idle());
-  EXPECT_THAT(queue.load().bricks.warm, testing::UnorderedElementsAre(tag(1), tag(3), tag(20)));
 }
 
 TEST_F(ReadingTest, ReportsWhatBricksHaveReallyCost) {
