@@ -321,7 +321,7 @@ Endpoint::Endpoint(asio::io_context& loop, const Credentials& credentials, LinkS
                                            if (peer.role == Role::gateway && clock_s != 0)
                                              state_->grant_clocks.note(peer.name, clock_s);
                                            Parcel<wire::Ping> reply;
-                                           if (peer.role == Role::gateway) reply.message.set_run(state_->run);
+                                           if (ping.message.run() != 0) reply.message.set_run(state_->run);
                                            co_return reply;
                                          });
 }

@@ -125,7 +125,8 @@ struct Fleet::State {
   Async<> test_connection(MemberPtr member, uint64_t run) {
     const ConnectionPtr connection = member->connection;
     const Time began = Clock::now();
-    const wire::Ping ping;
+    wire::Ping ping;
+    ping.set_run(endpoint.run());
     std::optional<Parcel<wire::Ping>> reply;
     try {
       if (member->liveness != Liveness::failed)

@@ -27,8 +27,9 @@ int64_t now_unix_ms() { return std::chrono::system_clock::now().time_since_epoch
 bool is_measured(double speed) { return std::isfinite(speed) && speed > 0; }
 
 // Two holders with one name would take each other's place in turn.
-Async<> require_no_namesake(Roster& roster, HolderId holder, uint64_t run) {
-  const wire::Ping ping;
+Async<> require_no_namesake(Roster& roster, HolderId holder, uint64_t run, uint64_t own_run) {
+  wire::Ping ping;
+  ping.set_run(own_run);
   try {
     const auto reply = co_await roster.call<wire::Ping>(holder, ping, Lane::control, kDialPatience);
     if (reply.message.run() == run) co_return;
@@ -260,7 +261,8 @@ Async<Parcel<wire::Joined>> Roster::join(Incoming<wire::Join> request) {
   co_await catalog_.try_catch_up();
   if (catalog_.was_replaced()) throw Etcd::restored();
   if (!is_recorded() && catalog_.directory().holders.contains(peer.name)) {
-    co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name).id(), request.message.run());
+    co_await require_no_namesake(*this, catalog_.directory().holders.at(peer.name).id(), request.message.run(),
+                                 node_.endpoint().run());
   }
   while (!is_recorded()) {
     if (members_.size() + joining_.size() >= UINT16_MAX) {
