@@ -90,6 +90,7 @@ void Pass::tick(Time now) {
   if (now >= next_doubt_ && terms_.hedges) {
     next_doubt_ = now + std::min(kDoubtStep, (times_.finish - times_.arrived) / 64);
     for (const DrawingId id : dispatcher_.doubt_overdue(now)) note_change(id);
+    if (now >= times_.rescue() - (times_.finish - times_.rescue()) && plan_.priority == Priority::normal) insure(now);
   }
   int reviews = 0;
   for (auto id = troubled_.begin(); id != troubled_.end() && reviews < kReviewsPerTick;) {
@@ -97,6 +98,34 @@ void Pass::tick(Time now) {
     reviews += is_due;
     id = !slots_[*id].is_open || (is_due && review(*id, now)) ? troubled_.erase(id) : std::next(id);
   }
+}
+
+// One piece with no picture costs the whole pass. While few are in trouble, level 3 for each is cheap, so it is ordered
+// early, and of two groups.
+void Pass::insure(Time now) {
+  std::vector<SlotId> bare;
+  for (SlotId id = 0; id < slots_.size(); ++id) {
+    const Slot& slot = slots_[id];
+    if (slot.is_open && slot.tries > 0 && !slot.by_level[kCoarsest] && !best_of(slot)) bare.push_back(id);
+  }
+  Assigner& assigner = dispatcher_.assigner();
+  for (const SlotId id : bare.size() <= insurances_left_ ? bare : std::vector<SlotId>()) {
+    const PieceEstimate& planned = dispatcher_.drawing(slots_[id].planned).estimate;
+    const std::vector<Drawer> drawers = assigner.candidates(planned.piece, kCoarsest);
+    if (drawers.empty()) continue;
+    --insurances_left_;
+    const PieceEstimate estimate = assigner.estimate(planned.piece, {.grid = planned.cuts.grid});
+    const Sharing sharing = assigner.share(estimate, estimate.stripes, drawers, Priority::urgent, now);
+    if (sharing.finish > times_.finish) continue;
+    const DrawingId backup = add_backup(id, kCoarsest, estimate);
+    dispatcher_.order(backup, sharing, true, now);
+    order_twin(backup, estimate.stripes, Priority::urgent, now);
+  }
+}
+
+DrawingId Pass::add_backup(SlotId id, Level level, const PieceEstimate& estimate) {
+  slot_of_.push_back(id);
+  return slots_[id].by_level[level].emplace(dispatcher_.add(estimate));
 }
 
 // The finest complete drawing, if there is one.
@@ -194,10 +223,10 @@ std::vector<Drawer> Pass::willing(DrawingId id, StripeMask stripes, Priority pri
 
 // Orders what cannot be counted on of the slot's drawing at this level, if that is of use. Gives when it is expected.
 std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
-  Slot& slot = slots_[id];
+  const Slot& slot = slots_[id];
   Assigner& assigner = dispatcher_.assigner();
   const Drawing& planned = dispatcher_.drawing(slot.planned);
-  std::optional<DrawingId>& begun = slot.by_level[level];
+  const std::optional<DrawingId>& begun = slot.by_level[level];
   const Piece& piece = planned.estimate.piece;
   const PieceEstimate estimate = assigner.estimate(piece, planned.estimate.cuts.no_finer_than(level));
   const std::vector<Drawer> all = begun ? dispatcher_.candidates(*begun) : assigner.candidates(piece, level);
@@ -244,14 +273,11 @@ std::optional<Time> Pass::try_level(SlotId id, Level level, Time now) {
     sharing.finish = std::max(sharing.finish, times_.finish);
   }
 
-  if (!begun) {
-    begun = dispatcher_.add(estimate);
-    slot_of_.push_back(id);
-  }
+  const DrawingId drawing = begun ? *begun : add_backup(id, level, estimate);
   if (is_hedge) spent_s_ += sharing.demand[kHolders];
-  dispatcher_.order(*begun, sharing, is_hedge || !is_planned, now);
+  dispatcher_.order(drawing, sharing, is_hedge || !is_planned, now);
   // Near the end there is no time to notice a straggler.
-  if (is_last_resort && is_late && has_budget && !best) order_twin(*begun, wanted, priority, now);
+  if (is_last_resort && is_late && has_budget && !best) order_twin(drawing, wanted, priority, now);
   return sharing.finish;
 }
 

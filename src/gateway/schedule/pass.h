@@ -61,10 +61,12 @@ class Pass {
 
   double surprise() const;
   void add_slot(DrawingId planned);
+  DrawingId add_backup(SlotId id, Level level, const PieceEstimate& estimate);
   void close(SlotId id);
   void note_change(DrawingId id);
   const Drawing* best_of(const Slot& slot) const;
   bool can_improve(const Slot& slot) const;
+  void insure(Time now);
   bool review(SlotId id, Time now);
   bool recover(SlotId id, Time now);
   std::optional<Time> try_level(SlotId id, Level level, Time now);
@@ -80,7 +82,7 @@ class Pass {
   std::deque<Slot> slots_;
   std::vector<SlotId> slot_of_;  // By DrawingId.
   std::set<SlotId> troubled_;    // Those with no drawing that can be counted on, the most important first.
-  size_t open_slots_ = 0;
+  size_t open_slots_ = 0, insurances_left_ = 64;
   Time ticked_, next_doubt_;
   double spent_s_ = 0;     // Of the fleet, on work that doubles other work.
   bool is_stuck_ = false;  // A piece that came back has no holder with any hope.
