@@ -88,6 +88,7 @@ one by one afterwards: the table above bounds them all.
 - The last 20 long steps were not sampled. In an earlier run these unchanged ones passed 10 ms at times: the session's sets of witnesses, built at each
   change of the catalog; the first reading of the directory (20 to 24 ms); and the status (up to 12 ms).
 - A stalled catalog and a drain were run only before the last changes. A lost site's repair, uploads, recovery and frames were not measured.
-- Twice, with its cores taken by a compiler, a gateway never got all 3,000 holders connected: they failed as fast as they came. The cause was not found. It may
-  be the stand-ins' one thread, or dials that time out faster than handshakes end.
+- A later run, on three cores of a machine with a load of 70, had 21.0 ms at the start, 11.4 for the status, 10.2 and 10.6 when a third left and returned, and 12.5 for a deletion:
+  eight steps over 10 ms. One change in between was that a holder's greeting no longer walks over all holders for the revoked ones, which had taken a tenth of the loop during a start.
+- Why a starved gateway never connected all holders is in [dialling-out](dialling-out.md#handshakes-under-starvation).
 - A start reads about 470 MB of listings, at 32 bytes a copy, and each join sends the whole list of holders to every holder. Both stand in the way of a start in 5 s.

@@ -160,7 +160,8 @@ def test_installing_starts_no_role_that_has_been_taken_off_the_line(site: Site) 
 
 def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     def issue(role: str, name: str, number: int, *, check: bool = True) -> subprocess.CompletedProcess[str]:
-        identity = "--role", role, "--name", name, "--group", f"g{number}", "--host", site.host(number)
+        host = () if name in ("h2", "gw9") else ("--host", site.host(number))  # Such a holder opens no port.
+        identity = "--role", role, "--name", name, "--group", f"g{number}", *host
         local = "--set", f"data_dir={site.folder / 'data' / name}", "--set", "status_listen="
         return site.keys("issue", *identity, *local, "-o", site.folder / "out", check=check)
 
@@ -169,6 +170,7 @@ def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     assert site.keys("init", "--catalog", "a", "--gateways", "b", check=False).returncode != 0
     assert (site.secrets / "cluster-ca.key").read_text() == key
     assert "name" in issue("holder", "../h1", 0, check=False).stderr
+    assert "--host" in issue("gateway", "gw9", 0, check=False).stderr
     assert "catalog.peers" in issue("catalog", "cat9", 0, check=False).stderr
     for role, name, number in (
         ("gateway", "gw0", 0),
@@ -177,6 +179,7 @@ def test_nodes_can_be_issued_one_at_a_time(site: Site) -> None:
     ):
         issue(role, name, number)
         site.start((site.folder / "out").rename(site.folder / name) / "node.toml")
+    assert "listen" not in tomllib.loads((site.folder / "h2/node.toml").read_text())
     site.load()
     assert site.draws()
 
