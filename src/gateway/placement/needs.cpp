@@ -23,12 +23,22 @@ struct Places {
   int to_fill = 0, stuck = 0;
 };
 
+// Of the homes that have a trait, which is given by id.
+int count(const std::vector<char>& trait, const Replicas& homes) {
+  return trait[homes[0]] + trait[homes[1]] + trait[homes[2]];
+}
+
 class NeedFinder {
  public:
   explicit NeedFinder(const RepairView& view)
-      : view_(view), troubled_(UINT16_MAX + 1, true), part_time_(UINT16_MAX + 1), takers_(view) {
+      : view_(view),
+        troubled_(UINT16_MAX + 1, true),
+        absent_(UINT16_MAX + 1),
+        part_time_(UINT16_MAX + 1),
+        takers_(view) {
     for (size_t id = 0; id < view.holders.size(); ++id) {
-      troubled_[id] = view.holders[id].presence != HolderView::live || view.holders[id].draining;
+      troubled_[id] = view.holders[id].presence == HolderView::gone || view.holders[id].draining;
+      absent_[id] = view.holders[id].presence == HolderView::absent;
       part_time_[id] = view.holders[id].part_time;
     }
     for (const HolderId holder : view.findings.lost.holders()) troubled_[holder] = true;
@@ -39,8 +49,8 @@ class NeedFinder {
   }
 
   Needs find() && {
-    const size_t count = view_.block_tables.size();
-    for (size_t n = 0; n < count; ++n) survey(view_.block_tables[(view_.seed % count + n) % count]);
+    const size_t tables = view_.block_tables.size();
+    for (size_t n = 0; n < tables; ++n) survey(view_.block_tables[(view_.seed % tables + n) % tables]);
     for (const Reinstatement& one : plan_reinstatements(view_, found_.keeping)) add(one);
     return std::move(found_);
   }
@@ -52,12 +62,18 @@ class NeedFinder {
     const std::vector<Copy> spare_copies = view_.findings.spare.of(block_table.key());
     for (const BlockId block : block_table.saved_blocks()) {
       const Replicas& replicas = block_table.replicas()[block];
-      const int steady = kCopies - part_time_[replicas[0]] - part_time_[replicas[1]] - part_time_[replicas[2]];
+      const int steady = kCopies - count(part_time_, replicas);
       const bool lacks_steady = steady == 0 || (steady < view_.steady_homes && has_turn(block_table, cubes.of(block)));
-      if (!(troubled_[replicas[0]] || troubled_[replicas[1]] || troubled_[replicas[2]] || lacks_steady)) continue;
-      CopyNeed need{&block_table, cubes.of(block), replicas};
+      const int absent = count(absent_, replicas);
+      if (absent == 0 && count(troubled_, replicas) == 0 && !lacks_steady) continue;
       const std::vector<HolderId> spares =
           live_spares(std::ranges::equal_range(spare_copies, block, {}, &Copy::block), replicas);
+      if (count(troubled_, replicas) == 0 && !lacks_steady && spares.empty()) {  // It only waits, as most do at night.
+        found_.counts.blocks_short += 1;
+        found_.counts.blocks_unreadable += absent == kCopies;
+        continue;
+      }
+      CopyNeed need{&block_table, cubes.of(block), replicas};
       Places places = examine(block, bytes, spares, need);
       const size_t copies = need.sources.size();
       found_.counts.blocks_short += copies < kCopies;
@@ -185,7 +201,7 @@ class NeedFinder {
   }
 
   const RepairView& view_;
-  std::vector<char> troubled_, part_time_;  // By id. Most blocks need no closer look.
+  std::vector<char> troubled_, absent_, part_time_;  // By id. Most blocks need no closer look.
   const Takers takers_;
   std::set<CubeKey> busy_cubes_;
   Needs found_;

@@ -14,7 +14,11 @@ using Bundle = std::pair<CubeId, Replicas>;
 class Reinstater {
  public:
   Reinstater(const RepairView& view, std::set<HolderId>& keeping)
-      : view_(view), fills_(measure_fills(view)), keeping_(keeping) {}
+      : view_(view), fills_(UINT16_MAX + 1), keeping_(keeping) {
+    for (const auto& [id, fill] : measure_fills(view)) {
+      if (view.holder(id).presence == HolderView::live) fills_[id] = fill;
+    }
+  }
 
   std::vector<Reinstatement> plan() && {
     for (const BlockTable& block_table : view_.block_tables) survey(block_table);
@@ -22,10 +26,11 @@ class Reinstater {
   }
 
  private:
-  bool is_staying(HolderId id) const { return view_.holder(id).presence == HolderView::live && fills_.contains(id); }
+  bool is_staying(HolderId id) const { return fills_[id].share > 0; }
 
   void survey(const BlockTable& block_table) {
     const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
+    const uint64_t bytes_each = block_bytes(block_table.geometry());
     std::map<Bundle, std::map<HolderId, size_t>> spares;  // How many of its blocks each holder has.
     for (const Copy& copy : view_.findings.spare.of(block_table.key())) {
       const Replicas& replicas = block_table.replicas()[copy.block];
@@ -36,7 +41,7 @@ class Reinstater {
     for (const auto& [bundle, counts] : spares) {
       std::vector<BlockId> blocks = cubes.blocks_of(bundle.first);
       std::erase_if(blocks, [&](BlockId block) { return block_table.replicas()[block] != bundle.second; });
-      const auto bytes = static_cast<double>(blocks.size() * block_bytes(block_table.geometry()));
+      const auto bytes = static_cast<double>(blocks.size() * bytes_each);
       Replicas replicas = bundle.second;
       for (const auto& [holder, count] : counts) {
         const std::optional<int> place = count == blocks.size() ? choose_place(replicas, holder, bytes) : std::nullopt;
@@ -65,7 +70,7 @@ class Reinstater {
   }
 
   const RepairView& view_;
-  std::map<HolderId, Fill> fills_;  // As they will be.
+  std::vector<Fill> fills_;  // By id, as they will be. Zero unless it is live and staying.
   std::set<HolderId>& keeping_;
   std::vector<Reinstatement> planned_;
 };

@@ -152,10 +152,7 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
     co_await fence(holders);
     audits = co_await audit_holders(context_, holders);
     co_await replace_findings(audits);
-    std::set<HolderId> keeping;
-    if (std::ranges::any_of(audits, [](const auto& entry) { return !entry.second.spare.empty(); })) {
-      keeping = co_await holders_keeping_spares();
-    }
+    const std::set<HolderId> keeping = co_await holders_keeping_spares(audits);
     for (const auto& [holder, audit] : audits) {
       if (keeping.contains(holder)) keep_until_[holder] = Clock::now() + kKeepMovedCopies;
       if (keep_until_[holder] > Clock::now()) kept.insert(holder);
@@ -191,9 +188,15 @@ Async<> Auditor::check(std::vector<HolderId> holders) {
   destroy_on(context_.workers, std::move(audits));
 }
 
-Async<std::set<HolderId>> Auditor::holders_keeping_spares() {
-  RepairView view = view_cluster(context_, Absences(), findings_);
-  const auto find = [&] { return find_needs(std::exchange(view, {})).keeping; };
+// By their own spare copies alone, since all holders' may be millions.
+Async<std::set<HolderId>> Auditor::holders_keeping_spares(const std::map<HolderId, Audit>& audits) {
+  if (std::ranges::all_of(audits, [](const auto& entry) { return entry.second.spare.empty(); }))
+    co_return std::set<HolderId>();
+  RepairView view = view_cluster(context_, Absences(), {.lost = findings_.lost});
+  const auto find = [&] {
+    for (const auto& [holder, audit] : audits) view.findings.spare.assign(holder, audit.spare);
+    return find_needs(std::exchange(view, {})).keeping;
+  };
   co_return co_await run_on(context_.workers, find);
 }
 

@@ -32,7 +32,7 @@ class Auditor {
   Async<> recheck(std::vector<HolderId> holders);
   Async<> fence(const std::vector<HolderId>& holders);
   Async<> replace_findings(const std::map<HolderId, Audit>& audits);
-  Async<std::set<HolderId>> holders_keeping_spares();
+  Async<std::set<HolderId>> holders_keeping_spares(const std::map<HolderId, Audit>& audits);
   void check_now(HolderId holder);
   void check_by(HolderId holder, Time time);
 
