@@ -89,8 +89,13 @@ def test_learns_from_two_nights_and_keeps_the_copies_that_come_back(start_cluste
     wait_for(lambda: copies_of(cluster, leavers) == 3 * settled(cluster)["blocks_unreadable"], "their replacement")
     assert noise.get(0).status == 503
 
+    stranded = settled(cluster)["blocks_unreadable"]
+    copied = cluster.gateways[0].metrics()["dlvr_repair_bytes_total"]
     come_back(cluster, leavers)
     wait_for(lambda: copies_of(cluster, leavers) > held / 2, "their copies to go on record again")
+    # Only the blocks that were unreadable may be copied, from the first holder to return in place of the other two.
+    most_bytes = 2 * stranded * copied / (held - 3 * stranded)
+    assert cluster.gateways[0].metrics()["dlvr_repair_bytes_total"] - copied <= most_bytes + 1
     wait_for(lambda: all(entry["grace_s"] > NIGHT_S for entry in entries(cluster, leavers)), "a longer grace period")
     assert not any(entry["part_time"] for entry in status_of(cluster)["holders"])
 
