@@ -2,12 +2,14 @@
 
 import http.client
 import json
+import subprocess
 
 import numpy as np
 import pytest
 
 import dlvr
-from harness import pause_together, wait_for
+from dlvr.reduction_call import _Call
+from harness import DLVR, pause_together, wait_for
 
 RANDOM = np.random.default_rng(5)
 FIELDS = {name: RANDOM.lognormal(0, 9, (2, 90, 100, 110)).astype(np.float32) for name in ("first", "second")}
@@ -45,6 +47,16 @@ def begin(cluster, request, token=None):
     return connection, connection.getresponse()
 
 
+def homes_of(cluster, name, timestep):
+    """Those of its first block."""
+    homes = cluster.call("GET", f"/v1/datasets/{name}/timesteps/{timestep}/blocks/0/holders").json()
+    return [cluster.node(home["holder"]) for home in homes]
+
+
+def gateway_in_use(cluster, client):
+    return next(gateway for gateway in cluster.gateways if gateway.url == client._gateways.urls[0])
+
+
 def is_idle(cluster):
     return not any(holder.metrics()["dlvr_holder_reductions"] for holder in cluster.holders)
 
@@ -68,45 +80,60 @@ def test_holders_and_a_gateway_may_fail_in_the_middle(cluster):
     options = {"scale": "log", "weight": "second", "timesteps": [0, 1]}
     sound = client.histogram("first", **options)
     for holder in cluster.holders:
-        cluster.fault("slow", holder, 150)
-    first_gateway = next(gateway for gateway in cluster.gateways if gateway.url == client._gateways.urls[0])
-    faults = [cluster.holders[0].kill, cluster.holders[1].pause, first_gateway.kill]
-    shares = []
+        cluster.fault("slow", holder, 20)
+    homes = homes_of(cluster, "first", 0)
+    pause_together(homes)  # So that it cannot end before the faults have come.
+    faults, shares = [homes[0].kill, gateway_in_use(cluster, client).kill, homes[1].resume], []
 
     def progress(done):
         shares.append(done)
         if faults:
             faults.pop(0)()
-        for holder in [] if faults else cluster.holders[2:]:
-            cluster.fault("slow", holder, 1)
 
     found = client.histogram("first", progress=progress, **options)
     assert not faults and shares == sorted(shares) and shares[-1] == 1
     assert found.edges.tolist() == sound.edges.tolist() and found.weight.tolist() == sound.weight.tolist()
 
 
-def test_a_series_goes_on_at_another_gateway(cluster):
+def test_a_series_goes_on_at_another_gateway_with_the_same_edges(cluster, monkeypatch):
     client = dlvr.Client.local(cluster.dir)
-    client.append("first", *FIELDS["second"], first_timestep=2, progress=False)
     sound = client.histogram("first", scale="log", timesteps="all")
-    for holder in cluster.holders:
-        cluster.fault("slow", holder, 100)
-    first_gateway = next(gateway for gateway in cluster.gateways if gateway.url == client._gateways.urls[0])
+    gateway, take, timesteps = gateway_in_use(cluster, client), _Call.take, []
 
-    def progress(done):
-        if 5 / 8 < done < 1:  # Four passes find the range, and the fifth the first timestep.
-            first_gateway.kill()
+    def take_until_it_dies(call, text):
+        take(call, text)
+        if (line := json.loads(text))["status"] == "ok":
+            timesteps.append(line["timestep"])
+        if timesteps and gateway.running:
+            gateway.kill()
+            raise ConnectionResetError  # The rest may have arrived already.
 
-    found = client.histogram("first", scale="log", timesteps="all", progress=progress)
-    assert not first_gateway.running
+    monkeypatch.setattr(_Call, "take", take_until_it_dies)
+    found = client.histogram("first", scale="log", timesteps="all")
+    assert timesteps == [0, 1]
     assert found.edges.tolist() == sound.edges.tolist() and found.count.tolist() == sound.count.tolist()
+
+
+def test_the_command_goes_on_at_another_gateway_too(start_cluster):
+    cluster = start_cluster(holders=9, gateways=2)
+    dlvr.Client.local(cluster.dir).upload("steps", *np.arange(30.0).reshape(-1, 1, 1, 1), progress=False)
+    homes = [set(homes_of(cluster, "steps", timestep)) for timestep in range(30)]
+    awaited = next(holders for holders in homes if holders != homes[0])
+    pause_together(list(awaited))
+    arguments = "statistics", "--dir", cluster.dir, "--dataset", "steps", "--timesteps", "all", "--json"
+    with subprocess.Popen([DLVR, *arguments], stdout=subprocess.PIPE) as command:
+        first = command.stdout.readline()
+        cluster.gateways[0].kill()
+        for holder in awaited:
+            holder.resume()
+        assert [json.loads(line)["max"] for line in [first, *command.stdout]] == list(range(30))
+    assert command.returncode == 0
 
 
 def test_a_block_without_a_live_copy_is_awaited_and_then_named(cluster):
     client = dlvr.Client.local(cluster.dir)
     sound = client.statistics("first").answer
-    homes = cluster.call("GET", "/v1/datasets/first/timesteps/0/blocks/0/holders").json()
-    holders = [cluster.node(home["holder"]) for home in homes]
+    holders = homes_of(cluster, "first", 0)
     pause_together(holders)
     assert client.statistics("first", progress=lambda _: holders[0].resume()).answer == sound
 
