@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/machine.h"
+#include "common/base/priority.h"
 #include "common/net/parallel.h"
 #include "common/net/source.h"
 
@@ -19,13 +20,26 @@ constexpr Duration kLongestKept = 10min, kTidyPeriod = 2s;
 constexpr size_t kMostFetchingBytes = 256 << 20;
 
 // A peer puts frames first, and reads all that it is asked for before it sends any.
-constexpr Duration kPatience = 100ms, kLongestSilence = 30s, kAskedLastFor = 10s;
+constexpr Duration kPatience = 100ms, kLeastTimeout = 3s, kAskedLastFor = 10s;
+constexpr int kTimeoutFactor = 10;
 Duration slow_time(size_t bytes) { return from_seconds(static_cast<double>(bytes) / 20e6); }
+
+// A holder that yields draws only on idle cores. However nice, any other thread would come before that.
+Pace below_drawing(bool yields, Pace pace) {
+  return [yields, pace = std::move(pace)] {
+    thread_local bool is_lowered = false;
+    if (yields && !std::exchange(is_lowered, true)) run_only_on_idle_cores();
+    pace();
+  };
+}
 
 }  // namespace
 
 ReduceService::ReduceService(Node& node, Store& store, Pace pace, std::function<double()> cores)
-    : node_(node), store_(store), pace_(std::move(pace)), cores_(std::move(cores)) {
+    : node_(node),
+      store_(store),
+      pace_(below_drawing(node.config().holder.yields, std::move(pace))),
+      cores_(std::move(cores)) {
   Router& router = node.router();
   router.serve<wire::ReduceBlocks, wire::Reduced>(Role::gateway, std::bind_front(&ReduceService::reduce, this),
                                                   Lane::bulk);
@@ -98,7 +112,7 @@ Async<LocalBatch::Fetched> ReduceService::fetch_from(std::shared_ptr<const Local
   const ConnectionPtr peer = co_await dial_source(node_.endpoint(), from);
   asked->at(source) = {peer, peer->calls_made() + 1};
   const wire::ReadBlocks request = batch->request_for(errand);
-  const Duration patience = kLongestSilence + slow_time(errand.keys.size() * batch->block_bytes());
+  const Duration patience = kLeastTimeout + kTimeoutFactor * slow_time(errand.keys.size() * batch->block_bytes());
   const auto copies = co_await peer->transfer<wire::BlockCopies>(request, patience);
   const auto check = [&] { return batch->check_copies(errand, copies); };
   co_return co_await run_on(*threads_, check);

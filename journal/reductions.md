@@ -1,0 +1,89 @@
+# Reductions on the holders
+
+## The problem
+
+The question after a picture, such as the mass inside the shock, meant downloading 2.2 TB for each timestep. The answer has to be exact, and the same
+whichever holders give it, although they differ tenfold in speed, in their vectors' width and in whether they are up.
+
+All times are from four cores of a shared AMD EPYC whose load average was 50 to 200, with three holders and a gateway on those cores. They are good to about 30%.
+
+## The same bits from any holder
+
+Adding the blocks' results in order of id was the plan. It needs each block's result by itself, and a gateway that keeps all that have overtaken a straggler:
+32,768 results of up to 1 MB for a phase plot. So only the order *within* a block is fixed (16 partial sums, whatever the vectors, and no fused multiply and add), and blocks
+are added with `ReproducibleSum`, whose digits lie at fixed binary places. A holder then sends one result for a batch, and the gateway keeps one set of bins.
+A wholly exact accumulator would take 272 bytes for each sum, where this takes 32. Neither of the two others was built.
+
+The price is that a batch's result cannot be taken apart. When two holders race for a block, the first answer spoils the other's whole batch. Batches last half a second, so little is lost.
+
+## Who does which block
+
+A holder pulls: it gets half of its share of what waits, works for a stated time, and says how far it got. So no speed has to be right.
+
+| case | time over the least possible |
+|---|---|
+| model, 600 equal holders and 32,768 blocks, a round trip of 50 ms (`dealer_test.cpp`) | 1.18 |
+| the same, with speeds that differ by 50 times | 1.15 |
+| a real gateway, 600 stand-ins at 0.1 to 10 s a block (`bench/gateway/loop_steps.py`) | 66.0 s, where the slowest triple of holders needs 65.5 s |
+
+That last run, with one field of two timesteps, had no step of the loop over 2 ms. A weighted phase plot of 256² took 68.1 s and 13 MB more, and a projection at level 3 had a step of 5.9 ms and took 51 MB more.
+The stand-ins have no disks and no slow links. Their 200 fixed triples are the bound: with work spread freely, 14 s would do.
+
+Two guesses about second fields were wrong. With three of nine holders slowed 300 times, a weighted profile and a phase plot of 1 M voxels took:
+
+| change, each on top of the last | profile | phase plot |
+|---|---|---|
+| Only a holder that has the most fields takes a block, and others only once it is overdue there. | 34 s | 17 s |
+| An idle holder takes such blocks too. They had waited for the slow one, a few at a time. | 0.3 to 0.4 s | 4 to 12 s |
+| A peer that was slow to lend is asked last for 10 s. Each batch had waited 0.1 s for it, and so looked slow and shrank. | 0.13 s | 0.37 s |
+
+Blocks are fetched whole under a grant, as in repair. Borrowing's tickets are narrower, but its tiles pass through the lender's cache, and a scan would empty that.
+
+## The kernel
+
+A block is read into memory that is used again, and each tile is decoded and summed within the first-level cache. Tiles that cannot count, by their place or their range, are not read.
+That also makes the pass that finds a histogram's range nearly free on smooth data: 127 ms with it, and 126 ms without.
+
+The roofline is reading, checking and decoding the coded block, which any exact answer must do. By `perf`, that is about 60% of the 0.84 ns that statistics take for a voxel, and the sums are 15%.
+
+| 512³, holders' processor time for a voxel | ns | over the roofline of 0.5 ns a field |
+|---|---|---|
+| statistics | 0.84 | 1.7 |
+| projection along z; along x | 1.0; 1.6 | 2; 3 |
+| radial profile of the inscribed sphere, which has 52% of the voxels | 1.3 | 5 |
+| histogram of noise, 256 bins | 2.3 | 4.6 |
+| weighted phase plot | 3.7 | 3.7 |
+
+| tried | result |
+|---|---|
+| Calculating a value's bin, and searching only near an edge, in place of two gathers | That step fell from 1.2 to 0.7 ns. |
+| Scattering eight at a time, with a spare bin in place of a branch | That step fell from 1.9 to 0.7 ns. |
+| Prefetching the next tile's sections | About 3%, within the noise. The decoder is bound by its arithmetic. Not kept. |
+
+## Frames beside a reduction
+
+`bench/reductions.py` draws 30 frames alone, and 30 beside an endless profile, three times each. Every frame kept level 0. Their median time rose:
+
+| reducing threads | by |
+|---|---|
+| at niceness 19, which still outweighs drawing on idle cores five times | 9, 45 and 32% |
+| on idle cores too (kept) | 27, 8 and 5% |
+| and resting 25 ms after each frame | 12, 23 and 16% |
+
+A busy holder leaves other work a tenth of its time by design, and here an idle holder also shares its cores with those that draw.
+
+## Against yt
+
+yt has its floats in memory and uses one core. `dlvr`'s times include Python, HTTP and decoding. Each is the median of three, taken alternately, and the results agree.
+
+| ms, ours / yt | 64³ | 128³ | 256³ |
+|---|---|---|---|
+| statistics | 1.7 / 2 | 6.2 / 9 | 7.8 / 58 |
+| radial profile | 3.5 / 32 | 8.1 / 198 | 19.7 / 1538 |
+| histogram | 3.2 / 25 | 5.4 / 82 | 18.5 / 537 |
+| projection | 5.1 / 22 | 8.8 / 109 | 22.1 / 776 |
+| phase plot | 4.2 / 18 | 8.7 / 87 | 30.0 / 596 |
+
+At 512³, an earlier build took 45 ms for statistics against 616, and 94 ms for the profile against 17,011 (medians of five).
+
+A call takes 1.5 ms however little it reads, so on small volumes ten times is out of reach: yt finds the statistics of 64³ in 2 ms.
