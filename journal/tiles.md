@@ -85,7 +85,7 @@ Both are single runs, for steering. The scheduler was replaced in the same relea
 In the last, the disks were about 65% busy, and a third of that was seeks: 29 for each frame. The worst frames were planned at levels 2 and 3, or ended as their floors. So the next
 gain lies in the plan, and not in fewer bits. Those 100 machines converted 1.2 TB of floats into 384 GB in about 100 s.
 
-Holders take an order that only reads ahead (`Purpose::fetch_seen` with no lenders), but no gateway sends one yet.
+Holders took an order that only read ahead. Its last sender went, and so did it (acee4f3).
 
 ## Smaller decisions
 
