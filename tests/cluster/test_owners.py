@@ -77,6 +77,7 @@ def test_a_paused_holder_is_off_until_it_is_resumed_or_its_time_has_come(start_c
     holder = cluster.holders[0]
     assert "h0 is paused until `dlvr resume`" in as_owner(holder, "pause").stdout
     wait_until_ready(cluster, 2)
+    wait_for(lambda: "paused until" in holder.log.read_text(), "it to say why it rests")
     holder.restart()
     wait_for(lambda: holder.log.read_text().count("paused until") == 2, "the pause to outlast a restart")
     assert not any("socket" in os.readlink(file) for file in Path(f"/proc/{holder.pid}/fd").iterdir())
