@@ -45,11 +45,8 @@ class Scavenger {
   // The first bytes of one write are timed at a time. Its later ones also wait for those, even on an idle path.
   struct Probe {
     int64_t offset = 0;
-    Time expected;  // If there were no queue.
-    Duration allowed_delay{};
+    Time due;
     bool is_late = false;
-
-    Time due() const { return expected + allowed_delay; }
   };
 
   void speed_up(Time now);
@@ -57,7 +54,8 @@ class Scavenger {
 
   Crew& crew_;
   Rate rate_;
-  bool has_held_back_ = false;  // Since the rate last changed.
+  bool has_held_back_ = false;     // Since the rate last changed.
+  Time late_since_ = Time::max();  // Every probe has been.
   Time paid_until_;
   int64_t sent_bytes_;
   std::optional<Probe> probe_;

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr int64_t kRecordBytes = 16 << 10, kSegmentBytes = 1448;
 constexpr Duration kStep = 500us;
+constexpr Duration kBurst = 130ms, kLongestOwnQueue = 50ms;  // Of one frame's results on the uplink.
 
 // Nodes that send copies through one uplink with a plain queue, on a virtual clock.
 class SharedUplink {
@@ -30,12 +31,17 @@ class SharedUplink {
     }
   }
 
-  // `others_share` of the uplink goes to traffic that does not yield.
+  // `others_share` of the uplink goes to frames, whose results come in bursts, and do not yield.
   Figures run(Duration length, double others_share = 0) {
     Duration waits{};
     const int64_t acked_before = acked_bytes_;
     for (const Time end = now_ + length; now_ < end; now_ += kStep) {
-      free_at_ = std::max(free_at_, now_) + from_seconds(others_share * to_seconds(kStep));
+      if (std::bernoulli_distribution(others_share * kStep / kBurst)(random_)) burst_left_ += kBurst;
+      free_at_ = std::max(free_at_, now_);
+      if (burst_left_ > 0ms && free_at_ < now_ + kLongestOwnQueue) {
+        burst_left_ -= 2 * kStep;
+        free_at_ += 2 * kStep;
+      }
       waits += free_at_ - now_;
       for (Flow& flow : flows_) step(flow);
     }
@@ -92,6 +98,7 @@ class SharedUplink {
   std::vector<Scavenger::Crew> crews_;
   std::list<Flow> flows_;
   Time now_ = Time(1h), free_at_;
+  Duration burst_left_{};
   int64_t acked_bytes_ = 0;
 };
 
@@ -108,13 +115,13 @@ TEST_P(ScavengersAt, TakeMostOfWhatIsLeftAndKeepTheQueueShort) {
   const Site& site = GetParam();
   SharedUplink uplink(site.mbit_s * 125e3, site.nodes, site.copies_each, site.copy_bytes, site.round_trip);
   uplink.run(2s);
-  for (const double others_share : {0.0, 0.5, 0.0}) {
-    const SharedUplink::Figures figures = uplink.run(30s, others_share);
-    std::printf("%.0f%% of what is left, %.1f ms\n", 100 * figures.share_of_uplink / (1 - others_share),
-                1e3 * to_seconds(figures.mean_wait));
-    EXPECT_GT(figures.share_of_uplink, 0.7 * (1 - others_share));
-    EXPECT_LT(figures.mean_wait, 30ms);
-  }
+  const SharedUplink::Figures alone = uplink.run(30s), beside_frames = uplink.run(120s, 0.4);
+  std::printf("%.0f%% alone with a queue of %.0f ms, and %.0f%% of what frames leave\n", 100 * alone.share_of_uplink,
+              1e3 * to_seconds(alone.mean_wait), 100 * beside_frames.share_of_uplink / 0.6);
+  EXPECT_GT(alone.share_of_uplink, 0.75);
+  EXPECT_LT(alone.mean_wait, 25ms);
+  EXPECT_GT(beside_frames.share_of_uplink, (site.round_trip > 100ms ? 0.1 : 0.2) * 0.6);
+  EXPECT_LT(beside_frames.mean_wait, 45ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, ScavengersAt,
@@ -125,7 +132,7 @@ INSTANTIATE_TEST_SUITE_P(Sites, ScavengersAt,
 
 TEST(Scavenger, KeepsATrickleWhileOthersFillThePath) {
   SharedUplink uplink(12.5e6, 1, 3, 30'000'000);
-  EXPECT_GT(uplink.run(20s, 0.995).share_of_uplink, 0.004);
+  EXPECT_GT(uplink.run(20s, 2).share_of_uplink, 0.004);
 }
 
 TEST(Scavenger, APeerThatIsCutOffGetsNoMoreAndSlowsNoOther) {

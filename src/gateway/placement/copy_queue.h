@@ -5,10 +5,11 @@
 #pragma once
 
 #include <list>
+#include <optional>
 #include <set>
-#include <span>
 #include <vector>
 
+#include "common/base/time.h"
 #include "gateway/placement/repair_view.h"
 
 namespace dlvr {
@@ -43,21 +44,20 @@ class CopyQueue {
   // Begins the backlog's job with this number, if its links have room. Try each after replace().
   std::optional<Running> try_begin(size_t number);
 
-  // The job has done with its links. Gives the jobs that begin in its stead. None that waits for a target that has
-  // failed will begin.
-  std::vector<Running> release(Running job, bool has_target_failed);
+  // The job has done with its links. Gives the jobs that begin in its stead. Without `took` its target has failed, and
+  // none that waits for that one will begin.
+  std::vector<Running> release(Running job, std::optional<Duration> took);
   // After release(), once the record shows the outcome.
   void end(Running job) { running_.erase(job); }
 
  private:
-  struct Traffic {
-    // Whether it has `scale` times what keeps a link busy.
-    bool is_full(int scale) const;
-    int jobs = 0;
-    uint64_t bytes = 0;
-  };
+  // A target's link rests while a job dials, is checked and is synced, unless other jobs fill it. More jobs than that
+  // takes only slow each other down, and are bound early to sources that may be the wrong ones.
+  static constexpr int kFewestJobs = 3, kMostJobs = 8;
+
   struct Links {
-    Traffic in, out;
+    int receiving = 0, sending = 0;  // Jobs.
+    int window = kFewestJobs;        // How many it may receive at once.
   };
 
   void count(const CopyJob& job, int sign);

@@ -80,7 +80,7 @@ class LinkSimulation {
     enum Stage { asking, arriving, checking, recording, over };
     CopyQueue::Running job;
     Stage stage = asking;
-    double until = 0, bytes_left = 0;
+    double until = 0, bytes_left = 0, began = 0;
   };
 
   double draw() { return std::uniform_real_distribution()(random_); }
@@ -105,7 +105,8 @@ class LinkSimulation {
   }
 
   void begin(CopyQueue::Running job) {
-    flights_.push_back({job, Flight::asking, now_ + kSecondsBefore, kCodedShare * static_cast<double>(job->bytes)});
+    flights_.push_back(
+        {job, Flight::asking, now_ + kSecondsBefore, kCodedShare * static_cast<double>(job->bytes), now_});
   }
 
   void advance(double seconds) {
@@ -161,7 +162,8 @@ class LinkSimulation {
       const bool fails = draw() < scenario_.failing_share;
       flight.until = now_ + kSecondsAfter;
       if (fails) flight.stage = Flight::over;
-      for (const CopyQueue::Running next : queue_.release(job, fails)) begin(next);
+      const auto took = fails ? std::nullopt : std::optional(from_seconds(now_ - flight.began));
+      for (const CopyQueue::Running next : queue_.release(job, took)) begin(next);
       if (fails) queue_.end(job);
     } else if (flight.stage == Flight::over) {
       record(*job);

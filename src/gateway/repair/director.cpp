@@ -160,14 +160,15 @@ Async<> Director::run_job(CopyQueue::Running job) {
 Async<std::vector<BlockId>> Director::copy(CopyQueue::Running job) {
   const DatasetPtr dataset = context_.catalog.directory().find(job->of.dataset);
   const uint64_t round = context_.catalog.directory().fence.round();
+  const Time began = Clock::now();
   std::vector<BlockChange> changes;
   try {
     changes = co_await fetch(*job, dataset);
   } catch (const Fault&) {
-    release(job, true);
+    release(job, std::nullopt);
     throw;
   }
-  release(job, false);
+  release(job, Clock::now() - began);
   const HolderId adopted = job->adopts_draining ? job->target : kNoHolder;
   const std::vector<Recorded> results =
       co_await confirm_and_record(context_, dataset, job->of.timestep, changes, round, adopted);
@@ -208,9 +209,9 @@ Async<std::vector<BlockChange>> Director::fetch(const CopyJob& job, const Datase
 }
 
 // While nothing can be recorded, nothing more is copied.
-void Director::release(CopyQueue::Running job, bool has_failed) {
+void Director::release(CopyQueue::Running job, std::optional<Duration> took) {
   if (!context_.directs()) destroy_on(context_.workers, queue_.replace({}));
-  for (const CopyQueue::Running next : queue_.release(job, has_failed)) spawn(context_.node.loop(), run_job(next));
+  for (const CopyQueue::Running next : queue_.release(job, took)) spawn(context_.node.loop(), run_job(next));
 }
 
 record::Repair Director::report(const CopyPlan& plan) const {

@@ -28,7 +28,7 @@ class Director {
   Async<> run_job(CopyQueue::Running job);
   Async<std::vector<BlockId>> copy(CopyQueue::Running job);
   Async<std::vector<BlockChange>> fetch(const CopyJob& job, const DatasetPtr& dataset);
-  void release(CopyQueue::Running job, bool has_failed);
+  void release(CopyQueue::Running job, std::optional<Duration> took);
   Async<> publish(record::Repair repair);
   record::Repair report(const CopyPlan& plan) const;
 
