@@ -1,0 +1,58 @@
+# Keeping the links busy with copies
+
+Doubling the fleet would have taken 78 days, and the repair of a site 24 to 58 hours. All real runs below are single ones, on four cores of a
+machine at a load average of 20 to 500. Differences of 2 dB, or of a fifth in time, mean little.
+
+## The roofline
+
+A site of 100 holders has 125 TB. The other 500 links of 100 Mbit/s carry that in 5.6 hours. Filling 600 newcomers is 340 TB over their own links: 12.5 hours.
+Each byte is also decrypted, decoded and checked, which the simulation guesses at 250 MB/s a core. So a holder that is 16 times slower barely keeps up with its link.
+
+| measured before | share of the links | why |
+|---|---|---|
+| 30 newcomers | 3% | Four jobs in the whole cluster |
+| 30 drains | 65% | Small blocks, so several fit the limit of 3 MB |
+| A site, in blocks of 128³ | 27% idle, 19% under frames | One job a holder, which kept its place while it dialled, synced and was recorded |
+
+At true size there is a third cause, which no small run shows. Jobs began only at a plan, and a plan reads every block and then rests for up to 3 s.
+
+## Plans feed a queue
+
+A plan now books up to 24 jobs for each target (`Bookings`). `CopyQueue` begins one as soon as another has arrived, and only then chooses its source.
+Each plan replaces all that has not begun, so there is nothing to cancel. Filling uses the same bookings.
+
+| jobs at once for a target | result |
+|---|---|
+| 8, or 3 once they have 12 MB | Right for large blocks. On narrow links, 400 of 600 jobs ran at once, and all learnt the path slowly. |
+| 3, growing to 8 while jobs take under a second | Chosen. The simulation's figures are the same. |
+
+Filling went from 3% to 79%, and draining to 81%. At 3,000 simulated holders they are 68% and 87%, and a site's repair is 71%.
+With links of 32 to 200 Mbit/s it was 50% with 26 copies for each holder, and 61% with 130: narrow links make a long tail.
+A real site of three holders, with 139 MB, gave 45% before the window was changed. Its 200 jobs are mostly start and tail.
+
+Regions moved four at a time too, which would have been the next limit. Now as many move as there are holders. Lost regions wait for lost blocks,
+since they are a cache, and were a fifth of the bytes. Neither change was measured by itself.
+
+## Shared uplinks
+
+Ten holders share 40 Mbit/s, with a queue of 100 ms. Frames take 40% of it, and have 48 dB. A holder's own gate cannot see that queue.
+Copies got a lane of their own, since lent tiles must not be slowed, and `Scavenger` paces it by the delay of acknowledgements.
+
+| design | repair, and the links' time | frames meanwhile |
+|---|---|---|
+| TCP alone, with the old director | 28 s | 3 of 83 refused, the worst 5% at 13 dB |
+| A rate for each connection, with a floor of 64 kB/s | 22 s, 11 s | 4 refused, and 22 to 27 dB for 8 s. Eighty floors filled the uplink. |
+| One rate shared out over a node's connections, cut by 0.7 at each doubling of the delay | over 42 s, 16 s | 1 refused |
+| The same with cuts of 0.9 and 0.8, tuned against steady traffic | over 41 s, 15 s | Under 1 dB lost |
+| One cut of 0.9, quick growth, and three jobs a target | 22 s, 13.5 s | About 7 dB lost |
+| Slower growth, and 0.7 for a second late probe | 29 s, 16 s | 1.3 dB lost |
+| 0.7 only once probes have been late for 300 ms (chosen) | 26 s, 15.3 s | 2.3 dB lost on average. None refused, but the worst had 15 dB. |
+
+**Wrong guesses.**
+
+- That frames are steady traffic. Against that, a model gave 80% to 90% of what was left. With bursts of 130 ms the same settings gave 3% to 43%: each
+  burst cut the rate to its floor. Pausing is what makes way for a frame, so the rate need hardly fall. The last row but one still gave 3% to 27% on a holder's own
+  link, and the last gives 12% to 34%. That is the weak spot. Telling a burst from a queue of one's own making would mend it.
+- That `tcpi_bytes_sent` less `tcpi_bytes_retrans` is a place in the stream. It counts twice what the machine's own queue has refused, so connections waited for ever for bytes that did not exist.
+
+Not tried: the kernel's smoothed round trip, which lags by eight acknowledgements, and a real long path. Loopback has a round trip of nothing, so only the model has one.
