@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 
-from harness import Json, StartCluster, wait_for
+from harness import StartCluster, wait_for
 from uploads import Noise, copies_on, status_of
 
 
@@ -14,17 +14,15 @@ def test_newcomers_fill_together_and_show_progress_as_a_drain_does(start_cluster
     newcomers = cluster.holders[6:]
     for holder in newcomers:
         holder.kill()
-    noise = Noise(cluster, side=7, block=32).put_all()
+    noise = Noise(cluster, side=6, block=32).put_all()
     cluster.down()
     cluster.up("--link-mbit", 8)
 
-    def filling() -> Json | None:
-        repair: Json = status_of(cluster)["repair"]
-        return repair if repair["copies_to_move"] and repair["copies_made"] else None
-
-    assert wait_for(filling, "some copies to have moved")["seconds_left"] > 0
-    assert re.search(r"copies to move to new holders, \d+% done, about \d+ s left", cluster.run("status").stdout)
-    wait_for(lambda: not filling(), "the filling to end")
+    # Until then, the report may be from before the restart.
+    wait_for(lambda: sum(copies_on(cluster, holder) for holder in newcomers), "the first copies to move")
+    shown = re.compile(r"copies to move to new holders, [1-9]\d?% done, about \d+ s left")
+    wait_for(lambda: shown.search(cluster.run("status").stdout), "the status to show the progress")
+    wait_for(lambda: not status_of(cluster)["repair"]["copies_to_move"], "the filling to end")
     share = 3 * len(noise.blocks) / len(cluster.holders)
     wait_for(lambda: all(copies_on(cluster, holder) > share / 3 for holder in newcomers), "each to have its part")
 

@@ -53,7 +53,8 @@ TEST(Copying, RepairsASiteWhoseNeighboursShareUplinks) {
 }
 
 TEST(Copying, RepairsASiteOverUnequalLinks) {
-  EXPECT_GT(repair_first_site({.holders = 600, .timesteps = 32, .narrowest_link = 4e6, .widest_link = 25e6, .seed = 3}), 0.5);
+  EXPECT_GT(repair_first_site({.holders = 600, .timesteps = 32, .narrowest_link = 4e6, .widest_link = 25e6, .seed = 3}),
+            0.5);
 }
 
 TEST(Copying, RepairsASiteThoughJobsFail) {
