@@ -126,8 +126,8 @@ std::vector<Drawer> Assigner::candidates(const Piece& piece, Level finest, std::
   return found;
 }
 
-bool Assigner::is_fragile(const Piece& piece) const {
-  const std::vector<Drawer> drawers = candidates(piece, kCoarsest);
+bool Assigner::is_fragile(const Piece& piece, Level level) const {
+  const std::vector<Drawer> drawers = candidates(piece, level);
   const auto is_left_out = [&](HolderId home) {
     return may_draw(home) && std::ranges::count(drawers, home, &Drawer::holder) == 0;
   };

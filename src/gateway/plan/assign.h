@@ -86,8 +86,8 @@ class Assigner {
 
   // The holders that have not failed and have all of the piece at this level, in a copy that is not `lacking`.
   std::vector<Drawer> candidates(const Piece& piece, Level finest, std::span<const Drawer> lacking = {}) const;
-  // Whether two stalled holders could leave it with no picture, though its parts would have others.
-  bool is_fragile(const Piece& piece) const;
+  // Whether two stalled holders could leave it with no picture at this level, though its parts would have others.
+  bool is_fragile(const Piece& piece, Level level = kCoarsest) const;
   // Whether no block of it has such a holder at any level, so that splitting it would gain nothing.
   bool is_lost(const Piece& piece) const;
   const Replicas& replicas(const RankedView::Entry& entry) const;
@@ -102,7 +102,9 @@ class Assigner {
   void shun(HolderId borrower) { shunned_.push_back(borrower); }
 
   // Any other holder is used only where no such one will do.
-  bool is_well(HolderId holder) const { return holders_[holder].standing == Standing::well; }
+  bool is_well(HolderId holder) const {
+    return holders_[holder].standing == Standing::well && !holders_[holder].is_starved;
+  }
 
   const RankedView& ranked_view() const { return ranked_view_; }
   double capacity() const { return capacity_; }  // The fleet's, when the frame began.

@@ -59,7 +59,11 @@ PassPlan cover(Assigner& assigner, const Cuts& cuts, const PassTerms& terms) {
     const PieceEstimate& estimate = assignment.estimate;
     Sharing& sharing = assignment.sharing;
     const std::vector<Drawer> candidates = assigner.candidates(estimate.piece, estimate.finest);
-    const bool is_fragile = !candidates.empty() && candidates.size() < kCopies && assigner.is_fragile(estimate.piece);
+    // A holder that was fast may have a copy of every block, and so be the only one for a large piece.
+    const bool has_well =
+        std::ranges::any_of(candidates, [&](const Drawer& one) { return assigner.is_well(one.holder); });
+    const bool is_fragile = !candidates.empty() && candidates.size() < kCopies &&
+                            assigner.is_fragile(estimate.piece, has_well ? kCoarsest : estimate.finest);
     if (!candidates.empty() && !is_fragile)
       sharing = assigner.share(estimate, estimate.stripes, candidates, terms.priority, terms.now);
     assignment.risky = sharing.finish > terms.target;

@@ -11,6 +11,7 @@ constexpr double kLongestWaitSeconds = 2;
 
 // Of the room on a gateway's link and loop, for a frame beyond its user's share.
 constexpr double kShareForExtras = 0.15;
+constexpr double kStarvedSlowdown = 20;
 // An order may be this long, beyond the round trip, in showing up in a holder's reports.
 constexpr Duration kReportLag = std::chrono::milliseconds(15);
 
@@ -64,6 +65,7 @@ void FleetModel::note_load(HolderId id, const HolderLoad& load, std::shared_ptr<
   make_room_for(id);
   HolderModel& holder = holders_[id];
   if (load.speed > 0) holder.speed = std::max(load.speed, 1e3);
+  holder.is_starved = kStarvedSlowdown * load.speed < load.usual_speed;
   holder.last_heard = now;
   holder.reads = load.reads;
   holder.link_s_per_byte = load.link_bytes_per_s > 0 ? 1 / load.link_bytes_per_s : 0;

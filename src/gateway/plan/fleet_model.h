@@ -35,8 +35,9 @@ struct Backlog {
 
 struct HolderModel {
   Standing standing = Standing::failed;
-  size_t group = 0;    // Its failure group, by the model's own count.
-  double speed = 1e7;  // Effort a second.
+  size_t group = 0;         // Its failure group, by the model's own count.
+  double speed = 1e7;       // Effort a second.
+  bool is_starved = false;  // Its owner has its cores. What it gets comes in fits, and cannot be planned with.
   ReadCosts reads;
   double link_s_per_byte = 0;
   std::shared_ptr<const LargeBricks> bricks;  // Null for none. Reads that have been booked since count as coming.

@@ -118,6 +118,19 @@ TEST_F(PlannerTest, WorkGoesToFastIdleHoldersThatAreWell) {
   for (const HolderId shunned : {0, 3, 6}) EXPECT_LT(efforts[shunned], efforts[shunned + 1] / 4) << shunned;
 }
 
+TEST_F(PlannerTest, AStarvedHolderThatAloneHasEveryBlockGetsNone) {
+  auto replicas = std::make_shared<std::vector<Replicas>>(*timestep.replicas);
+  for (Replicas& homes : *replicas) homes[0] = 0;
+  const ReadyTimestep all_on_one{timestep.facts, replicas};
+  for (const HolderId holder : {3, 4, 5}) fleet.add_region(region_around({}, kCoarsest), holder);
+  fleet.note_load(0, {.speed = 1e7, .usual_speed = 1e9}, kTestStart);
+  const RankedView ranked_view = test_ranked_view(timestep);
+  const PassPlan plan = Planner(ranked_view, all_on_one, fleet).plan(Cuts::all_at(0), terms_of(Priority::normal, 10s));
+  const auto efforts = effort_by_holder(plan);
+  EXPECT_EQ(efforts[0], 0);
+  EXPECT_GT(efforts[1], 0);
+}
+
 TEST_F(PlannerTest, ACoverBooksItsHoldersForItsOwnAndLaterPriorities) {
   const PassPlan plan = cover_all(test_ranked_view(timestep), Cuts::all_at(0), Priority::normal);
   const HolderModel& holder = fleet.holders()[plan.assignments[0].sharing.shares[0].by.holder];

@@ -230,6 +230,18 @@ TEST_F(HolderFaults, APieceThatIsStillOutAtTheEndGetsLevel3FromARegion) {
     EXPECT_EQ(manifest.levels[rank], is_home(0, manifest.ids[rank]) ? kCoarsest : 0);
 }
 
+TEST_F(HolderFaults, AFewStalledPiecesGetLevel3InTimeThoughThatIsSlowToo) {
+  for (const HolderId holder : {7, 8}) scheduler.fleet().add_region(timestep.facts->region(kCoarsest, 0), holder);
+  for (HolderModel& holder : scheduler.fleet().holders()) holder.processor.book(Priority::normal, 0.05, now);
+  request(1);
+  std::map<size_t, Time> first_seen;
+  const Manifest& manifest = run_to_end(only_draw([&](const SentTask& task) {
+    return task.holder > 2 && now >= first_seen.try_emplace(task.index, now).first->second + 500ms;
+  }));
+  for (Rank rank = 0; rank < manifest.ids.size(); ++rank)
+    EXPECT_EQ(manifest.levels[rank], is_home(0, manifest.ids[rank]) ? kCoarsest : 0);
+}
+
 TEST_F(HolderFaults, ARegionStandsInForThreeDeadHolders) {
   scheduler.fleet().add_region(timestep.facts->region(2, 0), 8);
   for (const HolderId holder : {0, 1, 2}) kill(holder);
