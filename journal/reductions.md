@@ -62,7 +62,7 @@ The roofline is reading, checking and decoding the coded block, which any exact 
 
 ## Frames beside a reduction
 
-`bench/reductions.py` draws 30 frames alone, and 30 beside an endless profile, three times each. Every frame kept level 0. Their median time rose:
+`bench/reductions.py` draws 30 frames alone, and 30 beside an endless profile, three times each. At 256³ every frame kept level 0, and their median time rose:
 
 | reducing threads | by |
 |---|---|
@@ -71,19 +71,19 @@ The roofline is reading, checking and decoding the coded block, which any exact 
 | and resting 25 ms after each frame | 12, 23 and 16% |
 
 A busy holder leaves other work a tenth of its time by design, and here an idle holder also shares its cores with those that draw.
+**At 512³ it is worse:** 128, 132 and 108 ms became 217, 218 and 189 ms, and in one of the three runs the mean level rose to 0.31. Linux shares cores
+equally among the holders' sessions whatever their threads' priority, which is the likely cause. Holders with cores of their own were not measured.
 
 ## Against yt
 
 yt has its floats in memory and uses one core. `dlvr`'s times include Python, HTTP and decoding. Each is the median of three, taken alternately, and the results agree.
 
-| ms, ours / yt | 64³ | 128³ | 256³ |
-|---|---|---|---|
-| statistics | 1.7 / 2 | 6.2 / 9 | 7.8 / 58 |
-| radial profile | 3.5 / 32 | 8.1 / 198 | 19.7 / 1538 |
-| histogram | 3.2 / 25 | 5.4 / 82 | 18.5 / 537 |
-| projection | 5.1 / 22 | 8.8 / 109 | 22.1 / 776 |
-| phase plot | 4.2 / 18 | 8.7 / 87 | 30.0 / 596 |
-
-At 512³, an earlier build took 45 ms for statistics against 616, and 94 ms for the profile against 17,011 (medians of five).
+| ms, ours / yt | 64³ | 128³ | 256³ | 512³ |
+|---|---|---|---|---|
+| statistics | 1.7 / 2 | 6.2 / 9 | 7.8 / 58 | 47 / 629 |
+| radial profile | 3.5 / 32 | 8.1 / 198 | 19.7 / 1538 | 121 / 22481 |
+| histogram | 3.2 / 25 | 5.4 / 82 | 18.5 / 537 | 110 / 6038 |
+| projection | 5.1 / 22 | 8.8 / 109 | 22.1 / 776 | 106 / 10501 |
+| phase plot | 4.2 / 18 | 8.7 / 87 | 30.0 / 596 | 183 / 6539 |
 
 A call takes 1.5 ms however little it reads, so on small volumes ten times is out of reach: yt finds the statistics of 64³ in 2 ms.
