@@ -11,6 +11,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
 | | [scheduler](scheduler.md) | How few rules will do, and what does each gain? |
 | | [fewer-rays](fewer-rays.md) | How many rays does a pass need, and what do fewer gain? |
+| | [one-deadline](one-deadline.md) | What replaces the trial and the drafts, and what ends the cliff? |
 | | [true-timeouts](true-timeouts.md) | When may a frame say that its time ran out? |
 | | [stability](stability.md) | Why did it collapse on real processes, and what made it steady? |
 | | [admission](admission.md) | When is a frame refused, and what limit is suggested? |
@@ -35,6 +36,11 @@ One page for each key design decision: the problem, the options with their numbe
 | | [measuring](measuring.md) | How does a holder learn its speed, cores and link? |
 | | [gateway-cores](gateway-cores.md) | How many frames can one gateway carry? |
 | | [loop-steps](loop-steps.md) | What held up a gateway's loop at full size? |
+| | [idle-clusters](idle-clusters.md) | Why was an idle cluster slower at full detail than 0.2.0? |
+| loaned machines | [part-time-holders](part-time-holders.md) | What happens when a third of the holders leave every night? |
+| | [dialling-out](dialling-out.md) | Who dials whom, and how do two holders behind firewalls meet? |
+| | [owners](owners.md) | How does a holder give way to its machine's owner? |
+| | [copying](copying.md) | How do repair, drains and filling keep the links busy, and yield? |
 | storage | [store](store.md) | How does a holder keep its blocks? |
 | | [placement](placement.md) | Which holders get which blocks? |
 | | [regions](regions.md) | Which get the coarse copies, and who builds them? |
@@ -54,6 +60,7 @@ One page for each key design decision: the problem, the options with their numbe
 | | [loading](loading.md) | What kept loading from the links' speed? |
 | | [sharing-a-gateway](sharing-a-gateway.md) | What may one user take of a gateway? |
 | | [numbers](numbers.md) | How do values, slices and figures get out? |
+| | [reductions](reductions.md) | How does a sum get the same bits from whichever holders answer? |
 | | [importers](importers.md) | How does one file give one result by every route? |
 | | [one-reader](one-reader.md) | Where are files' conventions interpreted, and at what cost? |
 | | [refusing-what-is-ambiguous](refusing-what-is-ambiguous.md) | Which axes, coordinates and unwritten parts are not guessed? |
@@ -68,3 +75,4 @@ One page for each key design decision: the problem, the options with their numbe
 | | [steady-tests](steady-tests.md) | What could make a sound build fail its tests? |
 | | [ci](ci.md) | Where did CI's half hour go? |
 | | [real-machines](real-machines.md) | What did real networks and power cuts teach? |
+| | [hundred-holders](hundred-holders.md) | Do fewer rays hold on 100 machines with cold disks? |

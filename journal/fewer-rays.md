@@ -36,7 +36,7 @@ That is with a weight of 0.015 for edges, where the code has 0.02. The worst mis
 | A third or fourth power for thinness | No better than the square |
 | A factor that fades as the grid nears the pixels | The fit removed it. Even half of the rays miss most pixels' centres. |
 | No term for the edges of a clip box | The fit removed that too, and it costs up to 0.4 dB of deviation. It stays, since a uniform cube would otherwise seem to need no rays. |
-| Measuring the loss from a coarser picture that has come back | Not built yet |
+| Measuring the loss from a coarser picture that has come back | More exact, but it comes later: see [one-deadline](one-deadline.md#what-a-pictures-rays-lose-measured) |
 
 ### At 4096³
 
