@@ -29,6 +29,8 @@ Each plan replaces all that has not begun, so there is nothing to cancel. Fillin
 Filling went from 3% to 79%, and draining to 81%. At 3,000 simulated holders they are 68% and 87%, and a site's repair is 71%.
 With links of 32 to 200 Mbit/s it was 50% with 26 copies for each holder, and 61% with 130: narrow links make a long tail.
 A real site of three holders, with 139 MB, gave 45% before the window was changed. Its 200 jobs are mostly start and tail.
+In blocks of 128³, 667 MB took 8 s when idle (55%), and 405 MB took 7 s under frames (31%), with no loss of quality. `copying.py site` gave 29% under frames.
+So **the goal of 50% under frames is missed** on holders' own links. Two of those seconds pass before the status moves. The tenth of a core that frames leave may be the rest, and was not varied.
 
 Regions moved four at a time too, which would have been the next limit. Now as many move as there are holders. Lost regions wait for lost blocks,
 since they are a cache, and were a fifth of the bytes. Neither change was measured by itself.
