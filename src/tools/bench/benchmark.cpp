@@ -103,10 +103,12 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
   judging.holders = known_holders(access, dataset.description.name);
   // A block's holders are looked up as it is judged. Once repair has moved any copy, they prove nothing.
   std::atomic<bool> have_moved = false;
+  std::atomic<uint64_t> location_checks_skipped = 0;
   judging.holders.live_holders_of = [&, look_up = judging.holders.live_holders_of](uint32_t timestep, BlockId block) {
     std::set<std::string> holders = look_up(timestep, block);
     if (!have_moved && !holders.empty() && copies_by_holder(access) != copies_before) have_moved = true;
     if (have_moved) holders.clear();
+    if (holders.empty()) ++location_checks_skipped;
     return holders;
   };
   // A gateway that is cut off finds that all holders have failed.
@@ -120,6 +122,7 @@ Json run_benchmark(const Benchmark& benchmark, const Access& access, const Datas
   Json figures = figures_of(plan, verdicts);
   judging.streams_may_be_refused = true;  // Its streams past the limit are turned away.
   if (!flood.empty()) figures["flood"] = figures_of(flood, judge(flood, flood_logs, spool, judging, found));
+  figures["location_checks_skipped"] = location_checks_skipped.load();
   return figures;
 }
 

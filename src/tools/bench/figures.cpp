@@ -135,6 +135,10 @@ std::string figures_text(const Json& figures) {
       {"headline dB", fmt::format("{:.2f} (the mean of the worst 5% of settled requests)", number("headline_db"))}};
   std::string text;
   for (const auto& [name, line] : lines) text += fmt::format("{:<19}{}\n", name, line);
+  if (const uint64_t skipped = figures.value("location_checks_skipped", uint64_t{0})) {
+    text += fmt::format("{:<19}{} (whether blamed holders had the block: copies had moved, or were not found)\n",
+                        "checks skipped", skipped);
+  }
   return text;
 }
 

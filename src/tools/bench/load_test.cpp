@@ -91,6 +91,14 @@ TEST(Figures, TheHeadlineCountsRefusalsAsNothingAndLeavesOutLostRequests) {
   EXPECT_NE(figures_text(figures).find("15.00"), std::string::npos);
 }
 
+TEST(Figures, TheReportSaysWhenChecksWereSkipped) {
+  Json figures = figures_of({}, {});
+  figures["location_checks_skipped"] = 0;
+  EXPECT_EQ(figures_text(figures).find("skipped"), std::string::npos);
+  figures["location_checks_skipped"] = 12;
+  EXPECT_NE(figures_text(figures).find("checks skipped     12 "), std::string::npos);
+}
+
 TEST(Figures, ADragsGapsEndWithTheFirstPictureAfterItsLastRequest) {
   const FrameRequest request{.limit_ms = 2000};
   const std::vector<PlannedRequest> plan{{0, 0, false, request}, {100, 0, false, request}, {200, 0, true, request}};

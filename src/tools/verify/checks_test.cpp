@@ -90,6 +90,9 @@ TEST(Events, NameNoStrangerBesideOrInPlaceOfTheBlocksHolders) {
   holders.may_have_failed = [](const std::string&, double, double) { return true; };
   EXPECT_THAT(judge({unsent("h1"), unsent("h2")}), IsEmpty());
   EXPECT_THAT(judge({unsent("h1"), unsent("h4")}), ElementsAre("order.event"));
+  holders = {};  // No repair gives a block four holders, so this needs no look-up.
+  EXPECT_THAT(judge({unsent("h4"), unsent("h5"), unsent("h6")}), IsEmpty());
+  EXPECT_THAT(judge({unsent("h1"), unsent("h2"), unsent("h3"), unsent("h4")}), ElementsAre("order.event"));
 }
 
 TEST(Listing, HasEachBlockOnceByFallingScore) {

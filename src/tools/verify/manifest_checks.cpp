@@ -38,6 +38,7 @@ void check_unsent(const Manifest& manifest, const KnownHolders& holders, Violati
     for (const BlockId block : event.blocks) blamed[block].insert(event.holder);
   }
   const auto may_be_its_holders = [&](BlockId block, std::set<std::string> names) {
+    if (!holders.live_holders_of) return true;
     const std::set<std::string> live = holders.live_holders_of(manifest.request.timestep, block);
     names.insert(live.begin(), live.end());
     return names.size() <= (holders.may_have_failed ? kCopies : 2 * kCopies - 1);
@@ -114,7 +115,7 @@ void check_events(const Manifest& manifest, const KnownHolders& holders, double 
       return found.push_back({"order.event", fmt::format("an event of {:?} {}", event.holder, problem)});
     }
   }
-  if (holders.live_holders_of) check_unsent(manifest, holders, found);
+  check_unsent(manifest, holders, found);
 }
 
 size_t check_order_rule(const Manifest& manifest, Violations& found, const KnownHolders& holders) {
