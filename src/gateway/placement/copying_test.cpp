@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "gateway/placement/fills.h"
 #include "gateway/placement/test_links.h"
@@ -61,8 +62,14 @@ TEST(Copying, RepairsASiteThoughJobsFail) {
   EXPECT_GT(repair_first_site({.timesteps = 32, .failing_share = 0.05, .seed = 4}), 0.5);
 }
 
-TEST(Copying, BlocksWithOneCopyLeftAreSafeLongBeforeTheRest) {
-  LinkSimulation simulation({.holders = 300, .timesteps = 8, .seed = 5});
+TEST(Copying, KnownIssueUnequalLinksAreHalfIdleAt3000Holders) {
+  const double share = repair_first_site({.timesteps = 32, .narrowest_link = 4e6, .widest_link = 25e6, .seed = 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share, 0.5), "share");
+}
+
+// Two sites are lost. Gives the share of the repair's time for which some block has only one copy.
+double share_of_time_at_risk(const LinkScenario& scenario) {
+  LinkSimulation simulation(scenario);
   const auto is_lost = [](int id) { return id % 6 < 2; };
   lose(simulation, is_lost);
   double last_at_risk = 0;
@@ -73,8 +80,18 @@ TEST(Copying, BlocksWithOneCopyLeftAreSafeLongBeforeTheRest) {
       }
     }
   });
-  // They are a fifth of the work.
-  EXPECT_LT(last_at_risk, 0.4 * seconds);
+  std::printf("at risk for %.0f s of %.0f s\n", last_at_risk, seconds);
+  return last_at_risk / seconds;
+}
+
+// They are a fifth of the work.
+TEST(Copying, BlocksWithOneCopyLeftAreSafeLongBeforeTheRest) {
+  EXPECT_LT(share_of_time_at_risk({.holders = 300, .timesteps = 8, .seed = 5}), 0.4);
+}
+
+TEST(Copying, KnownIssueBlocksWithOneCopyLeftAreSafeLateAt3000Holders) {
+  const double at_risk = share_of_time_at_risk({.seed = 5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(at_risk, 0.4), "at_risk");
 }
 
 TEST(Copying, FillsNewcomersAtTheirLinksPaceAndForetellsTheEnd) {
