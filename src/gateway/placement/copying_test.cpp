@@ -124,6 +124,15 @@ TEST(Copying, DrainsHalfOfTheFleetAtItsLinksPace) {
   EXPECT_EQ(simulation.copies_wasted, 0);
 }
 
+TEST(Copying, EachHolderTakesThreeSlowCubesAtATimeOrEightQuickOnes) {
+  for (const auto& [job_time_scale, cubes] : {std::pair(1.0, 3), std::pair(0.01, 8)}) {
+    LinkSimulation simulation(
+        {.holders = 60, .holders_with_data = 54, .timesteps = 1, .job_time_scale = job_time_scale});
+    simulation.run();
+    EXPECT_THAT(std::span(simulation.most_taken).subspan(54), testing::Each(cubes));
+  }
+}
+
 TEST(Copying, ASeedReproducesARun) {
   const auto run = [] {
     LinkSimulation simulation({.holders = 60, .timesteps = 1, .failing_share = 0.1});

@@ -19,6 +19,7 @@ struct LinkScenario {
   double narrowest_link = 12.5e6;  // In bytes a second, each way. They are spread evenly in the logarithm.
   double widest_link = 12.5e6;
   double site_uplink = HUGE_VAL;  // For all that a site's holders send.
+  double job_time_scale = 1;      // Below 1, jobs report that they took less time, as those of small blocks do.
   double failing_share = 0;       // Of the jobs.
   uint64_t seed = 1;
 };
@@ -37,6 +38,8 @@ class LinkSimulation {
       checked_bytes_per_s_.push_back(kCheckedBytesPerS / slowdown);
     }
     checking_until_.resize(scenario.holders);
+    taking_.resize(scenario.holders);
+    most_taken.resize(scenario.holders);
     for (int timestep = 0; timestep < scenario.timesteps; ++timestep) save(timestep);
   }
 
@@ -65,12 +68,14 @@ class LinkSimulation {
   double coded_block_bytes() const { return kCodedShare * static_cast<double>(block_bytes(kGeometry)); }
 
   RepairView view;
-  std::vector<double> links;  // By holder.
+  std::vector<double> links;    // By holder.
+  std::vector<int> most_taken;  // By holder: the cubes that it has taken at one time.
   CopyProgress progress;
   uint64_t copies_made = 0, copies_wasted = 0;
 
  private:
   static constexpr Geometry kGeometry{.shape = {4096, 4096, 4096}, .block = 256};
+  static constexpr int kMostCubesAtATime = 8;  // As docs/storage.md says.
   static constexpr double kTickSeconds = 0.1, kPlanSeconds = 1, kRestSeconds = 3, kLongestRunSeconds = 5000;
   // Five round trips and the source's disk; a sync, a commit and a receipt.
   static constexpr double kSecondsBefore = 0.5, kSecondsAfter = 0.3;
@@ -105,6 +110,8 @@ class LinkSimulation {
   }
 
   void begin(CopyQueue::Running job) {
+    most_taken[job->target] = std::max(most_taken[job->target], ++taking_[job->target]);
+    DLVR_CHECK(taking_[job->target] <= kMostCubesAtATime);
     flights_.push_back(
         {job, Flight::asking, now_ + kSecondsBefore, kCodedShare * static_cast<double>(job->bytes), now_});
   }
@@ -162,7 +169,9 @@ class LinkSimulation {
       const bool fails = draw() < scenario_.failing_share;
       flight.until = now_ + kSecondsAfter;
       if (fails) flight.stage = Flight::over;
-      const auto took = fails ? std::nullopt : std::optional(from_seconds(now_ - flight.began));
+      const auto took =
+          fails ? std::nullopt : std::optional(from_seconds(scenario_.job_time_scale * (now_ - flight.began)));
+      --taking_[job->target];
       for (const CopyQueue::Running next : queue_.release(job, took)) begin(next);
       if (fails) queue_.end(job);
     } else if (flight.stage == Flight::over) {
@@ -188,6 +197,7 @@ class LinkSimulation {
   const LinkScenario scenario_;
   std::mt19937_64 random_;
   std::vector<double> checked_bytes_per_s_, checking_until_;  // By holder.
+  std::vector<int> taking_;                                   // By holder: cubes that have begun and not yet arrived.
   CopyQueue queue_;
   std::set<HolderId> filling_;
   std::vector<Flight> flights_;
