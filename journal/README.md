@@ -7,6 +7,7 @@ One page for each key design decision: the problem, the options with their numbe
 | frames | [first-version](first-version.md) | What are later gains measured against? |
 | | [figures-of-0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | | [figures-before-0.3.0](figures-before-0.3.0.md) | What did the builds on the way to the next measure? |
+| | [separate-machines-before-0.3.0](separate-machines-before-0.3.0.md) | And on 100 and 600 machines? |
 | | [layout](layout.md) | Blocks alone, cubes, or coarse regions? |
 | | [score](score.md) | Which blocks matter, going by 192 bytes of each? |
 | | [scheduler](scheduler.md) | How few rules will do, and what does each gain? |

@@ -93,6 +93,9 @@ The picture is mostly within 2 dB, and errs high where it matters. The summaries
 
 That alone gained nothing (33.6 to 34.1 dB). The frames knew that they were poor, and bought no second pass, since their effort was forecast four times too high. With that corrected for each view too, and carried to the stream's next turn, the same seed had 39.6.
 
+**Fresh seeds did not bear that out:** 20.8 and 21.9 dB, where `bd5faf8` had 23.6 on the second. There a block's three holders are busy with other users' close views, or straggle, and one block at level 1 or 3 is a quarter of the picture.
+On that seed, a risk that grows with the square of the time gave 20.9, and borrowing at a third of the gain, on an overrun fleet too, 19.5. Neither was kept. The fleet is a third used, so a safe pass first, which lost on a full fleet, may win here.
+
 ## Prices
 
 | change | where | before | after |

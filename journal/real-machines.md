@@ -6,7 +6,7 @@ passed all tests on one machine.
 ## The reworked scheduler on 100 holders
 
 After the next section's runs, the scheduler was reworked on one machine. It then had 40 minutes on 100 holders, which took 84 core-hours.
-[The manual's table](../docs/separate-machines.md) has the runs with default settings, and with blenders. The seeds differ from the earlier runs'.
+[This table](separate-machines-before-0.3.0.md) has the runs with default settings, and with blenders. The seeds differ from the earlier runs'.
 
 | aim | before (`3479882`) | after (`30c9f7b`) | |
 |---|---|---|---|
