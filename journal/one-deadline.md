@@ -40,7 +40,13 @@ planning alone has 2,400, of which borrowing has 450.
 So the first version was quicker and **worse**, by 0.9 to 3.6 dB. The simulator agreed (41.5 against 40.4), and showed the cause: the worst frames each lose one cube of level 0, whose three holders are slow or busy.
 The sketch's head start had taken 100 ms from those cubes. The next two sections have the cure.
 
-@SECOND@
+| seed | `bd5faf8` | `a5c0875`: with that cure, the holders' changes and the new model of rays |
+|---|---|---|
+| 20301 | 36.7 dB, 484 and 293 ms | 39.5 dB, 277 and 192 ms |
+| 20302 | 44.2, 328, 225 | 43.3, 239, 180 |
+| 20303 | 44.4, 289, 200 | 42.7, 230, 176 |
+
+That is level in quality (means of 41.7 and 41.8), with a better worst seed and quicker pictures. Early level-3 backups and the rule for starved holders came after it, and were not run in turn.
 
 Before all this, `a40855e` and `bd5faf8` were level: 38.3, 44.7 and 44.1 dB against 39.4, 44.4 and 43.5.
 
@@ -106,6 +112,10 @@ On that seed, a risk that grows with the square of the time gave 20.9, and borro
 | `favour` 3 | The same | | 28.4, 29.0 |
 | A sketch goes to two groups | The same: first picture, p95 | 331, 340 ms | 254, 267 ms, at no cost in dB |
 | With `allow_smaller`, rays follow the sketch's real size, and may take 65% of the time, not 30% | Here, users on 5 Mbit/s | 26.6 / 47.5, drag gap 521 ms | 30.5 / 48, 116 ms |
+
+**The lower prices cost the cold start.** With `base` 5 and `surge` 50, 25 s at 40 frames a second gave 26.9 and 26.6 dB here. With 3.3 and 20, and the later backups, two fresh seeds of 60 s gave 16.7 and 18.5,
+each with one holed frame, and the first with seven late. In that one, 106 of the 118 frames under 26 dB were asked for in the first 5 s. `bd5faf8` had 24.0 on another seed.
+Both numbers were lowered on the simulator's word, whose gateways need no processor, and were not tried on real processes at that load until the end.
 
 ## Wrong guesses
 
