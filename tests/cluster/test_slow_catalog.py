@@ -242,7 +242,8 @@ def test_an_absent_dataset_is_denied_at_once_while_the_catalog_is_slow(start_clu
         assert time.monotonic() - began < 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="each step of a change has a time limit, but the whole has none")
+# Not strict: the answer does come in time now and then.
+@pytest.mark.xfail(raises=OSError, reason="each step of a change has a time limit, but the whole has none")
 def test_a_revocation_is_answered_in_twenty_seconds_while_the_catalog_is_slow(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     cluster.run("token create", "ada")
