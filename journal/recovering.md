@@ -65,3 +65,10 @@ overwritten on its return. That member would have to return between the quorum a
 The change was expected to save several hundred lines. It deleted about 1,000 and added as many. The search at each upload went, but an explicit write-off,
 the rule for cold starts, vacant places and the check of each returning holder are new, and the rebuilding itself stays. One more mechanism could now go: a drain's handing on
 of copies that are on no record, about 200 lines. The drain would then have to wait for `dlvr recover` after any abandoned upload.
+
+## A recovery beside a drain
+
+A recovery wrote its records under no fence. One that had listed a leaver before its copies were handed on could record it after the drain had ended: 3 of 24 runs
+on a loaded machine. The heirs had the data, and repair mended the record within 0.5 s. Listing again whenever a holder had become `drained` did not help (5 of 64),
+since only a drain that revokes sets that flag. Now a drain ends with a fence and a second count, and a recovery that meets a leaver lists the heirs and writes under the fence (0 of 64).
+After ten fenced tries it writes regardless, since a stuck drain raises fences for ever.

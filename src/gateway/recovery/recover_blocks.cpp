@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kTimestepsAtOnce = 4;  // So that no holder idles while the slowest ends a timestep.
 constexpr uint64_t kBytesForEachCall = 64 << 20;
 constexpr size_t kBlocksNamed = 10;
+constexpr int kFencedTries = 10;  // A drain that is stuck raises fences for ever, and must not stop a recovery.
 
 class TimestepRecovery {
  public:
@@ -51,13 +52,7 @@ class TimestepRecovery {
     while (!wanted.empty()) wanted = co_await summarize_round(std::move(wanted));
     warn(unreadable_, "could not be read on any holder");
 
-    const auto plan = [&] { return changes_for(found.clear); };
-    std::vector<BlockChange> changes = co_await run_on(context_.workers, plan);
-    permit.require();
-    co_await mark_if_forgotten(found.clear);
-    const std::vector<ChangeOutcome> outcomes =
-        co_await context_.writer.write(dataset_, key_.timestep, std::move(changes));
-    report_.blocks += std::ranges::count(outcomes, ChangeOutcome::done);
+    co_await record(std::move(found.clear), permit);
 
     const BlockTable after = co_await context_.block_table(dataset_, key_.timestep);
     if (after.is_complete() || is_deleted()) co_return;
@@ -70,6 +65,57 @@ class TimestepRecovery {
     const FoundBlock* found;
     std::vector<HolderId> untried;
   };
+
+  // A drain ends by raising a fence and counting the leaver's copies on record. So a leaver that is recorded under
+  // the fence is either counted, or the listings are made again, and then show its heirs.
+  Async<> record(std::vector<FoundBlock> blocks, const Permit& permit) {
+    const auto is_draining = [&](const auto& entry) { return context_.roster.find(entry.first)->draining; };
+    for (int tries = 0; !blocks.empty(); ++tries) {
+      uint64_t round = UINT64_MAX;
+      if (tries < kFencedTries && std::ranges::any_of(groups_, is_draining)) {
+        co_await context_.catalog.catch_up();
+        round = context_.catalog.directory().fence.round();
+        co_await add_heirs(blocks);
+      }
+      const auto plan = [&] {
+        std::erase_if(blocks, [&](const FoundBlock& block) { return !summaries_.contains(block.block); });
+        return changes_for(blocks, round);
+      };
+      std::vector<BlockChange> changes = co_await run_on(context_.workers, plan);
+      permit.require();
+      co_await mark_if_forgotten(blocks);
+      const std::vector<ChangeOutcome> outcomes =
+          co_await context_.writer.write(dataset_, key_.timestep, std::move(changes));
+      report_.blocks += std::ranges::count(outcomes, ChangeOutcome::done);
+      if (round == UINT64_MAX) break;
+      std::vector<FoundBlock> fenced;
+      for (size_t i = 0; i < outcomes.size(); ++i) {
+        if (outcomes[i] == ChangeOutcome::fenced || outcomes[i] == ChangeOutcome::closed)
+          fenced.push_back(std::move(blocks[i]));
+      }
+      blocks = std::move(fenced);
+    }
+  }
+
+  Async<> add_heirs(std::span<FoundBlock> blocks) {
+    std::vector<HolderId> holders;
+    for (const auto& [id, member] : context_.roster.members()) {
+      if (!member.has_failed() && !member.revoked) holders.push_back(id);
+    }
+    copies_.clear();
+    const std::function list_one = [&](size_t i) { return list(holders[i]); };
+    co_await for_each_index(holders.size(), holders.size(), list_one);
+    const auto add = [&] {
+      std::map<BlockId, FoundBlock*> by_id;
+      for (FoundBlock& block : blocks) by_id[block.block] = &block;
+      for (const FoundCopy& copy : copies_) {
+        const auto found = by_id.find(copy.block);
+        if (found == by_id.end() || found->second->fingerprint != copy.fingerprint) continue;
+        if (std::ranges::count(found->second->holders, copy.holder) == 0) found->second->holders.push_back(copy.holder);
+      }
+    };
+    co_await run_on(context_.workers, add);
+  }
 
   // A draining holder goes on record only where no other of its group has the block.
   Replicas place(const FoundBlock& block) const {
@@ -188,13 +234,11 @@ class TimestepRecovery {
     }
   }
 
-  // No fence applies, since every holder is audited afterwards.
-  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks) const {
+  // Only leavers need a fence, since every holder is audited afterwards.
+  std::vector<BlockChange> changes_for(std::span<const FoundBlock> blocks, uint64_t fence_round) const {
     std::vector<BlockChange> changes;
     for (const FoundBlock& found : blocks) {
-      const auto summary = summaries_.find(found.block);
-      if (summary == summaries_.end()) continue;
-      changes.push_back({found.block, found.fingerprint, place(found), UINT64_MAX, summary->second});
+      changes.push_back({found.block, found.fingerprint, place(found), fence_round, summaries_.at(found.block)});
     }
     return changes;
   }

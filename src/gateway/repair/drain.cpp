@@ -343,7 +343,11 @@ Async<DrainProgress> check_copies(Context& context, const Roster::Member& member
   co_await drop_spares(context, member.id());
   if (const std::optional<std::string> gateway = gateway_that_needs_leavers(context))
     co_return DrainProgress{.remark = fmt::format("waiting for {} to hear of it, or to be left out", *gateway)};
-  co_return progress;
+  // A recovery records leavers too, until it has seen their heirs' copies.
+  const std::vector holders{member.id()};
+  co_await raise_fence(context.catalog, holders);
+  on_record = co_await copies_on_record(context, member.id());
+  co_return on_record > 0 ? DrainProgress{.copies_left = on_record} : progress;
 }
 
 }  // namespace
