@@ -130,3 +130,10 @@ Both numbers were lowered on the simulator's word, whose gateways need no proces
 
 It was to go with the verdict. But uploads, reads, reductions and the fetching of summaries all pace themselves by its figure, and on 100 Mbit/s the planner's price depends on it.
 A passive measure would have to overfill the link to learn of it. That was not built, so this is a judgement and no measurement.
+
+## A needless refusal just after a gateway's start
+
+With holders 300 ms away, a gateway's first frame was refused in about 1 run of 120 on a loaded machine, after 13 to 87 ms. The first guess, a link probe that came out too low, was wrong:
+a lower bound on the probe changed nothing. The refusals came from `Pass::is_failing`, which scaled the whole forecast by the effort of the first results, before any far holder could answer.
+Leaving the round trip out of that product was not enough (1 of 128). Asking always that the results' pace agree broke the early refusal of a costly sketch, so it is asked only while far holders have yet to answer.
+Neither change was compared on the benchmarks.

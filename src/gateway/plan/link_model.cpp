@@ -29,8 +29,6 @@ constexpr int kDriftDivisor = 200;
 
 }  // namespace
 
-void LinkModel::set_peak(double bytes_per_s) { peak_ = std::max(bytes_per_s, kTrustedShare * kLeastBytesPerS); }
-
 double LinkModel::recent_bytes_per_s(Time now) const {
   return recent_bytes_per_s_ * std::exp(-to_seconds(now - heard_) / to_seconds(kLongDelay));
 }

@@ -18,8 +18,7 @@ class LinkModel {
   // What frames may count on: the peak, or less while the link has lately choked.
   double bytes_per_s() const { return kept_share_ * peak(); }
   double peak() const { return std::min(peak_, most_); }
-  // A probe of a few holders far away shows mostly their round trip, so none counts for less than the slowest link.
-  void set_peak(double bytes_per_s);
+  void set_peak(double bytes_per_s) { peak_ = bytes_per_s; }
   void limit_to(double bytes_per_s) { most_ = bytes_per_s; }
 
   // These have come since the last call. A large answer's do long before it ends.

@@ -185,6 +185,7 @@ std::optional<DrawingId> Dispatcher::take(HolderId holder, TaskResult result, Ti
 
   const size_t bytes = result.packed.size();
   const double part = 1.0 * std::popcount(result.stripes & attempt.owed) / std::popcount(attempt.stripes);
+  tally_.last_result = now;
   tally_.effort_seen += result.effort;
   tally_.effort_foreseen += part * attempt.effort;
   attempt.part_seen += part;

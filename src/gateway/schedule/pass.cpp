@@ -18,6 +18,9 @@ constexpr double kHedgeShare = 0.2;
 // A few holders that hand work back say nothing of the fleet.
 constexpr int kManyDeclined = 8;
 
+// From further away no result comes while a refusal is allowed.
+constexpr Duration kFarRoundTrip = std::chrono::milliseconds(150);
+
 // Whether any of these blocks is missing, or coarser than a later one.
 bool needs_event(const std::vector<Level>& levels, const std::vector<Rank>& ranks) {
   if (ranks.empty()) return false;
@@ -38,6 +41,10 @@ Pass::Pass(PassContext& frame, PassPlan plan, Terms terms, Time now)
       terms_(terms),
       begun_(now),
       dispatcher_(frame, terms.effort_bias) {
+  for (const Assignment& assignment : plan_.assignments) {
+    for (const Share& share : assignment.sharing.shares)
+      round_trip_ = std::max(round_trip_, frame_.fleet.holders()[share.by.holder].round_trip);
+  }
   // Holders take tasks in the order given, so the risky ones go last and displace nothing.
   std::ranges::stable_sort(plan_.assignments, {}, &Assignment::risky);
   for (const auto& [estimate, sharing, risky] : std::exchange(plan_.assignments, {})) {
@@ -297,7 +304,11 @@ double Pass::surprise() const {
   return (tally.effort_seen + prior) / (tally.effort_foreseen + prior);
 }
 
-Duration Pass::duration() const { return from_seconds(std::max(surprise(), 1.0) * to_seconds(plan_.finish - begun_)); }
+// More effort does not lengthen the round trip.
+Duration Pass::duration() const {
+  const Duration planned = plan_.finish - begun_, work = std::max(planned - round_trip_, Duration());
+  return planned + from_seconds(std::max(surprise() - 1, 0.0) * to_seconds(work));
+}
 
 bool Pass::is_failing() const {
   const Dispatcher::Tally& tally = dispatcher_.tally();
@@ -305,7 +316,11 @@ bool Pass::is_failing() const {
   const bool is_declined = tally.effort_declined > frame_.fleet.tuning.give_up * tally.effort;
   if (!terms_.is_sketch) return is_declined && tally.declined >= kManyDeclined && !terms_.full_detail;
   if (is_declined && begun_ + 4 * duration() > times_.finish) return true;
-  return is_stuck_ || (surprise() > 2 && begun_ + duration() > times_.finish);
+  // The few near holders that answer long before the rest are no sample, so the pace of their results must agree.
+  const Duration taken = tally.last_result - begun_;
+  const bool is_on_pace = round_trip_ > kFarRoundTrip && taken < round_trip_ &&
+                          to_seconds(taken) * tally.effort < to_seconds(times_.finish - begun_) * tally.effort_foreseen;
+  return is_stuck_ || (surprise() > 2 && begun_ + duration() > times_.finish && !is_on_pace);
 }
 
 Picture Pass::picture(Time now) const {

@@ -78,6 +78,7 @@ class Pass {
   PassPlan plan_;
   const Terms terms_;
   const Time begun_;
+  Duration round_trip_{};  // The longest of its plan.
   Dispatcher dispatcher_;
   std::deque<Slot> slots_;
   std::vector<SlotId> slot_of_;  // By DrawingId.
