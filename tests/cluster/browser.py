@@ -89,6 +89,10 @@ class Browser:
     def wait_for_slice(self, place: str) -> None:
         wait_for(lambda: place in self["caption"].text and self.states[-1] == "final", f"the slice at {place}")
 
+    def download(self, pattern: str) -> Path:
+        """Waits for a whole file. Chromium reserves its name with an empty one, and then renames the download to it."""
+        return wait_for(lambda: next((f for f in self.folder.glob(pattern) if f.stat().st_size), None), pattern)
+
     def copy_link(self) -> str:
         self.run("navigator.clipboard.writeText = async (text) => { tap.copied = text; }")
         self["copy-link"].click()

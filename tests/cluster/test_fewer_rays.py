@@ -14,7 +14,7 @@ from PIL import Image
 
 import dlvr
 import harness
-from harness import Cluster, Json, StartCluster, wait_for, with_manifest
+from harness import Cluster, Json, StartCluster, with_manifest
 
 SIZE = 301, 203
 VIEW: Json = {"dataset": "nova", "width": 301, "height": 203, "limit_ms": 20_000, "background": [0.1, 0.3, 1]}
@@ -139,7 +139,7 @@ def test_the_viewer_enlarges_a_smaller_png_and_says_what_it_is(cluster, browser)
     assert browser["save"].text == "Save reduced"
     assert "full" not in browser["levels"].text
     browser["save"].click()
-    saved = dlvr.Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t0-reduced.png"), None), "the download"))
+    saved = dlvr.Frame.load(browser.download("nova-t0-reduced.png"))
     assert size_of(saved.png) == saved.rays < saved.size
     assert browser["rays"].text == "{} \N{MULTIPLICATION SIGN} {} rays".format(*saved.rays)
 

@@ -181,7 +181,7 @@ def test_play_shows_each_timestep_and_a_saved_frame_keeps_its_manifest(page: Bro
     page["play"].click()
     shown = page.wait_for_frame()
     page["save"].click()
-    saved = wait_for(lambda: next(page.folder.glob("nova-t*.png"), None), "the download")
+    saved = page.download("nova-t*.png")
     assert manifest_of(saved.read_bytes())["seq"] == shown["seq"]
 
 
@@ -366,7 +366,7 @@ def test_play_shows_no_previews_and_a_saved_one_says_so(browser: Browser, start_
     browser.run(save_at_each_state, browser["state"], browser["save"])
     browser["from-x"].click()
     for ending, is_final in ("-outdated", True), ("-preview", False), ("", True):
-        saved = wait_for(lambda end=ending: next(browser.folder.glob(f"nova-t?{end}.png"), None), "the download")
+        saved = browser.download(f"nova-t?{ending}.png")
         assert manifest_of(saved.read_bytes())["final"] == is_final
     labels = {"waiting": "Save outdated", "preview": "Save preview", "final": "Save PNG"}
     assert browser.run("return tap.labels") == labels
@@ -390,7 +390,7 @@ def test_a_coarse_frame_is_explained_in_pythons_words(browser: Browser, start_cl
     wait_for(has_coarse_frame, "a coarse frame")
     coarse = browser.wait_for_frame()
     browser["save"].click()
-    frame = Frame.load(wait_for(lambda: next(browser.folder.glob("nova-t*.png"), None), "the download"))
+    frame = Frame.load(browser.download("nova-t*.png"))
     assert browser["why-text"].text == frame.why_coarse != ""
     browser.driver.save_screenshot(str(browser.folder / "why.png"))
     limit_ms = round(1000 * float(browser["limit"].get_attribute("value")))
