@@ -122,6 +122,17 @@ def test_a_part_time_holder_is_not_waited_for_for_ever(start_cluster: StartClust
     noise.wait_until_whole()
 
 
+def test_a_short_return_starts_the_grace_period_again(start_cluster: StartCluster) -> None:
+    cluster = start_cluster("--set", "repair_grace_s=6")
+    holder = Noise(cluster).put_all().holders(0)[0]
+    leave(cluster, [holder])
+    come_back(cluster, [holder])
+    left = time.monotonic()
+    holder.kill()
+    wait_for(lambda: copies_on(cluster, holder) == 0, "its copies to be made again")
+    assert time.monotonic() - left > 6
+
+
 def test_an_owner_can_take_the_word_back(start_cluster: StartCluster) -> None:
     cluster = start_cluster(holders=3)
     Noise(cluster, side=2).put_all()

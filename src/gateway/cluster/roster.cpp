@@ -75,7 +75,10 @@ Roster::Roster(Node& node, Catalog& catalog) : node_(node), catalog_(catalog) {
   });
   node.fleet().on_liveness(wake);
   node.fleet().on_connect(wake);
-  node.fleet().on_connect([this](const FleetMember& member) { spawn(node_.loop(), ask_room(member.id)); });
+  node.fleet().on_connect([this](const FleetMember& link) {
+    members_.at(link.id).was_met = true;
+    spawn(node_.loop(), ask_room(link.id));
+  });
   node.router().serve<wire::Join, wire::Joined>(Role::holder,
                                                 [this](auto request) { return join(std::move(request)); });
   spawn(node.loop(), poll_rooms());

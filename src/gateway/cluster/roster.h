@@ -35,7 +35,7 @@ class Roster {
     std::optional<uint64_t> cache_bytes;
     Time room_rechecked;
     Time stored_at;  // When it last stored a put of this gateway's.
-    bool had_failed = false;
+    bool was_met = false, had_failed = false;
     Time failure_changed = Clock::now();  // When has_failed() last did.
 
     HolderId id() const { return link->id; }

@@ -5,31 +5,30 @@
 namespace dlvr {
 
 void Absences::take_over(const record::Repair& report) {
-  since_unix_ms_.clear();
-  for (const auto& absence : report.absences()) since_unix_ms_[absence.holder()] = absence.since_unix_ms();
+  handed_on_.clear();
+  for (const auto& absence : report.absences()) handed_on_[absence.holder()] = absence.since_unix_ms();
 }
 
-void Absences::update(const Roster& roster) {
+// A gateway that has met the holder has also seen it leave. What was handed on may be an earlier absence.
+std::optional<int64_t> Absences::since_unix_ms(const Roster::Member& holder) const {
+  const auto told = handed_on_.find(holder.id());
+  if (!holder.was_met && told != handed_on_.end()) return told->second;
+  return holder.has_failed() ? std::optional(unix_ms(holder.failure_changed)) : std::nullopt;
+}
+
+void Absences::add_to(record::Repair& report, const Roster& roster) const {
   for (const auto& [id, member] : roster.members()) {
-    if (member.has_failed()) {
-      since_unix_ms_.try_emplace(id, unix_ms(member.failure_changed));
-    } else if (!member.link->is_being_dialled()) {
-      since_unix_ms_.erase(id);
-    }
-  }
-}
-
-void Absences::add_to(record::Repair& report) const {
-  for (const auto& [holder, since] : since_unix_ms_) {
+    const auto since = since_unix_ms(member);
+    if (!since) continue;
     record::Repair::Absence& absence = *report.add_absences();
-    absence.set_holder(holder);
-    absence.set_since_unix_ms(since);
+    absence.set_holder(id);
+    absence.set_since_unix_ms(*since);
   }
 }
 
-Duration Absences::length(HolderId holder) const {
-  const auto found = since_unix_ms_.find(holder);
-  return found == since_unix_ms_.end() ? Duration() : std::chrono::milliseconds(unix_ms(Clock::now()) - found->second);
+Duration Absences::length(const Roster::Member& holder) const {
+  const int64_t now = unix_ms(Clock::now());
+  return std::chrono::milliseconds(now - since_unix_ms(holder).value_or(now));
 }
 
 }  // namespace dlvr

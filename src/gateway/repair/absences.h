@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "gateway/cluster/roster.h"
 
@@ -11,14 +12,15 @@ namespace dlvr {
 class Absences {
  public:
   void take_over(const record::Repair& report);
-  void update(const Roster& roster);
-  void add_to(record::Repair& report) const;
+  void add_to(record::Repair& report, const Roster& roster) const;
 
   // Zero for a holder that is not known to be down.
-  Duration length(HolderId holder) const;
+  Duration length(const Roster::Member& holder) const;
 
  private:
-  std::map<HolderId, int64_t> since_unix_ms_;
+  std::optional<int64_t> since_unix_ms(const Roster::Member& holder) const;
+
+  std::map<HolderId, int64_t> handed_on_;
 };
 
 }  // namespace dlvr

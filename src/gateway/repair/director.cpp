@@ -108,7 +108,6 @@ Async<std::map<CubeKey, FailedCube>> Director::failed_cubes() {
 
 Async<> Director::take_turn() {
   take_over();
-  absences_.update(context_.roster);
   std::map<CubeKey, FailedCube> failed = co_await failed_cubes();
   RepairView now = view();
   queue_.note_view_taken();
@@ -223,7 +222,7 @@ record::Repair Director::report(const CopyPlan& plan) const {
   repair.set_director(context_.node.config().name);
   repair.set_holders_reached(holders_reached(context_.roster));
   repair.mutable_filling()->Add(filling_.begin(), filling_.end());
-  absences_.add_to(repair);
+  absences_.add_to(repair, context_.roster);
   repair.set_copies_unrecorded(auditor_.copies_unrecorded());
   repair.set_copies_to_move(plan.copies_to_move);
   repair.set_copies_made(progress_.copies_made());

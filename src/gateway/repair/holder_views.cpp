@@ -9,7 +9,7 @@ std::vector<HolderView> view_holders(const Context& context, const Absences& abs
   for (const auto& [id, member] : context.roster.members()) {
     holders.resize(id + 1);
     const Duration grace = member.grace(context.grace_periods());
-    const bool is_gone = member.has_failed_since(now - grace) || absences.length(id) > grace;
+    const bool is_gone = member.has_failed_since(now - grace) || absences.length(member) > grace;
     holders[id] = {.presence = !member.has_failed() ? HolderView::live
                                : is_gone            ? HolderView::gone
                                                     : HolderView::absent,
