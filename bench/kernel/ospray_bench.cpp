@@ -1,4 +1,4 @@
-// Draws one volume with the ray caster and with OSPRay in turn: the same view, step and number of threads.
+// Draws one volume with OSPRay, in turn with the ray caster or a cluster: the same view, step and number of threads.
 // OSPRay has only linear transfer functions, so both draw the logarithm of the volume.
 #include <CLI/CLI.hpp>
 #include <fmt/core.h>
@@ -6,6 +6,7 @@
 #include <ospray/ospray_util.h>
 
 #include <fstream>
+#include <iostream>
 #include <utility>
 
 #include "common/base/machine.h"
@@ -13,6 +14,7 @@
 #include "common/protocol/frame_json.h"
 #include "crew.h"
 #include "image/render/march.h"
+#include "tools/source/npy.h"
 #include "workbench.h"
 
 namespace dlvr {
@@ -68,6 +70,7 @@ class Peer {
     renderer_ = ospNewRenderer("scivis");
     ospSetFloat(renderer_, "volumeSamplingRate",
                 1 / std::max({std::abs(forward[0]), std::abs(forward[1]), std::abs(forward[2])}));
+    ospSetUInt(renderer_, "pixelFilter", OSP_PIXELFILTER_POINT);
     ospCommit(renderer_);
 
     OSPVolumetricModel model = ospNewVolumetricModel(volume_);
@@ -142,6 +145,28 @@ double psnr_db(const std::vector<Stripe>& stripes, Picture peer, int side) {
   return -10 * std::log10(squares / peer.size());
 }
 
+View of_logarithm(View view) {
+  view.transfer.scale = Scale::linear;
+  for (TransferPoint& point : view.transfer.points) point.value = std::log(point.value);
+  return view;
+}
+
+void save_npy(const std::filesystem::path& path, const std::vector<int32_t>& shape, std::span<const float> values) {
+  std::ofstream(path, std::ios::binary) << npy_header("<f4", shape)
+                                        << std::string_view(reinterpret_cast<const char*>(values.data()),
+                                                            values.size_bytes());
+}
+
+// Prints OSPRay's time and the request, and waits for a line that says that the other side has drawn it too.
+void take_turn(Peer& peer, const std::string& name, const FrameRequest& request, const std::filesystem::path& folder) {
+  peer.set_view(request.view);
+  peer.draw();
+  const double ms = time_ms([&] { peer.draw(); });
+  save_npy(folder / "ospray.npy", {request.view.height, request.view.width, 4}, peer.picture());
+  std::cout << Json{{"name", name}, {"ms", ms}, {"request", to_json(request)}} << '\n';
+  std::cin.ignore();
+}
+
 }  // namespace
 }  // namespace dlvr
 
@@ -153,8 +178,9 @@ int main(int argc, char** argv) {
   bench.transfers = {"fog", "shells"};
   bench.add_options(app);
   int block = 256, threads = 1, runs = 3;
-  std::string requests_file;
-  app.add_option("--requests", requests_file, "Where to write each row's view, as a line with a request in JSON");
+  std::filesystem::path folder;
+  app.add_option("--take-turns", folder,
+                 "Take turns with compare_with_ospray.py, and leave the volume and each picture in this folder");
   app.add_option("--block", block);
   app.add_option("--threads", threads)->check(CLI::PositiveNumber);
   app.add_option("--runs", runs)->check(CLI::PositiveNumber);
@@ -171,20 +197,30 @@ int main(int argc, char** argv) {
     source->read(plane, values);
     for (float& value : values) value = std::log(std::max(value, 1e-30f));
   });
-  const Scene scene = whole_scene(geometry, volume);
   Peer peer(volume, threads);
-  Crew crew(threads);
 
-  std::ofstream requests(requests_file);
+  if (!folder.empty()) {
+    save_npy(folder / "volume.npy", {geometry.shape[2], geometry.shape[1], geometry.shape[0]}, volume.values);
+    for (const std::string& view_name : bench.views) {
+      for (const std::string& transfer : bench.transfers) {
+        FrameRequest request{.dataset = bench.volume, .limit_ms = 60'000};
+        request.view = of_logarithm(bench.view(view_name, transfer, geometry.shape[0]));
+        for (int run = 0; run < runs; ++run) {
+          request.view.camera.position[2] += 1;  // A gateway would answer the same view from memory.
+          take_turn(peer, fmt::format("{}, {}", view_name, transfer), request, folder);
+        }
+      }
+    }
+    return 0;
+  }
+
+  const Scene scene = whole_scene(geometry, volume);
+  Crew crew(threads);
   fmt::print("threads view     transfer ospray_ms  dlvr_ms  ratio  worst  psnr_db\n");
   for (const std::string& view_name : bench.views) {
     for (const std::string& transfer : bench.transfers) {
-      View view = bench.view(view_name, transfer, geometry.shape[0]);
+      const View view = of_logarithm(bench.view(view_name, transfer, geometry.shape[0]));
       if (view.clip) continue;
-      requests << to_json(FrameRequest{.dataset = bench.volume, .limit_ms = 60'000, .view = view}) << '\n';
-      view.transfer.scale = Scale::linear;
-      for (TransferPoint& point : view.transfer.points) point.value = std::log(point.value);
-
       peer.set_view(view);
       std::vector<Stripe> stripes;
       std::vector<double> theirs, ours;
