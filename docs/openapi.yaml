@@ -226,7 +226,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
   /v1/reductions:
     post:
-      summary: Have the holders work out statistics, a profile, a histogram or a projection
+      summary: Have the holders work out statistics, a profile, a histogram, a projection or a slice
       requestBody:
         required: true
         content:
@@ -460,8 +460,13 @@ components:
       required: [kind, dataset]
       additionalProperties: false
       properties:
-        kind: {enum: [statistics, profile, histogram, projection]}
-        axis: {enum: [x, "y", z], default: z}
+        kind: {enum: [statistics, profile, histogram, projection, slice]}
+        axis: {oneOf: [{enum: [x, "y", z]}, {$ref: "#/components/schemas/Triple"}], default: z}
+        up: {oneOf: [{enum: [x, "y", z]}, {$ref: "#/components/schemas/Triple"}]}
+        centre: {$ref: "#/components/schemas/Triple"}
+        width: {oneOf: [{type: number}, {type: array, items: {type: number}, minItems: 2, maxItems: 2}]}
+        pixels: {oneOf: [{type: integer}, {type: array, items: {type: integer}, minItems: 2, maxItems: 2}]}
+        depth: {type: number}
         of: {enum: [integral, mean, max, min], default: integral}
         dataset: {type: string}
         dataset_id: {type: string}

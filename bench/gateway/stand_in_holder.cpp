@@ -25,7 +25,9 @@ std::string made_up_totals(const wire::Reduction& reduction, const wire::Reduced
     if (!reduction.has_columns()) continue;
     const IndexBox voxels = box_of(reduction).part_in(from_wire(reduction.geometry()), block).voxels;
     const std::vector<double> sums(face_of(voxels, reduction.columns().along()).count(), 1);
-    columns.append(reinterpret_cast<const char*>(&block), sizeof block);
+    const size_t places = picture_of(reduction).count() - sums.size() + 1;
+    const PixelRun run{static_cast<uint32_t>(block * sums.size() % places), static_cast<uint32_t>(sums.size())};
+    columns.append(reinterpret_cast<const char*>(&run), sizeof run);
     columns.append(reinterpret_cast<const char*>(sums.data()), sizeof(double) * sums.size());
   }
   return reduction.has_columns() ? columns : totals.packed();

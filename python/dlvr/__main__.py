@@ -33,6 +33,14 @@ def numbers(text: str) -> list[float]:
     return [float(word) for word in text.split(",")]
 
 
+def direction(text: str) -> str | list[float]:
+    return numbers(text) if "," in text else text
+
+
+def place(text: str) -> float | list[float]:
+    return numbers(text) if "," in text else finite(text)
+
+
 def finite(text: str) -> float:
     if not math.isfinite(number := float(text)):
         raise ValueError(text)
@@ -78,8 +86,9 @@ def _parser() -> argparse.ArgumentParser:
 
 def _add_slice(commands: Any) -> None:
     add = _add_command(commands, "slice", "draw a slice with its coordinates and a colour bar", _SLICE_EXAMPLE)
-    add("--axis", choices=["x", "y", "z"], default="z", help="the axis that it cuts across (z)")
-    add("--at", type=finite, help="its coordinate along that axis (the middle)")
+    add("--axis", type=direction, default="z", help="what it cuts across: x, y, z or any direction X,Y,Z (z)")
+    add("--at", type=place, help="its coordinate along that axis, or for a direction a point X,Y,Z (the middle)")
+    add("--up", type=direction, help="for a direction, what points up in the picture (z)")
     add("--min", type=numbers, metavar="X,Y,Z", help="the low corner of the part to draw")
     add("--max", type=numbers, metavar="X,Y,Z", help="its high corner")
     add("--timestep", type=int, help="by default, the first that is ready")
@@ -135,7 +144,7 @@ def _client(args: argparse.Namespace) -> Client:
 
 def _slice(args: argparse.Namespace) -> None:
     with _client(args) as client:
-        which = {"timestep": args.timestep, "level": args.level}
+        which = {"timestep": args.timestep, "level": args.level} | ({"up": args.up} if args.up else {})
         plane = client.slice(args.dataset, args.axis, args.at, low=args.min, high=args.max, **which)
     plane.figure(colormap=args.colormap, scale=args.scale, range=args.range).savefig(args.output)
 

@@ -7,7 +7,7 @@ import math
 import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, overload
 
 from .backoff import is_over_limit
 from .errors import DlvrError, Late, Refused, Unreachable
@@ -16,11 +16,12 @@ from .frame import Frame, Json, vetted
 from .gateways import Gateways, Timing, dataset_path, to_json
 from .link import LinkGauge
 from .local import read_cluster
+from .projections import Projection
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
 from .reductions import Reductions
 from .series import as_volumes, describe, describe_appended
-from .slices import Slice, read_slice
+from .slices import Slice, level_for_plane, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
 from .upload import Progress, Upload, call_patiently, find_dataset, make_room
@@ -158,22 +159,38 @@ class Client(Reductions):
         timestep = _first_ready(dataset) if timestep is None else timestep
         return read_voxels(self._gateways, dataset, timestep, level, *voxels_meeting(dataset, level, low, high))
 
+    @overload
+    def slice(self, name: str, axis: str = "z", at: float | None = None, **options: Any) -> Slice: ...
+
+    @overload
+    def slice(self, name: str, axis: Triple, at: Triple | None = None, **options: Any) -> Projection: ...
+
     def slice(
         self,
         name: str,
-        axis: str = "z",
-        at: float | None = None,
+        axis: str | Triple = "z",
+        at: Any = None,
         *,
         low: Triple | None = None,
         high: Triple | None = None,
         timestep: int | None = None,
         level: int | None = None,
-    ) -> Slice:
+        **options: Any,
+    ) -> Slice | Projection:
         """The plane of voxels that holds the coordinate `at` along an axis, by default the middle.
 
         `low` and `high` cut it to a box. Without a level, it takes the finest that gives at most 2048² voxels.
+
+        Across any other direction (x, y, z), `at` is a point, and each pixel has the voxel that holds its centre.
+        `options` are then those of project(), such as up, width and pixels.
         """
         dataset = self.dataset(name)
+        if not isinstance(axis, str):
+            level = level_for_plane(dataset, low, high, options.get("width")) if level is None else level
+            options |= {"low": low, "high": high, "timestep": timestep, "level": level}
+            return self._picture({"kind": "slice", "axis": axis, "centre": at}, name, **options)
+        if options:
+            raise TypeError(f"a slice across {axis} takes no {', '.join(options)}: give a direction, such as (0, 0, 1)")
         timestep = _first_ready(dataset) if timestep is None else timestep
         return read_slice(self._gateways, dataset, timestep, level, (axis, at), (low, high))
 

@@ -1,19 +1,24 @@
-"""A dataset's integral, mean or extreme along an axis."""
+"""A dataset's integral, mean or extreme along a direction, or its values on an oblique plane."""
 
 from __future__ import annotations
 
 import hashlib
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import numpy.typing as npt
 
+from . import labels
 from .frame import Json
-from .slices import AXES, Panel, draw_panel
+from .slices import AXES, Panel, draw_panel, plane_axes
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
+
+
+def _spelled(vector: list[float], digits: int = 3) -> str:
+    return f"({', '.join(f'{part + 0:.{digits}g}' for part in vector)})"
 
 
 @dataclass(frozen=True, eq=False)
@@ -22,11 +27,14 @@ class Projection:
 
     `values` has the shape (ny, nx) along z, (nz, nx) along y, and (nz, ny) along x. In a series, it and `timestep`
     and `missing_blocks` have a first axis for time, and indexing gives one timestep's.
+
+    Along other directions, `plane` has its `centre`, `width` and unit vectors (`axis`, `right` and `up`), and
+    `extent` and `centres` count from that centre. Row 0 is always the lowest.
     """
 
     values: npt.NDArray[np.float64] = field(repr=False)
     dataset: Json = field(repr=False)  # Its description.
-    axis: str
+    axis: Any
     kind: str
     units: str  # Of the values. Empty if a part of them is not known.
     level: int
@@ -34,29 +42,33 @@ class Projection:
     missing_blocks: list[Any] = field(repr=False)  # Empty, unless allow_missing=True.
     extent: tuple[float, ...] = field(repr=False)  # Left, right, bottom and top, for imshow with origin="lower".
     request: Json = field(repr=False)
+    plane: Json | None = field(default=None, repr=False)
 
     @classmethod
     def from_answers(cls, dataset: Json, request: Json, answers: list[Json]) -> Projection:
-        first, across = answers[0], [n for n, name in enumerate(AXES) if name != request["axis"]]
-        extent = tuple(first[corner][n] for n in across for corner in ("min", "max"))
+        first, plane = answers[0], answers[0].get("plane")
+        if plane:
+            extent = tuple(side * half for side in plane["width"] for half in (-0.5, 0.5))
+        else:
+            across = map(AXES.index, plane_axes(request["axis"]))
+            extent = tuple(first[corner][n] for n in across for corner in ("min", "max"))
         values, timesteps, missing = (
             [each[key] for each in answers] for key in ("values", "timestep", "missing_blocks")
         )
         units = [first["units"][dataset["name"]]]
-        if request["of"] == "integral":
+        if (kind := request.get("of", "slice")) == "integral":
             units += [*([first["units"][request["weight"]]] if request["weight"] else []), first["length_units"]]
         product = " \N{MULTIPLICATION SIGN} ".join(units) if all(units) else ""
-        what = dataset, request["axis"], request["of"], product, first["level"]
+        what = dataset, request["axis"], kind, product, first["level"]
         if request["timesteps"] is None:
-            return cls(values[0], *what, timesteps[0], missing[0], extent, request)
-        return cls(np.stack(values), *what, np.array(timesteps), missing, extent, request)
+            return cls(values[0], *what, timesteps[0], missing[0], extent, request, plane)
+        return cls(np.stack(values), *what, np.array(timesteps), missing, extent, request, plane)
 
     def __getitem__(self, index: int) -> Projection:
         if self.values.ndim == 2:
             raise TypeError("only a series can be indexed: this projection's numbers are in .values")
-        what = self.dataset, self.axis, self.kind, self.units, self.level
-        when = int(self.timestep[index]), self.missing_blocks[index]
-        return Projection(self.values[index], *what, *when, self.extent, self.request)
+        timestep, missing = int(self.timestep[index]), self.missing_blocks[index]
+        return replace(self, values=self.values[index], timestep=timestep, missing_blocks=missing)
 
     @property
     def centres(self) -> list[npt.NDArray[np.float64]]:
@@ -78,8 +90,15 @@ class Projection:
         weighted = f", weighted by {self.request['weight']}" if self.request["weight"] else ""
         missing = f", {len(self.missing_blocks)} BLOCKS MISSING" if self.missing_blocks else ""
         labelled = self.dataset | {"field": f"{self.kind} of {name}", "units": self.units}
-        title = f"along {self.axis}{weighted}{missing}"
-        panel = Panel(self.values, labelled, self.timestep, self.level, self.axis, self.extent, title, self.manifest)
+        if self.plane:
+            sides = [f"offset along {_spelled(self.plane[key])}" for key in ("right", "up")]
+            place = labels.with_units(_spelled(self.plane["centre"], 6), self.dataset.get("length_units"))
+            title = f"along {_spelled(self.plane['axis'])}{weighted}{missing}\ncentre {place}"
+        else:
+            sides, title = plane_axes(self.axis), f"along {self.axis}{weighted}{missing}"
+        if self.kind == "slice":
+            labelled, title = self.dataset, title.replace("along", "across", 1)
+        panel = Panel(self.values, labelled, self.timestep, self.level, sides, self.extent, title, self.manifest)
         return draw_panel(panel, **options)
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> npt.NDArray[Any]:

@@ -14,7 +14,7 @@ from .projections import Projection
 from .quantities import in_units, units_of
 from .reduced import Histogram, Profile, Reduced, Statistics, from_answers
 from .reduction_call import ShareDone, call_reduction
-from .voxels import Triple
+from .voxels import Triple, as_lengths
 
 _Result = TypeVar("_Result", bound=Reduced)
 _Range = Sequence[float | None]
@@ -137,12 +137,27 @@ class Reductions:
             return self._reduce(Profile, mean_of, axes, **options)
         return self._reduce(Histogram, first, axes, **options)
 
-    def project(self, name: str, axis: str = "z", kind: str = "integral", **options: Any) -> Projection:
-        """The "integral", "mean", "max" or "min" of each column of voxels along x, y or z. See Reductions."""
-        if not isinstance(axis, str) or axis not in ("x", "y", "z"):
-            raise ValueError(f"axis must be x, y or z, not {axis!r}")
+    def project(self, name: str, axis: str | Triple = "z", kind: str = "integral", **options: Any) -> Projection:
+        """The "integral", "mean", "max" or "min" of each column of voxels along x, y or z. See Reductions.
+
+        With any other `axis`, which points at the viewer, or with any of these, a ray goes through each pixel's centre:
+
+        up      the direction that points up in the picture: z, or y along z
+        centre  the picture's: the sphere's, or the box's
+        width   one length, or two: enough for all that counts
+        pixels  along the longer side, or (across, up): one a voxel
+        depth   only a slab this thick, around the centre
+        """
+        return self._picture({"kind": "projection", "axis": axis, "of": kind}, name, **options)
+
+    def _picture(self, what: Json, name: str, /, **options: Any) -> Projection:
         dataset = self._gateways.call("GET", dataset_path(name))
-        request, answers = self._ask({"kind": "projection", "axis": axis, "of": kind}, name, [], **options)
+        what |= {key: options.pop(key) for key in ("up", "centre", "width", "pixels", "depth") if key in options}
+        for key in what.keys() & {"centre", "width", "depth"}:
+            what[key] = as_lengths(dataset, what[key], key)
+        for key in what.keys() & {"axis", "up"}:
+            what[key] = in_units(what[key], units_of(what[key]), key)
+        request, answers = self._ask(what, name, [], **options)
         if answers[0]["dataset_id"] != dataset["id"]:
             dataset = self._gateways.call("GET", f"{dataset_path(name)}?dataset_id={answers[0]['dataset_id']}")
         return Projection.from_answers(dataset, request, answers)

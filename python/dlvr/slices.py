@@ -80,7 +80,7 @@ class Slice:
         digits = labels.digits_for(self.at, dataset["spacing"][AXES.index(self.axis)])
         title = f"{self.axis} = {labels.quantity(self.at, dataset.get('length_units'), digits)}"
         when = self.voxels.timestep, self.voxels.level
-        panel = Panel(self.values, dataset, *when, self.axis, self.extent, title, self.manifest)
+        panel = Panel(self.values, dataset, *when, plane_axes(self.axis), self.extent, title, self.manifest)
         colours: Json = {"colormap": colormap, "scale": scale, "range": range, "linear_width": linear_width}
         return draw_panel(panel, ax=ax, colour_bar=colour_bar, time=time, scale_bar=scale_bar, **colours)
 
@@ -93,13 +93,13 @@ class Slice:
 
 @dataclass(frozen=True)
 class Panel:
-    """Values across an axis, and what to write beside them."""
+    """Values on a plane, and what to write beside them."""
 
     values: npt.NDArray[Any]
     dataset: Json
     timestep: int
     level: int
-    axis: str
+    sides: Sequence[str]  # What runs to the right, and up.
     extent: tuple[float, ...]
     title: str
     manifest: Json
@@ -135,23 +135,37 @@ def draw_panel(
     provenance.attach(image, panel.manifest)
 
     # A coarse level's last voxels may reach past the volume.
-    (across, up), (left, right, bottom, top), end = _in_plane(panel.axis), panel.extent, bounds_of(dataset)[1]
-    ax.set(xlim=(left, min(right, end[across])), ylim=(bottom, min(top, end[up])))
+    (across, up), (left, right, bottom, top) = panel.sides, panel.extent
+    ends = dict(zip(AXES, bounds_of(dataset)[1], strict=True))
+    right, top = min(right, ends.get(across, right)), min(top, ends.get(up, top))
+    ax.set(xlim=(left, right), ylim=(bottom, top))
     units = dataset.get("length_units")
-    ax.set_xlabel(labels.with_units(AXES[across], units), parse_math=False)
-    ax.set_ylabel(labels.with_units(AXES[up], units), parse_math=False)
+    ax.set_xlabel(labels.with_units(across, units), parse_math=False)
+    ax.set_ylabel(labels.with_units(up, units), parse_math=False)
     means = f", means of {1 << level}³ voxels" if level else ""
     ax.set_title(panel.title + means, parse_math=False)
     if time:
         labels.stamp_time(ax, dataset, panel.timestep)
     if scale_bar:
-        labels.add_scale_bar(ax, dataset, min(right, end[across]) - left)
+        labels.add_scale_bar(ax, dataset, right - left)
     if colour_bar:
         bar = ax.figure.colorbar(image, cax=labels.colour_bar_beside(ax)).ax
         labels.label_colour_bar(bar, dataset)
         if scale == "symlog":
             number_symlog_axis(bar.yaxis)
     return ax.figure.figure
+
+
+def plane_axes(axis: str) -> list[str]:
+    return [name for name in AXES if name != axis]
+
+
+def level_for_plane(dataset: Json, low: Triple | None, high: Triple | None, width: Any) -> int:
+    """The finest at which a plane through the box, no wider than `width`, meets about 2048² voxels at most."""
+    first, stop = voxels_meeting(dataset, 0, low, high)
+    widest = np.inf if width is None else np.max(as_lengths(dataset, width, "width"))
+    sides = np.sort(np.minimum(stop - first, widest / np.array(dataset["spacing"])))
+    return next((level for level in LEVELS if sides[1:].prod() <= _USUAL_MOST_VOXELS * 4**level), LEVELS[-1])
 
 
 def _in_plane(axis: str) -> list[int]:
@@ -196,6 +210,8 @@ def read_slice(
     axis, at = plane[0], as_lengths(dataset, plane[1], "at")
     if axis not in AXES:
         raise ValueError(f"axis must be x, y or z, not {axis!r}")
+    if np.ndim(at):
+        raise ValueError(f"across {axis}, `at` is one coordinate. A point goes with a direction, such as (0, 0, 1).")
     across, bounds = AXES.index(axis), bounds_of(dataset)
     at = float(np.mean(bounds, axis=0)[across] if at is None else at)
     low, high = (

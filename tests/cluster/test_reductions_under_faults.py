@@ -35,6 +35,8 @@ def answers(client):
         client.profile("first", weight="second", timestep=1).answer,
         client.phase("first", "second", 300, scale="log", weight="second").answer,
         client.project("first", "x").values.tobytes(),
+        client.project("first", (1, -2, 3), "mean", weight="second").values.tobytes(),
+        client.slice("first", (1, -2, 3)).values.tobytes(),
     ]
 
 

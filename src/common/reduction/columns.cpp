@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "common/protocol/convert.h"
+#include "common/reduction/sightlines.h"
 
 namespace dlvr {
 namespace {
@@ -16,29 +17,34 @@ Number take(std::span<const std::byte>& bytes) {
   return number;
 }
 
+double factor_of(const wire::Reduction& reduction) {
+  const wire::Columns& columns = reduction.columns();
+  if (columns.of() == wire::Columns::INTEGRAL && !columns.has_plane())
+    return from_wire(reduction.geometry()).spacing[columns.along()] * (1 << reduction.level());
+  return columns.of() == wire::Columns::MIN ? -1 : 1;
+}
+
 }  // namespace
 
+IndexBox picture_of(const wire::Reduction& reduction) {
+  if (reduction.columns().has_plane()) return Sightlines(reduction).window;
+  return face_of(box_of(reduction).voxels, reduction.columns().along());
+}
+
 ColumnTotals::ColumnTotals(const wire::Reduction& reduction)
-    : geometry_(from_wire(reduction.geometry())),
-      box_(box_of(reduction)),
-      columns_(reduction.columns()),
-      face_(face_of(box_.voxels, columns_.along())),
-      sums_(takes_extremes(columns_) ? 0 : size()),
-      weights_(columns_.of() == wire::Columns::MEAN ? size() : 0),
-      extremes_(takes_extremes(columns_) ? size() : 0, -HUGE_VAL) {}
+    : size_(picture_of(reduction).count()),
+      factor_(factor_of(reduction)),
+      sums_(takes_extremes(reduction.columns()) ? 0 : size_),
+      weights_(reduction.columns().of() == wire::Columns::MEAN ? size_ : 0),
+      extremes_(takes_extremes(reduction.columns()) ? size_ : 0, -HUGE_VAL) {}
 
 void ColumnTotals::add_packed(std::span<const std::byte> packed) {
-  require_wire(!packed.empty(), "projection");
   while (!packed.empty()) {
-    const auto block = take<uint64_t>(packed);
-    require_wire(block < geometry_.block_count(), "block");
-    const IndexBox part = face_of(box_.part_in(geometry_, block).voxels, columns_.along());
+    const auto run = take<PixelRun>(packed);
+    require_wire(size_t{run.offset} + run.count <= size_, "run of pixels");
     const auto add_all = [&](auto& totals, auto add) {
-      for (int z = part.low[2]; z < part.high[2] && !totals.empty(); ++z) {
-        for (int y = part.low[1]; y < part.high[1]; ++y) {
-          for (int x = part.low[0]; x < part.high[0]; ++x) add(totals[face_.offset({x, y, z})], take<double>(packed));
-        }
-      }
+      if (totals.empty()) return;
+      for (auto& total : std::span(totals).subspan(run.offset, run.count)) add(total, take<double>(packed));
     };
     const auto add_term = [](ReproducibleSum& sum, double term) { sum.add(ReproducibleSum::of(term)); };
     add_all(sums_, add_term);
@@ -48,15 +54,13 @@ void ColumnTotals::add_packed(std::span<const std::byte> packed) {
 }
 
 std::vector<double> ColumnTotals::values() const {
-  const double length = geometry_.spacing[columns_.along()] * (1 << box_.level);
-  const double sign = columns_.of() == wire::Columns::MIN ? -1 : 1;
   std::vector<double> values(size(), NAN);
   for (size_t n = 0; n < values.size(); ++n) {
     if (!extremes_.empty()) {
       // Adding 0 turns -0 into 0. They are equal, so whichever came first has stayed.
-      if (std::isfinite(extremes_[n])) values[n] = sign * extremes_[n] + 0.0;
+      if (std::isfinite(extremes_[n])) values[n] = factor_ * extremes_[n] + 0.0;
     } else if (weights_.empty()) {
-      values[n] = sums_[n].value() * length;
+      values[n] = sums_[n].value() * factor_;
     } else if (const double weight = weights_[n].value(); weight != 0) {
       values[n] = sums_[n].value() / weight;
     }

@@ -1,7 +1,7 @@
-// A projection along an axis: one number for each column of voxels.
+// A projection: one number for each column of voxels along an axis, or for each ray of a plane.
 //
-// A holder's result has, block after block, the block's id in 8 bytes and then a double for each of its columns: the
-// weighted sum, or the extreme. For means, the columns' weights follow.
+// A holder's result has runs of pixels, which may overlap. Each is a PixelRun and then a double for each pixel: one
+// block's weighted sum, or its extreme. For means, the weights follow.
 #pragma once
 
 #include <span>
@@ -18,6 +18,16 @@ inline IndexBox face_of(IndexBox box, int along) {
   return box;
 }
 
+// The pixels that a reduction is for.
+IndexBox picture_of(const wire::Reduction& reduction);
+
+// A picture is made in parts of at most so many pixels a side.
+constexpr int kPartSide = 1024;
+
+struct PixelRun {
+  uint32_t offset = 0, count = 0;
+};
+
 inline bool takes_extremes(const wire::Columns& columns) {
   return columns.of() == wire::Columns::MAX || columns.of() == wire::Columns::MIN;
 }
@@ -31,15 +41,13 @@ class ColumnTotals {
   // Throws the Fault for a malformed message, and may then have added a part.
   void add_packed(std::span<const std::byte> packed);
 
-  size_t size() const { return face_.count(); }
+  size_t size() const { return size_; }
   // Where no voxel counts, an integral is 0 and the others are NaN.
   std::vector<double> values() const;
 
  private:
-  Geometry geometry_;
-  LevelBox box_;
-  wire::Columns columns_;
-  IndexBox face_;
+  size_t size_ = 0;
+  double factor_ = 1;                            // From an integral's or an extreme's total to its value.
   std::vector<ReproducibleSum> sums_, weights_;  // These three are empty unless they are needed.
   std::vector<double> extremes_;
 };

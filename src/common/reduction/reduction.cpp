@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cfloat>
+#include <optional>
 
 #include "common/protocol/convert.h"
+#include "common/reduction/sightlines.h"
 
 namespace dlvr {
 namespace {
@@ -44,6 +46,7 @@ void validate(const wire::Reduction& reduction) {
   require_wire(reduction.axes_size() <= kMaxBinAxes && bin_count(reduction) <= kMaxBins, "list of axes");
   const wire::Columns& columns = reduction.columns();
   require_wire(wire::Columns::Of_IsValid(columns.of()) && columns.along() >= 0 && columns.along() < 3, "projection");
+  require_wire(!columns.has_plane() || Sightlines(reduction).is_resolvable(), "plane");
   if (!reduction.has_sphere()) return;
   validate(reduction.sphere(), fields);
   require_wire(reduction.sphere().by() == wire::BinAxis::RADIUS && reduction.sphere().edges_size() == 2, "sphere");
@@ -107,13 +110,15 @@ std::vector<BlockId> blocks_to_reduce(const wire::Reduction& reduction) {
   for (const wire::BinAxis& axis : reduction.axes()) {
     if (axis.by() != wire::BinAxis::VALUE) places.emplace_back(geometry, box.level, axis);
   }
+  std::optional<Sightlines> rays;
+  if (reduction.columns().has_plane()) rays.emplace(reduction);
   std::vector<BlockId> blocks;
   const IndexBox met = box.blocks(geometry);
   for (int64_t n = 0; n < met.count(); ++n) {
     const BlockId block = geometry.block_id(met.at(n));
-    const auto misses = [&](const PlaceBins& place) {
-      return place.slots_of(box.part_in(geometry, block).voxels).misses(place.bins());
-    };
+    const IndexBox voxels = box.part_in(geometry, block).voxels;
+    if (rays && rays->pixels_meeting(voxels).count() == 0) continue;
+    const auto misses = [&](const PlaceBins& place) { return place.slots_of(voxels).misses(place.bins()); };
     if (std::ranges::none_of(places, misses)) blocks.push_back(block);
   }
   return blocks;

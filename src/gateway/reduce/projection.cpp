@@ -7,11 +7,9 @@
 namespace dlvr {
 namespace {
 
-// In voxels. Parts are aligned, so no block lies in two.
-constexpr int kPartSide = 1024;
-
+// Parts are aligned, so along an axis no block lies in two.
 IndexBox parts_of(const wire::Reduction& whole) {
-  IndexBox parts = face_of(box_of(whole).voxels, whole.columns().along());
+  IndexBox parts = picture_of(whole);
   for (int axis = 0; axis < 3; ++axis) {
     parts.low[axis] /= kPartSide;
     parts.high[axis] = (parts.high[axis] + kPartSide - 1) / kPartSide;
@@ -22,12 +20,21 @@ IndexBox parts_of(const wire::Reduction& whole) {
 // For the picture's rows, and for its columns.
 template <class Get>
 Json by_side(const wire::Reduction& reduction, Get get) {
-  const int along = reduction.columns().along();
+  const int along = reduction.columns().has_plane() ? 2 : reduction.columns().along();
   return Json::array({get(along == 2 ? 1 : 2), get(along == 0 ? 1 : 0)});
 }
 
 Json shape_of(const wire::Reduction& reduction) {
-  return by_side(reduction, [&](int axis) { return reduction.high(axis) - reduction.low(axis); });
+  return by_side(reduction, [&](int axis) { return picture_of(reduction).size(axis); });
+}
+
+Json plane_json(const wire::PicturePlane& plane) {
+  const auto list = [](const auto& numbers) { return std::vector(numbers.begin(), numbers.end()); };
+  return {{"centre", list(plane.centre())},
+          {"axis", list(plane.normal())},
+          {"right", list(plane.sides(0).direction())},
+          {"up", list(plane.sides(1).direction())},
+          {"width", {plane.sides(0).length(), plane.sides(1).length()}}};
 }
 
 }  // namespace
@@ -36,22 +43,31 @@ size_t part_count(const wire::Reduction& whole) { return parts_of(whole).count()
 
 wire::Reduction part_of(const wire::Reduction& whole, size_t number) {
   const Index3 at = parts_of(whole).at(static_cast<int64_t>(number));
+  const IndexBox picture = picture_of(whole);
   wire::Reduction part = whole;
-  for (int axis = 0; axis < 3; ++axis) {
-    if (axis == whole.columns().along()) continue;
-    part.set_low(axis, std::max(whole.low(axis), at[axis] * kPartSide));
-    part.set_high(axis, std::min(whole.high(axis), (at[axis] + 1) * kPartSide));
+  for (int axis = 0; axis < (whole.columns().has_plane() ? 2 : 3); ++axis) {
+    const int32_t low = std::max(picture.low[axis], at[axis] * kPartSide),
+                  high = std::min(picture.high[axis], (at[axis] + 1) * kPartSide);
+    if (whole.columns().has_plane()) {
+      wire::PicturePlane::Side& side = *part.mutable_columns()->mutable_plane()->mutable_sides(axis);
+      side.set_low(low);
+      side.set_high(high);
+    } else if (axis != whole.columns().along()) {
+      part.set_low(axis, low);
+      part.set_high(axis, high);
+    }
   }
   return part;
 }
 
 std::string part_line(const wire::Reduction& whole, const wire::Reduction& part, const ColumnTotals& totals,
                       uint32_t timestep) {
-  const Json head = {{"status", "part"},
-                     {"timestep", timestep},
-                     {"shape", shape_of(whole)},
-                     {"first", by_side(whole, [&](int axis) { return part.low(axis) - whole.low(axis); })},
-                     {"size", shape_of(part)}};
+  const Json head = {
+      {"status", "part"},
+      {"timestep", timestep},
+      {"shape", shape_of(whole)},
+      {"first", by_side(whole, [&](int axis) { return picture_of(part).low[axis] - picture_of(whole).low[axis]; })},
+      {"size", shape_of(part)}};
   std::string line = dump(head);
   line.replace(line.size() - 1, 1, R"(,"values":")");
   const std::vector<double> values = totals.values();
@@ -66,8 +82,10 @@ std::string part_line(const wire::Reduction& whole, const wire::Reduction& part,
 
 Json projection_json(const wire::Reduction& whole) {
   const Box bounds = box_of(whole).bounds(from_wire(whole.geometry()));
-  return {
+  Json json = {
       {"level", whole.level()}, {"shape", shape_of(whole)}, {"min", to_json(bounds.min)}, {"max", to_json(bounds.max)}};
+  if (whole.columns().has_plane()) json["plane"] = plane_json(whole.columns().plane());
+  return json;
 }
 
 }  // namespace dlvr

@@ -7,7 +7,7 @@
 namespace dlvr {
 
 size_t part_count(const wire::Reduction& whole);
-// The same, in a narrower box.
+// The same, for fewer pixels.
 wire::Reduction part_of(const wire::Reduction& whole, size_t number);
 
 std::string part_line(const wire::Reduction& whole, const wire::Reduction& part, const ColumnTotals& totals,

@@ -83,6 +83,7 @@ class Reducer {
       const auto write = [&] {
         Json json = reduction.has_columns() ? projection_json(reduction) : to_json(request_, reduction, totals);
         std::ranges::sort(missing);
+        missing.erase(std::ranges::unique(missing).begin(), missing.end());
         json["missing_blocks"] = missing;
         if (request_.is_series && is_first) json["timesteps"] = timesteps_;
         totals = {};

@@ -79,9 +79,10 @@ std::array<double, 2> reach_of(const wire::BinAxis& axis, const wire::Reduction&
 
 ReductionRequest::ReductionRequest(const Json& json) {
   const JsonField request(json);
-  request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps", "level", "weight", "bins", "box",
-                      "sphere", "where", "allow_missing", "progress", "axis", "of"});
-  kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection"}));
+  request.allow_only({"kind", "dataset", "dataset_id", "timestep", "timesteps",     "level",    "weight",
+                      "bins", "box",     "sphere",     "where",    "allow_missing", "progress", "axis",
+                      "of",   "up",      "centre",     "width",    "pixels",        "depth"});
+  kind = static_cast<Kind>(request["kind"].one_of({"statistics", "profile", "histogram", "projection", "slice"}));
   reduction.set_kind(kind == Kind::histogram ? wire::Reduction::COUNTS : wire::Reduction::MOMENTS);
   field_named(request["dataset"]);
   if (const auto id = request.find("dataset_id")) dataset_id = dataset_id_from_json(*id);
@@ -102,7 +103,7 @@ ReductionRequest::ReductionRequest(const Json& json) {
 
   const auto stated = request.find("bins");
   read_columns(request);
-  if (kind == Kind::statistics || kind == Kind::projection) {
+  if (kind == Kind::statistics || reduction.has_columns()) {
     if (stated) stated->refuse("are for a profile or a histogram");
     return;
   }
@@ -128,12 +129,21 @@ uint32_t ReductionRequest::field_named(const JsonField& name) {
 
 void ReductionRequest::read_columns(const JsonField& request) {
   const auto axis = request.find("axis"), of = request.find("of");
-  if (kind != Kind::projection) {
-    if (axis || of) (axis ? axis : of)->refuse("is for a projection");
+  if (of && kind != Kind::projection) of->refuse("is for a projection");
+  if (kind != Kind::projection && kind != Kind::slice) {
+    if (axis) axis->refuse("is for a projection or a slice");
+    for (const char* key : PlaneRequest::kKeys) {
+      if (request.find(key)) request[key].refuse("is for a projection or a slice");
+    }
     return;
   }
   wire::Columns& columns = *reduction.mutable_columns();
-  columns.set_along(axis ? static_cast<int>(axis->one_of({"x", "y", "z"})) : 2);
+  if (kind == Kind::slice || PlaneRequest::is_in(request)) {
+    plane.emplace(request, kind == Kind::slice);
+  } else {
+    columns.set_along(axis ? static_cast<int>(axis->one_of({"x", "y", "z"})) : 2);
+  }
+  if (kind == Kind::slice) columns.set_of(wire::Columns::MAX);
   if (of) columns.set_of(static_cast<wire::Columns::Of>(of->one_of({"integral", "mean", "max", "min"})));
   if (takes_extremes(columns) && reduction.has_weight()) request["weight"].refuse("is for an integral or a mean");
 }
@@ -204,8 +214,8 @@ wire::Reduction placed(const ReductionRequest& request, std::span<const Dataset*
                                   voxel_centre(geometry, level, axis, all.high[axis] - 1),
                                   geometry.spacing[axis] * (1 << level)));
   }
-  if (const int64_t columns = face_of(box_of(reduction).voxels, reduction.columns().along()).count();
-      reduction.has_columns() && columns > kMaxColumns) {
+  if (request.plane) request.plane->place_in(reduction);
+  if (const int64_t columns = picture_of(reduction).count(); reduction.has_columns() && columns > kMaxColumns) {
     throw Fault(
         FaultKind::too_large, "too_large",
         fmt::format("a projection may have {} columns, not {}: give a box, or a coarser level", kMaxColumns, columns));

@@ -4,11 +4,12 @@
 #include "common/protocol/dataset.h"
 #include "common/protocol/json.h"
 #include "common/reduction/reduction.h"
+#include "gateway/reduce/picture_plane.h"
 
 namespace dlvr {
 
 struct ReductionRequest {
-  enum class Kind { statistics, profile, histogram, projection };
+  enum class Kind { statistics, profile, histogram, projection, slice };
 
   // Its edges are empty until they are resolved.
   struct Bins {
@@ -28,6 +29,7 @@ struct ReductionRequest {
   std::vector<uint32_t> timesteps;  // If none, all that are ready, or the first.
   bool is_series = false, allows_missing = false, wants_progress = false;
   std::optional<Box> box;
+  std::optional<PlaneRequest> plane;
   std::vector<Bins> bins;
   wire::Reduction reduction;  // Without what depends on the geometry, and without axes.
 

@@ -48,7 +48,7 @@ ReductionPlan::ReductionPlan(const wire::Reduction& reduction)
       with_moments(reduction.kind() != wire::Reduction::COUNTS),
       with_places(reduction.kind() == wire::Reduction::MOMENTS && reduction.axes().empty()) {
   for (const wire::ValueRange& range : reduction.ranges()) ranges.push_back({range.low(), range.high()});
-  if (reduction.has_columns()) columns = reduction.columns();
+  if (reduction.has_columns()) columns.emplace(reduction);
   if (reduction.has_weight()) weight = reduction.weight();
   if (reduction.has_sphere()) axes.emplace_back(PlaceBins(geometry, box.level, reduction.sphere()));
   for (const wire::BinAxis& axis : reduction.axes()) {
@@ -73,8 +73,8 @@ BlockReducer::BlockReducer(const ReductionPlan& plan)
       counts_((plan.bins + 1) * cells_per_bin_),
       weights_(plan.weight ? counts_.size() : 0),
       moments_(plan.with_moments ? counts_.size() : 0),
-      used_cells_(counts_.size()) {
-  if (plan.columns) patch_.emplace(*plan.columns);
+      used_cells_(counts_.size()),
+      patch_(plan.columns) {
   if (!plan.found) return;
   lowest_.value = plan.found->low;
   highest_.value = -plan.found->high;
@@ -84,7 +84,7 @@ BlockReducer::~BlockReducer() = default;
 
 std::optional<BlockReducer::Slots> BlockReducer::slots_of(const IndexBox& part, std::span<const TileSet> fields,
                                                           size_t tile) const {
-  if (part.count() == 0) return std::nullopt;
+  if (part.count() == 0 || (patch_ && !patch_->sees(part))) return std::nullopt;
   std::array<TileRange, kMaxReducedFields> ranges{};
   for (size_t field = 0; field < fields.size(); ++field) {
     const TileRange held = fields[field].index().entries()[tile].range, wanted = plan_.ranges[field];
@@ -115,7 +115,7 @@ void BlockReducer::reduce(BlockId block, std::span<const TileSet> fields, const 
                           const std::function<void()>& pace) {
   const TileGrid& grid = fields[0].index().grid();
   const IndexBox own = plan_.box.part_in(plan_.geometry, block).voxels;
-  if (patch_) patch_->begin(block, own);
+  if (patch_) patch_->begin(own);
   for (size_t tile = 0, decoded = 0; tile < grid.size(); ++tile) {
     const IndexBox voxels = grid.voxels_of(grid.tiles().at(tile)), part = overlap(voxels, own);
     const std::optional<Slots> slots = chosen[tile] ? slots_of(part, fields, tile) : std::nullopt;

@@ -25,8 +25,8 @@ struct ReductionPlan {
   std::vector<std::variant<PlaceBins, ValueBins>> axes;  // A sphere is the first.
   size_t bins;
   bool with_moments, with_places;
-  std::optional<TileRange> found;  // If only the extremes matter.
-  std::optional<wire::Columns> columns;
+  std::optional<TileRange> found;      // If only the extremes matter.
+  std::optional<ColumnPatch> columns;  // Each reducer takes a copy.
 };
 
 // For one thread.

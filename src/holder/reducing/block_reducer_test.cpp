@@ -221,6 +221,17 @@ void expect_plain_projection(const wire::Reduction& reduction, std::span<const d
   }
 }
 
+void expect_same_bits_everywhere(const wire::Reduction& reduction, std::span<const double> values) {
+  std::vector<BlockId> blocks = blocks_to_reduce(reduction);
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    std::ranges::reverse(blocks);
+    const std::vector<double> again = projected(reduction, blocks);
+    hwy::SetSupportedTargetsForTest(0);
+    ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(again)), std::as_bytes(values)));
+  }
+}
+
 TEST(BlockReducer, ProjectsAsAPlainLoopDoesToTheSameBitsOnEveryProcessor) {
   for (int seed = 0; seed < 120; ++seed) {
     SCOPED_TRACE(seed);
@@ -230,17 +241,52 @@ TEST(BlockReducer, ProjectsAsAPlainLoopDoesToTheSameBitsOnEveryProcessor) {
     reduction.mutable_columns()->set_along(seed % 3);
     reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
     if (takes_extremes(reduction.columns())) reduction.clear_weight();
-    std::vector<BlockId> blocks = blocks_to_reduce(reduction);
-    const std::vector<double> values = projected(reduction, blocks);
+    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction));
     ASSERT_NO_FATAL_FAILURE(expect_plain_projection(reduction, values));
-    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-      hwy::SetSupportedTargetsForTest(target);
-      std::ranges::reverse(blocks);
-      const std::vector<double> again = projected(reduction, blocks);
-      hwy::SetSupportedTargetsForTest(0);
-      ASSERT_TRUE(std::ranges::equal(std::as_bytes(std::span(again)), std::as_bytes(std::span(values))));
-    }
+    ASSERT_NO_FATAL_FAILURE(expect_same_bits_everywhere(reduction, values));
   }
+}
+
+// Its directions are the rows of a reflection. Small whole numbers make rays run along faces and through edges.
+wire::PicturePlane plane_for(int seed) {
+  std::mt19937 random(seed);
+  const Vec3 mirror{{random() % 4 - 1.0, random() % 3 - 1.0, random() % 3 + 1.0}};
+  wire::PicturePlane plane;
+  for (int n = 0; n < 2; ++n) {
+    wire::PicturePlane::Side& side = *plane.add_sides();
+    side.set_length(35);
+    side.set_pixels(static_cast<int>(20 + random() % 60));
+    side.set_low(n);
+    side.set_high(side.pixels());
+  }
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto reflected = [&](int row) {
+      return (row == axis ? 1 : 0) - 2 * mirror[row] * mirror[axis] / dot(mirror, mirror);
+    };
+    for (int n = 0; n < 2; ++n) plane.mutable_sides(n)->add_direction(reflected(n));
+    plane.add_normal(reflected(2));
+    plane.add_centre(kGeometry.origin[axis] + 20 * kGeometry.spacing[axis]);
+  }
+  plane.set_depth(std::array{DBL_MAX, 5.0, 0.0}[seed % 3]);
+  return plane;
+}
+
+// tests/cluster/test_oblique.py holds the values against NumPy and yt.
+TEST(BlockReducer, FollowsRaysToTheSameBitsOnEveryProcessor) {
+  int64_t filled = 0;
+  for (int seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    wire::Reduction reduction = Dice(seed).reduction();
+    reduction.clear_axes();
+    reduction.clear_kind();
+    *reduction.mutable_columns()->mutable_plane() = plane_for(seed);
+    reduction.mutable_columns()->set_of(static_cast<wire::Columns::Of>(seed % 4));
+    if (takes_extremes(reduction.columns())) reduction.clear_weight();
+    const std::vector<double> values = projected(reduction, blocks_to_reduce(reduction));
+    filled += std::ranges::count_if(values, [](double value) { return std::isnormal(value); });
+    ASSERT_NO_FATAL_FAILURE(expect_same_bits_everywhere(reduction, values));
+  }
+  EXPECT_GT(filled, 10'000);
 }
 
 TEST(ValueBins, FindsTheSlotsOfTheFloatsNextToEachEdge) {

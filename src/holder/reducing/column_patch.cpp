@@ -2,23 +2,9 @@
 
 #include <cfloat>
 
+#include "common/protocol/convert.h"
+#include "holder/reducing/sightline_kernel.h"
 #include "holder/reducing/tile_kernels.h"
-
-#ifndef DLVR_COLUMN_PATCH_SHARED
-#define DLVR_COLUMN_PATCH_SHARED
-namespace dlvr {
-
-// Rows of voxels along x, and the columns that they go to.
-struct ColumnPatch::Rows {
-  const IndexBox &tile, &part, &face;
-  int along;
-  const float *values, *weights;
-  double *totals, *total_weights;
-  double sign;  // A minimum is the maximum of the negated values.
-};
-
-}  // namespace dlvr
-#endif
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "holder/reducing/column_patch.cpp"
@@ -45,7 +31,7 @@ HWY_INLINE void add_voxels(Doubles doubles, Lanes value, Lanes weight, Mask is_w
 
 // Neighbouring columns lie along x, or along y in a projection along x.
 template <wire::Columns::Of kOf, bool kAlongX>
-void add_columns(const ColumnPatch::Rows& rows) {
+void add_columns(const ColumnPatch::Addition& rows) {
   const hn::CappedTag<double, kSumLanes> doubles;
   const hn::Rebind<float, decltype(doubles)> floats;
   const hn::Rebind<int32_t, decltype(doubles)> ints;
@@ -80,9 +66,7 @@ template <bool kAlongX>
 constexpr std::array kAdders{&add_columns<wire::Columns::INTEGRAL, kAlongX>, &add_columns<wire::Columns::MEAN, kAlongX>,
                              &add_columns<wire::Columns::MAX, kAlongX>, &add_columns<wire::Columns::MAX, kAlongX>};
 
-void add_rows(const ColumnPatch::Rows& rows, wire::Columns::Of of) {
-  (rows.along == 0 ? kAdders<true> : kAdders<false>)[of](rows);
-}
+void add_rows(const ColumnPatch::Addition& rows) { (rows.along == 0 ? kAdders<true> : kAdders<false>)[rows.of](rows); }
 
 }  // namespace
 }  // namespace dlvr::HWY_NAMESPACE
@@ -96,24 +80,42 @@ HWY_EXPORT(add_rows);
 
 }  // namespace
 
-void ColumnPatch::begin(BlockId block, const IndexBox& voxels) {
-  block_ = block;
-  face_ = face_of(voxels, columns_.along());
-  totals_.assign(face_.count() + kSumLanes, takes_extremes(columns_) ? -HUGE_VAL : 0);
-  weights_.assign(columns_.of() == wire::Columns::MEAN ? totals_.size() : 0, 0);
+ColumnPatch::ColumnPatch(const wire::Reduction& reduction)
+    : of_(reduction.columns().of()),
+      along_(reduction.columns().along()),
+      blank_(takes_extremes(reduction.columns()) ? -HUGE_VAL : 0),
+      picture_(picture_of(reduction)) {
+  require_wire(picture_.count() <= int64_t{kPartSide} * kPartSide, "projection");
+  if (reduction.columns().has_plane()) rays_.emplace(reduction);
+}
+
+void ColumnPatch::begin(const IndexBox& voxels) {
+  face_ = rays_ ? rays_->pixels_meeting(voxels) : face_of(voxels, along_);
+  totals_.assign(face_.count() + kSumLanes, blank_);
+  weights_.assign(of_ == wire::Columns::MEAN ? totals_.size() : 0, 0);
 }
 
 void ColumnPatch::add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights) {
-  const double sign = columns_.of() == wire::Columns::MIN ? -1 : 1;
-  const Rows rows{tile, part, face_, columns_.along(), values, weights, totals_.data(), weights_.data(), sign};
-  HWY_DYNAMIC_DISPATCH(add_rows)(rows, columns_.of());
+  const double sign = of_ == wire::Columns::MIN ? -1 : 1;
+  const Addition addition{tile, part, face_, of_, along_, values, weights, totals_.data(), weights_.data(), sign};
+  if (rays_) return add_sightlines(*rays_, addition);
+  HWY_DYNAMIC_DISPATCH(add_rows)(addition);
 }
 
 void ColumnPatch::append_to(std::string& packed) const {
-  packed.append(reinterpret_cast<const char*>(&block_), sizeof block_);
-  for (const std::vector<double>* numbers : {&totals_, &weights_}) {
-    if (!numbers->empty())
-      packed.append(reinterpret_cast<const char*>(numbers->data()), sizeof(double) * face_.count());
+  const auto is_blank = [this](int64_t n) { return totals_[n] == blank_ && (weights_.empty() || weights_[n] == 0); };
+  const int width = face_.size(!rays_ && along_ == 0 ? 1 : 0);
+  for (int64_t row = 0; row < face_.count(); row += width) {
+    int64_t first = row, end = row + width;
+    while (first < end && is_blank(first)) ++first;
+    while (first < end && is_blank(end - 1)) --end;
+    if (first == end) continue;
+    const PixelRun run{static_cast<uint32_t>(picture_.offset(face_.at(first))), static_cast<uint32_t>(end - first)};
+    packed.append(reinterpret_cast<const char*>(&run), sizeof run);
+    for (const std::vector<double>* numbers : {&totals_, &weights_}) {
+      if (!numbers->empty())
+        packed.append(reinterpret_cast<const char*>(numbers->data() + first), sizeof(double) * run.count);
+    }
   }
 }
 

@@ -1,29 +1,44 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/reduction/columns.h"
+#include "common/reduction/sightlines.h"
 
 namespace dlvr {
 
 // One block's part of a projection. Each column adds its voxels in their order, so every processor finds the same bits.
 class ColumnPatch {
  public:
-  explicit ColumnPatch(wire::Columns columns) : columns_(std::move(columns)) {}
+  // A tile, and the pixels that it goes to.
+  struct Addition {
+    const IndexBox &tile, &part, &face;
+    wire::Columns::Of of;
+    int along;
+    const float *values, *weights;
+    double *totals, *total_weights;
+    double sign;  // A minimum is the maximum of the negated values.
+  };
 
-  void begin(BlockId block, const IndexBox& voxels);
+  explicit ColumnPatch(const wire::Reduction& reduction);
+
+  // Whether some pixel may see these voxels.
+  bool sees(const IndexBox& voxels) const { return !rays_ || rays_->pixels_meeting(voxels).count() > 0; }
+
+  void begin(const IndexBox& voxels);
   // Adds the voxels of `part` that have data. The arrays cover `tile`, and whole vectors past it. `weights` may be
   // null.
   void add(const IndexBox& tile, const IndexBox& part, const float* values, const float* weights);
   // As common/reduction/columns.h describes.
   void append_to(std::string& packed) const;
 
-  struct Rows;
-
  private:
-  const wire::Columns columns_;
-  uint64_t block_ = 0;
-  IndexBox face_;
+  wire::Columns::Of of_;
+  int along_;
+  double blank_;  // The total of no voxels.
+  std::optional<Sightlines> rays_;
+  IndexBox picture_, face_;
   std::vector<double> totals_, weights_;
 };
 

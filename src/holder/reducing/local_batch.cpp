@@ -11,7 +11,8 @@ namespace {
 // A piece is worth a trip to a thread, and is a millisecond or two of work unless one block is more.
 constexpr size_t kPieceBytes = 4 << 20, kMostBlocksPerPiece = 64;
 constexpr size_t kMostBinsOnLoop = 4096;
-constexpr size_t kFullResultBytes = 4 << 20;
+// In a close view one block may fill the picture, so those that end after the second size are left for the next batch.
+constexpr size_t kFullResultBytes = 4 << 20, kOverfullResultBytes = 32 << 20;
 
 size_t level_bytes(const ReductionPlan& plan) {
   const size_t edge = (plan.geometry.block >> plan.box.level) + 2 * kBorder;
@@ -116,6 +117,7 @@ void LocalBatch::reduce(size_t piece, const Fetched& fetched) {
   std::unique_ptr<BlockReducer> reducer = take_reducer();
   size_t index = piece * blocks_per_piece_;
   for (const BlockKey& key : keys_of(0, piece)) {
+    if (is_full_) break;
     try {
       reduce_block(index++, fetched, *reducer, *buffers);
     } catch (const Fault& fault) {
@@ -152,6 +154,7 @@ void LocalBatch::reduce_block(size_t index, const Fetched& fetched, BlockReducer
 
   const std::scoped_lock lock(mutex_);
   if (plan_.columns) {
+    if (columns_.size() >= kOverfullResultBytes) return;
     reducer.append_to(columns_);
     is_full_ = columns_.size() >= kFullResultBytes;
   } else {

@@ -201,14 +201,54 @@ void paste(const Json& part, size_t start, std::string& pictures) {
   }
 }
 
+// A name, or numbers.
+Json direction_in(const std::optional<std::string>& text, const char* option) {
+  if (!text || text->find(',') == std::string::npos) return or_null(text);
+  Json direction = Json::array();
+  for (const std::string& part : split(*text, ',')) direction.push_back(number_in(part, option));
+  return direction;
+}
+
 struct ProjectOptions : ReduceOptions {
-  std::string axis = "z", of = "integral";
+  void add_picture_to(CLI::App& command) {
+    add_to(command);
+    command.add_option("--axis", axis, "x, y or z, or any direction X,Y,Z, which points at the viewer (z)");
+    command.add_option("--up", up, "The direction that points up in the picture (z, or y along z)");
+    add_triple(command, "--centre", centre, "The picture's centre (the sphere's, or the box's)");
+    command.add_option("--width", width, "Its sides (all that counts)")
+        ->delimiter(',')
+        ->expected(1, 2)
+        ->type_name("W[,H]");
+    command.add_option("--pixels", pixels, "Along its longer side, or along both (one a voxel)")
+        ->delimiter(',')
+        ->expected(1, 2)
+        ->type_name("N[,M]");
+    command.add_option("-o,--output", output,
+                       fmt::format("Where to save it ({}); - for the standard output", output.string()));
+  }
+
+  Json picture() const {
+    const auto one_or_two = [](const std::vector<double>& sides) {
+      return sides.size() == 1 ? Json(sides[0]) : or_null(sides);
+    };
+    return {{"axis", direction_in(axis, "--axis")},
+            {"up", direction_in(up, "--up")},
+            {"of", or_null(of)},
+            {"centre", or_null(centre)},
+            {"width", one_or_two(width)},
+            {"pixels", one_or_two(pixels)},
+            {"depth", or_null(depth)}};
+  }
+
+  std::optional<std::string> axis, up, of;
+  std::vector<double> centre, width, pixels;
+  std::optional<double> depth;
   std::filesystem::path output = "projection.npy";
 };
 
-void save_projection(const ProjectOptions& options) {
-  Json request = options.request("projection");
-  request.update({{"axis", options.axis}, {"of", options.of}});
+void save_projection(const ProjectOptions& options, const char* kind) {
+  Json request = options.request(kind);
+  request.update(options.picture());
   std::string pictures;
   std::vector<Json> results;
   size_t start = 0;
@@ -225,8 +265,10 @@ void save_projection(const ProjectOptions& options) {
     return fmt::print(
         report, "{}\n",
         fmt::join(results | std::views::transform([](const Json& result) { return dump(result); }), "\n"));
-  fmt::print(report, "{}: an array of shape ({}), from {} to {}\n", options.output.string(), fmt::join(shape, ", "),
-             dump(results[0].at("min")), dump(results[0].at("max")));
+  const Json& first = results[0];
+  fmt::print(report, "{}: an array of shape ({}), {}\n", options.output.string(), fmt::join(shape, ", "),
+             first.contains("plane") ? "in the plane " + dump(first["plane"])
+                                     : fmt::format("from {} to {}", dump(first.at("min")), dump(first.at("max"))));
 }
 
 CLI::App& add_command(CLI::App& program, const std::shared_ptr<ReduceOptions>& options, const char* kind,
@@ -270,13 +312,27 @@ const Command kHistogram(Topic::data, [](CLI::App& program) {
 
 const Command kProject(Topic::data, [](CLI::App& program) {
   const auto options = std::make_shared<ProjectOptions>();
-  CLI::App& command = *program.add_subcommand("project", "Save the integral, mean or extreme along an axis as .npy");
-  options->add_to(command);
-  command.add_option("--axis", options->axis, "x, y or z (z)");
+  CLI::App& command =
+      *program.add_subcommand("project", "Save the integral, mean or extreme along a direction as .npy");
+  options->add_picture_to(command);
   command.add_option("--kind", options->of, "integral, mean, max or min (integral)");
-  command.add_option("-o,--output", options->output, "Where to save it (projection.npy); - for the standard output");
-  command.footer("Example:\n  dlvr project --dir demo --dataset nova --axis y -o column_density.npy");
-  command.callback([options] { save_projection(*options); });
+  command.add_option("--depth", options->depth, "Only a slab this thick, around the centre");
+  command.footer(R"(Examples:
+  dlvr project --dir demo --dataset nova --axis y -o column_density.npy
+  dlvr project --dir demo --dataset nova --axis 1,1,0.5 --width 200 --pixels 800 --kind max)");
+  command.callback([options] { save_projection(*options, "projection"); });
+});
+
+const Command kSlice(Topic::data, [](CLI::App& program) {
+  const auto options = std::make_shared<ProjectOptions>();
+  CLI::App& command = *program.add_subcommand("slice", "Save the values on a plane across any direction as .npy");
+  options->output = "slice.npy";
+  options->add_picture_to(command);
+  command.remove_option(command.get_option("--weight"));
+  command.footer(R"(Example:
+  dlvr slice --dir demo --dataset nova --axis 1,1,0 --centre 128,128,128
+`python3 -m dlvr slice` draws it with its coordinates and a colour bar.)");
+  command.callback([options] { save_projection(*options, "slice"); });
 });
 
 }  // namespace
