@@ -26,7 +26,18 @@ An upload that was interrupted carries on when the same command is run again."""
 _SLICE_EXAMPLE = """example:
   python3 -m dlvr slice --dir cluster --dataset nova --axis y --at 128 --colormap cividis -o slice.pdf"""
 
-_DESCRIPTION_KEYS = "block", "origin", "spacing", "field", "units", "length_units", "time_units", "times", "timesteps"
+_DESCRIPTION_KEYS = (
+    "block",
+    "origin",
+    "spacing",
+    "field",
+    "units",
+    "length_units",
+    "time_units",
+    "times",
+    "timesteps",
+    "beside",
+)
 
 
 def numbers(text: str) -> list[float]:
@@ -109,6 +120,7 @@ def _add_ingest(commands: Any) -> None:
     add("--sparse", action="store_true", help="parts that seem never to have been written are a true background")
     add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
+    add("--beside", help="keep it on this dataset's holders, and take that one's grid and times by default")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")

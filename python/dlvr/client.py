@@ -20,7 +20,7 @@ from .projections import Projection
 from .quantities import units_of
 from .race import Race, backoff_for, complete_request, with_every_ray
 from .reductions import Reductions
-from .series import as_volumes, describe, describe_appended
+from .series import as_stated, as_volumes, describe, describe_appended
 from .slices import Slice, level_for_plane, read_slice
 from .snapshot import Snapshot
 from .stream import Stream
@@ -209,6 +209,8 @@ class Client(Reductions):
         more will follow. Wrap an array in a Volume for another axis order, fill values or a change of units. Arrays
         that all state their times are put in that order.
 
+        With beside="density" it is kept on that dataset's holders, and has its grid and times unless it states its own.
+
         It returns only once every block is saved. After an interruption, the same call carries on. It first sends the
         saved blocks again (only a sample with compare_all=False), and raises Refused if their values differ.
         `progress` is a bar on standard error, or a function of the blocks saved and the blocks in all.
@@ -216,7 +218,9 @@ class Client(Reductions):
         volumes = as_volumes(timesteps, description)
         dataset = describe(name, volumes, first_timestep, description)
         snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
-        dataset = call_patiently(self._gateways, "PUT", dataset_path(name), dataset)
+        dataset = call_patiently(self._gateways, "PUT", dataset_path(name), as_stated(dataset, description))
+        if dataset["block"] != snapshots[0].block:
+            snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         return Upload(self._gateways, dataset, progress).run(dict(enumerate(snapshots, first_timestep)), compare_all)
 
     def append(
@@ -241,11 +245,15 @@ class Client(Reductions):
         known = find_dataset(self._gateways, name, may_be_new=not first_timestep)
         dataset = known or describe(name, volumes, 0, description | ({} if first_timestep is None else {"times": []}))
         snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
-        dataset = make_room(self._gateways, request, None if known else dataset, name)
-        if dataset["block"] != snapshots[0].block:  # Another loader has made it.
+        dataset = make_room(self._gateways, request, None if known else as_stated(dataset, description), name)
+        if dataset["block"] != snapshots[0].block:  # It has another dataset's, or another loader's.
             snapshots = [Snapshot(volume, dataset["block"]) for volume in volumes]
         numbered = dict(enumerate(snapshots, dataset["first_timestep"]))
         return Upload(self._gateways, dataset, progress).run(numbered, compare_all)
+
+    def move(self, name: str, *, beside: str) -> Json:
+        """Moves a saved dataset to another's holders, in the background, as if it had been uploaded beside that."""
+        return call_patiently(self._gateways, "PUT", dataset_path(name), self.dataset(name) | {"beside": beside})
 
     def close(self) -> None:
         self._gateways.close()

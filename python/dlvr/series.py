@@ -243,6 +243,11 @@ def describe(name: str, volumes: Sequence[Volume], first_timestep: int, stated: 
     return _own_times(volumes) | dataset if has_every_time else dataset
 
 
+def as_stated(dataset: Json, stated: Json) -> Json:
+    """Beside another dataset, the gateway takes the block from that one."""
+    return dataset | {"block": None} if stated.get("beside") and "block" not in stated else dataset
+
+
 def describe_appended(volumes: Sequence[Volume], first_timestep: int | None, stated: Json) -> Json:
     """The request that makes room for these timesteps. It has only what they or the user say of the dataset."""
     stated = _bare(stated, volumes)

@@ -26,6 +26,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
                       {record.times().begin(), record.times().end()},
                       record.length_units(),
                       record.time_units()};
+  description.beside = record.beside();
   if (record.has_conversion()) {
     const record::Conversion& how = record.conversion();
     description.conversion = {how.field(),   how.units(),      how.scale(),         how.offset(),
@@ -33,7 +34,7 @@ DatasetPtr decode_dataset(const std::string& name, const KeyValue& entry) {
     description.conversion->fills.emplace(how.fills().begin(), how.fills().end());
   }
   return std::make_shared<DatasetEntry>(DatasetEntry{std::move(description), record.id(), record.cluster_edge(),
-                                                     entry.value, record.appended(), entry.created});
+                                                     entry.value, record.appended(), entry.created, record.family()});
 }
 
 User decode_user(const std::string& /*hash*/, const KeyValue& entry) {
@@ -102,6 +103,8 @@ std::string DatasetEntry::encode() const {
     how.set_turned_by_file(conversion->turned_by_file);
     if (conversion->fills) how.mutable_fills()->Add(conversion->fills->begin(), conversion->fills->end());
   }
+  record.set_beside(description.beside);
+  record.set_family(family);
   record.set_appended(appended);
   record.set_cluster_edge(cluster_edge);
   return record.SerializeAsString();

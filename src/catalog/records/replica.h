@@ -24,6 +24,7 @@ struct DatasetEntry {
   std::string record;     // As the catalog has it.
   uint32_t appended = 0;  // How many of its timesteps were added after its creation.
   Revision created = 0;   // Under its present name.
+  DatasetId family = 0;   // See families.h. 0 if it was put beside none.
 };
 
 using DatasetPtr = std::shared_ptr<const DatasetEntry>;

@@ -20,10 +20,11 @@ void require_same_time(const std::vector<double>& times, size_t timestep, double
   clash(fmt::format("times: the dataset has {} for timestep {}, not {}", times[timestep], timestep, wanted));
 }
 
-// There may be 100,000 times, which are too many to write out for a comparison. A conversion has rules of its own.
+// There may be 100,000 times, which are too many to write out for a comparison. The others have rules of their own.
 Json plain_fields(Dataset dataset) {
   dataset.times.clear();
   dataset.conversion.reset();
+  dataset.beside.clear();
   return to_json(dataset);
 }
 
@@ -137,7 +138,7 @@ void require_same_quantity(const Dataset& dataset, const std::optional<Conversio
 Appendix::Appendix(Json request) : stated_(std::move(request)) {
   const JsonField field(stated_);
   field.allow_only({"times", "first_timestep", "count", "shape", "block", "origin", "spacing", "field", "units",
-                    "length_units", "time_units", "conversion"});
+                    "length_units", "time_units", "conversion", "beside"});
   const auto times = field.find("times"), first = field.find("first_timestep"), count = field.find("count");
   if (times && (first || count)) times->refuse("cannot be given with first_timestep or count");
   if (first) {
@@ -156,6 +157,8 @@ uint32_t Appendix::add_to(Dataset& dataset) const {
   }
   const Dataset described = dataset_from_json(dataset.name, wanted);
   require_same_fields(dataset, described);
+  if (!described.beside.empty() && described.beside != dataset.beside)
+    clash(fmt::format("beside: the dataset was not put beside {}, and appending does not move it", described.beside));
   require_same_quantity(dataset, described.conversion);
   require_same_conversion(dataset, described.conversion, JsonField(stated_).find("units").has_value());
   record_new_fills(dataset, described);

@@ -20,6 +20,7 @@ struct Dataset {
   std::vector<double> times;             // Each timestep's simulation time, or none.
   std::string length_units, time_units;  // May be empty.
   std::optional<Conversion> conversion;  // If a loader has stated it.
+  std::string beside;                    // The dataset whose holders it was told to share. May be empty.
   bool operator==(const Dataset&) const = default;
 };
 
@@ -34,6 +35,9 @@ constexpr size_t kMaxLabelLength = 256;
 
 // Throws a Fault that names the field.
 void validate(const Dataset& dataset);
+
+// Throws a Fault unless their voxels can be taken in pairs.
+void require_same_grid(const Dataset& one, const Dataset& other);
 
 // For the names of datasets and users: 1 to 128 letters, digits, '.', '_' or '-', the first a letter or a digit.
 void validate_name(const std::string& name);

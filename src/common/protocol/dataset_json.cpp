@@ -32,7 +32,7 @@ Conversion conversion_from_json(const JsonField& field) {
 Dataset dataset_from_json(const std::string& name, const Json& json) {
   const JsonField field(json);
   field.allow_only({"name", "shape", "block", "timesteps", "origin", "spacing", "field", "units", "length_units",
-                    "time_units", "times", "conversion", "id", "ready"});
+                    "time_units", "times", "conversion", "beside", "id", "ready"});
   if (const auto stated = field.find("name"); stated && stated->text() != name) {
     stated->refuse("must be the name in the URL");
   }
@@ -51,8 +51,22 @@ Dataset dataset_from_json(const std::string& name, const Json& json) {
     for (const JsonField& time : times->items()) dataset.times.push_back(time.number());
   }
   if (const auto conversion = field.find("conversion")) dataset.conversion = conversion_from_json(*conversion);
+  if (const auto beside = field.find("beside")) dataset.beside = beside->text();
   validate(dataset);
   return dataset;
+}
+
+Json completed_from(Dataset neighbour, Json description) {
+  const size_t timesteps = JsonField(description)["timesteps"].integer(1, kMaxTimesteps);
+  const bool takes_times = !JsonField(description).find("times") && neighbour.times.size() >= timesteps;
+  neighbour.times.resize(takes_times ? timesteps : 0);
+  const Json given = to_json(neighbour);
+  std::vector keys{"shape", "block", "origin", "spacing", "length_units"};
+  if (takes_times) keys.insert(keys.end(), {"times", "time_units"});
+  for (const char* key : keys) {
+    if (!JsonField(description).find(key)) description[key] = given[key];
+  }
+  return description;
 }
 
 Json to_json(const Dataset& dataset) {
@@ -68,6 +82,7 @@ Json to_json(const Dataset& dataset) {
                {"length_units", dataset.length_units},
                {"time_units", dataset.time_units},
                {"times", dataset.times}};
+  if (!dataset.beside.empty()) json["beside"] = dataset.beside;
   if (const auto& conversion = dataset.conversion) {
     json["conversion"] = {{"field", conversion->field},
                           {"units", conversion->units},

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "catalog/records/families.h"
 #include "catalog/records/keys.h"
 #include "common/base/secret.h"
 #include "common/protocol/appendix.h"
@@ -14,6 +15,25 @@ constexpr size_t kMostDescriptionBytes = 32 << 20;
 constexpr size_t kBytesAroundADescription = 1 << 10;
 
 std::string subject_of(const std::string& dataset) { return "dataset/" + dataset; }
+
+// Gives the neighbour. Fields are taken in pairs by the number of their timestep, so those must be of one moment.
+DatasetPtr put_beside(const std::string& name, const Directory& directory, DatasetEntry& dataset) {
+  const auto found = directory.datasets.find(name);
+  if (found == directory.datasets.end()) throw no_such_dataset(name);
+  const Dataset &ours = dataset.description, &theirs = found->second->description;
+  require_same_grid(ours, theirs);
+  const auto [our_time, their_time] = std::ranges::mismatch(ours.times, theirs.times);
+  if (our_time != ours.times.end() && their_time != theirs.times.end()) {
+    throw Fault(FaultKind::bad_input, "bad_request",
+                fmt::format("times: {} has {} for timestep {}, not {}", name, *their_time,
+                            our_time - ours.times.begin(), *our_time));
+  }
+  const Families families(directory);
+  const DatasetId founder = families.founder_of(found->second->id);
+  if (founder != families.founder_of(dataset.id)) dataset.family = founder;
+  dataset.description.beside = name;
+  return found->second;
+}
 
 }  // namespace
 
@@ -43,7 +63,8 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
       DatasetEntry dataset = *found->second;
       require_same_description(dataset.description, dataset.appended, description);
       record_new_fills(dataset.description, description);
-      if (dataset.description.conversion == found->second->description.conversion) return;
+      if (!description.beside.empty()) put_beside(description.beside, directory, dataset);
+      if (dataset.description == found->second->description && dataset.family == found->second->family) return;
       permit.require_for(keys::kDatasets + description.name, directory);
       return put(dataset, directory, txn);
     }
@@ -53,7 +74,10 @@ Async<DatasetPtr> create_dataset(Context& context, Revocations& revocations, Dat
     const auto configured = static_cast<int>(context.node.config().policy.cluster_edge);
     const int edge = configured > 0 ? configured : automatic_cluster_edge(description.geometry, holders);
     // A new id each time: an earlier attempt may have worked, and been deleted since.
-    put({description, random_id(), edge}, directory, txn);
+    DatasetEntry dataset{description, random_id(), edge};
+    if (!description.beside.empty())
+      dataset.cluster_edge = put_beside(description.beside, directory, dataset)->cluster_edge;
+    put(dataset, directory, txn);
   };
   while (true) {
     co_await revocations.settled(subject);

@@ -132,8 +132,19 @@ Async<Answer> get_dataset(Call& call) {
 }
 
 Async<Answer> put_dataset(Call& call) {
-  const auto parse = [&] { return dataset_from_json(call.names[0], parse_json(call.body, "the description")); };
-  const Dataset description = co_await call.off_loop(parse);
+  const auto parse = [&] { return parse_json(call.body, "the description"); };
+  Json stated = co_await call.off_loop(parse);
+  std::optional<DatasetState> neighbour;
+  if (const auto beside = JsonField(stated).find("beside")) {
+    validate_name(beside->text());
+    const BlockPath path{beside->text()};
+    neighbour = co_await call.api.keeper.dataset(path);
+  }
+  const auto read = [&] {
+    const Json json = neighbour ? completed_from(neighbour->description, std::move(stated)) : std::move(stated);
+    return dataset_from_json(call.names[0], json);
+  };
+  const Dataset description = co_await call.off_loop(read);
   co_return co_await describe(call, co_await call.api.keeper.create_dataset(description, call.permit));
 }
 

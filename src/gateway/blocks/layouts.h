@@ -9,14 +9,15 @@ namespace dlvr {
 
 // Where a timestep's new blocks should go.
 struct Layout {
-  // With the cube's saved blocks, if it has any.
+  // With the cube's saved blocks, if it has any, or else with the lead's.
   Replicas wished_replicas(const BlockTable& block_table, const Cubes& cubes, CubeId cube) const;
 
-  std::vector<Replicas> triples;
+  std::shared_ptr<const std::vector<Replicas>> triples;
+  std::optional<BlockTable> lead;  // See catalog/records/families.h.
 };
 
 // The first upload to a timestep fixes its layout in the catalog, so that gateways agree on it although each has
-// measured other speeds.
+// measured other speeds. A dataset takes the layout that another of its family has for that timestep.
 class Layouts {
  public:
   explicit Layouts(Context& context) : context_(context) {}
@@ -24,11 +25,13 @@ class Layouts {
   Async<std::shared_ptr<const Layout>> get(DatasetPtr dataset, uint32_t timestep);
 
  private:
-  Async<Layout> read_or_create(DatasetPtr dataset, TimestepKey key);
-  Async<Layout> create(DatasetPtr dataset, TimestepKey key, Layout previous);
+  using Triples = std::vector<Replicas>;
+
+  Async<Triples> read_or_create(DatasetPtr dataset, TimestepKey key);
+  Async<Triples> create(DatasetPtr dataset, TimestepKey key, Triples previous);
 
   Context& context_;
-  std::map<TimestepKey, std::shared_ptr<const Layout>> known_;
+  std::map<TimestepKey, std::shared_ptr<const Triples>> known_;
   SingleFlight<TimestepKey> fetching_;
 };
 

@@ -9,7 +9,7 @@ namespace dlvr {
 
 struct CopyPlan : NeedCounts {
   CopyBacklog backlog;
-  uint64_t copies_to_move = 0;  // To holders that are being filled.
+  uint64_t copies_to_move = 0;  // To holders that are being filled, or that have their families.
   uint64_t bytes_left = 0;      // Of repair, or else of those.
 };
 

@@ -2,11 +2,18 @@
 
 #include "gateway/placement/census.h"
 #include "gateway/placement/placement.h"
+#include "gateway/placement/together.h"
 
 namespace dlvr {
 
 std::map<HolderId, Fill> measure_fills(const RepairView& view) {
-  std::map<HolderId, Holding> holdings = count_holdings(view.block_tables);
+  // A follower counts where it is going.
+  const FamilyTables families(view);
+  std::vector<BlockTable> tables = view.block_tables;
+  for (BlockTable& table : tables) {
+    if (const BlockTable* lead = families.lead_of(table.key()); lead && table.is_complete()) table = *lead;
+  }
+  std::map<HolderId, Holding> holdings = count_holdings(tables);
   std::vector<Candidate> candidates;
   double total_bytes = 0;
   for (size_t id = 0; id < view.holders.size(); ++id) {

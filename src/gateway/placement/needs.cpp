@@ -98,7 +98,8 @@ class NeedFinder {
   }
 
   bool has_turn(const BlockTable& block_table, CubeId cube) const {
-    return (seed_of(block_table.key(), cube) + view_.day) % kDaysForSecondSteadyHome == 0;
+    const TimestepKey of{view_.families.founder_of(block_table.key().dataset), block_table.key().timestep};
+    return (seed_of(of, cube) + view_.day) % kDaysForSecondSteadyHome == 0;
   }
 
   bool has_steady_room(const CopyNeed& need, int place, uint64_t bytes) const {

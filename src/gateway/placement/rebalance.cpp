@@ -7,6 +7,7 @@
 #include "gateway/placement/bookings.h"
 #include "gateway/placement/census.h"
 #include "gateway/placement/fills.h"
+#include "gateway/placement/together.h"
 
 namespace dlvr {
 namespace {
@@ -38,7 +39,9 @@ std::vector<CopyJob> sample_cubes(const RepairView& view, size_t samples) {
     if (failure.resting) seen.insert(cube);
   }
   std::vector<double> sizes(view.block_tables.size());
-  std::ranges::transform(view.block_tables, sizes.begin(), &BlockTable::saved_count);
+  std::ranges::transform(view.block_tables, sizes.begin(), [families = FamilyTables(view)](const BlockTable& table) {
+    return families.lead_of(table.key()) ? 0 : table.saved_count();
+  });
   std::discrete_distribution<size_t> draw_table(sizes.begin(), sizes.end());
   std::mt19937_64 random(view.seed);
   std::vector<CopyJob> cubes;
@@ -87,7 +90,7 @@ class Balancer {
 
   // A move must leave the giver fuller than the taker, so none is ever undone.
   bool choose_target(CopyJob& job) {
-    const auto bytes = static_cast<double>(job.bytes);
+    const double bytes = families_.with_followers(job.of, job.bytes);
     for (const int place : places_by_fullness(job)) {
       const HolderId giver = job.replicas[place];
       if (fullness(giver) <= 1) break;
@@ -104,13 +107,14 @@ class Balancer {
   }
 
   void count(const CopyJob& job) {
-    const auto bytes = static_cast<double>(job.bytes);
+    const double bytes = families_.with_followers(job.of, job.bytes);
     if (const HolderId giver = job.replicas[job.place]; giver < fills_.size()) fills_[giver].bytes -= bytes;
     fills_[job.target].bytes += bytes;
     if (fullness(job.target) >= kStopAbove) bookings_.close(job.target);
   }
 
   const RepairView& view_;
+  const FamilyTables families_{view_};
   std::vector<Fill> fills_;  // By id, as they will be after the running and the chosen jobs.
   Bookings bookings_;
 };

@@ -184,6 +184,21 @@ void place_regions(std::span<RegionPlacement> regions, int copies, std::span<con
   for (bool added = true; added;) added = placer.add_missing();
 }
 
+void follow_regions(std::span<RegionPlacement> regions, std::span<const RegionPlacement> lead, int copies,
+                    std::span<const RegionHost> hosts) {
+  std::unordered_map<HolderId, double> room;
+  for (const RegionHost& host : hosts) room[host.id] = host.can_take ? host.room : 0;
+  for (size_t n = 0; n < regions.size(); ++n) {
+    auto& [have, add, drop] = regions[n];
+    for (const HolderId id : lead[n].have) {
+      if (!holds(have, id) && --room[id] >= 0) add.push_back(id);
+    }
+    for (const HolderId id : have) {
+      if (!holds(lead[n].have, id) && std::ssize(have) - std::ssize(drop) > copies) drop.push_back(id);
+    }
+  }
+}
+
 void share_out_regions(std::span<RegionPlacement> regions, std::span<const RegionHost> hosts, int most) {
   Shares shares = count_shares(regions, hosts);
   double copies = 0, speed = 0;

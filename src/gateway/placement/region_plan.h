@@ -28,6 +28,10 @@ struct RegionPlacement {
 // hosts are spread over the groups, and have about the same total speed. `salt` varies the choice among equals.
 void place_regions(std::span<RegionPlacement> regions, int copies, std::span<const RegionHost> hosts, uint64_t salt);
 
+// In place of the other two, for a dataset that follows another: gives each region the hosts that it has in `lead`.
+void follow_regions(std::span<RegionPlacement> regions, std::span<const RegionPlacement> lead, int copies,
+                    std::span<const RegionHost> hosts);
+
 // Adds up to `most` copies beyond a tier's count, on settled hosts that are well short of their share, such as new
 // ones. Once they are made, place_regions() drops those of the hosts that have most, which completes the moves.
 void share_out_regions(std::span<RegionPlacement> regions, std::span<const RegionHost> hosts, int most);

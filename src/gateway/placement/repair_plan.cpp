@@ -5,6 +5,7 @@
 
 #include "gateway/placement/bookings.h"
 #include "gateway/placement/census.h"
+#include "gateway/placement/together.h"
 
 namespace dlvr {
 namespace {
@@ -45,6 +46,7 @@ class Planner {
     job.target = *target;
     job.adopts_draining = view_.holder(job.target).draining;
     bookings_.book(job);
+    family_targets_.note(job);
     busy_cubes_.emplace(job.of, job.cube);
     jobs_.push_back(std::move(job));
   }
@@ -59,6 +61,9 @@ class Planner {
     const auto fits = [&](HolderId id) { return bookings_.can_receive(id, job.bytes) && need.admits(view_, id); };
     const std::optional<HolderId> failed = failed_target(job);
     const auto may_take = [&](HolderId id) { return fits(id) && id != failed; };
+    // Its family's holder is worth waiting for, or the copy would have to be made twice.
+    if (const std::optional<HolderId> theirs = family_targets_.find(need, job); theirs && theirs != failed)
+      return fits(*theirs) ? theirs : std::nullopt;
     // The holder that has the rest of the cube.
     const HolderId old_home = job.replicas[job.place];
     const auto same_replicas = [&](BlockId block) { return block_table.replicas()[block] == job.replicas; };
@@ -74,6 +79,7 @@ class Planner {
   const RepairView& view_;
   const Takers takers_;
   Bookings bookings_;
+  FamilyTargets family_targets_{view_};
   std::set<CubeKey> busy_cubes_;
   std::vector<CopyJob> jobs_;
 };

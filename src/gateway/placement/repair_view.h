@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "catalog/records/block_table.h"
+#include "catalog/records/families.h"
 #include "gateway/placement/copy_set.h"
 #include "gateway/placement/cubes.h"
 
@@ -70,6 +70,7 @@ struct RepairView {
   uint64_t seed = 0;
   int steady_homes = 1;  // That each block should have. See steady_homes_wanted().
   int64_t day = 0;       // Rises by one every 24 hours.
+  Families families;
 };
 
 // Whether `holder` could take this place without sharing a group with the other two.

@@ -4,6 +4,7 @@
 
 #include "gateway/placement/census.h"
 #include "gateway/placement/fills.h"
+#include "gateway/placement/together.h"
 
 namespace dlvr {
 namespace {
@@ -31,6 +32,7 @@ class Reinstater {
   void survey(const BlockTable& block_table) {
     const Cubes cubes(block_table.geometry(), block_table.cluster_edge());
     const uint64_t bytes_each = block_bytes(block_table.geometry());
+    const BlockTable* lead = families_.lead_of(block_table.key());
     std::map<Bundle, std::map<HolderId, size_t>> spares;  // How many of its blocks each holder has.
     for (const Copy& copy : view_.findings.spare.of(block_table.key())) {
       const Replicas& replicas = block_table.replicas()[copy.block];
@@ -41,10 +43,12 @@ class Reinstater {
     for (const auto& [bundle, counts] : spares) {
       std::vector<BlockId> blocks = cubes.blocks_of(bundle.first);
       std::erase_if(blocks, [&](BlockId block) { return block_table.replicas()[block] != bundle.second; });
-      const auto bytes = static_cast<double>(blocks.size() * bytes_each);
+      const double bytes = families_.with_followers(block_table.key(), blocks.size() * bytes_each);
       Replicas replicas = bundle.second;
       for (const auto& [holder, count] : counts) {
-        const std::optional<int> place = count == blocks.size() ? choose_place(replicas, holder, bytes) : std::nullopt;
+        if (count != blocks.size()) continue;
+        const std::optional<int> place = lead ? place_to_follow(view_, replicas, lead->replicas()[blocks[0]], holder)
+                                              : choose_place(replicas, holder, bytes);
         if (!place) continue;
         if (replicas == bundle.second) planned_.push_back({&block_table, bundle.first, blocks, *place, holder});
         keeping_.insert(holder);
@@ -70,6 +74,7 @@ class Reinstater {
   }
 
   const RepairView& view_;
+  const FamilyTables families_{view_};
   std::vector<Fill> fills_;  // By id, as they will be. Zero unless it is live and staying.
   std::set<HolderId>& keeping_;
   std::vector<Reinstatement> planned_;

@@ -29,6 +29,7 @@ RepairView view_cluster(const Context& context, const Absences& absences, Findin
                   .findings = std::move(findings),
                   .day = std::chrono::milliseconds(unix_ms(Clock::now())) / std::chrono::days(1)};
   view.steady_homes = steady_homes_wanted(view.holders);
+  view.families = Families(context.catalog.directory());
   return view;
 }
 

@@ -108,6 +108,7 @@ Async<> RegionDirector::review_due_tiers() {
   const size_t unheard =
       std::ranges::count_if(present, [&](const RegionHost& host) { return !map_.has_heard(host.id); });
   const bool informed = unheard <= present.size() / 10;
+  const Families families(context_.catalog.directory());
   size_t regions = 0, drops = 0;
   for (const TierKey& key : due) {
     if (regions >= kRegionsPerTick) break;
@@ -120,12 +121,12 @@ Async<> RegionDirector::review_due_tiers() {
       co_await discard(key);
     } else if (!queue_is_full && (informed || reviews_[key].tries > 0 || map_.count_copies(key) == 0)) {
       regions += tier->corners.size();
-      co_await review(key, *tier, present);
+      co_await review(key, *tier, present, families);
     }
   }
 }
 
-Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts) {
+Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts, const Families& families) {
   const double region_bytes = static_cast<double>(tier.bytes) / tier.corners.size();
   for (RegionHost& host : hosts) {
     const auto member = context_.roster.members().find(host.id);
@@ -133,6 +134,8 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   }
   std::vector<RegionPlacement> placements;
   const RegionMap::TierSnapshot snapshot = map_.snapshot(key);
+  const BlockTable* lead = families.lead_of(key.of, context_.catalog.replica());
+  const auto followed = lead ? std::optional(map_.snapshot(key_of(*lead, tier))) : std::nullopt;
   const uint64_t salt = scramble(key.of.dataset + key.of.timestep * kLevels + key.finest);
   const bool is_calm = context_.catalog.directory().repair.copies_to_make() == 0;
   const int moves = is_calm ? static_cast<int>(hosts.size()) - static_cast<int>(orders_.queue().regions()) : 0;
@@ -140,13 +143,17 @@ Async<> RegionDirector::review(TierKey key, RegionTier tier, std::vector<RegionH
   std::vector<std::pair<BlockId, HolderId>> surplus;
   const auto place = [&] {
     placements = present_placements(snapshot, tier.corners, hosts);
-    place_regions(placements, tier.copies, hosts, salt);
+    if (followed) {
+      follow_regions(placements, present_placements(*followed, tier.corners, hosts), tier.copies, hosts);
+    } else {
+      place_regions(placements, tier.copies, hosts, salt);
+    }
     for (size_t n = 0; n < placements.size(); ++n) {
       missing += placements[n].add.size();
       for (const HolderId holder : placements[n].drop) surplus.emplace_back(tier.corners[n], holder);
     }
     std::ranges::sort(surplus, {}, [](const auto& copy) { return copy.second; });
-    if (missing == 0 && surplus.empty()) share_out_regions(placements, hosts, moves);
+    if (missing == 0 && surplus.empty() && !followed) share_out_regions(placements, hosts, moves);
   };
   co_await run_on(context_.workers, place);
 

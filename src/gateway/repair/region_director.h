@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/records/families.h"
 #include "common/protocol/admin.h"
 #include "gateway/placement/region_map.h"
 #include "gateway/placement/region_plan.h"
@@ -34,7 +35,7 @@ class RegionDirector {
 
   Async<> run();
   Async<> review_due_tiers();
-  Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts);
+  Async<> review(TierKey key, RegionTier tier, std::vector<RegionHost> hosts, const Families& families);
   Async<> discard(TierKey key);
   void note_failure(const RegionOrder& order, const Fault& fault);
 

@@ -10,7 +10,7 @@ namespace {
 
 struct DatasetOptions {
   AccessOptions access;
-  std::string name;
+  std::string name, beside;
   bool json = false;
 };
 
@@ -31,9 +31,17 @@ void delete_dataset(const DatasetOptions& options) {
   call_for_change(client, "DELETE", "/v1/datasets/" + options.name);
 }
 
+void move_dataset(const DatasetOptions& options) {
+  validate_name(options.name);
+  Client client(options.access.access());
+  Json description = client.call_json("GET", "/v1/datasets/" + options.name);
+  description["beside"] = options.beside;
+  client.call_json("PUT", "/v1/datasets/" + options.name, description);
+}
+
 const Command kDataset(Topic::data, [](CLI::App& program) {
   const auto options = std::make_shared<DatasetOptions>();
-  CLI::App& command = *program.add_subcommand("dataset", "List and delete datasets")->require_subcommand(1);
+  CLI::App& command = *program.add_subcommand("dataset", "List, move and delete datasets")->require_subcommand(1);
   CLI::App& list = *command.add_subcommand("list", "List the datasets, and how much of each is ready");
   options->access.add_to(list);
   list.add_flag("--json", options->json, "Print their whole descriptions");
@@ -42,6 +50,11 @@ const Command kDataset(Topic::data, [](CLI::App& program) {
   options->access.add_to(remove);
   remove.add_option("name", options->name, "The dataset")->required();
   remove.callback([options] { delete_dataset(*options); });
+  CLI::App& move = *command.add_subcommand("move", "Move a dataset to another's holders, in the background");
+  options->access.add_to(move);
+  move.add_option("name", options->name, "The dataset")->required();
+  move.add_option("--beside", options->beside, "The other, which has the same grid")->required();
+  move.callback([options] { move_dataset(*options); });
   command.footer("Examples:\n  dlvr dataset list --dir demo\n  dlvr dataset delete --dir demo nova");
 });
 

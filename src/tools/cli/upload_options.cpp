@@ -52,6 +52,8 @@ void UploadOptions::add_to(CLI::App& command) {
   command.preparse_callback([](size_t) { mallopt(M_ARENA_MAX, 2); });
   access_.add_to(command);
   command.add_option("--dataset", name_, "The dataset's name")->required();
+  command.add_option("--beside", beside_,
+                     "Keep it on this dataset's holders, and take that one's grid and times by default");
   command.add_option("--block", block_, "Block edge in voxels (default: the least from 32 that gives at most 32,768)")
       ->check(CLI::IsMember({16, 32, 64, 128, 256}));
   const auto finite = CLI::Validator(
@@ -109,6 +111,7 @@ Json UploadOptions::stated() const {
 Dataset UploadOptions::describe(Dataset found, size_t count) const {
   Geometry& geometry = found.geometry;
   found.name = name_;
+  found.beside = beside_;
   geometry.block = block_.value_or(usual_block(geometry));
   if (!origin_.empty()) geometry.origin = {{origin_[0], origin_[1], origin_[2]}};
   if (!spacing_.empty()) geometry.spacing = {{spacing_[0], spacing_[1], spacing_[2]}};
@@ -131,6 +134,19 @@ Dataset UploadOptions::describe(Dataset found, size_t count) const {
   return found;
 }
 
+// Beside another dataset, mere defaults are left for the gateway to take from that one.
+Json UploadOptions::description_for(const Dataset& dataset, const std::vector<std::string>& known) const {
+  Json json = to_json(dataset);
+  if (beside_.empty()) return json;
+  if (!block_) json.erase("block");
+  if (origin_.empty() && std::ranges::count(known, "origin") == 0) json.erase("origin");
+  if (spacing_.empty() && std::ranges::count(known, "spacing") == 0) json.erase("spacing");
+  if (dataset.length_units.empty()) json.erase("length_units");
+  if (dataset.time_units.empty()) json.erase("time_units");
+  if (dataset.times.empty() && !append_) json.erase("times");
+  return json;
+}
+
 // `appended` describes the new timesteps as if they were all.
 Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::string> known) const {
   if (!first_timestep_ && appended.times.empty()) {
@@ -138,6 +154,7 @@ Json UploadOptions::appendix_for(const Dataset& appended, std::vector<std::strin
                 "give each appended file's --time, or in a dataset without times --first-timestep");
   }
   if (block_) known.emplace_back("block");
+  if (!beside_.empty()) known.emplace_back("beside");
   if (field_) known.emplace_back("field");
   if (!appended.units.empty()) known.emplace_back("units");
   if (!appended.length_units.empty()) known.emplace_back("length_units");
@@ -158,8 +175,10 @@ void UploadOptions::upload(Dataset found, size_t count,
   const Time started = Clock::now();
   const JobShare share = parse_share(part_);
   GatewayCalls gateway(access_.access(), describe(std::move(found), count), share.index);
-  if (!append_) gateway.create_dataset();
-  const uint32_t first = append_ ? gateway.append(appendix_for(gateway.dataset(), known)) : first_timestep();
+  const Json description = description_for(gateway.dataset(), known);
+  if (!append_) gateway.create_dataset(description);
+  const uint32_t first =
+      append_ ? gateway.append(appendix_for(gateway.dataset(), known), description) : first_timestep();
 
   ProgressLine line(gateway.dataset().geometry);
   if (!axes.empty()) line.say(understood(gateway.dataset(), known, axes, first, first + count - 1));

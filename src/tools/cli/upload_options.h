@@ -54,10 +54,11 @@ class UploadOptions {
 
  private:
   Dataset describe(Dataset found, size_t count) const;
+  Json description_for(const Dataset& dataset, const std::vector<std::string>& known) const;
   Json appendix_for(const Dataset& appended, std::vector<std::string> known) const;
 
   AccessOptions access_;
-  std::string name_, part_ = "0/1";
+  std::string name_, beside_, part_ = "0/1";
   std::optional<int> block_;
   std::vector<double> origin_, spacing_, times_;
   std::optional<std::string> field_, units_, length_units_, time_units_;

@@ -42,13 +42,14 @@ std::string GatewayCalls::call_patiently(const HttpCall& call) {
   }
 }
 
-void GatewayCalls::create_dataset() {
-  const std::string body = dump(to_json(dataset_));
+void GatewayCalls::create_dataset(const Json& description) {
+  const std::string body = dump(description);
   const Json created = parse_json(call_patiently({"PUT", dataset_path(), body}), "the dataset's description");
   id_ = dataset_id_from_json(JsonField(created)["id"]);
+  dataset_ = dataset_from_json(dataset_.name, created);
 }
 
-uint32_t GatewayCalls::append(const Json& request) {
+uint32_t GatewayCalls::append(const Json& request, const Json& description) {
   const auto look_up = [&] {
     const Json found = parse_json(call_patiently({"GET", dataset_path()}), "the dataset's description");
     id_ = dataset_id_from_json(JsonField(found)["id"]);
@@ -59,7 +60,7 @@ uint32_t GatewayCalls::append(const Json& request) {
     const bool may_be_new = absent.kind == FaultKind::not_found || absent.reason == "not_recovered";
     if (!may_be_new || request.value("first_timestep", 0) > 0) throw;
     try {
-      create_dataset();
+      create_dataset(description);
     } catch (const Fault& clash) {
       if (clash.reason != "dataset_exists") throw;
       look_up();  // Another loader came first.

@@ -19,10 +19,10 @@ class GatewayCalls {
   const Dataset& dataset() const { return dataset_; }
 
   // The other calls then fail if that very dataset is deleted, even if another takes its name.
-  void create_dataset();
+  void create_dataset(const Json& description);
   // In its place: makes room for timesteps at the dataset's end, creates it only if there is none, and takes on its
   // description. `request` is the body of that call. Gives the number of the first of them.
-  uint32_t append(const Json& request);
+  uint32_t append(const Json& request, const Json& description);
 
   // Holders in `avoid` are used again only if there are too few others.
   wire::IngestPlan plan(uint32_t timestep, std::span<const BlockId> blocks, const std::set<HolderId>& avoid = {});
