@@ -18,6 +18,7 @@ from .movies import orbit, save_movie, time_sweep
 from .projections import Projection
 from .provenance import load_manifests
 from .readers import open_volume
+from .readers.assembled import from_spherical, join_parts
 from .readers.yt_grid import from_yt
 from .reduced import Histogram, Profile, Statistics
 from .slices import Slice
@@ -46,7 +47,9 @@ __all__ = [
     "Volume",
     "Voxels",
     "figure",
+    "from_spherical",
     "from_yt",
+    "join_parts",
     "load_manifests",
     "open_volume",
     "orbit",

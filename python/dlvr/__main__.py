@@ -11,9 +11,9 @@ import warnings
 from pathlib import Path
 from typing import Any
 
-from . import Client, DlvrError, Refused, Volume, open_volume
+from . import Client, DlvrError, Refused
 from .grid import ORDERS
-from .readers import open_timesteps
+from .readers.assembled import open_files
 
 _EXAMPLES = """examples:
   python3 -m dlvr ingest --dir cluster --dataset cube cube.fits
@@ -38,10 +38,22 @@ _DESCRIPTION_KEYS = (
     "timesteps",
     "beside",
 )
+_READING_KEYS = (
+    *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse"),
+    *("join", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high"),
+)
 
 
 def numbers(text: str) -> list[float]:
     return [float(word) for word in text.split(",")]
+
+
+def names(text: str) -> list[str]:
+    return text.split(",")
+
+
+def counts(text: str) -> list[int]:
+    return [int(word) for word in text.split(",")]
 
 
 def direction(text: str) -> str | list[float]:
@@ -121,6 +133,14 @@ def _add_ingest(commands: Any) -> None:
     add("--scale", type=nonzero, default=1.0, help="multiply the values by this, to bring them into float32's range")
     add("--offset", type=finite, help="then add this, to take away a background that hides small changes")
     add("--beside", help="keep it on this dataset's holders, and take that one's grid and times by default")
+    add("--join", action="store_true", help="files of one time are parts of one volume, placed by their coordinates")
+    add("--ranks", type=counts, metavar="X,Y,Z", help="join so many parts along each axis, as listed with x fastest")
+    add("--offsets", metavar="NAME", help="join by this attribute, which has each part's first cell: x, y, z")
+    add("--ghost-cells", type=int, help="join after cutting so many cells off each side of each part")
+    add("--spherical", type=names, metavar="R,THETA,PHI", help="resample a spherical grid, whose coordinates these are")
+    add("--side", type=int, help="spherical: voxels along the box's longest side (two a shell, 64 to 1024)")
+    add("--min", dest="low", type=numbers, metavar="X,Y,Z", help="spherical: the box's low corner (the sphere's)")
+    add("--max", dest="high", type=numbers, metavar="X,Y,Z", help="spherical: its high corner")
     add("--block", type=int, choices=[16, 32, 64, 128, 256], help="block edge in voxels")
     add("--origin", type=numbers, metavar="X,Y,Z", help="the volume's low corner (default: the file's, or 0,0,0)")
     add("--spacing", type=numbers, metavar="X,Y,Z", help="a voxel's size (default: the file's, or 1,1,1)")
@@ -141,14 +161,6 @@ def _add_ingest(commands: Any) -> None:
     add("--json", action="store_true", help="print the dataset's description")
 
 
-def _volumes_in(path: Path, args: argparse.Namespace) -> list[Volume]:
-    options = {key: getattr(args, key) for key in ("axes", "scale", "offset", "spacing", "sparse")}
-    options["fill_values"] = args.fill
-    if args.first_axis_is_time:
-        return open_timesteps(path, args.array, **options)
-    return [open_volume(path, args.array, **options)]
-
-
 def _client(args: argparse.Namespace) -> Client:
     token = args.token_file and args.token_file.read_text(encoding="utf-8-sig")
     return Client.local(args.dir) if args.dir else Client(args.url, token, ca_file=args.ca_file)
@@ -165,7 +177,7 @@ def _ingest(args: argparse.Namespace) -> None:
     with _client(args) as client:
         dataset = (client.append if args.append else client.upload)(
             args.dataset,
-            *(volume for path in args.files for volume in _volumes_in(path, args)),
+            *open_files(args.files, fill_values=args.fill, **{key: getattr(args, key) for key in _READING_KEYS}),
             compare_all=args.compare_all,
             **{
                 key: getattr(args, key)

@@ -63,7 +63,7 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
     if "times" not in stated:
         _require_other_moments(volumes)
     if len(times) < len(volumes) or len(units) > 1 or len(set(times)) == 1:
-        _require_numbered_in_order([volume.path for volume in volumes])
+        require_numbered_in_order([volume.path for volume in volumes])
         return volumes
     if times == sorted(times, reverse=True) and not all(volume.has_arrays_time for volume in volumes):
         return volumes  # The user has given times that fall, as redshifts do.
@@ -77,7 +77,7 @@ def as_volumes(timesteps: Sequence[Sliceable | Volume], stated: Json) -> list[Vo
 def _require_other_moments(volumes: Sequence[Volume]) -> None:
     """Parallel codes write a file for each part of a moment. A time that one file's arrays all share is the file's."""
     cure = (
-        "If they are parts of one volume, put them together first, as yt does for dlvr.from_yt. If they are timesteps, "
+        "If they are parts of one volume, give --join, or use dlvr.join_parts or dlvr.from_yt. If they are timesteps, "
         "give --times, or times=."
     )
     moments = {(volume.path, volume.time) for volume in volumes}
@@ -111,7 +111,7 @@ def _count_evenly(versions: Sequence[list[list[int]]], place: int) -> bool:
     return len(steps) > 1 and len(set(steps)) == 1
 
 
-def _require_numbered_in_order(paths: Sequence[str]) -> None:
+def require_numbered_in_order(paths: Sequence[str], order: str = "time") -> None:
     """For files with no times. Refuses s10 before s2, as a shell sorts, and t0.5 before t0.25, as `ls -v` does."""
     parts = [_NUMBER.split(path) for path in paths]
     numbers = [(place, text) for some in parts for place, text in enumerate(some) if place % 2]
@@ -132,8 +132,8 @@ def _require_numbered_in_order(paths: Sequence[str]) -> None:
         if is_misread or (falls and (a < b or a.startswith(b))):
             example = "" if place in fractions else ", for example with $(ls -v PATTERN)"
             refusals.append(
-                f"{earlier} comes before {later}, as names are sorted. List the files in the order of time{example}, "
-                "or load them one at a time with --first-timestep."
+                f"{earlier} comes before {later}, as names are sorted. List the files in the order of {order}{example}"
+                + (", or load them one at a time with --first-timestep." if order == "time" else ".")
             )
     counts_down = len(refusals) < falling == len(paths) - 1  # As z10, z6 and z3 do, which no sorting gives.
     if refusals and not counts_down:

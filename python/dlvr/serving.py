@@ -19,16 +19,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from .errors import BadVolume
-from .readers import open_timesteps, open_volume
+from .readers.assembled import open_files
 from .series import as_volumes, describe
 from .volume import Volume
 
 
 def _open(paths: list[str], request: dict[str, Any]) -> list[Volume]:
     options = request["options"] | {"fill_values": [float(fill) for fill in request["fills"]]}
-    if request["first_axis_is_time"]:
-        return [volume for path in paths for volume in open_timesteps(path, **options)]
-    return [open_volume(path, **options) for path in paths]
+    return open_files(paths, first_axis_is_time=request["first_axis_is_time"], **options)
 
 
 def _end_with(link: socket.socket) -> None:

@@ -21,7 +21,7 @@ from .metadata import Described, Sliceable, described
 from .pieces import Box, boxes
 from .quantities import in_units, units_of
 
-__all__ = ["Sliceable", "Volume"]
+__all__ = ["Sliceable", "Volume", "as_numpy"]
 
 _PIECE_SHAPE = (64, 128, 512)
 
@@ -31,7 +31,7 @@ _INCOMPLETE = (
 )
 
 
-def _as_numpy(stored: Any) -> Any:
+def as_numpy(stored: Any) -> Any:
     """Keeps the mask of NumPy's masked arrays, of Dask's that give those, and of astropy's."""
     mask = getattr(stored, "mask", None)
     values = np.asanyarray(stored)
@@ -82,14 +82,14 @@ class Volume:
         if isinstance(self.array, Volume):
             raise BadVolume("it is a Volume already. Set its scale or offset instead, as in volume.scale = 1e3.")
         require_order(self.axes)
-        self._source = source = described(self.array, self.axes)
+        self.source = source = described(self.array, self.axes)
         if np.dtype(source.array.dtype).kind not in "fiub":
             raise BadVolume(
                 f"the array holds {source.array.dtype}, but a dataset is one real field. Upload one part of it."
             )
         self.path = source.path  # Of its file, if that is known.
         self.name = source.path or source.field or "the array"
-        self._kept_axes = self._find_axes()
+        self.kept_axes = self._find_axes()
         self.spacing = self._bare("spacing", self.spacing)
         self._find_place()
         self.origin, self.time = self._bare("origin", self.origin), self._bare("time", self.time)
@@ -130,7 +130,7 @@ class Volume:
     def _convert(self, fill_values: Sequence[float], scale: float, offset: float | None) -> None:
         if not (math.isfinite(scale) and scale and math.isfinite(offset or 0)):
             raise BadVolume("the scale must be a finite number other than zero, and the offset finite")
-        own = self._source.encoding
+        own = self.source.encoding
         self._encoding = replace(
             own,
             fill_values=(*own.fill_values, *fill_values),
@@ -153,12 +153,12 @@ class Volume:
     @property
     def orientation(self) -> str:
         """How its axes are taken, for people to read."""
-        is_default = self.axes is None and not any(self._source.axes[axis].role for axis in self._kept_axes)
+        is_default = self.axes is None and not any(self.source.axes[axis].role for axis in self.kept_axes)
         return self._order + " (default)" * is_default + f", flipped along {self._turned}" * bool(self._turned)
 
     @property
     def _order(self) -> str:
-        return "".join("zyx"[self._kept_axes.index(axis)] for axis in sorted(self._kept_axes))
+        return "".join("zyx"[self.kept_axes.index(axis)] for axis in sorted(self.kept_axes))
 
     @property
     def _turned(self) -> str:
@@ -168,7 +168,7 @@ class Volume:
     @property
     def shape(self) -> tuple[int, ...]:
         """(nz, ny, nx)"""
-        return tuple(int(self._source.array.shape[axis]) for axis in self._kept_axes)
+        return tuple(int(self.source.array.shape[axis]) for axis in self.kept_axes)
 
     def read(self, box: Box) -> npt.NDArray[np.float32]:
         with np.errstate(over="ignore"):
@@ -176,7 +176,7 @@ class Volume:
 
     def as_raw(self) -> dict[str, Any] | None:
         """How to read the same values from the bare bytes of its file, if that is possible."""
-        source, encoding, dtype = self._source, self._encoding, np.dtype(self._source.array.dtype)
+        source, encoding, dtype = self.source, self._encoding, np.dtype(self.source.array.dtype)
         is_plain = encoding == encoding.without_range() and not encoding.is_unsigned and dtype.itemsize <= 8
         is_in_one_piece = self.at is None or source.time_axis() == 0
         if source.raw_offset is None or not (is_plain and is_in_one_piece):
@@ -197,7 +197,7 @@ class Volume:
 
         Raises BadVolume if float32 would lose the field, and warns if it has no data at all.
         """
-        is_exact = np.can_cast(self._source.array.dtype, np.float32) and not self._encoding.is_scaled
+        is_exact = np.can_cast(self.source.array.dtype, np.float32) and not self._encoding.is_scaled
         found, checksums = ValueRange(), []
         for box in pieces or boxes(self.shape, _PIECE_SHAPE):
             stored = self._stored(box)
@@ -241,11 +241,11 @@ class Volume:
 
     def _find_axes(self) -> list[int]:
         """The array's axes for z, y and x. Further axes of length 1 are dropped."""
-        shape = self._source.array.shape
-        roles = [axis.role for axis in self._source.axes]
+        shape = self.source.array.shape
+        roles = [axis.role for axis in self.source.axes]
         axes = list(range(len(shape)))
         if self.at is not None:
-            axes.remove(self._source.time_axis())
+            axes.remove(self.source.time_axis())
         singles = [axis for axis in axes if shape[axis] == 1]
         if self.axes is None:
             singles.sort(key=lambda axis: roles[axis] in ("x", "y", "z"))
@@ -259,14 +259,14 @@ class Volume:
                 f"an array of shape {tuple(shape)} is no volume, which has the shape (nz, ny, nx). Cut or reshape it "
                 f"in Python, and upload that.{hint}"
             )
-        own = [self._source.axes[axis] for axis in axes]
+        own = [self.source.axes[axis] for axis in axes]
         order = self.axes or grid.order_of(own, [shape[axis] for axis in axes])
         self._require_settled(own, order is not None)
         return [axes[str(order).index(role)] for role in "zyx"]
 
     def _require_settled(self, axes: Sequence[grid.Axis], has_order: bool) -> None:
         """Asks at once for all that only the user can say."""
-        source, causes, cures = self._source, [], []
+        source, causes, cures = self.source, [], []
         self._irregularity = grid.CURVED if any(axis.role == "angle" for axis in axes) else source.irregularity
         if any(axis.extent and not axis.extent.is_even for axis in axes):
             self._irregularity = self._irregularity or grid.STRETCHED
@@ -274,6 +274,8 @@ class Volume:
             causes.append(
                 f"{self._irregularity}: unless its cells are to be drawn as equal boxes, resample it evenly, as "
                 "ParaView's Resample To Image or xarray's interp does"
+                + ", or --spherical and dlvr.from_spherical for a spherical one"
+                * (self._irregularity == grid.CURVED)
             )
         if not has_order:
             names = ", ".join(axis.name or axis.role or "unnamed" for axis in axes)
@@ -289,26 +291,26 @@ class Volume:
             cures.append("a cell's size, negative along an axis that descends, with --spacing X,Y,Z, or spacing=")
         if cures:
             cure = f"Give {', and '.join(cures)} (to open_volume or Volume)."
-            cure += " --origin gives its low corner." * bool(source.unread)
+            cure += " --origin gives its low corner. A spherical grid needs --spherical instead." * bool(source.unread)
             raise BadVolume(f"{'. Also, '.join(causes)}. Its shape is {source.shape}. {cure}")
 
     def _find_place(self) -> None:
-        axes = [self._source.axes[axis] for axis in reversed(self._kept_axes)]
+        axes = [self.source.axes[axis] for axis in reversed(self.kept_axes)]
         axes = [grid.Axis() if axis.role == "t" else axis for axis in axes]
         stated = [1.0] * 3 if self.spacing is None else self.spacing
         if len(stated) != 3:
             raise BadVolume("the spacing is three numbers: x, y, z")
-        is_reordered = self.axes is None and self._kept_axes != sorted(self._kept_axes)
-        self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self._source.has_new_factor
-        if self._irregularity and self._source.grid_may_be_fields:
+        is_reordered = self.axes is None and self.kept_axes != sorted(self.kept_axes)
+        self.turned_by_file = is_reordered or any(axis.descends for axis in axes) or self.source.has_new_factor
+        if self._irregularity and self.source.grid_may_be_fields:
             grid.require_stated_directions(axes, stated)
             axes = [grid.Axis(axis.role) for axis in axes]
 
         self._descending = {name for name, axis in zip("xyz", axes, strict=True) if axis.descends}
         extents = zip("xyz", (axis.extent for axis in axes), strict=True)
         self._said_to_descend = self._descending ^ {name for name, it in extents if it and it.is_implied_depth}
-        roles = self._source.own_roles or [axis.role for axis in self._source.axes]
-        named = "".join(roles[axis] for axis in sorted(self._kept_axes))
+        roles = self.source.own_roles or [axis.role for axis in self.source.axes]
+        named = "".join(roles[axis] for axis in sorted(self.kept_axes))
         self.transposed = self.axes not in (None, named if named in grid.ORDERS else "zyx")
 
         self.has_files_length_units = False
@@ -323,26 +325,26 @@ class Volume:
             grid.warn_of_no_scale()
 
     def _is_data(self, stored: Any) -> bool:
-        return bool(np.isfinite(self._encoding.decode(np.full(1, stored, self._source.array.dtype))[0]))
+        return bool(np.isfinite(self._encoding.decode(np.full(1, stored, self.source.array.dtype))[0]))
 
     def _stored(self, box: Box) -> Any:
-        array = self._source.array
+        array = self.source.array
         flips = [name in self._turned for name in "zyx"]
         key: list[int | slice] = [0] * len(array.shape)
         if self.at is not None:
-            time_axis = self._source.time_axis()
+            time_axis = self.source.time_axis()
             is_from_end = -array.shape[time_axis] <= self.at < 0
             key[time_axis] = self.at + is_from_end * array.shape[time_axis]
-        whole = tuple(slice(0, n) if axis in self._kept_axes else key[axis] for axis, n in enumerate(array.shape))
-        for axis, cut, size, is_flipped in zip(self._kept_axes, box, self.shape, flips, strict=True):
+        whole = tuple(slice(0, n) if axis in self.kept_axes else key[axis] for axis, n in enumerate(array.shape))
+        for axis, cut, size, is_flipped in zip(self.kept_axes, box, self.shape, flips, strict=True):
             start, stop, _ = cut.indices(size)
             key[axis] = slice(size - stop, size - start) if is_flipped else slice(start, stop)
         try:
-            if not self._is_known_whole and self._source.is_unwritten(whole, self._is_data):
+            if not self._is_known_whole and self.source.is_unwritten(whole, self._is_data):
                 raise BadVolume(_INCOMPLETE)
             self._is_known_whole = True
-            stored = _as_numpy(array[tuple(key)])
+            stored = as_numpy(array[tuple(key)])
         except Exception as error:  # Each library has errors of its own for a damaged file.
             raise BadVolume(f"{self.name} cannot be read: {error}") from error
-        stored = stored.transpose([sorted(self._kept_axes).index(axis) for axis in self._kept_axes])
+        stored = stored.transpose([sorted(self.kept_axes).index(axis) for axis in self.kept_axes])
         return stored[tuple(slice(None, None, -1 if is_flipped else 1) for is_flipped in flips)]

@@ -210,7 +210,6 @@ def test_a_list_of_particles_is_refused():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        ({"geometry": "spherical"}, "spherical"),
         ({"geometry": "cylindrical"}, "cylindrical"),
         ({"cell_widths": [np.array([0.1, 0.2, 0.7]), np.full(4, 0.25), np.full(5, 0.2)]}, "stretched"),
     ],
@@ -229,3 +228,60 @@ def test_snapshots_are_put_in_the_order_of_their_own_times():
     for volume in volumes:
         volume.time += 10  # The user's own times may fall.
     assert [volume.time for volume in as_volumes(volumes, {})] == [12, 11, 10]
+
+
+@pytest.mark.parametrize("level", [0, 2])
+@pytest.mark.parametrize("field", ["density", "radial_velocity"])
+def test_a_box_has_the_wholes_voxels_that_it_meets(field, level):
+    grids = [patch(0, [0] * 3, [8] * 3), patch(1, [2] * 3, [6] * 3)]
+    dataset = yt.load_amr_grids(grids, [8] * 3, np.array([[-1, 1]] * 3), length_unit="km", periodicity=(False,) * 3)
+    whole = from_yt(dataset, ("gas", field), level, length_units="m")
+    part = from_yt(
+        dataset, ("gas", field), level, length_units="m", low=(-500, -999, 260), high=dataset.arr([0.24, 0, 7], "km")
+    )
+    cells = tuple(slice(first << level, stop << level) for first, stop in ((2, 5), (0, 4), (5, 8)))
+    np.testing.assert_array_equal(in_pieces(part), in_pieces(whole)[cells])
+    assert (part.origin, part.spacing) == ([-500, -1000, 250], whole.spacing)
+
+
+def test_a_box_that_is_empty_or_would_wrap_is_refused():
+    dataset = yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5))
+    for options, words in ({"low": (-0.5, 0, 0)}, "periodic"), ({"high": (1, 0, 1)}, "none of"), ({"side": 9}, "level"):
+        with pytest.raises(BadVolume, match=words):
+            from_yt(dataset, ("stream", "f"), **options)
+    with pytest.raises(BadVolume, match="low="):
+        from_yt(dataset.sphere("c", 0.4), ("stream", "f"))
+
+
+def places_of(volume):
+    """r, theta and phi of each voxel, indexed [x][y][z]."""
+    x, y, z = (np.indices(volume.shape[::-1]).T * volume.spacing + volume.origin + np.divide(volume.spacing, 2)).T
+    r = np.sqrt(x**2 + y**2 + z**2)
+    return np.stack([r, np.arccos(z / r), np.arctan2(y, x) % (2 * np.pi)], axis=-1)
+
+
+def test_a_refined_spherical_mesh_has_yts_values_at_the_voxels_centres():
+    bounds = np.array([[0.5, 2.5], [0, np.pi], [0, 2 * np.pi]])
+    grids = [
+        {"left_edge": bounds @ [1 - low, low], "right_edge": bounds @ [1 - high, high], "level": level}
+        | {"dimensions": [8] * 3, "density": (RANDOM.random((8, 8, 8)), "g/cm**3")}
+        for level, low, high in ((0, 0, 1), (1, 0.25, 0.75))
+    ]
+    dataset = yt.load_amr_grids(grids, [8] * 3, bounds, geometry="spherical", length_unit="km")
+    volume = from_yt(dataset, ("gas", "density"), side=20, low=(-2600, -2510, -1003), length_units="m", units="kg/m**3")
+    found, places = in_pieces(volume), places_of(volume) / [1000, 1, 1]
+    inside = abs(places[..., 0] - 1.5) < 1
+    assert volume.shape == (14, 20, 20) and np.array_equal(np.isfinite(found), inside)
+    theirs = dataset.find_field_values_at_points(("gas", "density"), places[inside])
+    np.testing.assert_allclose(found[inside], 1000 * theirs.d, rtol=1e-6)
+
+
+def test_a_stretched_spherical_grid():
+    edges = [np.geomspace(1, 9, 4), np.arccos(np.linspace(1, -1, 5)), np.linspace(0, 2 * np.pi, 6)]
+    place = {"bbox": np.array([each[[0, -1]] for each in edges]), "cell_widths": list(map(np.diff, edges))}
+    dataset = yt.load_uniform_grid({"f": RAMP.T}, (3, 4, 5), geometry="spherical", **place)
+    volume = from_yt(dataset, ("stream", "f"), side=18)
+    found, places = in_pieces(volume), places_of(volume)
+    inside = abs(places[..., 0] - 5) < 4
+    cells = tuple(np.digitize(places[inside, n], edges[n]) - 1 for n in range(3))
+    np.testing.assert_array_equal(found[inside], RAMP.T[cells])

@@ -61,6 +61,7 @@ class Described:
     grid_may_be_fields: bool = False  # It is from arrays with three axes, which only their names make coordinates.
     doubt_of_order: str = ""  # Why only the user can say which axis is which, though the axes alone would tell.
     unread: Sequence[str] = ()  # What lies beside it and may place it, but was not understood.
+    triples: dict[str, Any] = dataclasses.field(default_factory=dict)  # All threes of numbers beside it, by path.
     field: str = ""
     group: str = ""  # The path to the field in its file.
     units: str = ""

@@ -157,6 +157,7 @@ def note_what_is_unread(variable: Variable, found: Described, other_fields: Sequ
         elif name in ("nx", "ny", "nz") and size == 1:
             counts[name] = np.ravel(item[...])[0]
         numbers = np.ravel(item[...]).tolist() if size == 3 else [counts[key] for key in sorted(counts)]
+        found.triples |= {path: numbers} if size == 3 else {}
         if is_unnamed and sorted(numbers) == sorted(shape) and numbers != shape[::-1]:
             found.doubt_of_order = f"its file gives its sides as {numbers}"
     found.unread = [] if found.irregularity else unread

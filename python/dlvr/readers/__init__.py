@@ -84,7 +84,7 @@ def _open_array(wanted: str | None, order: str | None, path: Path) -> Described:
 
 
 @contextlib.contextmanager
-def _opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
+def opened(path: str | os.PathLike[str], array: str | None, order: str | None) -> Iterator[Described]:
     """Whatever goes wrong within is a BadVolume that names the file."""
     try:
         require_order(order)
@@ -104,11 +104,11 @@ def open_volume(path: str | os.PathLike[str], array: str | None = None, **option
     `options` are those of Volume, such as at, axes and spacing. Raises BadVolume, which lists the arrays if the choice
     is unclear.
     """
-    with _opened(path, array, options.get("axes")) as found:
+    with opened(path, array, options.get("axes")) as found:
         return Volume(found, **options)
 
 
 def open_timesteps(path: str | os.PathLike[str], array: str | None = None, **options: Any) -> list[Volume]:
     """The same for each index along the array's axis of time."""
-    with _opened(path, array, options.get("axes")) as found:
+    with opened(path, array, options.get("axes")) as found:
         return [Volume(found, at=at, **options) for at in range(found.shape[found.time_axis()])]

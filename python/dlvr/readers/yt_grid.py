@@ -10,13 +10,17 @@ import numpy.typing as npt
 
 from ..errors import BadVolume
 from ..metadata import Described
+from ..quantities import in_units, units_of
 from ..volume import Volume
+from .spherical import Cubes
+from .yt_spherical import SphericalGrids
 
 Indices = npt.NDArray[np.int64]
 Floats = npt.NDArray[np.float64]
 
 # A piece is built this many voxels larger, so that particles just outside it deposit into it.
 _PADDING = 2
+_ROUNDING = 1e-6  # Of a cell. A corner this near to a face lies on it.
 
 
 class _Means:
@@ -58,7 +62,14 @@ class _EvenGrid:
     dtype = np.dtype(np.float64)
 
     def __init__(
-        self, dataset: Any, field: Any, level: int, units: str | None, parameters: Mapping[str, Any], allow_gaps: bool
+        self,
+        dataset: Any,
+        field: Any,
+        level: int,
+        corners: tuple[Any, Any],
+        units: str | None,
+        parameters: Mapping[str, Any],
+        allow_gaps: bool,
     ) -> None:
         from yt.geometry.particle_geometry_handler import ParticleIndex
 
@@ -66,7 +77,9 @@ class _EvenGrid:
 
         self._dataset, self._allow_gaps = dataset, allow_gaps
         self._sizes = sizes_at(dataset, level)
-        self.shape = tuple(self._sizes.tolist())
+        self._first, self._stop = self._cells_meeting(*corners)
+        self.shape = tuple((self._stop - self._first).tolist())
+        self.origin, self.spacing = self._corner(self._first), dataset.domain_width / self._sizes
         has_mesh = not isinstance(dataset.index, ParticleIndex)
         # Left to itself, yt gives each piece its own centre.
         centre = parameters.get("center", dataset.domain_center)
@@ -78,22 +91,34 @@ class _EvenGrid:
         self.units = dataset.quan(1, own_units).to(units).units if units else own_units
 
     def __getitem__(self, key: tuple[slice, ...]) -> Floats:
-        low, high = np.array([cut.start for cut in key]), np.array([cut.stop for cut in key])
+        low, high = self._first + [cut.start for cut in key], self._first + [cut.stop for cut in key]
         if self._is_on_mesh:
             return self._from_mesh(low, high)
         return np.asarray(self._from_particles(low, high).to(self.units))
+
+    def _cells_meeting(self, low: Any, high: Any) -> tuple[Indices, Indices]:
+        left, right = self._dataset.domain_left_edge, self._dataset.domain_right_edge
+        corners = left if low is None else low, right if high is None else high
+        start, end = (((corner - left) / (right - left)).to_value("") * self._sizes for corner in corners)
+        first, stop = np.floor(start + _ROUNDING), np.ceil(end - _ROUNDING)
+        if np.any(((first < 0) | (stop > self._sizes)) & self._dataset.periodicity):
+            raise BadVolume(f"the box crosses a periodic face, and is not wrapped. Keep it between {left} and {right}.")
+        first, stop = np.maximum(first, 0), np.minimum(stop, self._sizes)
+        if not np.all(first < stop):
+            raise BadVolume(f"the box from {corners[0]} to {corners[1]} has none of the domain, from {left} to {right}")
+        return first.astype(np.int64), stop.astype(np.int64)
 
     def _own_units(self) -> Any:
         """By reading a little, which also shows any fault of the field now."""
         from .yt_cells import cells_in
 
-        low, high = np.zeros(3, np.int64), np.ones(3, np.int64)
+        low, high = self._first, self._first + 1
         if not self._is_on_mesh:
             if (values := self._from_particles(low, high)).ndim == 3:
                 return values.units
         elif self._dataset.field_info[self.field].sampling_type != "particle":
-            for stop in high, self._sizes:  # The first voxel may lie in a gap.
-                for _, _, values in cells_in(self._region(low, stop), self.field):
+            for box in (low, high), (0 * low, self._sizes):  # The first voxel may lie in a gap.
+                for _, _, values in cells_in(self._region(*box), self.field):
                     return values.units
         raise BadVolume(
             f"{self.field} is a list of particles, not a field in space. Choose one that yt deposits or smooths, "
@@ -136,11 +161,15 @@ class _EvenGrid:
         return means.values()
 
 
-def _require_even_boxes(dataset: Any) -> None:
-    geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
-    if geometry not in ("cartesian", "spectral_cube"):
+def _require_known_cells(dataset: Any, geometry: str) -> None:
+    grids = getattr(dataset.index, "grids", [])[:1]
+    if geometry == "spherical" and len(grids):
+        return
+    if geometry == "spherical":
+        problem = "its spherical mesh is not made of grids (dlvr.from_spherical takes its array)"
+    elif geometry not in ("cartesian", "spectral_cube"):
         problem = f"its grid is {geometry}"
-    elif any(hasattr(grid, "cell_widths") for grid in getattr(dataset.index, "grids", [])[:1]):
+    elif any(hasattr(grid, "cell_widths") for grid in grids):
         problem = "its grid is stretched"
     elif hasattr(dataset.index, "meshes"):
         problem = "its mesh is stretched or unstructured"
@@ -151,35 +180,57 @@ def _require_even_boxes(dataset: Any) -> None:
     )
 
 
+def _point(dataset: Any, given: Any, length_units: str) -> Any:
+    if given is None:
+        return None
+    if np.shape(given) != (3,):
+        raise BadVolume("low and high are three lengths each: x, y, z")
+    lengths = [dataset.quan(float(in_units(x, units_of(x), "a corner")), units_of(x) or length_units) for x in given]
+    return dataset.arr([length.to_value(length_units) for length in lengths], length_units)
+
+
 def from_yt(
     dataset: Any,
     field: Any,
     level: int = 0,
     *,
+    low: Any = None,
+    high: Any = None,
+    side: int | None = None,
     units: str | None = None,
     length_units: str = "code_length",
     field_parameters: Mapping[str, Any] | None = None,
     allow_gaps: bool = False,
 ) -> Volume:
-    """A field of a yt dataset over its whole domain, at one level of refinement, with its place, units and time.
+    """A field of a yt dataset at one level of refinement, with its place, units and time.
 
     A voxel has the value of the cell of dataset.all_data() that it lies in, or the mean by volume of the cells in it.
     `field_parameters` are yt's, such as center (by default the domain's), normal and bulk_velocity. Particles have no
-    mesh, so there `level` gives 2**level cells a side. Raises BadVolume for a curved or uneven grid, and unless
-    `allow_gaps`, where the mesh does not fill its domain.
+    mesh, so there `level` gives 2**level cells a side.
+    `low` and `high` keep the voxels that meet that box, in `length_units`.
+
+    A spherical dataset is resampled as by from_spherical(), so it takes a `side` in place of a `level`.
+    Raises BadVolume for other curved or uneven grids, and unless `allow_gaps`, where the mesh does not fill its domain.
     """
-    _require_even_boxes(dataset)
-    grid = _EvenGrid(dataset, field, level, units, field_parameters or {}, allow_gaps)
-    return Volume(
-        Described(
-            grid,
-            units=str(grid.units),
-            time=float(dataset.current_time),
-            time_units=str(dataset.current_time.units),
-        ),
-        axes="xyz",
-        origin=dataset.domain_left_edge.to_value(length_units).tolist(),
-        spacing=(dataset.domain_width.to_value(length_units) / grid.shape).tolist(),
-        field=grid.field[1],
-        length_units=length_units,
-    )
+    if hasattr(dataset, "ds"):
+        raise BadVolume("give the whole dataset, and a region's corners as low= and high=")
+    geometry = str(getattr(dataset.geometry, "value", dataset.geometry))
+    _require_known_cells(dataset, geometry)
+    if level if geometry == "spherical" else side is not None:
+        raise BadVolume("a spherical dataset takes a side, and any other a level")
+    corners = _point(dataset, low, length_units), _point(dataset, high, length_units)
+    grid: _EvenGrid | SphericalGrids
+    place: dict[str, Any] = {}
+    if geometry == "spherical":
+        radial = dataset.coordinates.axis_id["r"]
+        radius = float(dataset.quan(dataset.domain_right_edge.d[radial], "code_length").to(length_units))
+        cubes = Cubes(radius, dataset.domain_dimensions[radial], length_units, side, *corners)
+        grid = SphericalGrids(dataset, field, cubes, units, field_parameters or {}, allow_gaps)
+        found = Described(grid, axes=cubes.axes)
+    else:
+        grid = _EvenGrid(dataset, field, level, corners, units, field_parameters or {}, allow_gaps)
+        found, place = Described(grid), {"axes": "xyz"}
+        place |= {key: getattr(grid, key).to_value(length_units).tolist() for key in ("origin", "spacing")}
+    found.units, found.time = str(grid.units), float(dataset.current_time)
+    found.time_units = str(dataset.current_time.units)
+    return Volume(found, field=grid.field[1], length_units=length_units, **place)

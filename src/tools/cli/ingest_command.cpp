@@ -50,6 +50,28 @@ void add_read_options(CLI::App& command, IngestOptions& options) {
       ->check(CLI::Range(-std::numeric_limits<double>::max(), std::numeric_limits<double>::max()).description(""));
 }
 
+void add_assembly_options(CLI::App& command, Json& assembly) {
+  const auto add = [&]<typename Value>(const Value&, const char* name, const char* key, const char* help) {
+    const auto set = [&assembly, key](const Value& value) { assembly[key] = value; };
+    return command.add_option_function<Value>(name, set, help)->delimiter(',')->excludes("--shape");
+  };
+  command
+      .add_flag_callback(
+          "--join", [&assembly] { assembly["join"] = true; },
+          "Files of one time are parts of one volume, placed by their coordinates")
+      ->excludes("--shape");
+  using Corner = std::array<double, 3>;
+  add(Index3(), "--ranks", "ranks", "Join so many parts along each axis, as listed with x fastest")->type_name("X,Y,Z");
+  add(std::string(), "--offsets", "offsets", "Join by this attribute, which has each part's first cell: x, y, z");
+  add(int(), "--ghost-cells", "ghost_cells", "Join after cutting so many cells off each side of each part");
+  add(std::array<std::string, 3>(), "--spherical", "spherical",
+      "Resample a spherical grid, whose coordinates these are")
+      ->type_name("R,THETA,PHI");
+  add(int(), "--side", "side", "Spherical: voxels along the box's longest side (two a shell, 64 to 1024)");
+  add(Corner(), "--min", "low", "Spherical: the box's low corner (the sphere's)")->type_name("X,Y,Z");
+  add(Corner(), "--max", "high", "Spherical: its high corner")->type_name("X,Y,Z");
+}
+
 void ingest(IngestOptions& options) {
   options.upload.hand_over_place(options.read.origin, options.read.spacing);
   if (!options.shape.empty()) {
@@ -67,6 +89,7 @@ const Command kIngest(Topic::data, [](CLI::App& program) {
   options->upload.add_to(command);
   options->upload.allow_appending(command);
   add_read_options(command, *options);
+  add_assembly_options(command, options->read.assembly);
   command.add_option("files", options->files, "One file a timestep, in order")->required()->type_name("FILE");
   command.footer(kExamples);
   command.callback([options] { ingest(*options); });

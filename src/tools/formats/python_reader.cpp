@@ -123,6 +123,7 @@ std::unique_ptr<StoredArray> open_as_described(const Index3& shape, const Json& 
 Series open_series_in_python(const std::vector<std::filesystem::path>& paths, const ReadOptions& options,
                              const Json& stated) {
   Json given{{"scale", options.scale}, {"sparse", options.is_sparse}}, fills = Json::array();
+  given.update(options.assembly);
   if (!options.array.empty()) given["array"] = options.array;
   if (!options.axes.empty()) given["axes"] = options.axes;
   if (options.origin) given["origin"] = to_json(*options.origin);

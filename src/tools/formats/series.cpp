@@ -74,7 +74,7 @@ void require_not_named_as_parts(const std::vector<std::filesystem::path>& paths)
   const auto twin = std::ranges::adjacent_find(paths, [&](auto& a, auto& b) { return a != b && whole(a) == whole(b); });
   if (twin == paths.end()) return;
   throw bad_file(twin[0], fmt::format("it and {} are named like parts of one moment. If they are parts of one volume, "
-                                      "put them together first. If they are timesteps, give --times.",
+                                      "give --join. If they are timesteps, give --times.",
                                       twin[1].string()));
 }
 

@@ -72,7 +72,7 @@ std::string ReadOptions::flipped() const {
 }
 
 bool needs_python(const std::filesystem::path& path, const ReadOptions& options) {
-  return !options.raw_shape && (!is_npy(path) || options.first_axis_is_time);
+  return !options.raw_shape && (!is_npy(path) || options.first_axis_is_time || !options.assembly.empty());
 }
 
 std::unique_ptr<StoredArray> open_volume_file(const std::filesystem::path& path, const ReadOptions& options) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/protocol/json.h"
 #include "tools/source/raw.h"
 
 namespace dlvr {
@@ -15,6 +16,7 @@ struct ReadOptions {
   std::string array;                // Which one. May be empty if only one is a volume.
   bool first_axis_is_time = false;  // The array has the shape (timesteps, nz, ny, nx).
   bool is_sparse = false;           // What was never written is meant to hold the fill value.
+  Json assembly = Json::object();   // How to join or resample the files, by the keywords of Python's open_files.
 
   std::optional<Index3> raw_shape;  // nx, ny, nz. Makes the file raw, whatever its name.
   NumberType raw_type;

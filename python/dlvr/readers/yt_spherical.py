@@ -1,0 +1,74 @@
+"""The grids of a spherical yt dataset, which may be refined or stretched, resampled on a box of cubes."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from ..errors import BadVolume
+from .spherical import Cubes, Floats, wrapped
+
+
+class SphericalGrids:
+    """A voxel has the value of the finest cell that holds its centre."""
+
+    dtype = np.dtype(np.float64)
+
+    def __init__(
+        self, dataset: Any, field: Any, cubes: Cubes, units: str | None, parameters: Mapping[str, Any], allow_gaps: bool
+    ) -> None:
+        self._dataset, self._cubes, self._parameters, self._allow_gaps = dataset, cubes, parameters, allow_gaps
+        self._axes = [dataset.coordinates.axis_id[name] for name in ("r", "theta", "phi")]
+        self._grids = sorted(dataset.index.grids, key=lambda grid: grid.Level)
+        self.shape = cubes.shape
+        (self.field,) = dataset.all_data()._determine_fields(field)
+        if (first := self._values_in(self._grids[0])).shape != tuple(self._grids[0].ActiveDimensions):
+            raise BadVolume(f"{self.field} has not one value for each cell. Choose a scalar at the cells' centres.")
+        self.units = first.to(units).units if units else first.units
+
+    def __getitem__(self, key: tuple[slice, ...]) -> Floats:
+        r, theta, phi = self._cubes.centres(key)
+        start, end = self._dataset.domain_left_edge.d[self._axes], self._dataset.domain_right_edge.d[self._axes]
+        r *= self._dataset.quan(1, self._cubes.units).to_value("code_length")
+        places = np.array(np.broadcast_arrays(r, theta, wrapped(phi, start[2]))).reshape(3, -1)
+        # A pole or a seam may lie just beyond the domain's rounded edges.
+        slack = np.array([0, 1e-6, 1e-6])[:, None]
+        inside = np.flatnonzero(np.all((places >= start[:, None] - slack) & (places < end[:, None] + slack), axis=0))
+        inside = inside[np.argsort(places[0, inside])]
+        values, is_filled = self._at(np.clip(places[:, inside], start[:, None] + slack, end[:, None] - slack))
+        if not (self._allow_gaps or is_filled.all()):
+            raise BadVolume("yt's cells do not fill the domain. If that is meant, give allow_gaps=True to from_yt.")
+        voxels = np.full(r.shape, np.nan)
+        voxels.flat[inside] = values
+        return voxels
+
+    def _at(self, places: Floats) -> tuple[Floats, Any]:
+        """`places` has a row for each of r, which rises, theta and phi."""
+        values, is_filled = np.full(places.shape[1], np.nan), np.zeros(places.shape[1], bool)
+        for grid in self._grids:
+            low, high = grid.LeftEdge.d[self._axes], grid.RightEdge.d[self._axes]
+            high += 1e-12 * abs(high)  # Neighbours' edges may differ by rounding.
+            first, stop = np.searchsorted(places[0], [low[0], high[0]])
+            angles = places[1:, first:stop]
+            held = first + np.flatnonzero(np.all((angles >= low[1:, None]) & (angles < high[1:, None]), axis=0))
+            if len(held):
+                cells = (self._cells_of(grid, axis, places[self._axes.index(axis), held]) for axis in range(3))
+                values[held], is_filled[held] = self._values_in(grid).to_value(self.units)[tuple(cells)], True
+        return values, is_filled
+
+    @staticmethod
+    def _cells_of(grid: Any, axis: int, places: Floats) -> Any:
+        is_stretched = hasattr(grid, "cell_widths")
+        widths = grid.cell_widths[axis] if is_stretched else np.full(grid.ActiveDimensions[axis], grid.dds.d[axis])
+        return np.searchsorted(grid.LeftEdge.d[axis] + np.cumsum(np.asarray(widths))[:-1], places, "right")
+
+    def _values_in(self, grid: Any) -> Any:
+        """It leaves the grid as it was."""
+        before = grid.field_parameters, grid.field_data
+        grid.field_parameters, grid.field_data = before[0] | dict(self._parameters), type(before[1])()
+        try:
+            return grid[self.field]
+        finally:
+            grid.field_parameters, grid.field_data = before
