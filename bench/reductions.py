@@ -42,6 +42,8 @@ def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
     # Of yt's ways to cut it up, grids of 128³ were the quickest.
     loaded = yt.load_uniform_grid(data, [side] * 3, bbox=np.array([[0, side]] * 3), nprocs=max(side // 128, 1) ** 3)
     limits, logs = dict(zip((DENSITY, HEAT), ranges, strict=True)), {DENSITY: True, HEAT: True}
+    # yt's outermost rays lie on its picture's edges.
+    tilt, up, width, pixels = [0.3, 1, -0.6], [0, 0, 1], 1.75 * side, int(1.75 * side)
 
     def our_statistics() -> Any:
         found = client.statistics(nova)
@@ -68,6 +70,10 @@ def pairs(client: dlvr.Client, side: int) -> dict[str, tuple[Call, Call]]:
         "projection": (
             lambda: client.project(nova).values.sum(),
             lambda: loaded.proj(DENSITY, "z", data_source=loaded.all_data())[DENSITY].d.sum(),
+        ),
+        "oblique projection": (
+            lambda: client.project(nova, tilt, up=up, width=width * pixels / (pixels - 1), pixels=pixels).values.sum(),
+            lambda: yt.off_axis_projection(loaded, centre, tilt, width, pixels, DENSITY, north_vector=up).d.sum(),
         ),
         "phase plot": (
             lambda: client.phase(nova, web, 64, ranges, scale="log", weight=nova).weight,

@@ -53,6 +53,22 @@ paths:
             application/json:
               schema: {type: object, additionalProperties: {type: array, items: {$ref: "#/components/schemas/Triple"}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/presets:
+    post:
+      summary: Read a colour preset that ParaView has exported
+      parameters:
+        - {name: name, in: query, description: Needed if the file has several., schema: {type: string}}
+        - {name: keep_range, in: query, schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content: {application/json: {}, application/xml: {}}
+      responses:
+        "200":
+          description: A style's `colormap`, any `curve`, and with `keep_range` its `range` and `scale`.
+          content:
+            application/json:
+              schema: {type: object, required: [colormap]}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/filler/{bytes}:
     parameters: [{name: bytes, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1048576}}]
     get:

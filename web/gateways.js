@@ -18,6 +18,7 @@ export class Refusal extends Error {
   constructor(status, notice) {
     super(notice.message);
     this.status = status;
+    this.reason = notice.reason;
   }
 }
 
@@ -137,7 +138,7 @@ export class Gateways extends EventTarget {
       const answer = await fetch(url + path, {
         method: body ? "POST" : "GET",
         headers: { Authorization: `Bearer ${this.token}` },
-        body: body && JSON.stringify(body),
+        body: body instanceof Blob ? body : body && JSON.stringify(body),
         signal: timeout(patienceMs, controller),
       });
       this.#waitsMs = [...this.#waitsMs, performance.now() - sentAt].slice(-TIMED_CALLS);

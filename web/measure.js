@@ -5,7 +5,7 @@ import { Refusal } from "./gateways.js";
 import { FLOAT32_DIGITS, clamp, formatCount, formatShare, formatValue, withUnit } from "./numbers.js";
 import { formatCoordinate } from "./plane.js";
 
-const LONGEST_MS = 24 * 3600 * 1000;
+export const LONGEST_MS = 24 * 3600 * 1000;
 
 /**
  * @typedef {object} Statistics
@@ -20,10 +20,11 @@ const LONGEST_MS = 24 * 3600 * 1000;
  */
 
 /**
- * Gives the result among an answer's lines.
+ * Gives the result among an answer's lines, with the `parts` of its picture.
  * @param {Response} answer @param {(done: number) => void} onProgress
  */
-async function resultOf(answer, onProgress) {
+export async function resultOf(answer, onProgress) {
+  const parts = [];
   const reader = /** @type {ReadableStream} */ (answer.body).pipeThrough(new TextDecoderStream()).getReader();
   for (let text = ""; ;) {
     const { value, done } = await reader.read();
@@ -31,15 +32,16 @@ async function resultOf(answer, onProgress) {
     const lines = (text + value).split("\n");
     text = lines.pop() ?? "";
     for (const line of lines.map((each) => JSON.parse(each))) {
-      if (line.status === "ok") return line;
+      if (line.status === "ok") return { ...line, parts };
       if (line.status === "refused") throw new Refusal(line.http_status, line);
-      onProgress(line.done);
+      if (line.status === "part") parts.push(line);
+      else onProgress(line.done);
     }
   }
 }
 
 /** @param {View | undefined} view A slice ignores the clip box. */
-const selectionOf = (view) =>
+export const selectionOf = (view) =>
   view && {
     dataset: view.dataset,
     dataset_id: view.dataset_id,

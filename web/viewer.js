@@ -11,6 +11,8 @@ import { Measure } from "./measure.js";
 import { Model } from "./model.js";
 import { formatValue } from "./numbers.js";
 import { addPanel } from "./panel.js";
+import { offerPresets } from "./presets.js";
+import { offerSightlines } from "./sightlines.js";
 import { Sizer } from "./sizer.js";
 import { Slicer } from "./slicer.js";
 import { Stage } from "./stage.js";
@@ -92,6 +94,8 @@ export class Viewer {
     addGestures(stage.element, model, () => stage.frame?.manifest);
     new Editor(model);
     new Measure(model, gateways);
+    offerPresets(model, gateways);
+    offerSightlines(model, gateways);
 
     model.addEventListener("change", () => this.#viewChanged());
     model.addEventListener("choices", () => this.#timeChoices());

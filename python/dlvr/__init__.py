@@ -14,7 +14,7 @@ from .errors import (
 )
 from .figures import figure
 from .frame import Frame
-from .movies import orbit, save_movie, time_sweep
+from .movies import keyframed, orbit, save_movie, time_sweep
 from .projections import Projection
 from .provenance import load_manifests
 from .readers import open_volume
@@ -50,6 +50,7 @@ __all__ = [
     "from_spherical",
     "from_yt",
     "join_parts",
+    "keyframed",
     "load_manifests",
     "open_volume",
     "orbit",

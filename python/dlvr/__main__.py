@@ -11,7 +11,7 @@ import warnings
 from pathlib import Path
 from typing import Any
 
-from . import Client, DlvrError, Refused
+from . import Client, DlvrError, Frame, Refused, keyframed, save_movie
 from .grid import ORDERS
 from .readers.assembled import open_files
 
@@ -38,6 +38,9 @@ _DESCRIPTION_KEYS = (
     "timesteps",
     "beside",
 )
+_MOVIE_EXAMPLE = """example:
+  python3 -m dlvr movie --dir cluster --frames 96 -o tour.mp4 far.png near.png inside.png"""
+
 _READING_KEYS = (
     *("array", "first_axis_is_time", "axes", "scale", "offset", "origin", "spacing", "sparse"),
     *("join", "ranks", "offsets", "ghost_cells", "spherical", "side", "low", "high"),
@@ -95,7 +98,8 @@ def _add_command(commands: Any, name: str, purpose: str, examples: str) -> Any:
     add("--url", action="append", help="a gateway of a remote cluster (or set DLVR_URL)")
     add("--token-file", type=Path, help="a file that holds your token (or set DLVR_TOKEN)")
     add("--ca-file", type=Path, help="the authority that signed the gateways' certificates")
-    add("--dataset", required=True, help="the dataset's name")
+    if name != "movie":
+        add("--dataset", required=True, help="the dataset's name")
     return add
 
 
@@ -104,7 +108,20 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True, dest="command")
     _add_ingest(commands)
     _add_slice(commands)
+    _add_movie(commands)
     return parser
+
+
+def _add_movie(commands: Any) -> None:
+    add = _add_command(commands, "movie", "draw a movie that passes through saved frames", _MOVIE_EXAMPLE)
+    add("keyframes", nargs="+", type=Path, metavar="FRAME", help="as saved by dlvr render or the viewer")
+    add("--frames", type=int, default=48, help="from one to the next (48)")
+    add("--steady", action="store_true", help="move at steady rates, not smoothly from rest to rest")
+    add("--width", type=int, help="in pixels (the first frame's)")
+    add("--height", type=int, help="in pixels (the first frame's)")
+    add("--fps", type=nonzero, default=24, help="frames a second (24)")
+    add("--labels", action="store_true", help="add a colour bar, the time and a scale bar")
+    add("-o", "--output", type=Path, default="movie.mp4", help="an .mp4, .gif, .webp or a folder (movie.mp4)")
 
 
 def _add_slice(commands: Any) -> None:
@@ -173,6 +190,15 @@ def _slice(args: argparse.Namespace) -> None:
     plane.figure(colormap=args.colormap, scale=args.scale, range=args.range).savefig(args.output)
 
 
+def _movie(args: argparse.Namespace) -> None:
+    keyframes = {n * args.frames: Frame.load(path) for n, path in enumerate(args.keyframes)}
+    size = {key: side for key in ("width", "height") if (side := getattr(args, key)) is not None}
+    with _client(args) as client:
+        labels = client.dataset(keyframes[0].request["dataset"]) if args.labels else None
+        frames = keyframed(client, keyframes[0], keyframes, smooth=not args.steady, **size)
+        save_movie(frames, args.output, args.fps, labels=labels)
+
+
 def _ingest(args: argparse.Namespace) -> None:
     with _client(args) as client:
         dataset = (client.append if args.append else client.upload)(
@@ -194,7 +220,7 @@ def main() -> int:
     warnings.formatwarning = lambda message, *_: f"dlvr: warning: {message}\n"
     try:
         args = _parser().parse_args(_with_negative_values_attached(sys.argv[1:]))
-        (_slice if args.command == "slice" else _ingest)(args)
+        {"ingest": _ingest, "movie": _movie, "slice": _slice}[args.command](args)
     except (DlvrError, OSError, ValueError) as error:
         print(f"dlvr: {error}", file=sys.stderr)
         is_bad_input = error.status == 400 if isinstance(error, Refused) else isinstance(error, OSError | ValueError)

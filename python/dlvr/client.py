@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, overload
+from urllib.parse import quote
 
 from .backoff import is_over_limit
 from .errors import DlvrError, Late, Refused, Unreachable
@@ -80,6 +81,14 @@ class Client(Reductions):
         return dict(
             self._gateways.call("POST", "/v1/resolve", complete, limit_s=complete["limit_ms"] / 1000)["shorthand"]
         )
+
+    def preset(self, file: str | os.PathLike[str], name: str = "", *, keep_range: bool = False) -> Json:
+        """A `transfer` with the colours, and any opacities, of a preset that ParaView has exported as JSON or XML.
+
+        A file of several needs a `name`. As in ParaView, it is laid over the data's range, unless `keep_range`.
+        """
+        path = f"/v1/presets?name={quote(name, safe='')}&keep_range={'true' if keep_range else 'false'}"
+        return dict(json.loads(self._gateways.call_for_bytes("POST", path, Path(file).read_bytes())))
 
     def render(self, request: str | Json | Frame, /, **options: Any) -> Frame:
         """The best frame that the limit allows, for a dataset's name, a request, or a saved frame to draw again.

@@ -1,4 +1,4 @@
-"""Orbits and time sweeps, with one look for all their frames."""
+"""Orbits, time sweeps and keyframed movies."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ import os
 import re
 import shutil
 import subprocess
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias, cast
@@ -20,10 +20,12 @@ from .client import Client
 from .drafts import draft_folder, replacing, require_writable
 from .errors import DlvrError
 from .figures import labelled
-from .frame import Frame, Json
+from .frame import Frame, Json, saved_manifest
+from .keyframes import Keyframes
 from .palette import with_one_palette
 from .provenance import packed
 from .race import complete_request, stated_keys, with_every_ray
+from .voxels import bounds_of
 
 if TYPE_CHECKING:
     from matplotlib.figure import Figure
@@ -86,6 +88,41 @@ def time_sweep(
         given["for_timesteps"] = [int(steps[-1 - n * (len(steps) - 1) // max(count - 1, 1)]) for n in range(count)]
     look = client.resolve(given)
     yield from _frames_of(client, look, ({"timestep": timestep} for timestep in steps))
+
+
+def keyframed(
+    client: Client,
+    request: str | Json | Frame,
+    keyframes: Mapping[int, Json | Frame],
+    /,
+    *,
+    smooth: bool = True,
+    **options: Any,
+) -> Iterator[Frame]:
+    """The frames from the first keyframe's number to the last's. The other arguments are as for orbit().
+
+    A keyframe has keywords of Client.render, which change only what they name of the one before. Or it is a saved
+    frame, whose camera is reached by the shorter turn. All numbers that differ change gradually: with `smooth` from
+    rest to rest, and otherwise at steady rates. Timesteps always pass steadily.
+    """
+    if len(keyframes) < 2 or any(number != int(number) for number in keyframes):
+        raise ValueError("give two or more keyframes, each under the number of its frame")
+    look, looks = client.resolve(_movie_request(request, options)), {}
+    shared = {key: look.get(key) for key in ("width", "height", "limit_ms", "full_detail", "every_ray")}
+    for number in sorted(keyframes):
+        keyframe, before = keyframes[number], look["camera"].get("azimuth_deg")
+        if isinstance(keyframe, Frame) or saved_manifest(keyframe):
+            look = client.resolve(keyframe, **shared)
+            if before is not None and (angle := look["camera"].get("azimuth_deg")) is not None:
+                look["camera"]["azimuth_deg"] -= 360 * round((angle - before) / 360)
+        else:
+            look = client.resolve({"request": look}, **keyframe)
+        looks[int(number)] = look
+    dataset = client.dataset(look["dataset"])
+    if any(look.get("clip") for look in looks.values()):
+        whole = {key: list(map(float, corner)) for key, corner in zip(("min", "max"), bounds_of(dataset), strict=True)}
+        looks = {number: look | {"clip": look.get("clip") or whole} for number, look in looks.items()}
+    yield from _frames_of(client, {}, Keyframes(looks, dataset["ready"], smooth).requests())
 
 
 def save_movie(

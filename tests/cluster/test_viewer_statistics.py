@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from selenium.webdriver import ActionChains
+from selenium.webdriver.support.select import Select
 
 import dlvr
 from harness import wait_for
@@ -50,3 +51,30 @@ def test_it_shows_progress_can_be_cancelled_and_says_why_it_failed(browser, clus
     page["measure"].click()
     wait_for(lambda: "no live copy" in page["measure-note"].text, "the refusal")
     assert (page["measure"].text, page["measured"].text) == ("Measure", "")
+
+
+def test_it_projects_along_the_view_and_slices_across_it(browser, cluster):
+    page, focus = (
+        opened(
+            browser,
+            cluster,
+            'dataset=density&camera={"azimuth_deg":90,"elevation_deg":0,"zoom":99,"focus":[3.5,121,4.25]}',
+        ),
+        (3.5, 121, 4.25),
+    )
+    client = dlvr.Client.local(cluster.dir)
+    column = client.project("density", (0, 1, 0), centre=focus, pixels=1).values.item()
+    for kind, value in ("integral", column), ("slice", client.value("density", focus)):
+        Select(page["sight-kind"]).select_by_value(kind)
+        page["sight"].click()
+        wait_for(lambda: "km across" in page["sighted-note"].text, "the picture")
+        ActionChains(page.driver, duration=0).move_to_element(page["sighted-picture"]).perform()
+        assert float(page["sighted-picture"].get_attribute("title").split()[0]) == pytest.approx(value, rel=1e-6)
+        page["sighted-close"].click()
+
+
+def test_it_takes_a_preset_of_paraview(browser, cluster, tmp_path):
+    page = opened(browser, cluster)
+    (tmp_path / "red.json").write_text('[{"RGBPoints": [0, 0, 0, 0.2, 1, 1, 0, 0]}]')
+    page["preset-file"].send_keys(str(tmp_path / "red.json"))
+    wait_for(lambda: "rgb(0, 0, 51), rgb(255, 0, 0)" in page["editor-colours"].get_attribute("style"), "the colours")

@@ -1,6 +1,7 @@
 #include "gateway/api/look_routes.h"
 
 #include "gateway/look/colormap.h"
+#include "gateway/look/preset.h"
 
 namespace dlvr {
 namespace {
@@ -84,6 +85,18 @@ Async<Answer> get_colormaps(Call& call) {
     for (const std::string& name : Colormap::names()) maps[name] = Colormap::named(name)->colours();
     return json_answer(maps);
   });
+}
+
+Async<Answer> post_preset(Call& call) {
+  const auto read = [&] {
+    const Json query = call.query_json();
+    const JsonField options(query);
+    options.allow_only({"name", "keep_range"});
+    const auto keeps_range = options.find("keep_range");
+    return json_answer(style_of_preset(call.body, query.value("name", ""),
+                                       keeps_range && keeps_range->one_of({"false", "true"}) == 1));
+  };
+  co_return co_await call.off_loop(read);
 }
 
 Async<Answer> get_histogram(Call& call) {

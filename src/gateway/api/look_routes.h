@@ -7,6 +7,7 @@ namespace dlvr {
 
 Async<Answer> post_resolve(Call& call);
 Async<Answer> get_colormaps(Call& call);
+Async<Answer> post_preset(Call& call);
 Async<Answer> get_histogram(Call& call);
 
 }  // namespace dlvr

@@ -281,6 +281,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/stream", Rights::read, Body::none, nullptr},
     {"POST", "/v1/resolve", Rights::read, Body::request, post_resolve},
     {"GET", "/v1/colormaps", Rights::read, Body::none, get_colormaps},
+    {"POST", "/v1/presets", Rights::read, Body::other, post_preset},
     {"GET", "/v1/datasets/*/timesteps/*/histogram", Rights::read, Body::none, get_histogram},
     {"GET", "/v1/filler/*", Rights::read, Body::none, get_filler},
     {"GET", "/v1/gateways", Rights::read, Body::none, get_gateways},

@@ -1,1 +1,1 @@
-dlvr_folder(look USES protocol)
+dlvr_folder(look USES protocol LINKS pugixml::pugixml)

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "common/http/url.h"
 #include "common/protocol/frame_json.h"
 #include "tools/cli/command.h"
 #include "tools/client/client.h"
@@ -15,7 +16,9 @@ struct RenderOptions {
   AccessOptions cluster;
   std::filesystem::path input, output = "frame.png";
   Json changes = Json::object();  // To the request.
-  bool json = false, resolve = false;
+  std::filesystem::path preset;
+  std::string preset_name;
+  bool keeps_presets_range = false, json = false, resolve = false;
 };
 
 // Sets `saved` if the file is a frame.
@@ -29,8 +32,20 @@ Json read_request(const std::filesystem::path& path, FrameRequest& saved) {
   return request;
 }
 
+// Other options override the preset.
+Json changes_of(const RenderOptions& options) {
+  if (options.preset.empty()) return options.changes;
+  const std::string path = fmt::format("/v1/presets?name={}&keep_range={}", percent_encode(options.preset_name),
+                                       options.keeps_presets_range);
+  const std::string style =
+      body_or_throw(Client(options.cluster.access()).call({"POST", path, read_input(options.preset)}));
+  Json changes = {{"transfer", parse_json(style, "the gateway's answer")}};
+  changes.merge_patch(options.changes);
+  return changes;
+}
+
 Json build_request(const RenderOptions& options, FrameRequest& saved) {
-  Json request = read_request(options.input, saved), changes = options.changes;
+  Json request = read_request(options.input, saved), changes = changes_of(options);
   if (!JsonField(request).find("dataset") && !changes.contains("dataset")) {
     throw Fault(FaultKind::bad_input, "bad_request", "name a request file that has a \"dataset\", or give --dataset");
   }
@@ -136,6 +151,10 @@ const Command kRender(Topic::pictures, [](CLI::App& program) {
   command.add_flag("--resolve", options->resolve, "Draw nothing, and print the request with every choice written in");
   options->cluster.add_to(command);
   add_request_options(command, options->changes);
+  CLI::Option* preset =
+      command.add_option("--preset", options->preset, "Colours and opacities from ParaView: .json or .xml");
+  command.add_option("--preset-name", options->preset_name, "Which of that file's presets")->needs(preset);
+  command.add_flag("--preset-range", options->keeps_presets_range, "Take its range of values too")->needs(preset);
   command.footer(R"(Examples:
   dlvr render --dir cluster --dataset nova
   dlvr render --dir cluster --dataset nova --colormap viridis --layers 5 --azimuth 30 -o layers.png

@@ -1,0 +1,105 @@
+// A projection along the direction of view, or the slice across it, which the holders work out on request.
+
+import { Axis } from "./axis.js";
+import { button, byId, canvas, penOf, select } from "./dom.js";
+import { LONGEST_MS, resultOf, selectionOf } from "./measure.js";
+import { FLOAT32_DIGITS, clamp, formatShare, formatValue, withUnit } from "./numbers.js";
+
+const PIXELS = 768;
+const SHADES = 256;
+const COARSEST_LEVEL = 3;
+const LOG_FROM_RATIO = 100;
+const FAINTEST_SHARE = 0.02; // Of the pixels. Rays that graze a corner would add decades to a log scale.
+
+/**
+ * What an orthographic lens shows, at the coarsest level whose voxels are no larger than the pixels.
+ * @param {View} view @param {Dataset} dataset @param {string} kind
+ */
+function requestFor(view, { shape, spacing }, kind) {
+  const { azimuth_deg, elevation_deg, zoom, focus } = view.camera;
+  const [around, above] = [azimuth_deg, elevation_deg].map((degrees) => (degrees * Math.PI) / 180);
+  const at = (/** @type {number} */ rise) => [
+    Math.cos(around) * Math.cos(rise),
+    Math.sin(around) * Math.cos(rise),
+    Math.sin(rise),
+  ];
+  const width = Math.hypot(...shape.map((side, n) => side * spacing[n])) / zoom;
+  const level = clamp(Math.floor(Math.log2(width / PIXELS / Math.max(...spacing))), 0, COARSEST_LEVEL);
+  const plane = { axis: at(above), up: at(above + Math.PI / 2), centre: focus, width, pixels: PIXELS };
+  const what = kind === "slice" ? { kind } : { kind: "projection", of: kind };
+  return { ...selectionOf(view), ...what, ...plane, level, progress: true };
+}
+
+/** @param {Float64Array} values */
+function axisFor(values) {
+  const sorted = values.filter((value) => Number.isFinite(value)).sort();
+  const positive = sorted.filter((value) => value > 0);
+  const [least, most] = [sorted[0] ?? 0, sorted[sorted.length - 1] ?? 0];
+  const faint = positive[Math.floor(FAINTEST_SHARE * positive.length)];
+  const isLog = least >= 0 && most > LOG_FROM_RATIO * faint;
+  const span = most - least || Math.abs(most) || 1;
+  const edges = Array.from({ length: SHADES + 1 }, (_, n) =>
+    isLog ? faint * (most / faint) ** (n / SHADES) : least + (span * n) / SHADES,
+  );
+  return new Axis(/** @type {Histogram} */ ({ scale: isLog ? "log" : "linear", edges, counts: edges.slice(1) }));
+}
+
+/** @param {Float64Array} values Row by row from the bottom. @param {Uint32Array} shades @param {string} units */
+function draw(values, shades, units) {
+  const paint = (/** @type {string} */ id, /** @type {Uint32Array} */ pixels, /** @type {number} */ width) => {
+    const surface = Object.assign(canvas(id), { width, height: pixels.length / width });
+    penOf(surface).putImageData(new ImageData(new Uint8ClampedArray(pixels.buffer), width), 0, 0);
+    return surface;
+  };
+  const axis = axisFor(values);
+  const upright = values.map((_, n) => values[(PIXELS - 1 - Math.floor(n / PIXELS)) * PIXELS + (n % PIXELS)]);
+  const pixels = Uint32Array.from(upright, (value) =>
+    Number.isFinite(value) ? shades[Math.round((SHADES - 1) * clamp(axis.positionOf(value), 0, 1))] : 0,
+  );
+  byId("sighted-figure").hidden = false;
+  paint("sighted-colours", shades, SHADES);
+  axis.showTicks(byId("sighted-ticks"));
+  const picture = paint("sighted-picture", pixels, PIXELS);
+  picture.onpointermove = ({ offsetX, offsetY }) => {
+    const [column, row] = [offsetX, offsetY].map((at) => Math.floor((at / picture.clientWidth) * PIXELS));
+    const value = upright[row * PIXELS + column];
+    picture.title = Number.isFinite(value) ? withUnit(formatValue(value, FLOAT32_DIGITS), units) : "no data";
+  };
+}
+
+/** @param {import("./model.js").Model} model @param {import("./gateways.js").Gateways} gateways */
+export function offerSightlines(model, gateways) {
+  const dialog = /** @type {HTMLDialogElement} */ (byId("sighted"));
+  const say = (/** @type {string} */ text) => (byId("sighted-note").textContent = text);
+  gateways.closed.addEventListener("abort", () => dialog.close());
+  button("sight").onclick = async () => {
+    const { view, dataset } = model;
+    if (!view || !dataset) return;
+    const [{ value: kind, text: title }] = Array.from(select("sight-kind").selectedOptions);
+    const [body, controller] = [requestFor(view, dataset, kind), new AbortController()];
+    const showProgress = (/** @type {number} */ done) => say(`Working: ${formatShare(done)}`);
+    dialog.onclose = () => dialog.open || controller.abort();
+    byId("sighted-figure").hidden = true;
+    showProgress(0);
+    dialog.showModal();
+    try {
+      const read = (/** @type {Response} */ answer) => resultOf(answer, showProgress);
+      const options = { body, read, patienceMs: LONGEST_MS, cancel: controller.signal };
+      const { parts } = await gateways.call("/v1/reductions", options);
+      if (controller.signal.aborted) return;
+      const factors = kind === "integral" ? [dataset.units, dataset.length_units] : [dataset.units];
+      const units = factors.every(Boolean) ? factors.join(" × ") : "";
+      const bytes = Uint8Array.from(atob(parts[0].values), (letter) => letter.charCodeAt(0));
+      draw(new Float64Array(bytes.buffer), model.shades(view.transfer.colormap, SHADES), units);
+      const facts = [
+        `${title} of ${dataset.field || dataset.name}${units && ` (${units})`}${body.box ? " in the clip box" : ""}`,
+        `timestep ${view.timestep}`,
+        `${withUnit(formatValue(body.width, 4), dataset.length_units)} across`,
+        body.level > 0 && `from means of ${2 ** body.level}³ voxels`,
+      ];
+      say(`${facts.filter(Boolean).join(", ")}.`);
+    } catch (error) {
+      if (!controller.signal.aborted) say(`Not worked out: ${/** @type {Error} */ (error).message}.`);
+    }
+  };
+}
